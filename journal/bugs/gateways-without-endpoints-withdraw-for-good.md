@@ -17,9 +17,12 @@ It must announce the address in the first, and must not attract flows in the sec
 
 The router can tell them apart, since it has another route only in the second. So `/ready` has the header `pumice-last-resort`, and the BIRD example then announces a longer AS path.
 The status code is unchanged. A health check that reads only that still leaves the route withdrawn in the first execution, where release `e52f8e1` announced it after 30 s.
+The same holds for gateways that have had no endpoint yet while a configured peer is down, or whose `peers` name only themselves: an independent model tester saw 503 from 3 s after the start until the first backend, where that release answered 200.
+`known_issue_first_backend_reaches_a_lone_gateway_through_routers_without_the_last_resort` shows it.
 
 Tests: `gateways_that_lost_a_peer_before_their_last_backend_keep_their_route`, `last_gateway_gets_a_backend_whose_only_seed_is_the_anycast_address`,
 `last_gateway_refuses_nothing_once_it_has_lost_its_endpoints_too`, and the end of `bird_announces_the_address_while_a_gateway_is_ready`.
 
 The seeded simulator's rule that every gateway ends ready cannot hold in the first execution: seeds 1679 and 1822 end in it, with the inputs of `gateway_that_restarts_without_the_inside_network_stays_starting`.
 Such a gateway must now be the last resort. The simulator then starts a backend, and requires every gateway to be ready within two leases. A configured peer that has never started counts as gone (seed 510001451).
+The exception does not apply if every inside endpoint ran for three leases after the last fault of a gateway or link, since their heartbeats then separate the two executions.

@@ -1,6 +1,8 @@
 //! The healed phase that ends a run, and the verdict on it.
 
-use pumice_check::{Micros, NEVER, Outcome, Record, Role, SECOND, check_history, to_micros};
+use pumice_check::{
+    Action, Micros, NEVER, Operation, Outcome, Record, Role, SECOND, check_history, to_micros,
+};
 use pumice_gateway::{EndpointState, UnreadyCause};
 use pumice_wire::GatewayState;
 use pumice_workload::StrayDetector;
@@ -127,9 +129,35 @@ impl Run<'_> {
         list_failures(self)
     }
 
+    /// Whether every inside endpoint ran for three leases after the last change of a gateway or a link.
+    /// Their heartbeats have then shown each gateway that no other one is behind a partition.
+    fn have_endpoints_outlived_faults(&self) -> bool {
+        let timeline = &self.plan.timeline;
+        let fault_ends = (self.faults.values()).filter_map(|fault| match fault.operation {
+            Operation::Process { action, target } => (target.role == Role::Gateway
+                || matches!(action, Action::Pause | Action::Resume))
+            .then_some(fault.finished_at),
+            _ => None,
+        });
+        let isolations =
+            (timeline.iter_targets()).flat_map(|target| timeline.get_isolations(target));
+        let spans = (self.script.disturbances.iter()).map(|disturbance| &disturbance.span);
+        let link_ends = spans.chain(isolations).map(|span| span.end);
+        let last_end = fault_ends.chain(link_ends).max().unwrap_or(0);
+        let mut lifetimes = (timeline.iter_targets())
+            .flat_map(|target| timeline.get_lifetimes(target))
+            .filter(|lifetime| lifetime.endpoint_id.is_inside())
+            .peekable();
+        lifetimes.peek().is_some()
+            && lifetimes.all(|lifetime| {
+                lifetime.end.saturating_sub(lifetime.start.max(last_end))
+                    > 3 * self.history.log.lease
+            })
+    }
+
     /// Every gateway must serve exactly the inside endpoints that run, and be ready if there are any.
     /// If there are none and a peer is gone, it cannot tell that peer's death from its own isolation, but
-    /// must stay in reach as the last resort.
+    /// must stay in reach as the last resort. With inside endpoints, only a sole survivor may be that.
     fn list_divergences(&self) -> Vec<String> {
         let mut expected: Vec<_> = (self.list_hosts().into_iter())
             .filter_map(|(id, host)| {
@@ -143,7 +171,11 @@ impl Run<'_> {
             .collect();
         expected.sort_unstable();
         // A configured peer that has never started is as silent as a dead one.
-        let is_peer_gone = self.iter_gateways().count() < self.plan.options.gateways.len();
+        let gateway_count = self.iter_gateways().count();
+        let is_peer_gone = gateway_count < self.plan.options.gateways.len();
+        let may_withdraw =
+            expected.is_empty() && is_peer_gone && !self.have_endpoints_outlived_faults();
+        let may_be_last_resort = expected.is_empty() || is_peer_gone && gateway_count == 1;
         let divergences = self.iter_gateways().filter_map(|(index, id, Gateway { controller, .. })| {
             let mut actual: Vec<_> = (controller.iter_endpoints(self.cluster.read_clock(id)))
                 .filter(|endpoint| endpoint.state == EndpointState::Leased)
@@ -151,10 +183,12 @@ impl Run<'_> {
                 .collect();
             actual.sort_unstable();
             let state = controller.get_state();
-            let is_idle = expected.is_empty()
-                && is_peer_gone
+            let is_idle = may_withdraw
                 && controller.is_last_resort()
                 && controller.get_unready_cause() == Some(UnreadyCause::Isolated);
+            if controller.is_last_resort() && !may_be_last_resort {
+                return Some(format!("divergence: gateway:{index} is the last resort"));
+            }
             (state != GatewayState::Ready && !is_idle || actual != expected).then(|| {
                 format!("divergence: gateway:{index} is {state:?} and serves {actual:?}, not {expected:?}")
             })

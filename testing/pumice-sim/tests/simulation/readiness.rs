@@ -330,6 +330,18 @@ fn last_gateway_gets_a_backend_whose_only_seed_is_the_anycast_address() {
     check_backend_restart_through_anycast::<2>();
 }
 
+/// Routers that ignore `pumice-last-resort` follow the state alone.
+#[test]
+#[should_panic(expected = "the backend has no route to its seed")]
+fn known_issue_first_backend_reaches_a_lone_gateway_through_routers_without_the_last_resort() {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_config.expects_peers = true;
+    let [gateway] = cluster.add_gateways();
+    cluster.run_for(EVERY_TIMEOUT);
+    let is_announced = get_state(&cluster, gateway) == GatewayState::Ready;
+    assert!(is_announced, "the backend has no route to its seed");
+}
+
 fn is_last_resort(cluster: &TestCluster, gateway: ProcessId) -> bool {
     let controller = &cluster.get_gateway(gateway).unwrap().controller;
     controller.is_last_resort()
