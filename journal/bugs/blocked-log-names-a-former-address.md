@@ -12,6 +12,8 @@ and removes it once every record is written. A device whose address was last pro
 **Cost.** Up to 4 MiB for each worker, and one file creation a minute, while the log is blocked.
 
 **Limit.** A directory that takes not even an empty file has no marker. A kill then loses the migrations, until the flow sends again and another gateway logs its recovery.
+Its files then equal those of a run in which the device stayed and the gateway was killed while idle. A query can only doubt both, which would make every device of every killed gateway `possibly held`, and was not built.
+Having a peer log the migration would help unless every directory fails; that was not tried. `known_issue_migration_outlives_a_kill_while_the_log_takes_no_file` shows it.
 
 Tests: `migration_is_reported_while_the_log_is_blocked`, `blocked_log_keeps_migrations_and_marks_their_period`, `device_is_not_certain_between_a_gap_and_its_next_migration`
 and `gap_marker_lasts_as_long_as_the_records_before_it`.

@@ -8,6 +8,8 @@ With the phases of a rotation applied by restarts, `key retire` answered "Wait l
 **Fix.** Key 0 has its own series, and the gauge and `key status` name the key that seals. When old backups at such a gateway block `key retire`, the command confirms its file's sealing key through the admin API.
 The gateway takes that on the conditions of the reload that would follow: it hears no peer, has no conflict, and has finished its catch-up.
 
+`reload` and `status` still named the file's key. They, and the gauge, now use the field `active_key`, which also covers a retired key, a conflict, and a key that a peer lacks. The gauge keeps the file's key in a conflict.
+
 **Not taken.** If any reload confirmed the file, the SIGHUP of a log rotation would make a gateway with a retired key seal with it.
 
 Test: `gateway_without_running_peers_reports_the_fallback_key_and_completes_a_rotation`.

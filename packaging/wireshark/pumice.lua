@@ -375,6 +375,7 @@ local frames = {
     [63] = { "RareLeases", { define_address("data address"), define_rest("endpoint_ids", "bytes") } },
     [64] = { "SilentSockets", { read_token, define_rest("sockets", "bytes") } },
     [70] = { "Redirect", { read_session_id, define_address("data address") } },
+    [75] = { "ResealRequest", { define_address("data address"), read_key_id, define_hex("replaced_key_check", 2) } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

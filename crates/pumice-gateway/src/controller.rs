@@ -472,7 +472,8 @@ impl Controller {
 
     fn replace_policy(&mut self, now: Instant, mut policy: Policy) {
         policy.sealer.inherit_retired_keys(&self.policy.sealer);
-        policy.sealer.inherit_replaced_keys(&self.policy.sealer);
+        let old_sealing_key_id = self.policy.settings.keys.sealing_key_id;
+        (policy.sealer).inherit_replaced_keys(&self.policy.sealer, old_sealing_key_id);
         let has_other_keys = policy.settings.keys != self.policy.settings.keys;
         self.mark_stale_holders(&policy);
         self.policy = Arc::new(policy);

@@ -105,16 +105,24 @@ impl Sealer {
     }
 
     /// Keeps the keys of `old` whose ids now have other keys. No other gateway may have them, and flows
-    /// that were sealed before a wrong key file was corrected need them.
-    pub fn inherit_replaced_keys(&mut self, old: &Self) {
+    /// that were sealed before a wrong key file was corrected need them. A key above `old_sealing_key_id`
+    /// has sealed nothing here, and may have been replaced because it has leaked.
+    pub fn inherit_replaced_keys(&mut self, old: &Self, old_sealing_key_id: KeyId) {
         if self.check_key != old.check_key {
             return;
         }
-        let old_keys = old.keys.iter().map(|(&id, &(key, _))| (id, key));
+        let old_keys = (old.keys.range(..=old_sealing_key_id)).map(|(&id, &(key, _))| (id, key));
         self.replaced_keys = (old_keys.chain(old.replaced_keys.iter().copied()))
             .filter(|(id, key)| self.keys.get(id).is_some_and(|(own, _)| own != key))
             .take(MAX_REPLACED_KEY_COUNT)
             .collect();
+    }
+
+    /// The id and the key check of each replaced key that holders can tell from the current one.
+    pub fn iter_replaced_checks(&self) -> impl Iterator<Item = (KeyId, u16)> {
+        (self.replaced_keys.iter())
+            .filter(|(id, key)| (self.keys.get(id)).is_some_and(|(own, _)| own.check != key.check))
+            .map(|(id, key)| (*id, u16::from_be_bytes(key.check)))
     }
 
     /// Opens a backup that one of the replaced keys has sealed.
@@ -265,4 +273,24 @@ fn open_version_1<'a>(cipher: &Aes128GcmSiv, body: &'a mut [u8]) -> Option<&'a [
     (cipher.decrypt_in_place_detached(&nonce.into(), associated_data, text, (&*tag).into()))
         .ok()?;
     Some(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaced_key_is_kept_only_if_it_was_activated() {
+        let create_sealer = |byte| {
+            let mut keys = ClusterKeys::from_seed([1; 32]);
+            keys.sealing_keys = [1, 2]
+                .map(|id| (KeyId(id), Secret([byte + id as u8; 32])))
+                .into();
+            Sealer::new(&keys)
+        };
+        let mut sealer = create_sealer(20);
+        sealer.inherit_replaced_keys(&create_sealer(10), KeyId(1));
+        let key_ids = Vec::from_iter(sealer.replaced_keys.iter().map(|(id, _)| *id));
+        assert_eq!(key_ids, [KeyId(1)]);
+    }
 }

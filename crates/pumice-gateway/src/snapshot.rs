@@ -51,6 +51,14 @@ impl KeyAgreement {
             Self::Shared { sealing_key_id, .. } => Some(sealing_key_id),
         }
     }
+
+    /// The key that seals new backups. Unlike [`Self::get_sealing_key_id`], it covers a conflict's fallback key.
+    pub fn get_active_key_id(&self) -> Option<KeyId> {
+        match *self {
+            Self::Conflict { has_fallback } => has_fallback.then_some(FALLBACK_KEY_ID),
+            Self::Shared { sealing_key_id, .. } => Some(sealing_key_id),
+        }
+    }
 }
 
 /// One consistent view of everything that workers read.
@@ -129,10 +137,7 @@ impl Snapshot {
         record: &Record,
         buffer: &'a mut BackupBuffer,
     ) -> Option<Backup<'a>> {
-        let key_id = match self.key_agreement {
-            KeyAgreement::Shared { sealing_key_id, .. } => sealing_key_id,
-            KeyAgreement::Conflict { has_fallback } => has_fallback.then_some(FALLBACK_KEY_ID)?,
-        };
+        let key_id = self.key_agreement.get_active_key_id()?;
         self.policy.sealer.seal(key_id, record, buffer)
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 
 use crate::config::{NodeConfig, convert_settings_error};
+use crate::reports::ActiveKey;
 use crate::runtime::{ControlLoop, Node, RequestError, list_plain_prefixes};
 
 /// The result of a successful reload, and the body of `POST /reload`.
@@ -20,8 +21,11 @@ pub struct ReloadOutcome {
     pub changed_keys: Vec<String>,
     /// The configuration keys that keep their old values until a restart.
     pub restart_keys: Vec<String>,
-    /// The key that seals backups.
+    /// The sealing key of the key file.
     pub sealing_key_id: KeyId,
+    /// The key that seals backups after the reload.
+    #[serde(default)]
+    pub active_key: ActiveKey,
     /// The keys that open backups.
     pub key_ids: Vec<KeyId>,
 }
@@ -102,7 +106,7 @@ fn log_result(result: &Result<ReloadOutcome, ReloadError>) {
 async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
     let (path, old_config) = (node.config_path.clone(), node.get_config());
     let info = (node.control.call(|control| control.controller.get_info())).await?;
-    let (config, settings, outcome) = tokio::task::spawn_blocking(move || {
+    let (config, settings, mut outcome) = tokio::task::spawn_blocking(move || {
         let mut file_config = NodeConfig::load(&path)?;
         // Writing down a port that the kernel picked is no change.
         if file_config.get_control_address() == info.control_address {
@@ -120,6 +124,7 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
             changed_keys: list_different_keys(&old_config, &config),
             restart_keys: list_different_keys(&config, &file_config),
             sealing_key_id: settings.keys.sealing_key_id,
+            active_key: ActiveKey::File,
             key_ids: settings.keys.sealing_keys.keys().copied().collect(),
         };
         Ok::<_, ConfigError>((Arc::new(config), settings, outcome))
@@ -133,9 +138,9 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
     let apply_config = move |control: &mut ControlLoop| {
         replace_settings(&mut control.controller, settings, &new_config, &path)?;
         control.set_seeds(&new_config.peers);
-        Ok::<_, ConfigError>(())
+        Ok::<_, ConfigError>(ActiveKey::from_controller(&control.controller))
     };
-    node.control.call(apply_config).await??;
+    outcome.active_key = node.control.call(apply_config).await??;
     if let Some(routes) = &node.plain_routes {
         routes.set_config(Arc::clone(&config)).await?;
     }

@@ -409,6 +409,9 @@ frames! {
     SilentSockets = 64 { token: u64, sockets: &'a [u8] }
     /// Gateway to endpoint, ahead of an `Unreachable`: the peer at `gateway` reaches the session's holder.
     Redirect = 70 { session_id: SessionId, gateway: SocketAddr }
+    /// Gateway to inside endpoint: send `gateway` your backups that have `key_id` and `key_check`. A reload
+    /// has replaced that key, which no other gateway may have.
+    ResealRequest = 75 { gateway: SocketAddr, key_id: crate::KeyId, key_check: u16 }
 }
 
 impl<'a> Frame<'a> {

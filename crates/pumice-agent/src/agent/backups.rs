@@ -1,17 +1,17 @@
 //! Answering queries, and replacing backups after a repair or a key rotation.
 
-use std::ops::Range;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{
-    Backup, DenyReason, EndpointId, Frame, GatewayInfo, GatewayState, HeartbeatAck, Instant, KeyId,
-    SessionId,
+    Backup, DenyReason, EndpointId, Frame, GatewayState, HeartbeatAck, Instant, KeyId, SessionId,
 };
 
 use super::input::DropReason;
 use super::timers::Scan;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
+use crate::backup_store::KeyFilter;
 use crate::failover::Evidence;
 use crate::link::Target;
 
@@ -25,7 +25,7 @@ const RESEAL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct Reseal {
     pub scan: Scan,
     /// The keys whose backups the pass sends, and their receiver.
-    sealer: Option<(Range<KeyId>, GatewayInfo)>,
+    sealer: Option<(KeyFilter, SocketAddr)>,
     /// The oldest key of the latest ready gateway that announced its keys. Lower ones are retired.
     oldest_key_id: KeyId,
     /// The lowest key with which any gateway has recently sealed, and when it last said so.
@@ -47,12 +47,12 @@ impl Agent {
 
     /// Reports one more backup under `key_id`, such as an outdated copy on disk, so that the key is not retired.
     pub fn pin_key(&mut self, key_id: KeyId) {
-        self.key_usages.increment_count(key_id);
+        self.key_usages.increment_count(key_id, None);
     }
 
     /// Undoes one [`Self::pin_key`].
     pub fn unpin_key(&mut self, key_id: KeyId) {
-        self.key_usages.decrement_count(key_id);
+        self.key_usages.decrement_count(key_id, None);
     }
 
     /// Overwrites a flow's backup without any check. Fault tests use it.
@@ -188,14 +188,19 @@ impl Agent {
             // Any other gateway that is not ready may have the wrong key, and would answer nothing.
             _ => return,
         };
-        if self.key_usages.has_key_in(&key_ids) {
-            self.reseal.sealer = Some((key_ids, ack.gateway));
+        self.select_backups(now, KeyFilter::Ids(key_ids), ack.gateway.data_address);
+    }
+
+    /// If a backup matches `filter`, starts a pass that sends those to `gateway`, or takes over the running one.
+    pub(super) fn select_backups(&mut self, now: Instant, filter: KeyFilter, gateway: SocketAddr) {
+        if self.key_usages.has_match(&filter) {
+            self.reseal.sealer = Some((filter, gateway));
             self.reseal.scan.deadline.get_or_insert(now);
         }
     }
 
     pub(super) fn reseal_backups(&mut self, now: Instant) {
-        let Some((key_ids, gateway)) = self.reseal.sealer.clone() else {
+        let Some((filter, gateway)) = self.reseal.sealer.clone() else {
             return;
         };
         let (indexes, is_last) = self
@@ -204,18 +209,14 @@ impl Agent {
             .take_batch(RESEAL_BATCH_LENGTH, self.flows.index_limit);
         self.reseal.scan.deadline = (!is_last).then(|| now + RESEAL_INTERVAL);
         let target = Target {
-            address: gateway.data_address,
+            address: gateway,
             lane: (indexes.start / RESEAL_BATCH_LENGTH) as u8,
         };
         for index in indexes {
             let Some(flow) = self.flows.get_mut(index) else {
                 continue;
             };
-            if flow
-                .backup
-                .get_key_id()
-                .is_none_or(|key_id| !key_ids.contains(&key_id))
-            {
+            if !flow.backup.is_match(&filter) {
                 continue;
             }
             match flow.backup.get_intact(flow.session_id) {

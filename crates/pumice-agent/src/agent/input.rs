@@ -10,6 +10,7 @@ use pumice_wire::{
 use rand::Rng;
 
 use super::{Agent, Arrival, Delivery};
+use crate::backup_store::KeyFilter;
 use crate::discovery::{GatewayKey, ListPage};
 use crate::flow::{Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
@@ -185,6 +186,15 @@ impl Agent {
             Frame::Cookie { nonce, cookie } => self.handle_cookie(arrival, nonce, cookie),
             Frame::Query { session_id } => self.handle_query(arrival, session_id),
             Frame::Repair { backup } => self.handle_repair(arrival, backup),
+            Frame::ResealRequest {
+                gateway,
+                key_id,
+                key_check,
+            } if self.endpoint_id.is_inside() => {
+                let filter = KeyFilter::for_key(key_id, key_check);
+                self.select_backups(arrival.now, filter, gateway);
+                Ok(())
+            }
             Frame::AddressChallenge {
                 session_id,
                 segment_counter,

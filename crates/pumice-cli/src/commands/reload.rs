@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use pumice_node::ReloadOutcome;
-use pumice_node::admin::AdminClient;
+use pumice_node::admin::{ActiveKey, AdminClient};
 use pumice_node::config::{NodeConfig, SharedSettings};
 use pumice_node::keys::load_keys;
 
@@ -68,7 +68,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let key_ids = Vec::from_iter(outcome.key_ids.iter().map(ToString::to_string)).join(", ");
     let sealing_key_id = outcome.sealing_key_id;
-    writeln!(output, " Keys: {key_ids}; key {sealing_key_id} seals.")?;
+    let sealing_text = match outcome.active_key {
+        ActiveKey::File => format!("key {sealing_key_id} seals"),
+        ActiveKey::Other(0) => format!("the fallback key seals in place of key {sealing_key_id}"),
+        ActiveKey::Other(id) => format!("key {id} seals until every peer has key {sealing_key_id}"),
+        ActiveKey::Absent => "no key seals, because the cluster has other keys".into(),
+    };
+    writeln!(output, " Keys: {key_ids}; {sealing_text}.")?;
     if !outcome.restart_keys.is_empty() {
         let restart_keys = outcome.restart_keys.join(", ");
         eprintln!("warning: these keys take effect only at a restart: {restart_keys}");

@@ -17,6 +17,16 @@ fn run_commands(fixture: &Fixture, commands: &[&str]) {
     }
 }
 
+#[track_caller]
+fn assert_output_contains(fixture: &Fixture, arguments: &str, expected: &str) {
+    let output = run_command(fixture, 0, arguments);
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.success() && text.contains(expected),
+        "{arguments}: {output:?}"
+    );
+}
+
 fn format_series(key_id: &str) -> String {
     format!(r#"pumice_key_backups{{key_id="{key_id}"}}"#)
 }
@@ -76,7 +86,11 @@ fn gateway_without_running_peers_reports_the_fallback_key_and_completes_a_rotati
     let mut streams = open_streams(&runtime, &client, SERVICE_ADDRESS, 5);
 
     // A reload of the same keys, as for a log rotation, confirms nothing.
-    run_commands(&fixture, &["reload"]);
+    assert_output_contains(
+        &fixture,
+        "reload",
+        "the fallback key seals in place of key 2.",
+    );
     wait_for_metric(&fixture, 0, "pumice_endpoint_flows", 5.0);
     wait_until("the key metrics", || {
         fetch_metrics(&fixture, 0).contains_key("pumice_sealing_key_id")
@@ -85,8 +99,8 @@ fn gateway_without_running_peers_reports_the_fallback_key_and_completes_a_rotati
     assert_eq!(metrics[&format_series("unknown")], 0.0);
     assert_eq!(metrics[&format_series("0")], 5.0);
     assert_eq!(metrics["pumice_sealing_key_id"], 0.0);
-    let text = String::from_utf8(run_command(&fixture, 0, "key status").stdout).unwrap();
-    assert!(text.contains("seals with the fallback key"), "{text}");
+    assert_output_contains(&fixture, "key status", "seals with the fallback key");
+    assert_output_contains(&fixture, "status", " 0*,1,2 ");
 
     run_commands(
         &fixture,
@@ -95,5 +109,6 @@ fn gateway_without_running_peers_reports_the_fallback_key_and_completes_a_rotati
     let metrics = fetch_metrics(&fixture, 0);
     assert_eq!(metrics[&format_series("2")], 5.0);
     assert_eq!(metrics["pumice_sealing_key_id"], 2.0);
+    assert_output_contains(&fixture, "reload", "Keys: 2; key 2 seals.");
     assert_echoes(&runtime, &mut streams);
 }

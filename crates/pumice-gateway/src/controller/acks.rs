@@ -132,6 +132,9 @@ impl Controller {
         };
         let body = &buffer[..ack.get_length()];
         (self.ack_outbox).push_frame(&route, &Frame::HeartbeatAck { body });
+        if let (Verdict::Accepted, Some(heartbeat)) = (verdict, heartbeat) {
+            self.request_reseals(&route, heartbeat);
+        }
         self.counters.count_event(match verdict {
             Verdict::Accepted => Event::HeartbeatAccepted,
             Verdict::Challenge => Event::ChallengeSent,
@@ -139,5 +142,21 @@ impl Controller {
             Verdict::Fenced => Event::EndpointFenced,
             Verdict::Revoked => Event::EndpointRevoked,
         });
+    }
+
+    /// Asks the sender of `heartbeat` for its backups under replaced keys, which it reports only by id.
+    fn request_reseals(&mut self, route: &Route<'_>, heartbeat: &Heartbeat) {
+        for (key_id, key_check) in self.policy.sealer.iter_replaced_checks() {
+            if Some(key_id) <= self.key_reports.agreement.get_sealing_key_id()
+                && (heartbeat.key_usages.iter()).any(|usage| usage.key_id == key_id)
+            {
+                let frame = Frame::ResealRequest {
+                    gateway: self.config.data_address,
+                    key_id,
+                    key_check,
+                };
+                self.ack_outbox.push_frame(route, &frame);
+            }
+        }
     }
 }

@@ -189,7 +189,7 @@ impl Controller {
 
     /// The key that seals new backups, which may not be the file's. It is absent in most key conflicts.
     pub fn get_sealing_key_id(&self) -> Option<KeyId> {
-        self.key_reports.agreement.get_sealing_key_id()
+        self.key_reports.agreement.get_active_key_id()
     }
 
     /// Takes an operator's word that `key` is the cluster's sealing key. Returns whether it now seals.

@@ -244,6 +244,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::RareLeases { data_address: address, endpoint_ids: &[0, 0, 0, 7] },
         Frame::SilentSockets { token, sockets: &[1, 2, 3] },
         Frame::Redirect { session_id, gateway: address },
+        Frame::ResealRequest { gateway: address, key_id: KeyId(2), key_check: 0x0102 },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -13,6 +13,7 @@ use super::cluster_status::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceE
 use super::error::ApiError;
 use super::problems::find_problems;
 use crate::config::SharedSettings;
+use crate::reports::ActiveKey;
 use crate::runtime::{Node, RequestError};
 
 pub(super) async fn get_cluster(
@@ -29,16 +30,19 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
             controller.get_gateways().to_vec(),
             control.reports.clone(),
             controller.get_key_reports(read_clock()).reports,
-            controller.get_settings().keys.sealing_key_id,
+            (
+                controller.get_settings().keys.sealing_key_id.0,
+                ActiveKey::from_controller(controller),
+            ),
             Vec::from_iter(controller.iter_endpoints(read_clock())),
         )
     });
-    let (reporter, gateways, mut reports, key_reports, sealing_key_id, endpoints) = copies.await?;
+    let (reporter, gateways, mut reports, key_reports, sealing_keys, endpoints) = copies.await?;
     // After a reload, this gateway's latest summary still has the old hash and key.
     let config = node.get_config();
     let settings = SharedSettings::new(&config);
     if let Some((_, summary)) = reports.summaries.get_mut(&reporter) {
-        summary.sealing_key_id = sealing_key_id.0;
+        (summary.sealing_key_id, summary.active_key) = sealing_keys;
         summary.settings_hash = settings.compute_hash();
         (reports.settings).insert(summary.settings_hash.clone(), Arc::new(settings));
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use pumice_gateway::FALLBACK_KEY_ID;
-use pumice_wire::{GatewayState, KeyId, ServiceId};
+use pumice_wire::{GatewayState, ServiceId};
 
 use self::descriptions::find_help;
 use super::cluster::collect_cluster;
@@ -41,8 +41,7 @@ pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Scrape,
     scrape.add_status(&status);
     scrape.add_gauge("cache_capacity_flows", [], config.cache.capacity as f64);
     scrape.add_cluster(&cluster);
-    let sealing_key_id = (node.control).call(|control| control.controller.get_sealing_key_id());
-    scrape.add_keys(&cluster, sealing_key_id.await?);
+    scrape.add_keys(&cluster);
     let service_bytes = (node.control)
         .call(|control| control.controller.get_service_bytes().clone())
         .await?;
@@ -153,12 +152,13 @@ impl Scrape {
         self.add_gauge("members_with_other_settings", [], differing_count as f64);
     }
 
-    /// `sealing_key_id` is absent if the gateway seals nothing. The gauge then has the file's key.
-    fn add_keys(&mut self, cluster: &ClusterStatus, sealing_key_id: Option<KeyId>) {
+    /// If the gateway seals nothing, the gauge `sealing_key_id` has the file's key.
+    fn add_keys(&mut self, cluster: &ClusterStatus) {
         let Some(own) = cluster.get_reporter_summary() else {
             return;
         };
-        let sealing_key_id = sealing_key_id.map_or(own.sealing_key_id, |id| id.0);
+        let sealing_key_id =
+            (own.active_key.get_id(own.sealing_key_id)).unwrap_or(own.sealing_key_id);
         self.add_gauge("sealing_key_id", [], sealing_key_id.into());
         // Endpoints choose the ids that they report, so only this gateway's keys get a series.
         let key_ids = own.key_ids.iter().chain([&FALLBACK_KEY_ID.0]);

@@ -300,6 +300,34 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the log names a former address as certain")]
+    fn known_issue_migration_outlives_a_kill_while_the_log_takes_no_file() {
+        let (parent, now) = (tempfile::tempdir().unwrap(), read_clock());
+        let [directory, volume] = ["link", "volume"].map(|name| parent.path().join(name));
+        std::fs::create_dir(&volume).unwrap();
+        std::os::unix::fs::symlink(&volume, &directory).unwrap();
+        let (mut writer, mut worker) = create_writer(&directory, now);
+        writer.buffer_events([create_event(FlowEventKind::Opened, 1)].into_iter());
+        assert!(writer.write_events(&mut worker, now));
+
+        // Nothing can be created below a dangling link, even by root.
+        let detached_volume = parent.path().join("detached");
+        std::fs::rename(&volume, &detached_volume).unwrap();
+        writer.buffer_events([create_event(FlowEventKind::Migrated, 2)].into_iter());
+        assert!(writer.write_events(&mut worker, now + FILE_DURATION));
+        assert_eq!(writer.failure_count, 1);
+        drop(writer);
+
+        let history = TupleHistory::load(&[detached_volume], PUBLIC_SOURCE.into()).unwrap();
+        let holder = &history.find_holders(Timestamp::now(), None, Duration::ZERO)[0];
+        let former_opener = FlowEnd::Underlay(([10, 1, 0, 1], 9).into());
+        assert!(
+            (holder.relation, holder.flow.opener) != (Relation::Held, former_opener),
+            "the log names a former address as certain"
+        );
+    }
+
+    #[test]
     fn slow_write_blocks_the_log_until_its_retry() {
         let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
         let (mut writer, mut worker) = create_writer(directory.path(), now);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Status;
 use crate::config::{NodeConfig, SharedSettings};
-use crate::reports::{GatewaySummary, MAX_REPORT_BYTES, Problem, ProblemKind, Report};
+use crate::reports::{ActiveKey, GatewaySummary, MAX_REPORT_BYTES, Problem, ProblemKind, Report};
 use crate::runtime::{ControlLoop, Node, RequestError};
 
 /// The most problems that fit in one report datagram.
@@ -23,9 +23,14 @@ pub(super) async fn build_summary(
         let keys = &control.controller.get_settings().keys;
         let skipped_count = keys.sealing_keys.len().saturating_sub(MAX_KEY_COUNT);
         let key_ids = keys.sealing_keys.keys().skip(skipped_count);
-        (keys.sealing_key_id.0, key_ids.map(|id| id.0).collect())
+        let active_key = ActiveKey::from_controller(&control.controller);
+        (
+            keys.sealing_key_id.0,
+            active_key,
+            key_ids.map(|id| id.0).collect(),
+        )
     });
-    let (sealing_key_id, key_ids) = keys.await?;
+    let (sealing_key_id, active_key, key_ids) = keys.await?;
     let get_rate = |name: &str| new.get_rate(old, name).round() as u64;
     let drop_names = (new.counters.keys())
         .filter(|name| name.starts_with("drop.") || name.ends_with(".receive_overflows"));
@@ -42,6 +47,7 @@ pub(super) async fn build_summary(
         drops_per_s: drop_names.map(|name| get_rate(name)).sum(),
         cpu_percent: (100.0 * (new.cpu_s - old.cpu_s) / new.get_interval_s(old)).round() as u64,
         sealing_key_id,
+        active_key,
         key_ids,
         settings_hash: String::new(),
         problems: node.control.call(find_key_problems).await?,

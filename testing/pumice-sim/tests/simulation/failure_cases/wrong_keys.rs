@@ -546,14 +546,14 @@ fn repeated_syn_replaces_a_backup_under_another_key_with_the_same_id() {
 }
 
 /// Opens a flow under a wrong key 1, corrects the file, and replaces the gateway.
-fn check_flow_under_replaced_key(is_flow_idle: bool) {
+fn check_flow_under_replaced_key(is_flow_idle: bool, reload_count: usize) {
     let mut cluster = TestCluster::new();
     set_keys(&mut cluster, &[11], 1);
     let [gateway] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
     set_keys(&mut cluster, &[10], 1);
-    // The second reload changes nothing, and must keep the replaced key.
-    (0..2).for_each(|_| reload_gateway(&mut cluster, gateway));
+    // A second reload changes nothing, and must keep the replaced key.
+    (0..reload_count).for_each(|_| reload_gateway(&mut cluster, gateway));
     cluster.run_for(EVERY_TIMEOUT);
     if !is_flow_idle {
         exchange_all(&mut cluster, &[flow]);
@@ -570,11 +570,16 @@ fn check_flow_under_replaced_key(is_flow_idle: bool) {
 
 #[test]
 fn flow_outlives_a_key_that_is_replaced_under_its_id() {
-    check_flow_under_replaced_key(false);
+    check_flow_under_replaced_key(false, 2);
+}
+
+#[test]
+fn idle_flow_outlives_a_key_that_is_replaced_under_its_id() {
+    check_flow_under_replaced_key(true, 2);
 }
 
 #[test]
 #[should_panic(expected = "the flow was lost with its key")]
-fn known_issue_idle_flow_outlives_a_key_that_is_replaced_under_its_id() {
-    check_flow_under_replaced_key(true);
+fn known_issue_flow_outlives_a_key_that_a_restart_replaces_under_its_id() {
+    check_flow_under_replaced_key(true, 0);
 }
