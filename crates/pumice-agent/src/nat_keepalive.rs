@@ -43,8 +43,12 @@ pub(crate) struct NatKeepalive {
     pub presence: NatPresence,
     /// The next flow index to probe, while a pass over the flows is in progress.
     pub probe_cursor: Option<u32>,
-    /// The flow that last received a full segment, until it is checked for a stall.
+    /// The flow that last received a full segment, until every download has been checked for a stall.
     pub download: Option<FlowId>,
+    /// The full segments since the last check for a stall.
+    pub segment_count: u16,
+    /// The full segments between two recent checks.
+    segment_rate: u16,
     /// The gateway's `lapse_counter` when the idle flows' holders were last checked there. While it is
     /// `None`, keepalives name those holders.
     pub lapse_counter: Option<u16>,
@@ -66,6 +70,8 @@ impl NatKeepalive {
         presence: NatPresence::Unknown,
         probe_cursor: None,
         download: None,
+        segment_count: 0,
+        segment_rate: 0,
         lapse_counter: None,
         address_hash: None,
         attempt_count: 0,
@@ -121,6 +127,16 @@ impl NatKeepalive {
         std::mem::take(&mut self.is_confirmed)
             && self.address_hash.is_some()
             && self.lapse_counter.is_some()
+    }
+
+    /// Ends an interval between checks for a stall, and returns `segment_rate`. A stall shortens one interval
+    /// and empties the next, so the former lowers the rate by at most an eighth, and the latter keeps it.
+    pub fn update_segment_rate(&mut self) -> u16 {
+        if self.segment_count > 0 {
+            self.segment_rate = std::mem::take(&mut self.segment_count)
+                .max(self.segment_rate - self.segment_rate.div_ceil(8));
+        }
+        self.segment_rate
     }
 
     pub fn is_awaiting_reply(&self) -> bool {

@@ -58,6 +58,8 @@ bitflags::bitflags! {
         const FLIGHT_LATE = 1 << 19;
         /// The peer's last segment has reported a gap.
         const GAP_REPORTED = 1 << 20;
+        /// A device has received a full segment, and has not yet checked the flow for a stall.
+        const DOWNLOADING = 1 << 24;
     }
 }
 
@@ -286,6 +288,15 @@ impl SequenceTracker {
     /// Whether the peer's last segment has reported a gap, less than `max_age` before `now`.
     pub fn has_recent_gap(&self, now: Instant, max_age: Duration) -> bool {
         self.flags.contains(Flags::GAP_REPORTED) && self.get_idle_time(now) < max_age
+    }
+
+    pub fn is_downloading(&self) -> bool {
+        self.flags.contains(Flags::DOWNLOADING)
+    }
+
+    #[inline]
+    pub fn set_downloading(&mut self, is_downloading: bool) {
+        self.flags.set(Flags::DOWNLOADING, is_downloading);
     }
 
     pub fn is_window_shrunk(&self) -> bool {

@@ -8,6 +8,7 @@
 
 mod alias;
 mod anycast;
+mod downloads;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -32,8 +33,6 @@ use crate::nat_keepalive::NatPresence;
 /// With the interval below, a host probes at most 25,600 flows a second.
 const PROBE_BATCH_LENGTH: u32 = 256;
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
-/// The interval between checks for a download that has stalled.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most holders that one keepalive names. A host with more probes its flows instead.
 const MAX_HOLDER_COUNT: usize = 256;
 /// More sends than ever precede an answer on a working path, except in a burst.
@@ -177,14 +176,11 @@ impl Agent {
         if nat.presence == NatPresence::Absent {
             return self.restart_nat_timer(now, host_index);
         }
-        if !nat.is_awaiting_reply() && nat.presence != NatPresence::Moved {
-            let is_downloading = self.check_download(now, host_index);
-            if !self.select_keepalive_gateway(now, host_index) {
-                if is_downloading {
-                    let nat = &mut self.hosts[host_index as usize].nat;
-                    nat.deadline = nat.deadline.min(now + STALL_TIMEOUT);
-                }
-                return;
+        if nat.presence != NatPresence::Moved {
+            let is_awaiting_reply = nat.is_awaiting_reply();
+            self.check_downloads(now, host_index);
+            if !is_awaiting_reply && !self.select_keepalive_gateway(now, host_index) {
+                return self.schedule_download_check(now, host_index);
             }
         }
         let selector = self.rng.random();
@@ -193,7 +189,8 @@ impl Agent {
             && self.hosts[host_index as usize].nat.try_skip_reply()
         {
             self.io.link.push_frame(target, &Frame::NatRefresh {});
-            return self.restart_nat_timer(now, host_index);
+            self.restart_nat_timer(now, host_index);
+            return self.schedule_download_check(now, host_index);
         }
         self.send_nat_keepalive(now, host_index, selector);
     }
@@ -264,38 +261,12 @@ impl Agent {
         holder_ids.iter().flat_map(encode).collect()
     }
 
-    /// Records that the device's flow at `index` has received a full segment. If its mapping changes
-    /// while a whole window is on its way, the device has nothing to send that would reveal it.
-    #[inline]
-    pub(super) fn watch_download(&mut self, now: Instant, index: u32) {
-        let (flow, host_index) = (&self.flows[index], self.flows[index].host_index);
-        let nat = &mut self.hosts[host_index as usize].nat;
-        if nat.deadline != Instant::MAX && nat.download.replace(flow.get_id(index)).is_none() {
-            nat.deadline = nat.deadline.min(now + STALL_TIMEOUT);
-            self.schedule_host(host_index);
-        }
-    }
-
     /// A peer that is paused for any time must not lose a flow that only its device's NAT makes send.
     pub(super) fn probe_path(&mut self, now: Instant, id: FlowId) {
         if (self.flows.get_by_id(id)).is_some_and(|flow| matches!(flow.phase, Phase::Established)) {
             self.flows[id.index].sequences.mark_probe_optional();
             self.probe_flow(now, id);
         }
-    }
-
-    /// Probes the watched download once it has paused. Returns whether it is still running.
-    fn check_download(&mut self, now: Instant, host_index: u32) -> bool {
-        let download = &mut self.hosts[host_index as usize].nat.download;
-        let has_paused = |id: &mut FlowId| {
-            (self.flows.get_by_id(*id))
-                .is_none_or(|flow| flow.sequences.get_idle_time(now) >= STALL_TIMEOUT / 2)
-        };
-        let (paused_id, is_running) = (download.take_if(has_paused), download.is_some());
-        if let Some(id) = paused_id.filter(|&id| !self.is_awaiting_answer(id)) {
-            self.probe_path(now, id);
-        }
-        is_running
     }
 
     /// Returns whether any flow is idle. Otherwise it sets the timer to when one will be.
@@ -364,7 +335,6 @@ impl Agent {
         let has_new_address = (nat.handle_reply(address_hash)).ok_or(DropReason::Unexpected)?;
         let has_moved = std::mem::replace(&mut nat.presence, presence) == NatPresence::Moved;
         let mut has_changed = has_new_address;
-        nat.download = None;
         self.record_gateway_heard_by_host(arrival, host_index, Evidence::None);
         let host = &mut self.hosts[host_index as usize];
         let (mut is_check_due, old_gateway) = (false, host.nat.gateway);
@@ -398,6 +368,7 @@ impl Agent {
             self.schedule_host(host_index);
         } else {
             self.restart_nat_timer(arrival.now, host_index);
+            self.schedule_download_check(arrival.now, host_index);
         }
         if has_changed && host_index == LOCAL_HOST {
             self.list_watch = None;
@@ -447,7 +418,10 @@ impl Agent {
         nat.deadline = now + PROBE_INTERVAL;
         match nat.probe_cursor {
             Some(_) => self.schedule_host(host_index),
-            None => self.restart_nat_timer(now, host_index),
+            None => {
+                self.restart_nat_timer(now, host_index);
+                self.schedule_download_check(now, host_index);
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 mod access;
 mod anycast;
 mod denials;
+mod downloads;
 mod probes;
 mod restarts;
 mod return_path;
