@@ -31,7 +31,8 @@ impl Agent {
         let nat = &self.hosts[host_index as usize].nat;
         host_index == LOCAL_HOST
             && self.config.anycast.is_none()
-            && nat.presence == NatPresence::Present
+            // After a restart, the first keepalive's reply can precede the report of the host's address.
+            && matches!(nat.presence, NatPresence::Present | NatPresence::Unknown)
             && nat.deadline != Instant::MAX
             && self.flows.active_count > 0
             && (self.list_watch).is_none_or(|watch| {

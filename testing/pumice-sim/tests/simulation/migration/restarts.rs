@@ -141,6 +141,24 @@ fn restarted_device_keeps_its_nat_mapping_open() {
 }
 
 #[test]
+fn restarted_device_watches_the_list_before_its_second_keepalive() {
+    for address_delay in [0, SECOND / 10, SECOND] {
+        let (mut cluster, [_, _]) = create_cluster();
+        let connection = open_inbound_flow(&mut cluster);
+        let mut device = Successor::start(&mut cluster, connection.opener, true, |_| {});
+        let mut sent = device.run_for(&mut cluster, address_delay);
+        let (now, private_address) = (device.read_clock(&cluster), ([192, 168, 0, 2], 7000));
+        device.agent.set_local_address(now, private_address.into());
+        sent.extend(device.run_for(&mut cluster, 2 * SECOND));
+        let mut frames = sent.iter().flat_map(Datagram::iter_frames);
+        assert!(
+            frames.any(|frame| matches!(frame, Frame::ListWatch { .. })),
+            "address_delay = {address_delay}"
+        );
+    }
+}
+
+#[test]
 fn restarted_backend_finds_the_only_gateway_that_passes_the_nat() {
     for kind in [NatKind::PortRestricted, NatKind::Symmetric] {
         let (mut cluster, _) = create_cluster::<40>();
