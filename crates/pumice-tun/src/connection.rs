@@ -167,6 +167,10 @@ pub(super) struct Connection {
     /// Whether the kernel's socket was sent a reset in TIME_WAIT.
     is_time_wait_reset: bool,
     unacknowledged_segment: Option<UnacknowledgedSegment>,
+    /// The segment with the peer's next expected byte, if the kernel has sent another since.
+    first_segment: Option<UnacknowledgedSegment>,
+    /// Whether the peer has reported that its next expected byte is missing.
+    is_gap_reported: bool,
 }
 
 impl Connection {
@@ -203,6 +207,8 @@ impl Connection {
             has_ack_timer: false,
             is_time_wait_reset: false,
             unacknowledged_segment: None,
+            first_segment: None,
+            is_gap_reported: false,
         }
     }
 
@@ -312,13 +318,18 @@ impl Connection {
         if header.get_end_sequence(payload.len()) != header.sequence
             && !(self.unacknowledged_segment.as_ref()).is_some_and(|segment| segment.is_pinned)
         {
-            self.unacknowledged_segment = Some(UnacknowledgedSegment {
+            let old_segment = self.unacknowledged_segment.replace(UnacknowledgedSegment {
                 sequence: header.sequence,
                 flags: header.flags,
                 urgent_pointer: header.urgent_pointer,
                 payload: payload.into(),
                 is_pinned: false,
             });
+            if let Some((segment, peer)) = old_segment.zip(self.peer_position)
+                && peer.receive_next - segment.sequence < segment.get_length()
+            {
+                self.first_segment = Some(segment);
+            }
         }
     }
 
@@ -375,11 +386,17 @@ impl Connection {
         self.remote_fin.record_segment(header, payload.len());
         self.local_fin.record_acknowledgment(header);
         let peer = Position::from_segment(header, payload.len());
+        self.is_gap_reported = (header.sack_blocks.iter())
+            .any(|block| block.start.is_after(header.acknowledgment))
+            || self.is_gap_reported
+                && (self.peer_position).is_some_and(|old| old.receive_next == peer.receive_next);
         let is_repeated = (self.peer_position.replace(peer) == Some(peer))
             & std::mem::replace(&mut self.is_kernel_silent, true);
-        self.unacknowledged_segment.take_if(|segment| {
-            !(segment.sequence + segment.get_length()).is_after(header.acknowledgment)
-        });
+        for segment in [&mut self.unacknowledged_segment, &mut self.first_segment] {
+            segment.take_if(|segment| {
+                !(segment.sequence + segment.get_length()).is_after(header.acknowledgment)
+            });
+        }
         self.write_to_kernel(header, payload, output);
         // Connection tracking takes the answers to the agent's probes, which it has not seen, for
         // retransmissions. After three it keeps the entry for only 300 s, unless the socket has sent.
@@ -502,10 +519,12 @@ impl Connection {
 
     /// A segment that the peer must answer. The last one sent acts as a tail loss probe: its SACK
     /// makes the kernel retransmit all that was lost before it. One that exceeds `limit` is resent in
-    /// parts, each after the peer has acknowledged the one before.
+    /// parts, each after the peer has acknowledged the one before. A reported gap comes first, since the
+    /// kernel repeats a lost retransmission only at a timeout that an outage may have raised.
     pub fn build_resend(&self, limit: u16) -> Option<(SegmentHeader, &[u8])> {
         let position = self.position?;
-        let segment = self.unacknowledged_segment.as_ref();
+        let segment = (self.first_segment.as_ref().filter(|_| self.is_gap_reported))
+            .or(self.unacknowledged_segment.as_ref());
         let (sequence, flags, payload) = match segment {
             Some(segment) => (segment.sequence, segment.flags, &*segment.payload),
             None => (self.peer_position?.receive_next - 1, TcpFlags::ACK, &[][..]),
@@ -613,9 +632,9 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "the resend repeats what the peer has")]
-    fn known_issue_tun_resend_fills_no_gap_before_the_kernels_last_segment() {
+    /// Sends segments of 100 bytes at 100, 200 and 300, and returns the start of the resend after an
+    /// ACK of `acknowledgment` that reports the bytes from `block_start` to 400.
+    fn find_resend_start(acknowledgment: u32, block_start: Option<u32>) -> u32 {
         let [source, destination] =
             [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 80)).into());
         let tuple = Tuple {
@@ -625,20 +644,38 @@ mod tests {
         let mut agent = Agent::new(AgentConfig::default(), [0; 32], 0, Instant::ZERO);
         let id = agent.open_flow(Instant::ZERO, tuple, 0).unwrap();
         let mut connection = Connection::new(id, tuple, Stage::Established, Handshake::default());
-        let [start, middle, end] = [100, 200, 300].map(SequenceNumber);
-        for sequence in [start, middle] {
+        let mut answer = build_header(SequenceNumber(1), SequenceNumber(100), TcpFlags::ACK);
+        connection.deliver_segment(&answer, &[], &mut Coalescer::default());
+        for sequence in [100, 200, 300].map(SequenceNumber) {
             connection.record_sent(
                 &build_header(sequence, SequenceNumber(1), TcpFlags::ACK),
                 &[7; 100],
             );
         }
-        let mut answer = build_header(SequenceNumber(1), start, TcpFlags::ACK);
-        answer.sack_blocks.push(SackBlock { start: middle, end });
-        connection.deliver_segment(&answer, &[], &mut Coalescer::default());
-        let (header, _) = connection.build_resend(1200).unwrap();
-        assert_eq!(
-            header.sequence, start,
-            "the resend repeats what the peer has"
-        );
+        answer.acknowledgment = SequenceNumber(acknowledgment);
+        let repeated_answer = answer.clone();
+        if let Some(start) = block_start.map(SequenceNumber) {
+            let end = SequenceNumber(400);
+            answer.sack_blocks.push(SackBlock { start, end });
+        }
+        // The peer's agent repeats an ACK without its SACK blocks.
+        for header in [answer, repeated_answer] {
+            connection.deliver_segment(&header, &[], &mut Coalescer::default());
+        }
+        connection.build_resend(1200).unwrap().0.sequence.0
+    }
+
+    #[test]
+    fn resend_fills_a_reported_gap_although_the_kernel_has_sent_more() {
+        assert_eq!(find_resend_start(100, None), 300);
+        assert_eq!(find_resend_start(100, Some(199)), 100);
+        assert_eq!(find_resend_start(200, None), 300);
+    }
+
+    #[test]
+    #[should_panic(expected = "the resend repeats what the peer has")]
+    fn known_issue_tun_resend_fills_no_gap_before_the_kernels_last_segment() {
+        let start = find_resend_start(200, Some(300));
+        assert_eq!(start, 200, "the resend repeats what the peer has");
     }
 }
