@@ -1,9 +1,16 @@
 //! What a worker reports for the flow log. `journal/flow-log.md` has the design.
 
-use pumice_wire::TcpFlags;
+use std::time::Duration;
+
+use pumice_wire::{Instant, SegmentHeader, TcpFlags, Tuple};
 
 use crate::Session;
-use crate::record::Side;
+use crate::record::{Record, Side};
+
+/// An older SYN-ACK is dropped, as after a pause of the process.
+const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(20);
+/// Further SYN-ACKs of one batch are dropped.
+const MAX_DEFERRAL_COUNT: usize = 1 << 16;
 
 /// One step in the life of a flow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,7 +24,7 @@ pub struct FlowEvent {
 /// The kinds of [`FlowEvent`]. Each may be reported several times, and by several gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlowEventKind {
-    /// The SYN-ACK is in the outbox. No flow is established without this event at some gateway.
+    /// The SYN-ACK is in the outbox, or deferred. No flow is established without this event at some gateway.
     Opened,
     /// The flow's backup was fetched from an endpoint.
     Recovered,
@@ -51,6 +58,9 @@ pub enum FlowLogMode {
     Disabled,
     /// It does, and the caller takes them in every turn, which bounds their number.
     Enabled,
+    /// It does, but the caller writes them in the background. A SYN-ACK is held until the caller has
+    /// confirmed the batch with its event.
+    Deferred,
     /// The log cannot be written. The worker forwards established flows, and opens no new one.
     /// It reports only migrations, without which the log would name a former address.
     Blocked,
@@ -60,13 +70,56 @@ pub enum FlowLogMode {
 pub(crate) struct FlowEvents {
     pub mode: FlowLogMode,
     pub pending: Vec<FlowEvent>,
+    /// Those of the batch that new events join, each with its time.
+    open_batch: Vec<(Instant, DeferredSegment)>,
+    /// Those whose events are being written.
+    closed_batch: Vec<(Instant, DeferredSegment)>,
+}
+
+/// A SYN-ACK, or a SYN to a plain server, whose flow's event is not written yet.
+pub(crate) enum DeferredSegment {
+    /// With the acceptor's backup.
+    Accept(Record, SegmentHeader, Vec<u8>),
+    Plain(Tuple, SegmentHeader),
 }
 
 impl FlowEvents {
+    pub fn set_mode(&mut self, mode: FlowLogMode) {
+        self.mode = mode;
+        if mode != FlowLogMode::Deferred {
+            (self.open_batch, self.closed_batch) = Default::default();
+        }
+    }
+
+    #[cold]
+    pub fn defer_segment(&mut self, now: Instant, segment: DeferredSegment) {
+        if self.open_batch.len() < MAX_DEFERRAL_COUNT {
+            self.open_batch.push((now, segment));
+        }
+    }
+
+    pub fn close_batch(&mut self) {
+        self.closed_batch.append(&mut self.open_batch);
+    }
+
+    pub fn take_closed_batch(
+        &mut self,
+        now: Instant,
+    ) -> impl Iterator<Item = DeferredSegment> + use<> {
+        (std::mem::take(&mut self.closed_batch).into_iter()).filter_map(move |(time, segment)| {
+            (now - time < MAX_DEFERRAL_DURATION).then_some(segment)
+        })
+    }
+
+    /// Whether every kind of event is reported.
+    #[inline]
+    pub fn is_enabled(&self) -> bool {
+        matches!(self.mode, FlowLogMode::Enabled | FlowLogMode::Deferred)
+    }
+
     #[inline]
     pub fn push(&mut self, kind: FlowEventKind, session: &Session) {
-        if self.mode == FlowLogMode::Enabled
-            || self.mode == FlowLogMode::Blocked && kind == FlowEventKind::Migrated
+        if self.is_enabled() || self.mode == FlowLogMode::Blocked && kind == FlowEventKind::Migrated
         {
             self.pending.push(FlowEvent {
                 kind,

@@ -15,6 +15,7 @@ use super::placement::Failure;
 use super::{ANYCAST_PATH_MTU, Turn};
 use crate::counters::REFUSAL_LABELS;
 use crate::directory::Endpoint;
+use crate::flow_events::DeferredSegment;
 use crate::record::{Record, Side};
 use crate::sealer::OpenError;
 use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
@@ -206,17 +207,51 @@ impl<'a> Turn<'a> {
         if self.state.flow_events.mode == FlowLogMode::Blocked {
             return Err(DropReason::FlowLogBlocked);
         }
+        if self.state.flow_events.mode == FlowLogMode::Deferred {
+            self.state.flow_events.push(FlowEventKind::Opened, session);
+            let segment = DeferredSegment::Accept(record, header, backup.0.to_vec());
+            self.state.flow_events.defer_segment(self.now, segment);
+            return Ok(());
+        }
         self.cache_session(session, FlowEventKind::Opened);
+        self.send_accept(&opener_route, &record, &header, backup);
+        Ok(())
+    }
+
+    /// Caches no session, since its flow may have ended or migrated meanwhile. The final ACK recovers it.
+    pub(super) fn send_deferred_segments(&mut self) {
+        for segment in self.state.flow_events.take_closed_batch(self.now) {
+            match segment {
+                DeferredSegment::Accept(record, header, backup) => {
+                    if let Some(route) = self.find_route(&record.session, Side::Opener) {
+                        self.send_accept(&route, &record, &header, Backup(&backup));
+                    }
+                }
+                DeferredSegment::Plain(tuple, header) => self.send_to_peer(tuple, &header),
+            }
+        }
+    }
+
+    #[inline]
+    fn send_accept(
+        &mut self,
+        opener_route: &Route<'_>,
+        record: &Record,
+        header: &SegmentHeader,
+        backup: Backup<'_>,
+    ) {
+        let session = &record.session;
+        let option = create_option(session, Side::Acceptor);
         let mut buffer = [0; MAX_SYN_LENGTH];
-        let packet = write_syn(&mut buffer, session.opener_tuple.reverse(), option, &header);
+        let packet = write_syn(&mut buffer, session.opener_tuple.reverse(), option, header);
         // No report counts an outside acceptor's backups, so their key may be about to retire.
         let (snapshot, mut backup_buffer) = (self.snapshot, [0; MAX_BACKUP_LENGTH]);
         let backup = (backup.parse().ok())
             .filter(|old| Some(old.key_id) < snapshot.key_agreement.get_sealing_key_id())
-            .and_then(|_| snapshot.seal_backup(&record, &mut backup_buffer))
+            .and_then(|_| snapshot.seal_backup(record, &mut backup_buffer))
             .unwrap_or(backup);
         self.send_frame(
-            &opener_route,
+            opener_route,
             &Frame::Accept {
                 nonce: record.nonce,
                 address_hash: match record.session.opener {
@@ -231,7 +266,6 @@ impl<'a> Turn<'a> {
         self.record_result(CONNECTED, session.opener_tuple, opener_route.address);
         (self.state.statistics)
             .update_backend(option.endpoint_id, |counts| counts.accept_count += 1);
-        Ok(())
     }
 
     /// Frees the SYN's slot without a round-trip sample, since the acceptor sends a receipt at any time

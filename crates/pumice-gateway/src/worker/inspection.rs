@@ -127,7 +127,17 @@ impl Worker {
 
     /// Starts, blocks or resumes the reporting of [`FlowEvent`]s.
     pub fn set_flow_log_mode(&mut self, mode: FlowLogMode) {
-        self.state.flow_events.mode = mode;
+        self.state.flow_events.set_mode(mode);
+    }
+
+    /// Ends a batch of [`FlowLogMode::Deferred`]. Call it after [`Self::drain_flow_events`].
+    pub fn close_flow_event_batch(&mut self) {
+        self.state.flow_events.close_batch();
+    }
+
+    /// Sends the SYN-ACKs of all closed batches, since their events are written.
+    pub fn confirm_flow_event_batches(&mut self, now: Instant) {
+        self.start_turn(now).send_deferred_segments();
     }
 
     /// Takes the events of this turn. A complete log writes them before the outbox is sent.

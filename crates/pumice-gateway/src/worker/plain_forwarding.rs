@@ -11,6 +11,7 @@ use pumice_wire::{
 use super::input::{Input, Sender};
 use super::{Turn, Worker};
 use crate::directory::Endpoint;
+use crate::flow_events::DeferredSegment;
 use crate::plain::{Arrival, HolderCache, LookupTable};
 use crate::record::Side;
 use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
@@ -307,7 +308,11 @@ impl<'a> Turn<'a> {
                 self.record_accepted_flow(endpoint, &packet.tuple.reverse());
             }
             self.log_plain_flow(FlowEventKind::Opened, endpoint, side, packet.tuple);
-            self.send_to_peer(packet.tuple, &header);
+            match self.state.flow_events.mode {
+                FlowLogMode::Deferred => (self.state.flow_events)
+                    .defer_segment(self.now, DeferredSegment::Plain(packet.tuple, header)),
+                _ => self.send_to_peer(packet.tuple, &header),
+            }
             if side == Side::Opener {
                 self.count_event(Event::SynForwarded);
                 return Ok(());
@@ -389,7 +394,7 @@ impl<'a> Turn<'a> {
         side: Side,
         tuple: Tuple,
     ) {
-        if self.state.flow_events.mode != FlowLogMode::Enabled {
+        if !self.state.flow_events.is_enabled() {
             return;
         }
         let ip: Option<IpAddr> = endpoint.credential.claims.get_address_for(tuple.source.ip);

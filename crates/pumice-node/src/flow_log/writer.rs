@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -22,8 +23,9 @@ pub(super) const FILE_DURATION: Duration = Duration::from_secs(3600);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A worker that waits for 2 s discards its turn, so with such writes in every turn it would forward nothing.
 const MAX_WRITE_DURATION: Duration = Duration::from_millis(1750);
-/// After a longer write, established flows have the worker to themselves for this long.
-const SLOW_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A background write that lasts this long blocks the log, which bounds the buffer.
+const BACKGROUND_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The most that a blocked log keeps for its retry: about 13,000 migrations.
 const MAX_KEPT_BYTES: usize = 4 << 20;
 
@@ -38,8 +40,20 @@ pub(crate) struct FlowLogWriter {
     migration_gap: Option<MigrationGap>,
     /// Present while the log is blocked.
     retry_time: Option<Instant>,
+    /// Whether the latest write took [`MAX_WRITE_DURATION`]. The next one then runs in the background.
+    is_slow: bool,
+    background_write: Option<BackgroundWrite>,
     pub(crate) record_count: u64,
     pub(crate) failure_count: u64,
+}
+
+/// A thread that has the open file, and writes the first `length` bytes of the buffer.
+struct BackgroundWrite {
+    /// Returns the result and the duration of the write.
+    thread: JoinHandle<(io::Result<OpenFile>, Duration)>,
+    start_time: Instant,
+    length: usize,
+    must_close_file: bool,
 }
 
 /// It is locked, so that retention does not delete it.
@@ -79,6 +93,8 @@ impl FlowLogWriter {
             buffer: Vec::new(),
             migration_gap: None,
             retry_time: None,
+            is_slow: false,
+            background_write: None,
             record_count: 0,
             failure_count: 0,
         }
@@ -89,9 +105,20 @@ impl FlowLogWriter {
         self.retry_time
     }
 
+    /// When [`Self::write_events`] must be called, even without events.
+    pub(crate) fn get_deadline(&self) -> Option<Instant> {
+        match self.background_write {
+            Some(_) => Some(read_clock() + BACKGROUND_POLL_INTERVAL),
+            None => self.retry_time,
+        }
+    }
+
     /// Closes the open file. The next record starts a new one.
     pub(crate) fn close_file(&mut self) {
         self.file = None;
+        if let Some(write) = &mut self.background_write {
+            write.must_close_file = true;
+        }
     }
 
     /// Writes the events of `worker`'s turn. Returns whether its outbox may be sent.
@@ -139,90 +166,166 @@ impl FlowLogWriter {
 
     /// Writes the buffer unless the log is blocked. Returns whether `worker`'s outbox may be sent.
     fn flush_buffer(&mut self, worker: &mut Worker, now: Instant, has_new_flow: bool) -> bool {
+        self.poll_background_write(worker, now);
         self.file.take_if(|open| {
             now - open.creation_time >= FILE_DURATION
                 || open.length >= self.retention.max_file_bytes
         });
-        if (self.retry_time).map_or(self.buffer.is_empty(), |time| now < time) {
+        if self.background_write.is_some()
+            || (self.retry_time).map_or(self.buffer.is_empty(), |time| now < time)
+        {
             return true;
         }
-        let result = self.write_buffer(now, self.config.sync && has_new_flow);
-        let directory = self.config.directory.display();
-        let duration = read_clock() - now;
-        if duration >= MAX_WRITE_DURATION {
-            self.failure_count += 1;
-            self.retry_time = Some(now + duration + SLOW_RETRY_INTERVAL);
-            worker.set_flow_log_mode(FlowLogMode::Blocked);
-            tracing::error!(%directory, ?duration, "the flow log is too slow; new connections are sent to other gateways");
-            return result.is_ok() || !has_new_flow;
-        }
-        match result {
-            Ok(()) => {
-                if self.retry_time.take().is_some() {
-                    worker.set_flow_log_mode(FlowLogMode::Enabled);
-                    tracing::info!(%directory, "flow log resumed");
-                }
-                true
+        if self.is_slow {
+            if let Err(error) = self.start_background_write(worker, now) {
+                self.block_log(worker, now, &error);
             }
-            Err(error) => {
-                self.failure_count += 1;
-                if self.retry_time.replace(now + RETRY_INTERVAL).is_none() {
-                    worker.set_flow_log_mode(FlowLogMode::Blocked);
-                    tracing::error!(%directory, %error, "cannot write the flow log; new connections are sent to other gateways");
-                }
-                !has_new_flow
-            }
+            return true;
         }
+        let (file, must_sync) = (self.file.take(), self.config.sync && has_new_flow);
+        let result = write_lines(
+            &self.config,
+            &self.retention,
+            file,
+            &self.buffer,
+            now,
+            must_sync,
+        );
+        let may_send = result.is_ok() || !has_new_flow;
+        self.finish_write(worker, now, (result, read_clock() - now), self.buffer.len());
+        may_send
     }
 
-    /// After an error the file is closed, since its last line may be incomplete.
-    fn write_buffer(&mut self, now: Instant, must_sync: bool) -> io::Result<()> {
-        let mut open = match self.file.take() {
-            Some(open) => open,
-            None => self.create_file(now)?,
-        };
-        open.file.write_all(&self.buffer)?;
-        // A check before the write would miss a deletion between the two.
-        if !open.is_at_path() {
-            tracing::warn!(path = %open.path.display(), "an open flow log file was moved or deleted");
-            open = self.create_file(now)?;
-            open.file.write_all(&self.buffer)?;
-        }
-        if must_sync {
-            open.file.sync_data()?;
-        }
-        open.length += self.buffer.len() as u64;
-        self.file = Some(open);
-        self.buffer.clear();
+    fn start_background_write(&mut self, worker: &mut Worker, now: Instant) -> io::Result<()> {
+        let (config, retention) = (self.config.clone(), self.retention.clone());
+        let (file, lines) = (self.file.take(), self.buffer.clone());
+        let thread = (std::thread::Builder::new().name("flow-log".into())).spawn(move || {
+            // A write without a sync would not show whether the disk is still slow.
+            let result = write_lines(&config, &retention, file, &lines, now, config.sync);
+            (result, read_clock() - now)
+        })?;
+        worker.close_flow_event_batch();
+        self.background_write = Some(BackgroundWrite {
+            thread,
+            start_time: now,
+            length: self.buffer.len(),
+            must_close_file: false,
+        });
         Ok(())
     }
 
-    fn create_file(&self, now: Instant) -> io::Result<OpenFile> {
-        self.retention.request_pass();
-        let directory = &self.config.directory;
-        // An operator may have moved the directory to an archive.
-        let is_directory_new = !directory.is_dir();
-        if is_directory_new {
-            create_directory(directory)?;
-        }
-        let path = directory.join(build_log_name(Timestamp::now()));
-        let file = (File::options().append(true).create_new(true).mode(0o640)).open(&path)?;
-        let open = OpenFile {
-            inode: file.metadata()?.ino(),
-            file,
-            path,
-            creation_time: now,
-            length: 0,
-        };
-        open.file.try_lock()?;
-        if self.config.sync {
-            File::open(directory)?.sync_all()?;
-            if is_directory_new {
-                File::open(directory.join(".."))?.sync_all()?;
+    fn poll_background_write(&mut self, worker: &mut Worker, now: Instant) {
+        if let Some(write) = (self.background_write).take_if(|write| write.thread.is_finished()) {
+            let outcome =
+                (write.thread.join()).unwrap_or_else(|payload| std::panic::resume_unwind(payload));
+            if outcome.0.is_ok() {
+                worker.confirm_flow_event_batches(now);
             }
+            self.finish_write(worker, now, outcome, write.length);
+            self.file.take_if(|_| write.must_close_file);
+        } else if let Some(write) = &self.background_write
+            && self.retry_time.is_none()
+            && now - write.start_time >= BACKGROUND_WRITE_TIMEOUT
+        {
+            self.block_log(worker, now, &io::ErrorKind::TimedOut.into());
         }
-        Ok(open)
     }
+
+    /// Sets `worker`'s mode by the `result` and `duration` of a write of the buffer's first `length` bytes.
+    fn finish_write(
+        &mut self,
+        worker: &mut Worker,
+        now: Instant,
+        (result, duration): (io::Result<OpenFile>, Duration),
+        length: usize,
+    ) {
+        let was_slow = std::mem::replace(&mut self.is_slow, duration >= MAX_WRITE_DURATION);
+        match result {
+            Ok(file) => self.file = Some(file),
+            Err(error) => return self.block_log(worker, now, &error),
+        }
+        self.buffer.drain(..length);
+        let (directory, was_blocked) = (
+            self.config.directory.display(),
+            self.retry_time.take().is_some(),
+        );
+        if self.is_slow && (was_blocked || !was_slow) {
+            self.failure_count += 1;
+            worker.set_flow_log_mode(FlowLogMode::Deferred);
+            tracing::warn!(%directory, ?duration, "the flow log is slow; new connections wait for their records");
+        } else if !self.is_slow && (was_blocked || was_slow) {
+            worker.set_flow_log_mode(FlowLogMode::Enabled);
+            tracing::info!(%directory, "flow log resumed");
+        }
+    }
+
+    fn block_log(&mut self, worker: &mut Worker, now: Instant, error: &io::Error) {
+        self.failure_count += 1;
+        if self.retry_time.replace(now + RETRY_INTERVAL).is_none() {
+            worker.set_flow_log_mode(FlowLogMode::Blocked);
+            let directory = self.config.directory.display();
+            tracing::error!(%directory, %error, "cannot write the flow log; new connections are sent to other gateways");
+        }
+    }
+}
+
+/// Appends `lines` to `file` or to a new one. After an error the file is closed, since its last line may be
+/// incomplete.
+fn write_lines(
+    config: &FlowLogConfig,
+    retention: &Retention,
+    file: Option<OpenFile>,
+    lines: &[u8],
+    now: Instant,
+    must_sync: bool,
+) -> io::Result<OpenFile> {
+    let mut open = match file {
+        Some(open) => open,
+        None => create_file(config, retention, now)?,
+    };
+    open.file.write_all(lines)?;
+    // A check before the write would miss a deletion between the two.
+    if !open.is_at_path() {
+        tracing::warn!(path = %open.path.display(), "an open flow log file was moved or deleted");
+        open = create_file(config, retention, now)?;
+        open.file.write_all(lines)?;
+    }
+    if must_sync {
+        open.file.sync_data()?;
+    }
+    open.length += lines.len() as u64;
+    Ok(open)
+}
+
+fn create_file(
+    config: &FlowLogConfig,
+    retention: &Retention,
+    now: Instant,
+) -> io::Result<OpenFile> {
+    retention.request_pass();
+    let directory = &config.directory;
+    // An operator may have moved the directory to an archive.
+    let is_directory_new = !directory.is_dir();
+    if is_directory_new {
+        create_directory(directory)?;
+    }
+    let path = directory.join(build_log_name(Timestamp::now()));
+    let file = (File::options().append(true).create_new(true).mode(0o640)).open(&path)?;
+    let open = OpenFile {
+        inode: file.metadata()?.ino(),
+        file,
+        path,
+        creation_time: now,
+        length: 0,
+    };
+    open.file.try_lock()?;
+    if config.sync {
+        File::open(directory)?.sync_all()?;
+        if is_directory_new {
+            File::open(directory.join(".."))?.sync_all()?;
+        }
+    }
+    Ok(open)
 }
 
 #[cfg(test)]
@@ -327,16 +430,57 @@ mod tests {
         );
     }
 
+    /// A write counts from the turn's time, so an early `now` makes it a slow one.
     #[test]
-    fn slow_write_blocks_the_log_until_its_retry() {
+    fn slow_log_stays_unblocked_and_is_written_in_the_background_until_a_write_is_fast() {
         let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
         let (mut writer, mut worker) = create_writer(directory.path(), now);
-        writer.buffer.extend(b"{}\n");
         std::thread::sleep(MAX_WRITE_DURATION);
+        writer.buffer.extend(b"1\n");
         assert!(writer.write_events(&mut worker, now));
-        let retry_time = writer.get_retry_time().expect("the log is not blocked");
-        assert!(retry_time >= now + MAX_WRITE_DURATION + SLOW_RETRY_INTERVAL);
-        assert!(writer.write_events(&mut worker, retry_time));
-        assert_eq!(writer.get_retry_time(), None);
+        assert!(writer.is_slow && writer.get_deadline().is_none());
+
+        let late_time = read_clock() + Duration::from_secs(600);
+        for (line, time, is_slow) in [(b"2\n", now, true), (b"3\n", late_time, false)] {
+            writer.buffer.extend(line);
+            assert!(writer.write_events(&mut worker, time));
+            assert!(writer.background_write.is_some());
+            while writer.get_deadline().is_some() {
+                std::thread::sleep(BACKGROUND_POLL_INTERVAL);
+                assert!(writer.write_events(&mut worker, time));
+                assert_eq!(writer.get_retry_time(), None);
+            }
+            assert_eq!(writer.is_slow, is_slow);
+        }
+        let path = &writer.file.as_ref().unwrap().path;
+        assert_eq!(std::fs::read(path).unwrap(), b"1\n2\n3\n");
+    }
+
+    #[test]
+    fn background_write_that_hangs_blocks_the_log_and_loses_no_line() {
+        let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
+        let (mut writer, mut worker) = create_writer(directory.path(), now);
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        writer.buffer.extend(b"1\n");
+        writer.background_write = Some(BackgroundWrite {
+            thread: std::thread::spawn(move || {
+                let error = receiver.recv().unwrap_err();
+                (Err(io::Error::other(error)), BACKGROUND_WRITE_TIMEOUT)
+            }),
+            start_time: now,
+            length: writer.buffer.len(),
+            must_close_file: false,
+        });
+        let mut time = now + BACKGROUND_WRITE_TIMEOUT;
+        assert!(writer.write_events(&mut worker, time));
+        assert!(writer.get_retry_time().is_some());
+        drop(sender);
+        while let Some(retry_time) = writer.get_retry_time() {
+            std::thread::sleep(BACKGROUND_POLL_INTERVAL);
+            time = retry_time;
+            assert!(writer.write_events(&mut worker, time));
+        }
+        let path = &writer.file.as_ref().unwrap().path;
+        assert_eq!(std::fs::read(path).unwrap(), b"1\n");
     }
 }

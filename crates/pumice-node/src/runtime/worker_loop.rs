@@ -156,7 +156,7 @@ impl WorkerLoop {
     fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; SOURCE_COUNT]> {
         let deadlines = [
             self.worker.get_deadline(),
-            self.get_flow_log_retry_time(),
+            self.flow_log.as_ref().and_then(FlowLogWriter::get_deadline),
             self.plain_queue.as_ref().map(PlainQueue::get_deadline),
             self.recoveries
                 .as_ref()

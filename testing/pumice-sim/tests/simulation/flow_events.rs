@@ -101,3 +101,45 @@ fn plain_client_behind_a_blocked_log_connects() {
     );
     assert!(!take_events(cluster, working, FlowEventKind::Opened).is_empty());
 }
+
+#[test]
+fn deferred_log_opens_a_flow_only_after_the_batch_with_its_event_is_confirmed() {
+    for is_plain in [false, true] {
+        let mut site = Site::new();
+        let ([gateway, other_gateway], cluster) = (site.gateways, &mut site.cluster);
+        cluster.kill(other_gateway);
+        let backend = cluster.add_backend(1);
+        let client = match is_plain {
+            true => site.peer,
+            false => cluster.add_client(2),
+        };
+        cluster.run_for(10 * SECOND);
+        set_log_mode(cluster, gateway, FlowLogMode::Deferred);
+        let update_batches = |cluster: &mut TestCluster, must_confirm| {
+            cluster.update_gateway(gateway, |gateway, now| {
+                for worker in &mut gateway.workers {
+                    if must_confirm {
+                        worker.confirm_flow_event_batches(now);
+                    }
+                    worker.close_flow_event_batch();
+                }
+            });
+        };
+        update_batches(cluster, false);
+        let opener = cluster.start_connect(client, 0, SERVICE);
+        // The first confirmation is of the batch before the SYN-ACK's.
+        for _ in 0..2 {
+            cluster.run_for(2 * SECOND);
+            assert!(!take_events(cluster, gateway, FlowEventKind::Opened).is_empty());
+            assert!(cluster.get_endpoint(backend).unwrap().flows.is_empty());
+            update_batches(cluster, true);
+        }
+        // A simulated worker sends at its next input. No retransmission passes, since its batch is unconfirmed.
+        cluster.run_for(5 * SECOND);
+        let acceptor = End {
+            process: backend,
+            index: 0,
+        };
+        cluster.exchange(opener, acceptor);
+    }
+}
