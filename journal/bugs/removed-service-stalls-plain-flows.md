@@ -4,9 +4,14 @@
 
 **Cause.** A gateway checks each plain segment against the current addresses.
 
-**Fix.** A reload in which a service loses one address and gains another is refused while a backend may hold its plain flows. A start keeps the former address. Keeping both failed: the next gateway then saw only a removal.
+**Fix.** A reload that removes, moves or renames an address is refused while a backend may hold plain flows on it. A start keeps the former address. After a move it keeps only that one, and after a removal it closes it to outside clients.
 
-**Open.** A removal alone is accepted, and stops those flows. Backends count flows by service and not by address. So a refusal would make one address of a busy service impossible to remove,
-and an address that was kept for its flows would never be released. Either needs a count for each address in the heartbeat, which was not built.
+Backends counted flows by service, so a refusal would have made one address of a busy service impossible to remove. A heartbeat now has a Bloom filter of the addresses in use. A false positive only refuses a reload.
 
-Tests: `service_with_plain_flows_moves_to_another_port_neither_by_a_reload_nor_by_restarts`, and `known_issue_removed_service_address_keeps_its_plain_flows` for the rest.
+**Not taken.** Keeping a removed address until its flows end would need no refusal, but the settings in force would differ from the file after a successful reload.
+
+**Cost.** 16 bytes in the heartbeat of a backend with plain clients, and a map update for each such flow's start and end; not measured. A reload that used to succeed is refused. Backends of the previous release count for every address of their service.
+
+**Open.** Removing an egress rule still stalls its flows, and no fix was tried. The same filter could carry the public addresses of outbound flows. A flow that opens between the last heartbeat and the reload is not seen either, unless the address was closed first.
+
+Tests: `service_with_plain_flows_moves_to_another_port_neither_by_a_reload_nor_by_restarts`, `service_address_with_plain_flows_is_removed_neither_by_a_reload_nor_by_restarts`, `address_without_plain_flows_can_leave_a_service_that_has_some`, and `known_issue_removed_egress_rule_keeps_its_plain_flows` for the rest.

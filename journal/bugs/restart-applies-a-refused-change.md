@@ -24,3 +24,4 @@ A gateway without `peers` is ready at once, and serves by its own file until a p
 
 Tests: the module `changed_restart`, in which `known_issue_gateways_that_all_restart_at_once_with_another_service_name_keep_plain_flows` is expected to fail, and
 `rolling_restart_with_changes_that_a_reload_refuses_keeps_the_flows_and_is_reported`.
+`known_issue_gateway_without_peers_and_with_another_service_name_keeps_plain_flows` is expected to fail too. No fix was tried: until the first contact, such a gateway cannot tell itself from a lone one.

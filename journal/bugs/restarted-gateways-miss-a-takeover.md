@@ -10,3 +10,4 @@ a nonce that was issued after that message proves the order. The gateway drops a
 **Cost.** Up to 32 more datagrams at a start. They are not repeated, so a loss leaves the reset late, as does a restart of all gateways at once.
 
 Tests: `flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts`, `restarted_gateways_reset_no_flow_for_another_socket_at_a_silent_backends_address`.
+`known_issue_flow_is_reset_after_a_takeover_that_follows_a_restart_of_all_gateways_at_once` is expected to fail. No fix was tried: it needs the silent sockets in a file.

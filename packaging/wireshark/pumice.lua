@@ -281,6 +281,7 @@ local frames = {
         define_list(read_threshold),
         define_suffix(9, { define_hex("socket_identity", 8), define_integer("answering_gateway_count", 1) }),
         define_suffix(4, { define_integer("max_leased_count", 4) }),
+        define_suffix(16, { define_fixed("plain_addresses", 16, "bytes") }),
         define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {

@@ -1,23 +1,25 @@
 //! The encoding of an address plan: the service names, public pool, routes and egress rules of
 //! [`Settings`], on which live flows depend.
 
+use hashbrown::HashSet;
 use ipnet::IpNet;
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{InnerAddress, ParseError, ServiceId};
+use pumice_wire::{InnerAddress, ParseError};
 
 use crate::{EgressRule, OutsideRoute, Service, Settings};
 
 /// Encodes the plan of `settings`. The length does not depend on `has_plain_flows`.
 pub(crate) fn encode_plan(
     settings: &Settings,
-    has_plain_flows: impl Fn(ServiceId) -> bool,
+    has_plain_flows: impl Fn(&Service) -> bool,
 ) -> Vec<u8> {
     let ports = &settings.public_ports;
     let mut bytes = encode(&(*ports.start(), *ports.end()));
     bytes.extend(encode_list(&settings.public_addresses, encode));
     bytes.extend(encode_list(&settings.services, |service| {
-        let id = service.service_id;
-        encode(&(service.address, (id, has_plain_flows(id))))
+        let is_used = has_plain_flows(service);
+        let flags = (is_used, is_used && service.allowed_sources.is_some());
+        encode(&(service.address, (service.service_id, flags)))
     }));
     bytes.extend(encode_list(&settings.routes, |route| {
         [encode_prefix(&route.prefix), encode(&route.underlay)].concat()
@@ -44,16 +46,27 @@ pub(crate) fn compute_plan_digest(settings: &Settings) -> u64 {
     u64::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
 
-/// Returns `base` with the plan in `bytes`, and with only those services that may have plain flows.
-pub(crate) fn decode_plan(mut bytes: &[u8], base: &Settings) -> Result<Settings, ParseError> {
+/// Returns `base` with the plan in `bytes`, and the service addresses that may have plain flows. Such an
+/// address with `allowed_sources` gets an empty list.
+pub(crate) fn decode_plan(
+    mut bytes: &[u8],
+    base: &Settings,
+) -> Result<(Settings, HashSet<InnerAddress>), ParseError> {
     let (input, mut settings) = (&mut bytes, base.clone());
     settings.public_ports = u16::read(input)?..=u16::read(input)?;
     settings.public_addresses = read_list(input, |input| Field::read(input))?;
     let services = read_list(input, |input| {
-        let (address, (id, has_plain_flows)): (InnerAddress, (_, bool)) = Field::read(input)?;
-        Ok(has_plain_flows.then(|| Service::new_public(id, address)))
+        let (address, (id, (is_used, is_restricted))): (_, (_, (bool, bool))) = Field::read(input)?;
+        let service = Service {
+            allowed_sources: is_restricted.then(Vec::new),
+            ..Service::new_public(id, address)
+        };
+        Ok((service, is_used))
     })?;
-    settings.services = services.into_iter().flatten().collect();
+    let used_addresses = HashSet::from_iter(
+        (services.iter()).filter_map(|(service, is_used)| is_used.then_some(service.address)),
+    );
+    settings.services = Vec::from_iter(services.into_iter().map(|(service, _)| service));
     settings.routes = read_list(input, |input| {
         Ok(OutsideRoute {
             prefix: read_prefix(input)?,
@@ -69,7 +82,7 @@ pub(crate) fn decode_plan(mut bytes: &[u8], base: &Settings) -> Result<Settings,
             destinations: bool::read(input)?.then_some(read_list(input, read_prefix)?),
         })
     })?;
-    Ok(settings)
+    Ok((settings, used_addresses))
 }
 
 fn encode_list<T>(items: &[T], encode_item: impl Fn(&T) -> Vec<u8>) -> Vec<u8> {

@@ -137,7 +137,7 @@ pub enum SettingsError {
     )]
     ChangedClusterSecret,
     #[error(
-        "service address {0} cannot get another name while endpoint {1} may hold its plain flows; set `access = \"inside\"` and wait for the service's connections to end, or remove the address first, which breaks them"
+        "service address {0} cannot get another name while endpoint {1} may hold its plain flows; set `access = \"inside\"` and wait for the service's connections to end, or stop its backends"
     )]
     RenamedService(InnerAddress, EndpointId),
     #[error(
@@ -145,9 +145,13 @@ pub enum SettingsError {
     )]
     RenamedAtStart(InnerAddress),
     #[error(
-        "service address {0} may have plain flows, which a move would break; add the new address beside it, set `access = \"inside\"` on it, and remove it in a later reload, which ends those that remain"
+        "service address {0} may have plain flows, which a move would break; add the new address beside it, set `access = \"inside\"` on it, and remove it once they have ended"
     )]
     MovedService(InnerAddress),
+    #[error(
+        "service address {0} may have plain flows, which its removal would stall; set `access = \"inside\"` on it, and remove it once they have ended or their backends have restarted"
+    )]
+    RemovedService(InnerAddress),
     #[error(
         "addresses of {0} would get another `via`, whose server does not know the tuples of the former one's flows; change `public` to other addresses or ports in the same reload, or, if those flows have ended, first reload without any route that covers them"
     )]

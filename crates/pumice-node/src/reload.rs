@@ -195,6 +195,7 @@ fn replace_settings(
         SettingsError::Egress(_)
         | SettingsError::ChangedRoute(_)
         | SettingsError::MovedService(_)
+        | SettingsError::RemovedService(_)
         | SettingsError::RenamedService(..) => convert_settings_error(path, error),
         _ => create_key_error(error.to_string()),
     })

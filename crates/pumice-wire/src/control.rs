@@ -5,6 +5,8 @@ use core::time::Duration;
 
 use arrayvec::ArrayVec;
 
+#[cfg(feature = "std")]
+use crate::InnerAddress;
 use crate::codec::Suffix;
 use crate::{
     EndpointId, GroupMember, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary,
@@ -189,6 +191,38 @@ wire_struct! {
         pub answering_gateway_count: u8,
         /// The highest `leased_count` in those answers.
         pub max_leased_count: Suffix<u32>,
+        /// The service addresses of the sender's plain flows. It must be 0 if `max_leased_count` is.
+        pub plain_addresses: Suffix<AddressFilter>,
+    }
+}
+
+wire_struct! {
+    /// A Bloom filter of service addresses. The default is unknown, and may contain every address.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct AddressFilter {
+        bytes: [u8; 16],
+    }
+}
+
+#[cfg(feature = "std")]
+impl AddressFilter {
+    /// The filter of exactly `addresses`.
+    pub fn from_addresses(addresses: impl Iterator<Item = InnerAddress>) -> Self {
+        let bits = addresses.fold(1, |bits, address| bits | Self::compute_bits(address));
+        Self {
+            bytes: bits.to_be_bytes(),
+        }
+    }
+
+    /// False only if the filter was built without `address`.
+    pub fn may_contain(&self, address: InnerAddress) -> bool {
+        let bits = u128::from_be_bytes(self.bytes);
+        bits == 0 || Self::compute_bits(address) & !bits == 0
+    }
+
+    fn compute_bits(address: InnerAddress) -> u128 {
+        let hash_bytes = crate::hash_underlay_address(address.into()).to_be_bytes();
+        (hash_bytes.iter()).fold(0, |bits, byte| bits | 1 << (byte % 128))
     }
 }
 

@@ -213,16 +213,23 @@ impl Agent {
                     .complete_offer(now, &credential.claims, offer);
             }
         }
+        let thresholds = self.plain.thresholds.build_report(now);
+        let max_leased_count = registration.get_max_leased_count();
+        let plain_addresses = match thresholds.is_empty() || max_leased_count == 0 {
+            true => Default::default(),
+            false => self.plain.build_address_filter(),
+        };
         let heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
             offers,
             key_usages: self.key_usages.get_report(),
-            thresholds: self.plain.thresholds.build_report(now),
+            thresholds,
             suffix: Suffix(HeartbeatSuffix {
                 socket_identity: self.config.socket_identity,
                 answering_gateway_count: registration.count_answering_gateways(),
-                max_leased_count: Suffix(registration.get_max_leased_count()),
+                max_leased_count: Suffix(max_leased_count),
+                plain_addresses: Suffix(plain_addresses),
             }),
             ..registration.build_heartbeat(now)
         };

@@ -1,15 +1,15 @@
 //! The plain flows of an agent, by flow index and by outer tuple.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
 use hashbrown::HashTable;
 use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::{
-    InnerAddress, Instant, LinkToken, MacKey, PlainOffer, SessionId, SourceQuota, Tuple,
-    hash_tuple, mix_bits,
+    AddressFilter, InnerAddress, Instant, LinkToken, MacKey, PlainOffer, SessionId, SourceQuota,
+    Tuple, hash_tuple, mix_bits,
 };
 
 use super::cookies::MAX_COOKIE_AGE;
@@ -26,6 +26,8 @@ pub(crate) struct PlainTable {
     /// Absent for an outside endpoint, which has no plain peers.
     pub token: Option<LinkToken>,
     pub thresholds: Thresholds,
+    /// The number of inbound flows of each service address that has any.
+    address_counts: BTreeMap<InnerAddress, usize>,
     pub cookies: CookieJar,
     /// The cookies that have opened a flow, for at least as long as they are valid.
     pub spent_cookies: Tombstones,
@@ -48,6 +50,7 @@ impl PlainTable {
         Self {
             token,
             thresholds: Thresholds::default(),
+            address_counts: BTreeMap::new(),
             cookies: CookieJar::new(key),
             spent_cookies: Tombstones::new(MAX_COOKIE_AGE, key.compute_hash(&[0])),
             handshake_count: 0,
@@ -103,6 +106,8 @@ impl PlainTable {
     pub fn insert(&mut self, index: u32, flow: PlainFlow) {
         if let Some(threshold) = flow.record.threshold {
             self.thresholds.add_flow(threshold);
+            let address = flow.record.outer_tuple.source;
+            *self.address_counts.entry(address).or_default() += 1;
         }
         self.handshake_count += usize::from(flow.handshake.is_some());
         let length = self.flows.len().max(index as usize + 1);
@@ -128,8 +133,18 @@ impl PlainTable {
             .remove();
         if let Some(threshold) = flow.record.threshold {
             self.thresholds.remove_flow(threshold);
+            let address = flow.record.outer_tuple.source;
+            match self.address_counts.get_mut(&address) {
+                Some(count @ 2..) => *count -= 1,
+                _ => _ = self.address_counts.remove(&address),
+            }
         }
         Some(flow)
+    }
+
+    /// The service addresses of the inbound flows.
+    pub fn build_address_filter(&self) -> AddressFilter {
+        AddressFilter::from_addresses(self.address_counts.keys().copied())
     }
 
     pub fn finish_handshake(&mut self, index: u32) {

@@ -9,13 +9,24 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use ipnet::IpNet;
-use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
+use pumice_wire::{AddressFilter, EndpointId, InnerAddress, Instant, ServiceId};
 
 use super::Controller;
 use super::registry::Entry;
 use crate::plain::{HolderCache, check_egress_change, revert_rule_changes};
 use crate::policy::Policy;
-use crate::{OutsideRoute, Service, Settings, SettingsError};
+use crate::{Access, OutsideRoute, Service, Settings, SettingsError};
+
+/// For each service that may have plain flows, their backends and those backends' service addresses.
+pub(super) struct PlainHolders(BTreeMap<ServiceId, Vec<(EndpointId, AddressFilter)>>);
+
+impl PlainHolders {
+    /// A backend that may hold plain flows of the address of `service`.
+    pub fn find_holder(&self, service: &Service) -> Option<EndpointId> {
+        (self.0.get(&service.service_id)?.iter())
+            .find_map(|&(id, filter)| filter.may_contain(service.address).then_some(id))
+    }
+}
 
 impl Controller {
     /// Replaces the table of holders, with the one that the workers have been given.
@@ -26,9 +37,12 @@ impl Controller {
     /// How long to wait before [`Self::replace_settings`] with `settings`, so that the backends have
     /// reported the flows that exist now.
     pub fn get_reload_delay(&self, settings: &Settings) -> Duration {
-        let is_moved = self.config.holder_timeout.is_some()
-            && !list_moved_services(&self.policy.settings, settings).is_empty();
-        match is_moved || self.iter_renamed_services(settings).next().is_some() {
+        let ids = HashMap::<_, _>::from_iter(
+            (settings.services.iter()).map(|service| (service.address, service.service_id)),
+        );
+        let is_changed = (self.policy.settings.services.iter())
+            .any(|old| ids.get(&old.address) != Some(&old.service_id));
+        match is_changed && self.config.holder_timeout.is_some() {
             true => self.heartbeat_period * 5 / 4,
             false => Duration::ZERO,
         }
@@ -42,46 +56,38 @@ impl Controller {
         check_egress_change(&self.policy.settings, &policy.settings)?;
         check_route_change(&self.policy.settings, &policy.settings)?;
         let holders = self.find_plain_holders(now, policy);
-        if let Some(moved) = (list_moved_services(&self.policy.settings, &policy.settings).iter())
-            .find(|moved| holders.contains_key(&moved.service_id))
-        {
-            return Err(SettingsError::MovedService(moved.address));
+        for old in &self.policy.settings.services {
+            let new_id = policy.find_service(old.address).map(|new| new.service_id);
+            if new_id != Some(old.service_id)
+                && let Some(endpoint_id) = holders.find_holder(old)
+            {
+                let is_moved = (list_moved_services(&self.policy.settings, &policy.settings)
+                    .iter())
+                .any(|moved| moved.address == old.address);
+                return Err(match new_id {
+                    Some(_) => SettingsError::RenamedService(old.address, endpoint_id),
+                    None if is_moved => SettingsError::MovedService(old.address),
+                    None => SettingsError::RemovedService(old.address),
+                });
+            }
         }
-        (self.iter_renamed_services(&policy.settings))
-            .find_map(|(address, service_id)| Some((address, *holders.get(&service_id)?)))
-            .map_or(Ok(()), |(address, endpoint_id)| {
-                Err(SettingsError::RenamedService(address, endpoint_id))
-            })
+        Ok(())
     }
 
-    /// For each service that may have plain flows, one backend that `policy` lets hold them.
-    pub(super) fn find_plain_holders(
-        &self,
-        now: Instant,
-        policy: &Policy,
-    ) -> BTreeMap<ServiceId, EndpointId> {
+    /// The backends that may have plain flows, and that `policy` lets hold them.
+    pub(super) fn find_plain_holders(&self, now: Instant, policy: &Policy) -> PlainHolders {
         let holder_timeout = self.config.holder_timeout.unwrap_or_default();
-        (self.registry.entries.values())
-            .filter(|entry| {
-                entry.get_silence(now) < holder_timeout
-                    && !policy.is_credential_revoked(&entry.endpoint.credential)
-            })
-            .flat_map(|entry| iter_plain_services(entry).map(|id| (id, entry.endpoint.get_id())))
-            .collect()
-    }
-
-    /// The addresses that have another name in `settings`, with their current services. Only plain
-    /// flows depend on the name.
-    fn iter_renamed_services<'a>(
-        &'a self,
-        settings: &'a Settings,
-    ) -> impl Iterator<Item = (InnerAddress, ServiceId)> + 'a {
-        (settings.services.iter())
-            .filter(|_| self.config.holder_timeout.is_some())
-            .filter_map(|new| {
-                let service_id = self.policy.find_service(new.address)?.service_id;
-                (service_id != new.service_id).then_some((new.address, service_id))
-            })
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        for entry in (self.registry.entries.values()).filter(|entry| {
+            entry.get_silence(now) < holder_timeout
+                && !policy.is_credential_revoked(&entry.endpoint.credential)
+        }) {
+            for service_id in iter_plain_services(entry) {
+                let holder = (entry.endpoint.get_id(), entry.report.plain_addresses);
+                holders.entry(service_id).or_default().push(holder);
+            }
+        }
+        PlainHolders(holders)
     }
 
     /// Marks the endpoints that `policy` takes a service or egress address from.
@@ -117,7 +123,6 @@ impl Controller {
 }
 
 /// Each address of `old` that `new` lacks while its service gains another, with the values of that other.
-/// A removal alone is how an operator ends an address's plain flows.
 fn list_moved_services(old: &Settings, new: &Settings) -> Vec<Service> {
     let [old_addresses, new_addresses] = [old, new].map(|settings| {
         HashSet::<_>::from_iter(settings.services.iter().map(|service| service.address))
@@ -141,9 +146,10 @@ fn list_moved_services(old: &Settings, new: &Settings) -> Vec<Service> {
 }
 
 /// Gives `new` the values of `running` wherever a reload would be refused, and returns one such refusal.
-/// `running` has only the services that may have plain flows.
+/// `used_addresses` are its service addresses that may have plain flows.
 pub(super) fn revert_refused_changes(
     running: &Settings,
+    used_addresses: &HashSet<InnerAddress>,
     new: &mut Settings,
 ) -> Option<SettingsError> {
     let mut refusal = None;
@@ -153,6 +159,7 @@ pub(super) fn revert_refused_changes(
     for service in &mut new.services {
         if let Some(&id) =
             (running_ids.get(&service.address)).filter(|&&id| id != service.service_id)
+            && used_addresses.contains(&service.address)
         {
             if let Some(&balancing) = new.balancing.get(&service.service_id) {
                 new.balancing.entry(id).or_insert(balancing);
@@ -161,7 +168,8 @@ pub(super) fn revert_refused_changes(
             refusal = Some(SettingsError::RenamedAtStart(service.address));
         }
     }
-    let moved_services = list_moved_services(running, new);
+    let mut moved_services = list_moved_services(running, new);
+    moved_services.retain(|moved| used_addresses.contains(&moved.address));
     let moved_ids = HashSet::<_>::from_iter(moved_services.iter().map(|moved| moved.service_id));
     (new.services).retain(|service| {
         !moved_ids.contains(&service.service_id) || running_ids.contains_key(&service.address)
@@ -171,6 +179,16 @@ pub(super) fn revert_refused_changes(
         .map(|moved| SettingsError::MovedService(moved.address)))
     .or(refusal);
     new.services.extend(moved_services);
+    let new_addresses = HashSet::<_>::from_iter(new.services.iter().map(|service| service.address));
+    for removed in (running.services.iter()).filter(|old| {
+        used_addresses.contains(&old.address) && !new_addresses.contains(&old.address)
+    }) {
+        new.services.push(Service {
+            access: Access::Inside,
+            ..removed.clone()
+        });
+        refusal = Some(SettingsError::RemovedService(removed.address));
+    }
     if let Some(error) = revert_rule_changes(&running.egress_rules, &mut new.egress_rules) {
         refusal = Some(error.into());
     }

@@ -99,6 +99,7 @@ impl Controller {
                 socket_identity: heartbeat.suffix.0.socket_identity,
                 answering_gateway_count: heartbeat.suffix.0.answering_gateway_count,
                 max_leased_count: heartbeat.suffix.0.max_leased_count.0,
+                plain_addresses: heartbeat.suffix.0.plain_addresses.0,
                 cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
                 offers: heartbeat.offers.to_vec(),

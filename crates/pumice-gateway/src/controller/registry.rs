@@ -42,6 +42,7 @@ pub(super) struct Report {
     pub socket_identity: u64,
     pub answering_gateway_count: u8,
     pub max_leased_count: u32,
+    pub plain_addresses: pumice_wire::AddressFilter,
     pub cluster_keys: Option<KeySummary>,
     pub flow_count: u32,
     /// The offers as they were reported, with their counts.

@@ -214,9 +214,9 @@ impl Controller {
             || now < self.first_lease_end
             || self.visibility.has_partial_directory;
         let holders = self.find_plain_holders(now, &self.policy);
-        encode_plan(&self.policy.settings, |service_id| {
+        encode_plan(&self.policy.settings, |service| {
             self.config.holder_timeout.is_some()
-                && (is_directory_partial || holders.contains_key(&service_id))
+                && (is_directory_partial || holders.find_holder(service).is_some())
         })
     }
 
@@ -240,9 +240,9 @@ impl Controller {
     fn finish_plan_transfer(&mut self, now: Instant) -> Result<(), DropReason> {
         let check = &mut self.start_check;
         if let (Some(transfer), Some((own_settings, _))) = (check.transfer.take(), &check.own) {
-            let running = decode_plan(&transfer.bytes, own_settings)?;
+            let (running, used_addresses) = decode_plan(&transfer.bytes, own_settings)?;
             let mut settings = own_settings.clone();
-            let refusal = revert_refused_changes(&running, &mut settings);
+            let refusal = revert_refused_changes(&running, &used_addresses, &mut settings);
             check.reference = Some((transfer.peer_address, transfer.rank));
             self.apply_checked_settings(now, settings, refusal);
         }

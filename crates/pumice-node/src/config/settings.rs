@@ -127,6 +127,7 @@ pub(crate) fn convert_settings_error(path: &Path, error: SettingsError) -> Confi
     let key = match error {
         SettingsError::DuplicateService(_)
         | SettingsError::MovedService(_)
+        | SettingsError::RemovedService(_)
         | SettingsError::RenamedService(..) => "services",
         SettingsError::OutboundConnectionLimit => "outbound_limits.connections",
         SettingsError::Egress(_) => "egress",

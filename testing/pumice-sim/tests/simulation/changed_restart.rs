@@ -1,6 +1,6 @@
 //! Gateways that restart with a change that a reload would refuse.
 
-use pumice_gateway::{OutsideRoute, Settings};
+use pumice_gateway::{OutsideRoute, Service, Settings};
 use pumice_sim::{Connection, End, ProcessId, SECOND, SERVER, SERVICE};
 use pumice_wire::{InnerAddress, ServiceId};
 
@@ -200,6 +200,20 @@ fn known_issue_gateways_that_all_restart_at_once_with_another_service_name_keep_
     assert_request_arrives(&mut site, connection);
 }
 
+/// It is ready at once, and no running gateway has its address yet.
+#[test]
+#[should_panic(expected = "the request has not arrived")]
+fn known_issue_gateway_without_peers_and_with_another_service_name_keeps_plain_flows() {
+    let (mut site, connection) = create_inbound_site();
+    rename_service(&mut site.cluster.settings);
+    site.cluster.kill(site.gateways[0]);
+    site.cluster.update_membership();
+    site.cluster.has_membership = false;
+    site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+    site.cluster.run_for(5 * SECOND);
+    assert_request_arrives(&mut site, connection);
+}
+
 #[test]
 fn service_with_plain_flows_moves_to_another_port_neither_by_a_reload_nor_by_restarts() {
     let (mut site, connection) = create_inbound_site();
@@ -208,12 +222,54 @@ fn service_with_plain_flows_moves_to_another_port_neither_by_a_reload_nor_by_res
     assert_flow_outlasts_restarts(&mut site, connection);
 }
 
-/// A gateway knows no former addresses, so it neither forwards their segments nor resets them.
 #[test]
-#[should_panic(expected = "the request has not arrived")]
-fn known_issue_removed_service_address_keeps_its_plain_flows() {
+fn service_address_with_plain_flows_is_removed_neither_by_a_reload_nor_by_restarts() {
     let (mut site, connection) = create_inbound_site();
     site.cluster.settings.services.remove(0);
+    assert!(!reload_gateway(&mut site, 0) && !reload_gateway(&mut site, 1));
+    assert_request_arrives(&mut site, connection);
+    assert_flow_outlasts_restarts(&mut site, connection);
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(2 * SECOND);
+    assert!(site.cluster.get_flow(opener).error.is_some());
+    site.cluster.close(connection);
+    site.cluster.run_for(5 * SECOND);
     assert!(reload_gateway(&mut site, 0) && reload_gateway(&mut site, 1));
+}
+
+#[test]
+fn address_without_plain_flows_can_leave_a_service_that_has_some() {
+    let other_address = InnerAddress {
+        port: SERVICE.port + 1,
+        ..SERVICE
+    };
+    let mut site = Site::with_config(|cluster| {
+        let service_id = cluster.settings.services[0].service_id;
+        (cluster.settings.services).push(Service::new_public(service_id, other_address));
+    });
+    let ends = [site.peer, site.cluster.add_backend(1)];
+    let [connection, other] =
+        [SERVICE, other_address].map(|address| open_flow(&mut site, ends, address));
+    site.cluster.settings.services.pop();
+    assert!(!reload_gateway(&mut site, 0));
+    site.cluster.close(other);
+    site.cluster.run_for(5 * SECOND);
+    restart_gateway(&mut site, 0);
+    assert!(reload_gateway(&mut site, 1));
+    assert_eq!(count_refusals(&site), 0);
+    assert_request_arrives(&mut site, connection);
+}
+
+#[test]
+#[should_panic(expected = "the request has not arrived")]
+fn known_issue_removed_egress_rule_keeps_its_plain_flows() {
+    let mut site = Site::new();
+    let ends = [site.cluster.add_client(40), site.peer];
+    let server = site.get_server_address();
+    let connection = open_flow(&mut site, ends, server);
+    site.cluster.settings.egress_rules.clear();
+    // A refusal would keep the flow too.
+    reload_gateway(&mut site, 0);
+    reload_gateway(&mut site, 1);
     assert_request_arrives(&mut site, connection);
 }

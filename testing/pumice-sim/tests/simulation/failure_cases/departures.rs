@@ -151,12 +151,26 @@ fn assert_reset_with_retired_key(is_gateway_restarted: bool) {
 
 #[test]
 fn flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts() {
+    assert_reset_after_restarts_and_takeover(false);
+}
+
+/// No running gateway knows the crashed backend's socket.
+#[test]
+#[should_panic(expected = "no reset after 2 s")]
+fn known_issue_flow_is_reset_after_a_takeover_that_follows_a_restart_of_all_gateways_at_once() {
+    assert_reset_after_restarts_and_takeover(true);
+}
+
+fn assert_reset_after_restarts_and_takeover(is_simultaneous: bool) {
     let mut cluster = TestCluster::new();
     let gateways: [_; 2] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
     let address = cluster.get_address(flow.acceptor.process);
     cluster.kill(flow.acceptor.process);
     cluster.run_for(5 * SECOND);
+    if is_simultaneous {
+        cluster.kill(gateways[1]);
+    }
     for gateway in gateways {
         cluster.restart_gateway(gateway);
         cluster.wait_until_ready();
