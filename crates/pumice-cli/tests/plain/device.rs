@@ -151,8 +151,8 @@ fn new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
         connection.unwrap().stream
     });
     let mut assert_flows = || {
-        // The XDP program follows a new route with a delay.
-        for _ in 0..15 {
+        // The XDP program follows a new route within 2 s.
+        for _ in 0..50 {
             for stream in &mut streams {
                 stream.write_all(b"?").unwrap();
                 let result = stream.read_exact(&mut [0]);
