@@ -213,6 +213,7 @@ impl Bridge {
             replayed_window_scale: connection.replayed_window_scale,
             added_timestamps: (connection.added_timestamps)
                 .map(|added| (added.option.value, added.option.echo)),
+            pinned_bytes: connection.get_pinned_bytes(),
         };
         let backup = Backup(self.agent.get_backup(id));
         let result = (self.state_file).write_flow(&mut connection.slot, record, backup, trailer);

@@ -9,7 +9,7 @@ use pumice_wire::{
 
 use super::added_timestamps::AddedTimestamps;
 use super::coalescer::Coalescer;
-use super::records::{Handshake, build_old_ack};
+use super::records::{Handshake, MAX_PINNED_BYTE_COUNT, PinnedBytes, build_old_ack};
 
 /// Linux's `TCP_MIN_SND_MSS` less the longest SACK option, rounded down.
 const MIN_SEGMENT_SIZE: usize = 16;
@@ -101,6 +101,8 @@ struct UnacknowledgedSegment {
     payload: Box<[u8]>,
     /// Whether no later segment replaces it, because the kernel may have discarded its first bytes.
     is_pinned: bool,
+    /// How many of its first bytes the kernel takes for delivered, if the bridge has acknowledged any.
+    discarded_length: u16,
 }
 
 impl UnacknowledgedSegment {
@@ -171,6 +173,11 @@ pub(super) struct Connection {
     first_segment: Option<UnacknowledgedSegment>,
     /// Whether the peer has reported that its next expected byte is missing.
     is_gap_reported: bool,
+    /// Whether the slot may have [`Self::get_pinned_bytes`], which must not outlast their ACK.
+    pub has_pinned_bytes: bool,
+    /// The peer's last ACK at a resend, and when to acknowledge a byte if the socket cannot be queried
+    /// and that ACK has not advanced.
+    pub blind_ack_timer: Option<(SequenceNumber, Instant)>,
 }
 
 impl Connection {
@@ -209,6 +216,8 @@ impl Connection {
             unacknowledged_segment: None,
             first_segment: None,
             is_gap_reported: false,
+            has_pinned_bytes: false,
+            blind_ack_timer: None,
         }
     }
 
@@ -315,22 +324,76 @@ impl Connection {
             header.acknowledgment - self.handshake.get_peer_syn().get_end() >= WRAP_FREE_LENGTH;
         self.local_fin.record_segment(header, payload.len());
         self.remote_fin.record_acknowledgment(header);
-        if header.get_end_sequence(payload.len()) != header.sequence
-            && !(self.unacknowledged_segment.as_ref()).is_some_and(|segment| segment.is_pinned)
-        {
-            let old_segment = self.unacknowledged_segment.replace(UnacknowledgedSegment {
-                sequence: header.sequence,
-                flags: header.flags,
-                urgent_pointer: header.urgent_pointer,
-                payload: payload.into(),
-                is_pinned: false,
-            });
-            if let Some((segment, peer)) = old_segment.zip(self.peer_position)
-                && peer.receive_next - segment.sequence < segment.get_length()
-            {
-                self.first_segment = Some(segment);
+        match &mut self.unacknowledged_segment {
+            _ if header.get_end_sequence(payload.len()) == header.sequence => {}
+            Some(segment) if segment.is_pinned => {
+                // Restored bytes alone would draw no ACK that restarts the kernel.
+                if segment.get_length() == u32::from(segment.discarded_length)
+                    && header.sequence == segment.sequence + segment.get_length()
+                {
+                    segment.payload = [&segment.payload, payload].concat().into();
+                    segment.flags = header.flags;
+                    segment.urgent_pointer = match header.urgent_pointer {
+                        0 => 0,
+                        pointer => pointer.saturating_add(segment.discarded_length),
+                    };
+                }
+            }
+            segment => {
+                let old_segment = segment.replace(UnacknowledgedSegment {
+                    sequence: header.sequence,
+                    flags: header.flags,
+                    urgent_pointer: header.urgent_pointer,
+                    payload: payload.into(),
+                    is_pinned: false,
+                    discarded_length: 0,
+                });
+                if let Some((segment, peer)) = old_segment.zip(self.peer_position)
+                    && peer.receive_next - segment.sequence < segment.get_length()
+                {
+                    self.first_segment = Some(segment);
+                }
             }
         }
+    }
+
+    /// The bytes that the kernel has discarded, unless a slot has no room for them.
+    pub fn get_pinned_bytes(&self) -> Option<PinnedBytes> {
+        let segment = self.unacknowledged_segment.as_ref()?;
+        let bytes = segment.payload.get(..segment.discarded_length.into())?;
+        (!bytes.is_empty()).then_some((segment.sequence.0, bytes.try_into().ok()?))
+    }
+
+    /// Makes resends start with the [`Self::get_pinned_bytes`] of an earlier process.
+    pub fn restore_pinned_bytes(&mut self, (sequence, bytes): PinnedBytes) {
+        self.has_pinned_bytes = !bytes.is_empty();
+        self.unacknowledged_segment = self.has_pinned_bytes.then(|| UnacknowledgedSegment {
+            sequence: SequenceNumber(sequence),
+            flags: TcpFlags::ACK,
+            urgent_pointer: 0,
+            payload: bytes[..].into(),
+            is_pinned: true,
+            discarded_length: bytes.len() as u16,
+        });
+    }
+
+    /// The peer's last ACK, if content is unacknowledged and the peer's window is open.
+    pub fn get_stalled_sequence(&self) -> Option<SequenceNumber> {
+        let segment = self.unacknowledged_segment.as_ref()?;
+        match self.peer_position {
+            _ if segment.discarded_length > 0 => Some(segment.sequence),
+            Some(peer) => (peer.window > 0).then_some(peer.receive_next),
+            None => (!self.is_socket_unlisted).then(|| self.handshake.get_own_syn().get_end()),
+        }
+    }
+
+    /// The kernel's `SND.UNA`, if the segment for resends starts at the peer's last ACK, and a slot has
+    /// room for another of its bytes.
+    pub fn infer_send_unacknowledged(&self) -> Option<SequenceNumber> {
+        let segment = self.unacknowledged_segment.as_ref()?;
+        (self.get_stalled_sequence() == Some(segment.sequence)
+            && usize::from(segment.discarded_length) < MAX_PINNED_BYTE_COUNT)
+            .then(|| segment.sequence + u32::from(segment.discarded_length))
     }
 
     /// Keeps the segment for resends until the peer acknowledges it, if it has the byte at `sequence`
@@ -344,10 +407,19 @@ impl Connection {
     }
 
     /// Acknowledges the byte at `sequence` to the kernel, after [`Self::try_pin_byte`].
-    pub fn acknowledge_pinned_byte(&self, sequence: SequenceNumber, output: &mut Coalescer) {
+    pub fn acknowledge_pinned_byte(&mut self, sequence: SequenceNumber, output: &mut Coalescer) {
+        if let Some(segment) = &mut self.unacknowledged_segment {
+            segment.discarded_length = (sequence + 1 - segment.sequence) as u16;
+            self.has_pinned_bytes = true;
+        }
+        self.write_ack(sequence + 1, output);
+    }
+
+    /// Writes a pure ACK with the peer's last window.
+    pub fn write_ack(&self, acknowledgment: SequenceNumber, output: &mut Coalescer) {
         let header = SegmentHeader {
             window: self.peer_position.map_or(1, |peer| peer.window),
-            ..build_header(self.get_sequences().1, sequence + 1, TcpFlags::ACK)
+            ..build_header(self.get_sequences().1, acknowledgment, TcpFlags::ACK)
         };
         self.write_to_kernel(&header, &[], output);
     }
@@ -394,8 +466,11 @@ impl Connection {
             & std::mem::replace(&mut self.is_kernel_silent, true);
         for segment in [&mut self.unacknowledged_segment, &mut self.first_segment] {
             segment.take_if(|segment| {
-                !(segment.sequence + segment.get_length()).is_after(header.acknowledgment)
-            });
+            !(segment.sequence + segment.get_length()).is_after(header.acknowledgment)
+                // A restarted peer's keepalive can acknowledge unsent data.
+                && (!segment.is_pinned
+                    || (self.position).is_some_and(|own| !header.acknowledgment.is_after(own.send_next)))
+        });
         }
         self.write_to_kernel(header, payload, output);
         // Connection tracking takes the answers to the agent's probes, which it has not seen, for

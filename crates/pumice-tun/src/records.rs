@@ -298,9 +298,15 @@ wire_struct! {
     }
 }
 
+/// The most pinned bytes in a slot. With Linux's default settings they cover an outage of 55 minutes.
+pub(super) const MAX_PINNED_BYTE_COUNT: usize = 64;
+
+/// The sequence number of the first byte, and the bytes.
+pub(super) type PinnedBytes = (u32, arrayvec::ArrayVec<u8, MAX_PINNED_BYTE_COUNT>);
+
 wire_struct! {
     /// The fields that a slot may lack. Zero bytes must encode the default of each.
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
     pub(super) struct FlowTrailer {
         pub syn_timestamp: Option<u32>,
         pub syn_ack_timestamp: Option<u32>,
@@ -313,5 +319,7 @@ wire_struct! {
         pub replayed_window_scale: Option<Option<u8>>,
         /// Whether the opener has had an answer to its final ACK, and so no longer repeats it.
         pub is_window_closed: bool,
+        /// Bytes that the peer may lack although the bridge has acknowledged them to the kernel.
+        pub pinned_bytes: Option<PinnedBytes>,
     }
 }

@@ -56,12 +56,16 @@ pub(super) fn check_sockets(
         let tuples: Vec<_> = checks.iter().map(|check| check.tuple).collect();
         let mut states = (diagnostics.find_sockets(&tuples))
             .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
+        let mut translated_ids = Vec::new();
         for (check, state) in checks.iter().zip(&mut states) {
             if *state == SocketState::Absent && check.needs_nat_lookup {
                 *state = match check.has_failed {
                     true => diagnostics.find_translated_connection(&check.tuple),
                     false => diagnostics.find_open_translated_connection(&check.tuple),
                 };
+                if check.is_unanswered && *state != SocketState::Absent {
+                    translated_ids.push(check.id);
+                }
             }
         }
         let (unanswered_ids, tuples): (Vec<_>, Vec<_>) = (checks.iter())
@@ -76,6 +80,9 @@ pub(super) fn check_sockets(
             }
             for (id, socket) in unanswered_ids.into_iter().zip(sockets) {
                 socket.inspect(|socket| bridge.keep_orphan(now, id, socket, packets));
+            }
+            for id in translated_ids {
+                bridge.keep_translated_socket(now, id, packets);
             }
         });
     }

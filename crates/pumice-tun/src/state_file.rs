@@ -293,18 +293,23 @@ mod tests {
 
     use super::super::records::{Handshake, KernelId, MAX_SAVED_GATEWAYS, SynFields};
     use super::*;
+    use crate::records::MAX_PINNED_BYTE_COUNT;
 
     const BACKUP: Backup<'_> = Backup(&[7; MAX_BACKUP_LENGTH]);
 
-    const TRAILER: FlowTrailer = FlowTrailer {
-        migration_key: Some(pumice_wire::Nonce(7)),
-        syn_timestamp: Some(8),
-        syn_ack_timestamp: Some(9),
-        has_delivered_data: true,
-        added_timestamps: Some((10, 11)),
-        replayed_window_scale: Some(Some(12)),
-        is_window_closed: true,
-    };
+    /// A trailer of the greatest length.
+    fn build_trailer() -> FlowTrailer {
+        FlowTrailer {
+            migration_key: Some(pumice_wire::Nonce(7)),
+            syn_timestamp: Some(8),
+            syn_ack_timestamp: Some(9),
+            has_delivered_data: true,
+            added_timestamps: Some((10, 11)),
+            replayed_window_scale: Some(Some(12)),
+            is_window_closed: true,
+            pinned_bytes: Some((13, [14; MAX_PINNED_BYTE_COUNT].into())),
+        }
+    }
 
     fn get_address() -> SocketAddr {
         "[2001:db8::1]:80".parse().unwrap()
@@ -355,7 +360,7 @@ mod tests {
             .unwrap();
         assert_eq!(file.read_identity(), Some(identity));
         for number in 0..flow_count {
-            file.write_flow(&mut None, build_flow(number), BACKUP, TRAILER)
+            file.write_flow(&mut None, build_flow(number), BACKUP, build_trailer())
                 .unwrap();
         }
         file
@@ -423,17 +428,21 @@ mod tests {
         drop(create_file(&path, 3));
         let intact = fs::read(&path).unwrap();
         let start = get_offset(FIRST_FLOW_SLOT + 1) as usize;
-        for offset in start..start + 12 + ((build_flow(1), BACKUP), TRAILER).get_length() {
+        for offset in start..start + 12 + ((build_flow(1), BACKUP), build_trailer()).get_length() {
             let mut damaged = intact.clone();
             damaged[offset] ^= 0x10;
             fs::write(&path, damaged).unwrap();
             assert_eq!(
-                read_session_numbers(&path, TRAILER),
+                read_session_numbers(&path, build_trailer()),
                 [0, 2],
                 "offset {offset}"
             );
             fs::write(&path, &intact[..offset]).unwrap();
-            assert_eq!(read_session_numbers(&path, TRAILER), [0], "length {offset}");
+            assert_eq!(
+                read_session_numbers(&path, build_trailer()),
+                [0],
+                "length {offset}"
+            );
         }
     }
 
@@ -444,9 +453,9 @@ mod tests {
         let mut flow = build_flow(1);
         flow.tuple.destination.ip = [192, 0, 2, 1].into();
         create_file(&path, 1)
-            .write_flow(&mut None, flow, BACKUP, TRAILER)
+            .write_flow(&mut None, flow, BACKUP, build_trailer())
             .unwrap();
-        assert_eq!(read_session_numbers(&path, TRAILER), [0]);
+        assert_eq!(read_session_numbers(&path, build_trailer()), [0]);
     }
 
     #[test]
@@ -456,7 +465,7 @@ mod tests {
         let mut file = create_file(&path, 1);
         for number in 1..100 {
             let mut slot = None;
-            file.write_flow(&mut slot, build_flow(number), BACKUP, TRAILER)
+            file.write_flow(&mut slot, build_flow(number), BACKUP, build_trailer())
                 .unwrap();
             file.clear_flow(slot.unwrap()).unwrap();
         }
@@ -470,7 +479,7 @@ mod tests {
         assert_eq!(file.read_cluster(), Some(cluster));
         drop(file);
         assert_eq!(fs::metadata(&path).unwrap().len(), 4 * SLOT_LENGTH as u64);
-        assert_eq!(read_session_numbers(&path, TRAILER), [0]);
+        assert_eq!(read_session_numbers(&path, build_trailer()), [0]);
     }
 
     #[test]
@@ -480,7 +489,7 @@ mod tests {
         drop(create_file(&target, 1));
         fs::set_permissions(&target, Permissions::from_mode(0o666)).unwrap();
         std::os::unix::fs::symlink("target", &link).unwrap();
-        assert_eq!(read_session_numbers(&link, TRAILER), [0]);
+        assert_eq!(read_session_numbers(&link, build_trailer()), [0]);
         assert_eq!(fs::metadata(&target).unwrap().mode() & 0o777, FILE_MODE);
         StateFile::open(&link).unwrap().delete().unwrap();
         assert!(link.is_symlink() && !target.exists());

@@ -1,12 +1,13 @@
 //! The data of closed sockets in an outage that lasts longer than Linux retransmits it.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
 use pumice_testbed::{expect_failure, wait_until};
 
 use crate::fixture::{Network, SERVER_PORT, SERVICE_IPV4, SERVICE_IPV6};
+use crate::host::open_translated_flows;
 use crate::restart::add_stateful_firewalls;
 use crate::streams::{build_payload, exchange_messages};
 
@@ -16,10 +17,14 @@ const ORPHAN_RETRY_COUNT: &str = "4";
 const OUTAGE_DURATION: Duration = Duration::from_secs(15);
 
 fn start_network() -> Option<Network> {
+    start_network_with(ORPHAN_RETRY_COUNT)
+}
+
+fn start_network_with(orphan_retry_count: &str) -> Option<Network> {
     let network = Network::start(&["nft", "ss"])?;
     add_stateful_firewalls(&network);
     for host in [&network.client, &network.backend] {
-        host.set_sysctl("net/ipv4/tcp_orphan_retries", ORPHAN_RETRY_COUNT);
+        host.set_sysctl("net/ipv4/tcp_orphan_retries", orphan_retry_count);
     }
     Some(network)
 }
@@ -65,6 +70,58 @@ fn closed_socket_keeps_its_data_for_longer_than_linux_would() {
     }
 }
 
+/// Writes from both ends' translated sockets in an outage, and calls `end_writer` for each.
+fn check_translated_writers(end_writer: fn(TcpStream) -> Option<TcpStream>, has_restart: bool) {
+    /// The first timeout after 12.6 s ends a closed socket, 3 s after the agent's first ACK.
+    const RETRY_COUNT: &str = "5";
+    let Some(network) = start_network_with(RETRY_COUNT) else {
+        return;
+    };
+    let (container, mut agents, pairs) = open_translated_flows(&network);
+    container.set_sysctl("net/ipv4/tcp_orphan_retries", RETRY_COUNT);
+    for host in [&network.client, &network.backend] {
+        // Shorter than the late intervals between retransmissions, like the default.
+        host.set_sysctl("net/netfilter/nf_conntrack_tcp_timeout_last_ack", "3");
+    }
+    network.router.set_sysctl("net/ipv4/ip_forward", "0");
+    let start_transfer = |(index, (client, server)): (usize, (TcpStream, TcpStream))| {
+        // The clients alternate between the host and the container.
+        let (mut writer, reader) = match index & 2 {
+            0 => (client, server),
+            _ => (server, client),
+        };
+        let message = build_payload(if index & 4 == 0 { 8 } else { 20_000 });
+        writer.write_all(&message).unwrap();
+        (end_writer(writer), reader, message)
+    };
+    let transfers: Vec<_> = pairs.into_iter().enumerate().map(start_transfer).collect();
+    std::thread::sleep(OUTAGE_DURATION);
+    if has_restart {
+        agents[0].restart(&network.client);
+        agents[1].restart(&network.backend);
+    }
+    network.router.enable_forwarding();
+    for (index, (_writer, reader, message)) in transfers.iter().enumerate() {
+        let result = read_message(reader).map(|received| received == *message);
+        assert_eq!(result, Ok(true), "flow {index} of {} bytes", message.len());
+    }
+}
+
+#[test]
+fn closed_socket_behind_the_hosts_nat_keeps_its_data() {
+    check_translated_writers(|_| None, false);
+}
+
+/// The agent cannot tell that these sockets are open, and acknowledges bytes to them too.
+#[test]
+fn open_socket_behind_the_hosts_nat_keeps_its_data_through_a_restart_late_in_an_outage() {
+    let shut_down = |writer: TcpStream| {
+        writer.shutdown(Shutdown::Write).unwrap();
+        Some(writer)
+    };
+    check_translated_writers(shut_down, true);
+}
+
 #[test]
 fn known_issue_closed_socket_keeps_its_data_while_no_agent_runs() {
     const MESSAGE: &str = "the response was lost";
@@ -82,6 +139,34 @@ fn known_issue_closed_socket_keeps_its_data_while_no_agent_runs() {
         network.backend.run("ss -Htn").is_empty()
     });
     agent.restart(&network.backend);
+    let result = read_message(&client);
+    expect_failure(MESSAGE, || {
+        assert_eq!(result, Ok(b"response".to_vec()), "{MESSAGE}")
+    });
+}
+
+#[test]
+fn known_issue_closed_socket_behind_the_hosts_nat_keeps_its_data_through_a_late_restart() {
+    const MESSAGE: &str = "the response was lost";
+    let Some(network) = start_network_with("5") else {
+        return;
+    };
+    let (_container, [_client_agent, mut agent], mut pairs) = open_translated_flows(&network);
+    let (client, mut server) = pairs.remove(0);
+    agent.process.kill();
+    server.write_all(b"response").unwrap();
+    // A process that another test is spawning can hold the descriptor, and delay the FIN of a close.
+    server.shutdown(Shutdown::Write).unwrap();
+    drop(server);
+    let list_closed_sockets = || network.backend.run("ss -Htno state fin-wait-1");
+    wait_until("the socket's next timeout will end it", || {
+        let text = list_closed_sockets();
+        text.is_empty() || text.contains(",5)") || text.contains(",6)")
+    });
+    agent.restart(&network.backend);
+    wait_until("the socket has ended", || list_closed_sockets().is_empty());
+    // The reset that answers it ends the read at once.
+    let _ = (&client).write_all(b"request");
     let result = read_message(&client);
     expect_failure(MESSAGE, || {
         assert_eq!(result, Ok(b"response".to_vec()), "{MESSAGE}")

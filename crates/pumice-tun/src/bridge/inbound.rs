@@ -51,7 +51,8 @@ impl Bridge {
                     Some(connection)
                         if is_plain
                             && connection.stage == Stage::Established
-                            && !connection.is_closing() =>
+                            && !connection.is_closing()
+                            && !connection.has_pinned_bytes =>
                     {
                         connection.deliver_segment(delivery.header, delivery.payload, output);
                         self.ack_timers.start_timer(now, connection);
@@ -156,6 +157,7 @@ impl Bridge {
         if let Some(connection) = self.connections.get_mut(id).filter(|_| is_deliverable) {
             connection.deliver_segment(header, payload, output);
             self.ack_timers.start_timer(now, connection);
+            self.release_pinned_bytes(now, id);
             self.check_close(now, id);
         }
     }

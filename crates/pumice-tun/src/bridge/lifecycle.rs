@@ -99,7 +99,7 @@ impl Bridge {
 
     /// Saves a flow whose slot is out of date. The flow needs its slot only after a restart, so it
     /// outlives a failure, and its checks repeat the write.
-    fn rewrite_flow(&mut self, now: Instant, id: FlowId) {
+    pub(super) fn rewrite_flow(&mut self, now: Instant, id: FlowId) {
         if !self.write_flow(id)
             && let Some(connection) = self.connections.get_mut(id)
         {

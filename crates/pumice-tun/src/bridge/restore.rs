@@ -53,6 +53,9 @@ fn restore_connection(
     connection.added_timestamps = trailer.added_timestamps.map(AddedTimestamps::restore);
     connection.replayed_window_scale = trailer.replayed_window_scale;
     connection.is_window_closed = trailer.is_window_closed;
+    if let Some(bytes) = trailer.pinned_bytes {
+        connection.restore_pinned_bytes(bytes);
+    }
     if stage == Stage::Completing {
         let (send_next, receive_next) = connection.get_sequences();
         agent.restore_sequences(id, send_next, receive_next);
