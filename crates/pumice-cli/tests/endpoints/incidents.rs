@@ -9,7 +9,7 @@ use pumice::Endpoint;
 use pumice_config::{ExistingFile, PortRange};
 use pumice_node::admin::ClusterStatus;
 use pumice_node::keys::{generate_keys, save_keys};
-use pumice_testbed::{FilterAction, LinkFilter, wait_for_value};
+use pumice_testbed::{FilterAction, LinkFilter, wait_for_value, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 
@@ -34,13 +34,16 @@ fn start_load(runtime: &Runtime, client: Endpoint) {
     });
 }
 
+fn fetch_status(fixture: &Fixture) -> ClusterStatus {
+    serde_json::from_slice(&run_command(fixture, 0, "status --json").stdout).unwrap()
+}
+
 #[track_caller]
 fn assert_diagnosis(fixture: &Fixture, kind: &str, subject: impl ToString) {
     let (start_time, subject) = (Instant::now(), subject.to_string());
     let problems = wait_for_value(kind, || {
         std::thread::sleep(Duration::from_millis(200));
-        let status: ClusterStatus =
-            serde_json::from_slice(&run_command(fixture, 0, "status --json").stdout).unwrap();
+        let status = fetch_status(fixture);
         (status
             .problems
             .iter()
@@ -189,6 +192,12 @@ fn wrong_key_file() {
             1.0,
         );
         fixture.cluster.kill_gateway(2).unwrap();
+        if has_other_secret {
+            // Until it leaves the membership, the killed process is reported as silent, by its data address.
+            wait_until("the killed gateway has left the cluster", || {
+                fetch_status(&fixture).gateways.len() == 2
+            });
+        }
         let config = fixture.cluster.get_gateway_config_mut(2);
         config.key_file = path.with_file_name("other-keys.toml");
         save_keys(&config.key_file, &keys, ExistingFile::Refuse).unwrap();
