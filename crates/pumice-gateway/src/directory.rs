@@ -48,6 +48,8 @@ pub(crate) struct Endpoint {
     pub overdue_at: AtomicInstant,
     /// Written by workers: until then, it counts as having a standing queue.
     pub saturated_until: AtomicInstant,
+    /// Written by workers: until then, its server counts as dropping SYNs.
+    pub dropping_until: AtomicInstant,
     /// Written by workers: until then, an outside opener needs a cookie.
     pub cookie_required_until: AtomicInstant,
     /// Written by workers: 1 above the highest counter seen in another incarnation's record.
@@ -75,6 +77,7 @@ impl Endpoint {
             lease_end: AtomicInstant::default(),
             overdue_at: AtomicInstant::default(),
             saturated_until: AtomicInstant::default(),
+            dropping_until: AtomicInstant::default(),
             cookie_required_until: AtomicInstant::default(),
             required_counter: AtomicU64::new(0),
             accepted_draws: Arc::default(),

@@ -210,6 +210,13 @@ impl Stream {
             .is_handshake_unvalidated(state.flows[self.index].id)
     }
 
+    /// See [`Stack::set_server_busy`](pumice_agent::Stack::set_server_busy).
+    pub(crate) fn set_server_busy(&self, is_busy: bool) {
+        let state = &mut *self.shared.state.lock();
+        (state.stack).set_server_busy(state.flows[self.index].id, is_busy);
+        state.wake_driver();
+    }
+
     /// Completes the handshake of a stream from a listener that defers it.
     pub(crate) async fn admit(&self) -> io::Result<()> {
         {

@@ -235,6 +235,27 @@ impl Agent {
         }
     }
 
+    /// Removes a flow whose `syn` the server has left unanswered, so that the gateway tries another
+    /// backend. If there is none, the opener is not refused.
+    pub(crate) fn reject_dropped_syn(&mut self, now: Instant, id: FlowId, syn: &SegmentHeader) {
+        let Some(session_id) = self.flows.get_by_id(id).map(|flow| flow.session_id) else {
+            return;
+        };
+        // A plain client that has returned a cookie is established, and repeats no SYN.
+        let handshake = (self.plain.get(id.index)).and_then(|flow| flow.handshake.as_ref());
+        if !self.endpoint_id.is_inside() || handshake.is_some_and(|state| state.syn_ack.is_some()) {
+            return self.reject_flow(now, id, syn, RejectReason::NotListening);
+        }
+        if let Some(target) = self.route_segment(now, id.index, false) {
+            let receipt = Frame::SynReceipt {
+                session_id,
+                is_dropped: true,
+            };
+            self.io.link.push_frame(target, &receipt);
+        }
+        self.reject_flow(now, id, syn, RejectReason::Overloaded);
+    }
+
     /// Removes a flow whose `syn` the transport has refused, so that the gateway tries another
     /// backend or refuses the opener.
     pub fn reject_flow(

@@ -169,8 +169,11 @@ impl Stack {
     /// tries another backend.
     pub fn abort(&mut self, now: Instant, id: FlowId) {
         if let Some(syn) = self.sockets.deferred_syns.remove(&id) {
-            self.agent
-                .reject_flow(now, id, &syn, pumice_wire::RejectReason::NotListening);
+            let reason = pumice_wire::RejectReason::NotListening;
+            match syn.is_server_busy {
+                true => self.agent.reject_dropped_syn(now, id, &syn.header),
+                false => self.agent.reject_flow(now, id, &syn.header, reason),
+            }
             return self.forget(id);
         }
         self.sockets.mark_dirty(id);
@@ -217,6 +220,15 @@ impl Stack {
                 !is_validated || self.agent.plain.get(id.index).is_some()
             }
             _ => false,
+        }
+    }
+
+    /// Sets whether the deferred flow `id` waits for a full accept queue. Its SYNs then do not count as
+    /// overload, and [`abort`](Self::abort) causes no refusal.
+    pub fn set_server_busy(&mut self, id: FlowId, is_busy: bool) {
+        if let Some(syn) = self.sockets.deferred_syns.get_mut(&id) {
+            syn.is_server_busy = is_busy;
+            self.sockets.mark_dirty(id);
         }
     }
 

@@ -70,6 +70,16 @@ enum PendingEvent {
     Failed(FlowError),
 }
 
+/// A SYN that is answered only once the application admits it.
+#[derive(Debug)]
+pub(super) struct DeferredSyn {
+    pub header: SegmentHeader,
+    /// Whether the application's server has left its own connection attempt unanswered.
+    pub is_server_busy: bool,
+    /// Whether the latest copy of the SYN has been reported as dropped.
+    is_reported: bool,
+}
+
 #[derive(Debug)]
 pub(super) struct Sockets {
     sockets: Vec<Option<Socket>>,
@@ -90,7 +100,7 @@ pub(super) struct Sockets {
     /// The local ports whose handshakes wait for the application.
     pub deferred_ports: Vec<u16>,
     /// The SYNs that have no answer until the application admits or aborts their flows.
-    pub deferred_syns: hashbrown::HashMap<FlowId, SegmentHeader>,
+    pub deferred_syns: hashbrown::HashMap<FlowId, DeferredSyn>,
     /// For each full receive buffer, the next segment. Linux repeats that only after a timeout, which
     /// doubles while the buffer is full, unless an acknowledgment of the whole segment restarts it.
     truncated_segments: hashbrown::HashMap<FlowId, (SegmentHeader, Box<[u8]>)>,
@@ -266,10 +276,21 @@ impl Sockets {
                 && let Some(socket) = self.get_mut(id)
             {
                 socket.is_announced = true;
-                self.deferred_syns.insert(id, delivery.header.clone());
+                let syn = DeferredSyn {
+                    header: delivery.header.clone(),
+                    is_server_busy: false,
+                    is_reported: false,
+                };
+                self.deferred_syns.insert(id, syn);
                 self.events.push_back((id, PendingEvent::Accepted));
             }
             return;
+        }
+        if delivery.header.flags.contains(pumice_wire::TcpFlags::SYN)
+            && let Some(syn) = self.deferred_syns.get_mut(&id)
+        {
+            syn.is_reported = false;
+            self.mark_dirty(id);
         }
         let budget = self.budget;
         let Some((socket, config)) = self.get_with_config(id) else {
@@ -461,8 +482,11 @@ impl Sockets {
                 .update_charge(&mut socket.buffer_charge, Some(&socket.connection));
             let config = &self.configs[usize::from(socket.is_ipv6)];
             if socket.connection.get_state() == State::SynReceived
-                && self.deferred_syns.contains_key(&id)
+                && let Some(syn) = self.deferred_syns.get_mut(&id)
             {
+                if syn.is_server_busy && !std::mem::replace(&mut syn.is_reported, true) {
+                    agent.report_dropped_syn(id);
+                }
                 continue;
             }
             socket.connection.set_throttled(self.is_throttled);

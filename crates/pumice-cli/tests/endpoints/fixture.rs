@@ -145,6 +145,11 @@ impl Server {
         TcpStream::connect(self.address).unwrap()
     }
 
+    /// Undoes the limit of [`Self::fill_accept_queue`].
+    pub fn restore_accept_queue(&self) {
+        socket2::SockRef::from(&self.listener).listen(128).unwrap();
+    }
+
     pub fn try_accept(&self) -> Option<TcpStream> {
         self.listener
             .accept()

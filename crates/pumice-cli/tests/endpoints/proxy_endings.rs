@@ -336,19 +336,53 @@ fn overdue_handshake_releases_a_server_whose_accept_queue_is_full() {
 fn late_final_ack_waits_for_a_full_accept_queue() {
     let (mut fixture, server) = (Fixture::start(1), Server::bind());
     let mut serve = fixture.spawn_serve(server.address, "");
-    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (mut connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
     let (runtime, opening, unused) = start_late_handshake(&fixture, &mut serve, &server);
-    let (_queued, later) = (server.fill_accept_queue(), connect_tcp(proxy).unwrap());
+    let _later = (server.fill_accept_queue(), connect_tcp(proxy).unwrap());
     wait_until("the proxy has reset the unused connection", || {
         unused.take_error().unwrap().is_some()
     });
+    // Nothing repeats the later SYN, so the next connection at the server is that of the stream.
+    connect.kill();
     let mut stream = run(&runtime, opening).unwrap().unwrap();
     // Longer than one attempt to connect.
     let read = async { tokio::time::timeout(Duration::from_secs(12), stream.read_u8()).await };
     assert!(run(&runtime, read).is_err(), "the stream was reset");
-    assert_eq!(read_until_reset(&later), b"");
     drop(server.accept());
     assert_reconnected(&runtime, &server, stream);
+}
+
+#[test]
+fn full_accept_queue_of_the_only_server_delays_clients_and_resets_none() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (_first, _queued) = (server.open_connection(proxy), server.fill_accept_queue());
+    let clients = [(); 12].map(|()| connect_tcp(proxy).unwrap());
+    // Longer than one attempt to connect.
+    std::thread::sleep(Duration::from_secs(15));
+    for client in &clients {
+        assert!(client.take_error().unwrap().is_none(), "a reset");
+    }
+    server.restore_accept_queue();
+    let mut accepted = Vec::new();
+    for mut client in clients {
+        client.set_nonblocking(true).unwrap();
+        wait_until("the client has a response", || {
+            if let Some(mut socket) = server.try_accept() {
+                // The proxy may have given up on this connection.
+                let _ = socket.write_all(&[7]);
+                accepted.push(socket);
+            }
+            match client.read(&mut [0]).map_err(|error| error.kind()) {
+                Err(std::io::ErrorKind::WouldBlock) => false,
+                result => {
+                    assert_eq!(result, Ok(1));
+                    true
+                }
+            }
+        });
+    }
 }
 
 #[test]

@@ -283,6 +283,7 @@ impl<'a> Turn<'a> {
         };
         if is_dropped {
             (acceptor.saturated_until).advance(self.now + AVOIDANCE_DURATION);
+            (acceptor.dropping_until).advance(self.now + AVOIDANCE_DURATION);
         }
         if let Some((_, acceptor_id)) = self.state.admission.remove_sent(session_id) {
             (self.state.scheduler).release_syn_slot(self.now, acceptor_id, self.now);

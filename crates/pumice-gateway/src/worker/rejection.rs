@@ -103,7 +103,12 @@ impl<'a> Turn<'a> {
                 is_validated,
             })
         });
-        if let Err(failure) = result {
+        // A full accept queue only delays the opener, which repeats its SYN.
+        let is_dropped = rejection.reason == RejectReason::Overloaded
+            && matches!(input.sender, Sender::Inside(backend) if self.now < backend.dropping_until.load());
+        if let Err(failure) = result
+            && !is_dropped
+        {
             self.report_failure(
                 input,
                 &opener_route,

@@ -22,6 +22,8 @@ use crate::{Endpoint, HostAddress, Listener, Stream};
 
 /// Long enough for the kernel to repeat a SYN three times when the server's backlog is full.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A server that takes longer to accept counts as busy. A gateway waits 2 s for the answer to a SYN.
+const BUSY_TIMEOUT: Duration = Duration::from_millis(250);
 /// The pause between two attempts to connect an established stream to the server.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 /// A handshake is overdue if its final ACK takes longer.
@@ -202,7 +204,7 @@ async fn carry_connection(
     overdue: Arc<OverdueHandshakes>,
 ) -> Result<(), ConnectionError> {
     let start_index = overdue.connection_count.load(Relaxed);
-    let mut connection = overdue.connect_server(&server).await?;
+    let mut connection = connect_before_handshake(&stream, &server, &overdue).await?;
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
     // After a pause of this process, the final ACK can precede the expired timer.
     if let Ok(result) = timeout_at(deadline, stream.admit()).await
@@ -224,6 +226,21 @@ async fn carry_connection(
     };
     let header = proxy_protocol.map_or(Vec::new(), |source| encode_proxy_header(&stream, source));
     relay_connection(socket, stream, header, record_response).await
+}
+
+/// Connects to `server` for the deferred `stream`. After a timeout, its opener is not refused.
+async fn connect_before_handshake(
+    stream: &Stream,
+    server: &HostAddress,
+    overdue: &OverdueHandshakes,
+) -> Result<ServerConnection, ConnectionError> {
+    let mut attempt = pin!(overdue.connect_server(server));
+    if let Ok(result) = timeout(BUSY_TIMEOUT, &mut attempt).await {
+        return result;
+    }
+    stream.set_server_busy(true);
+    (attempt.await)
+        .inspect_err(|error| stream.set_server_busy(error.cause.kind() == io::ErrorKind::TimedOut))
 }
 
 /// Waits for the final ACK of an opener that may be established. Returns the connection to `server`,
