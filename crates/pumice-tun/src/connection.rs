@@ -245,6 +245,13 @@ impl Connection {
             && self.local_fin != Fin::Acknowledged
     }
 
+    /// Whether the segment for resends ends the stream. The last one of a socket that has timed out also
+    /// starts at `SND.UNA`.
+    pub fn has_final_segment(&self) -> bool {
+        (self.unacknowledged_segment.as_ref())
+            .is_some_and(|segment| segment.flags.contains(TcpFlags::FIN))
+    }
+
     /// Takes the state of a restored connection from its socket, and returns `SND.UNA` if that shows it.
     pub fn restore_from_socket(&mut self, socket: &SocketInfo) -> Option<SequenceNumber> {
         self.is_socket_unlisted = false;

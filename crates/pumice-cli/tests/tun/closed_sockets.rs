@@ -70,6 +70,31 @@ fn closed_socket_keeps_its_data_for_longer_than_linux_would() {
     }
 }
 
+#[test]
+fn agent_delivers_the_last_segment_of_a_socket_that_has_timed_out() {
+    let Some(network) = start_network_with("1") else {
+        return;
+    };
+    let _agents = network.start_agents();
+    let (client, mut server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    exchange_messages(&client, &server);
+    wait_until("the client has acknowledged everything", || {
+        pumice_io::get_send_queue_length(&server).unwrap() == 0
+    });
+    network.router.set_sysctl("net/ipv4/ip_forward", "0");
+    // Too short for early ACKs to keep the socket.
+    server.write_all(b"1").unwrap();
+    server.shutdown(Shutdown::Write).unwrap();
+    drop(server);
+    wait_until("the socket has timed out", || {
+        network.backend.run("ss -Htn").is_empty()
+    });
+    // The agent checks the socket meanwhile.
+    std::thread::sleep(Duration::from_secs(4));
+    network.router.enable_forwarding();
+    assert_eq!(read_message(&client), Ok(b"1".to_vec()));
+}
+
 /// Writes from both ends' translated sockets in an outage, and calls `end_writer` for each.
 fn check_translated_writers(end_writer: fn(TcpStream) -> Option<TcpStream>, has_restart: bool) {
     /// The first timeout after 12.6 s ends a closed socket, 3 s after the agent's first ACK.

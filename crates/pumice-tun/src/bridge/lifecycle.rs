@@ -181,6 +181,16 @@ impl Bridge {
             // The connection has changed since the lookup, and has another check.
             _ if connection.check_time != Instant::MAX => return,
             Stage::Completing | Stage::Replaying => return self.retry_handshake(now, id, output),
+            // Resends complete the stream without a socket, or end at `user_timeout`.
+            Stage::Unconfirmed | Stage::Established
+                if state == SocketState::Absent
+                    && connection.pending_reset.is_none()
+                    && connection.has_final_segment()
+                    && self.agent.is_awaiting_answer(id)
+                    && now < deadline =>
+            {
+                OPEN_CHECK_INTERVAL
+            }
             // A socket that times out sends no reset, and that of one that was aborted while no agent ran
             // is lost. Either way the peer would wait for the rest of the stream.
             Stage::Unconfirmed | Stage::Established
