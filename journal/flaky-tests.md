@@ -65,3 +65,6 @@ At `c2fbd64`, `drained_backend_keeps_its_flows_and_gets_no_new_ones` failed once
 `late_final_ack_reconnects_to_a_server_that_has_sent_an_idle_timeout_message` failed twice under load, and was not traced. Besides the two causes that its bug's file names, its set-up did not wait for SIGSTOP to take effect, so the handshake could complete at once. It waits now.
 
 `library_backend_delivers_to_late_readers` hung once in four full runs, because [other tests' forks stalled its endpoints](bugs/forks-stall-the-endpoints-of-tests.md).
+
+`wrong_key_file` failed once under load, with a correct `silent_gateway` for the gateway that it had killed. That stays a member for 2.5 to 6.2 s, and is listed if it has sent a summary, for which it usually ran too briefly.
+With a pause of 1.5 to 2.6 s before the kill, 1 of 8 runs failed so. The test now starts the gateway with the other secret once the killed one has left, and passed 8 of 8 with those pauses.

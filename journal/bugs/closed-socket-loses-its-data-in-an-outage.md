@@ -23,9 +23,8 @@ A server wrote and closed at the start of an outage, with Linux's default settin
 | Raise `tcp_orphan_retries` | It changes every socket of the host. |
 
 **Cost.** A flow that resends has its socket checked within 26 s instead of 60 s, and while it is unanswered, once for each timeout and about seven times before each late one.
-A kill of the agent after such an ACK, and before the peer has the segment, loses that byte, so the flow is reset as it was before.
 
-**What remains.** The agent cannot look up a socket behind the host's NAT, and does not acknowledge a segment's last byte or FIN. Those sockets end as Linux's own do, and their peers are reset.
+**What remains.** [Sockets behind the host's NAT](translated-socket-loses-its-data-in-an-outage.md) needed another method, and can still lose their data at a restart.
 While no agent runs, nothing can answer the kernel, which has the only copy: `known_issue_closed_socket_keeps_its_data_while_no_agent_runs`.
 
 **Test.** `closed_socket_keeps_its_data_for_longer_than_linux_would`.
