@@ -12,8 +12,10 @@ Endpoints count their backups by id and check, and send it the matching ones in 
 
 **Cost.** One more datagram per heartbeat and replaced key, until the id is retired or the gateway restarts. Endpoints of earlier releases count it as malformed, and need a rotation instead. So does 1 pair of keys in 65,536, whose checks are equal.
 
-**What remains.** A gateway that stops before the reload takes the only copy of the key with it. If it has met no peer, it could not know that its file was wrong.
-If it has, it could move its backups to the fallback key, as one with a retired key does; that was not tried.
+**A correction by restart** still lost 20 of 20 idle flows on real processes. A gateway whose key differs from the cluster's now asks for that key's backups as soon as it knows, and reseals them under the fallback key.
+It does not while it has a standby secret, since the cluster may have retired the secret from which its fallback key derives.
 
-Tests: `flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_key_that_is_replaced_under_its_id`, `replaced_key_is_kept_only_if_it_was_activated`, the regression seeds,
-and `known_issue_flow_outlives_a_key_that_a_restart_replaces_under_its_id`.
+**What remains.** A gateway that stops before it has met a peer takes the only copy of the key with it. Until then it had the inputs of a last gateway with the right file.
+
+Tests: `flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_wrong_key_whose_gateway_has_met_a_peer`, `replaced_key_is_kept_only_if_it_was_activated`, the regression seeds,
+and `known_issue_flow_outlives_a_wrong_key_whose_gateway_stops_before_it_meets_a_peer`.

@@ -125,6 +125,11 @@ impl Sealer {
             .map(|(id, key)| (*id, u16::from_be_bytes(key.check)))
     }
 
+    /// The key check of this gateway's key `key_id`.
+    pub fn find_key_check(&self, key_id: KeyId) -> Option<u16> {
+        Some(u16::from_be_bytes(self.keys.get(&key_id)?.0.check))
+    }
+
     /// Opens a backup that one of the replaced keys has sealed.
     pub fn open_with_replaced_key(&self, contents: &BackupContents<'_>) -> Option<Record> {
         let mut keys = (self.replaced_keys.iter()).filter(|(id, _)| *id == contents.key_id);

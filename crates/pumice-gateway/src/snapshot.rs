@@ -35,6 +35,8 @@ pub(crate) enum KeyAgreement {
     Conflict {
         /// Whether it opens flows under [`FALLBACK_KEY_ID`].
         has_fallback: bool,
+        /// An id under which the cluster has another key. It moves its own key's backups to [`FALLBACK_KEY_ID`].
+        unshared_key_id: Option<KeyId>,
     },
     Shared {
         /// The newest activated key that the other gateways have too, or the fallback key if that is unknown.
@@ -52,10 +54,24 @@ impl KeyAgreement {
         }
     }
 
+    /// The key under which a holder's backup under `key_id` is resealed. A gateway that is behind in a
+    /// rotation must not move it to an older key, other than the fallback key if only that is shared.
+    pub fn get_resealing_key_id(&self, key_id: KeyId) -> Option<KeyId> {
+        match *self {
+            Self::Conflict {
+                has_fallback,
+                unshared_key_id,
+            } => (has_fallback || unshared_key_id == Some(key_id)).then_some(FALLBACK_KEY_ID),
+            Self::Shared { sealing_key_id, .. } => {
+                (key_id <= sealing_key_id).then_some(sealing_key_id)
+            }
+        }
+    }
+
     /// The key that seals new backups. Unlike [`Self::get_sealing_key_id`], it covers a conflict's fallback key.
     pub fn get_active_key_id(&self) -> Option<KeyId> {
         match *self {
-            Self::Conflict { has_fallback } => has_fallback.then_some(FALLBACK_KEY_ID),
+            Self::Conflict { has_fallback, .. } => has_fallback.then_some(FALLBACK_KEY_ID),
             Self::Shared { sealing_key_id, .. } => Some(sealing_key_id),
         }
     }

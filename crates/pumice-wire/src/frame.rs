@@ -409,8 +409,8 @@ frames! {
     SilentSockets = 64 { token: u64, sockets: &'a [u8] }
     /// Gateway to endpoint, ahead of an `Unreachable`: the peer at `gateway` reaches the session's holder.
     Redirect = 70 { session_id: SessionId, gateway: SocketAddr }
-    /// Gateway to inside endpoint: send `gateway` your backups that have `key_id` and `key_check`. A reload
-    /// has replaced that key, which no other gateway may have.
+    /// Gateway to inside endpoint: send `gateway` your backups that have `key_id` and `key_check`. That key
+    /// is not the cluster's, so no other gateway may have it.
     ResealRequest = 75 { gateway: SocketAddr, key_id: crate::KeyId, key_check: u16 }
 }
 

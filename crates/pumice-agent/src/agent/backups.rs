@@ -26,6 +26,8 @@ pub(super) struct Reseal {
     pub scan: Scan,
     /// The keys whose backups the pass sends, and their receiver.
     sealer: Option<(KeyFilter, SocketAddr)>,
+    /// The latest key that a gateway has asked for and that has backups here. Other gateways may lack it.
+    requested_key: Option<KeyFilter>,
     /// The oldest key of the latest ready gateway that announced its keys. Lower ones are retired.
     oldest_key_id: KeyId,
     /// The lowest key with which any gateway has recently sealed, and when it last said so.
@@ -143,7 +145,9 @@ impl Agent {
         let stored = &mut flow.backup;
         // A delayed frame must not bring back an earlier address, or a key that has been reported as unused.
         // During a rotation, a migration may come from a gateway that still seals with the old key.
-        // Key 0, which every gateway has, may replace a retired one.
+        // Key 0, which every gateway has, may replace a retired one, or one that a gateway has asked for.
+        let is_requested =
+            (self.reseal.requested_key.as_ref()).is_some_and(|key| stored.is_match(key));
         let is_key_in_use = contents.key_id >= self.reseal.lowest_sealing_key.0
             && contents.address_counter.is_after(flow.address_counter);
         if !is_key_in_use
@@ -151,7 +155,8 @@ impl Agent {
                 .get_intact(contents.session_id)
                 .and(stored.get_key_id())
                 .filter(|&key_id| {
-                    key_id >= self.reseal.oldest_key_id || contents.key_id != KeyId(0)
+                    key_id >= self.reseal.oldest_key_id && !is_requested
+                        || contents.key_id != KeyId(0)
                 })
                 > Some(contents.key_id)
             || flow.address_counter.is_after(contents.address_counter)
@@ -191,8 +196,20 @@ impl Agent {
         self.select_backups(now, KeyFilter::Ids(key_ids), ack.gateway.data_address);
     }
 
+    pub(super) fn handle_reseal_request(
+        &mut self,
+        now: Instant,
+        key: KeyFilter,
+        gateway: SocketAddr,
+    ) {
+        if self.key_usages.has_match(&key) {
+            self.reseal.requested_key = Some(key.clone());
+            self.select_backups(now, key, gateway);
+        }
+    }
+
     /// If a backup matches `filter`, starts a pass that sends those to `gateway`, or takes over the running one.
-    pub(super) fn select_backups(&mut self, now: Instant, filter: KeyFilter, gateway: SocketAddr) {
+    fn select_backups(&mut self, now: Instant, filter: KeyFilter, gateway: SocketAddr) {
         if self.key_usages.has_match(&filter) {
             self.reseal.sealer = Some((filter, gateway));
             self.reseal.scan.deadline.get_or_insert(now);

@@ -192,7 +192,7 @@ impl Agent {
                 key_check,
             } if self.endpoint_id.is_inside() => {
                 let filter = KeyFilter::for_key(key_id, key_check);
-                self.select_backups(arrival.now, filter, gateway);
+                self.handle_reseal_request(arrival.now, filter, gateway);
                 Ok(())
             }
             Frame::AddressChallenge {

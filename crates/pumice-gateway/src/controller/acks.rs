@@ -13,6 +13,7 @@ use super::Controller;
 use super::rivals::RivalStatus;
 use crate::Event;
 use crate::directory::Endpoint;
+use crate::snapshot::KeyAgreement;
 
 /// One incarnation at one underlay address.
 #[derive(Clone, Copy)]
@@ -144,10 +145,19 @@ impl Controller {
         });
     }
 
-    /// Asks the sender of `heartbeat` for its backups under replaced keys, which it reports only by id.
+    /// Asks the sender of `heartbeat` for its backups under keys that only this gateway may have. It reports
+    /// them only by id.
     fn request_reseals(&mut self, route: &Route<'_>, heartbeat: &Heartbeat) {
-        for (key_id, key_check) in self.policy.sealer.iter_replaced_checks() {
-            if Some(key_id) <= self.key_reports.agreement.get_sealing_key_id()
+        let (agreement, sealer) = (&self.key_reports.agreement, &self.policy.sealer);
+        let unshared_key = match *agreement {
+            KeyAgreement::Conflict {
+                unshared_key_id: Some(id),
+                ..
+            } => sealer.find_key_check(id).map(|check| (id, check)),
+            _ => None,
+        };
+        for (key_id, key_check) in sealer.iter_replaced_checks().chain(unshared_key) {
+            if agreement.get_resealing_key_id(key_id).is_some()
                 && (heartbeat.key_usages.iter()).any(|usage| usage.key_id == key_id)
             {
                 let frame = Frame::ResealRequest {

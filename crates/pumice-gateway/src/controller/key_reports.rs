@@ -443,10 +443,19 @@ impl Controller {
         let agreement = match reports.arbiter.conflict {
             // The fallback key needs a cluster secret that is still in use. An inside endpoint's lease
             // proves that only if this gateway has no `standby_secret`.
-            Some(conflict) => KeyAgreement::Conflict {
-                has_fallback: matches!(conflict, KeyConflict::Retired(_))
-                    && self.policy.settings.keys.standby_secret.is_none(),
-            },
+            Some(conflict) => {
+                let conflict =
+                    (self.policy.settings.keys.standby_secret.is_none()).then_some(conflict);
+                KeyAgreement::Conflict {
+                    has_fallback: matches!(conflict, Some(KeyConflict::Retired(_))),
+                    unshared_key_id: match conflict {
+                        Some(KeyConflict::Different(id)) => {
+                            (id <= self.policy.settings.keys.sealing_key_id).then_some(id)
+                        }
+                        _ => None,
+                    },
+                }
+            }
             None => KeyAgreement::Shared {
                 sealing_key_id: reports.get_announced_summary().sealing_key.key_id,
                 foreign_key_ids: (reports.received.values())

@@ -1,7 +1,8 @@
 //! Handles what endpoints say about a session: `Backup`, `Deny`, `TaggedDeny` and `Reseal`.
 
 use pumice_wire::{
-    Backup, BackupContents, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause, SessionId,
+    Backup, BackupContents, DenyReason, EndpointId, Frame, KeyId, MAX_BACKUP_LENGTH, ResetCause,
+    SessionId,
 };
 
 use super::Turn;
@@ -11,7 +12,6 @@ use crate::record::{Record, Side};
 use crate::recovery::{Generation, HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
 use crate::sealer::OpenError;
 use crate::session_cache::Usage;
-use crate::snapshot::KeyAgreement;
 use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
 /// What an endpoint has of a session.
@@ -260,26 +260,40 @@ impl<'a> Turn<'a> {
             return Err(DropReason::Unauthenticated);
         };
         let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
-        // A gateway that is behind in a rotation must not move a backup to an older key. One whose keys are
-        // retired moves it to the fallback key, which the others can open.
-        let agreement = &self.snapshot.key_agreement;
-        if Some(contents.key_id) > agreement.get_sealing_key_id()
-            && *agreement != (KeyAgreement::Conflict { has_fallback: true })
-        {
-            return Err(DropReason::UnknownKey);
-        }
+        let key_id = (self
+            .snapshot
+            .key_agreement
+            .get_resealing_key_id(contents.key_id))
+        .ok_or(DropReason::UnknownKey)?;
         let record = self.snapshot.open_backup(&contents)?;
         record
             .session
             .find_side(endpoint.get_locator())
             .ok_or(DropReason::RecordMismatch)?;
-        self.send_repair(endpoint, &record, Event::BackupResealed);
+        self.send_repair_under_key(endpoint, key_id, &record, Event::BackupResealed);
         Ok(())
     }
 
     fn send_repair(&mut self, holder: &'a Endpoint, record: &Record, event: Event) {
+        if let Some(key_id) = self.snapshot.key_agreement.get_active_key_id() {
+            self.send_repair_under_key(holder, key_id, record, event);
+        }
+    }
+
+    fn send_repair_under_key(
+        &mut self,
+        holder: &'a Endpoint,
+        key_id: KeyId,
+        record: &Record,
+        event: Event,
+    ) {
         let mut buffer = [0; MAX_BACKUP_LENGTH];
-        if let Some(backup) = self.snapshot.seal_backup(record, &mut buffer) {
+        if let Some(backup) = self
+            .snapshot
+            .policy
+            .sealer
+            .seal(key_id, record, &mut buffer)
+        {
             self.send_frame(&self.get_inside_route(holder), &Frame::Repair { backup });
             self.count_event(event);
         }

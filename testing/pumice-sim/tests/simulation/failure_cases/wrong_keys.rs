@@ -580,6 +580,42 @@ fn idle_flow_outlives_a_key_that_is_replaced_under_its_id() {
 
 #[test]
 #[should_panic(expected = "the flow was lost with its key")]
-fn known_issue_flow_outlives_a_key_that_a_restart_replaces_under_its_id() {
+fn known_issue_flow_outlives_a_wrong_key_whose_gateway_stops_before_it_meets_a_peer() {
     check_flow_under_replaced_key(true, 0);
+}
+
+#[test]
+fn idle_flow_outlives_a_wrong_key_whose_gateway_has_met_a_peer() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[10], 1);
+    let [older] = cluster.add_gateways();
+    cluster.run_for(10 * SECOND);
+    let [younger] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.run_for(EVERY_TIMEOUT);
+    let cuts =
+        [(younger, older), (older, younger)].map(|(left, right)| cluster.cut_link(left, right));
+    cluster.run_for(10 * SECOND);
+    set_keys(&mut cluster, &[10, 21], 2);
+    reload_gateway(&mut cluster, younger);
+    cluster.run_for(10 * SECOND);
+    set_keys(&mut cluster, &[10, 20], 2);
+    reload_gateway(&mut cluster, older);
+    for cut in cuts {
+        cluster.network.remove_rule(cut);
+    }
+    cluster.run_for(10 * SECOND);
+    assert!(get_cause(&cluster, younger).is_some());
+    assert_eq!(get_cause(&cluster, older), None);
+
+    cluster.kill(younger);
+    cluster.update_membership();
+    cluster.restart_gateway(older);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(EVERY_TIMEOUT);
+    let received = &cluster.get_flow(flow.acceptor).received;
+    assert!(
+        received.ends_with(b"request"),
+        "the flow was lost with its key"
+    );
 }
