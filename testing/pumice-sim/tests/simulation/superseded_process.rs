@@ -356,3 +356,38 @@ fn process_whose_clock_was_set_back_resets_its_predecessors_flows() {
 fn known_issue_process_whose_clock_was_set_back_resets_its_predecessors_flows_without_a_peer() {
     check_reset_after_clock_step(false);
 }
+
+/// Starts a successor whose wall clock is `clock_lag_millis` behind at a cold gateway. After another restart,
+/// that gateway hears the old process alone for 500 ms, and then both.
+fn check_succession_at_cold_gateway(clock_lag_millis: u64) {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let (old_process, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(old_process, true);
+    let gateway = cluster.restart_gateway(gateway);
+    cluster.wall_clock_millis -= clock_lag_millis;
+    let successor = cluster.add_backend(1);
+    cluster.run_for(10 * SECOND);
+    let flow = cluster.connect(device, SERVICE);
+    cluster.set_paused(successor, true);
+    cluster.restart_gateway(gateway);
+    cluster.set_paused(old_process, false);
+    cluster.run_for(SECOND / 2);
+    cluster.set_paused(successor, false);
+    cluster.run_for(10 * SECOND);
+    let state = cluster.update_stack(successor, |stack, _| stack.get_status().state);
+    assert_ne!(state, AgentState::Fenced, "the successor was fenced");
+    exchange_all(&mut cluster, &[flow]);
+}
+
+#[test]
+fn successor_displaces_an_old_process_that_a_cold_gateway_heard_first() {
+    check_succession_at_cold_gateway(0);
+}
+
+#[test]
+#[should_panic(expected = "the successor was fenced")]
+fn known_issue_successor_whose_clock_is_behind_displaces_a_leased_old_process() {
+    check_succession_at_cold_gateway(86_400_000);
+}
