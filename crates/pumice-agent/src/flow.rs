@@ -308,6 +308,12 @@ impl Flow {
         kind != SentKind::Unanswered
     }
 
+    /// Ends the wait if it is only for a window update, and not for a probe of the transport too. Returns
+    /// whether it was.
+    pub fn try_cancel_window_update(&mut self) -> bool {
+        !self.resend_timer.has_transport_probe() && self.sequences.try_cancel_window_update()
+    }
+
     /// If the transport's segment is to be cut to a loss probe, the offset of the probe in its payload.
     #[inline]
     pub fn take_loss_probe_offset(

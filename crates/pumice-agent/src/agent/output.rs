@@ -52,7 +52,14 @@ impl Agent {
             _ if is_syn => {}
             _ => match self.flows[id.index].take_loss_probe_offset(header, length) {
                 Some(offset) => self.send_loss_probe(now, id.index, header, payload, offset),
-                None => self.send_packet(now, id.index, header, payload),
+                None => {
+                    self.send_packet(now, id.index, header, payload);
+                    // Only now are the sequence numbers of a restored flow certain.
+                    let flow = &mut self.flows[id.index];
+                    if flow.sequences.is_probe(header, length) {
+                        flow.resend_timer.record_transport_probe();
+                    }
+                }
             },
         }
     }

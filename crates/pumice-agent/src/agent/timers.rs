@@ -139,7 +139,7 @@ impl Agent {
         let final_deadline = flow.get_final_deadline(self.config.user_timeout, self.grace_end);
         if final_deadline <= now && self.flows[index].sequences.try_cancel_optional_probe() {
             self.record_address_change(now, self.flows[index].host_index);
-        } else if final_deadline <= now && !self.flows[index].sequences.try_cancel_window_update() {
+        } else if final_deadline <= now && !self.flows[index].try_cancel_window_update() {
             let flow = &self.flows[index];
             let Phase::Ended { ending, .. } = flow.phase else {
                 return self.fail_flow(index, FlowError::TimedOut);

@@ -101,6 +101,8 @@ bitflags::bitflags! {
         const LAST_LONG = 16;
         /// The flow has followed a `Redirect` since its last timeout.
         const REDIRECTED = 32;
+        /// The wait includes a window probe or keepalive of the transport.
+        const TRANSPORT_PROBE = 128;
     }
 }
 
@@ -130,7 +132,8 @@ impl ResendTimer {
         *self = Self {
             wait_start: now,
             round_trip_micros: self.round_trip_micros,
-            samples: self.samples - (Samples::PAYLOAD_DUE | Samples::REDIRECTED),
+            samples: self.samples
+                - (Samples::PAYLOAD_DUE | Samples::REDIRECTED | Samples::TRANSPORT_PROBE),
             ..Self::default()
         };
         self.set_deadline(now + self.get_base_timeout());
@@ -289,6 +292,15 @@ impl ResendTimer {
         if self.contact_millis == 0 {
             (self.contact_millis, self.timeout_count) = (self.get_age_millis(now), 1);
         }
+    }
+
+    pub fn record_transport_probe(&mut self) {
+        self.samples.insert(Samples::TRANSPORT_PROBE);
+    }
+
+    /// Whether [`Self::record_transport_probe`] was called since the wait began.
+    pub fn has_transport_probe(&self) -> bool {
+        self.samples.contains(Samples::TRANSPORT_PROBE)
     }
 
     /// Makes the next timeout follow a segment that is sent at `now` without a backoff.

@@ -1,6 +1,7 @@
 //! A zero window that acknowledges nothing new, while data is in flight. It is either a late copy
 //! from before the window opened, or the answer of a peer that has shrunk its window.
 
+use pumice_agent::FlowError;
 use pumice_sim::{Connection, Datagram, FilterAction, ProcessId, SECOND, TestCluster};
 
 use crate::fixtures::{open_inbound_flow, transfer_all};
@@ -86,4 +87,31 @@ fn unanswered_window_update_ends_no_idle_flow() {
     cluster.network.remove_rule(rule);
     assert_eq!(cluster.get_flow(acceptor).error, None);
     cluster.exchange(acceptor, opener);
+}
+
+/// Both ends have stopped reading and are blocked. The acceptor dies, and the opener reads again after
+/// `read_delay`, so its window update precedes or follows its first unanswered window probe.
+#[test]
+fn window_update_does_not_postpone_the_timeout_of_a_window_probe() {
+    for read_delay in [0, 30 * SECOND] {
+        let (mut cluster, _, Connection { opener, acceptor }, _) = create_flow();
+        for end in [opener, acceptor] {
+            cluster.set_reading(end, false);
+            cluster.send(end, &vec![7; 16 << 20]);
+        }
+        cluster.run_for(3 * SECOND);
+        cluster.kill(acceptor.process);
+        let killed_at = cluster.now();
+        cluster.run_for(read_delay);
+        cluster.set_reading(opener, true);
+        // The next probe is due within 4 s, and `user_timeout` is 120 s.
+        cluster.run_for(killed_at + 119 * SECOND - cluster.now());
+        assert_eq!(cluster.get_flow(opener).error, None);
+        cluster.run_for(6 * SECOND);
+        assert_eq!(
+            cluster.get_flow(opener).error,
+            Some(FlowError::TimedOut),
+            "read_delay = {read_delay} µs"
+        );
+    }
 }
