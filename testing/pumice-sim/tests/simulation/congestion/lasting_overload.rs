@@ -54,7 +54,16 @@ fn create_burst(is_routed: bool, load_percent: u64) -> Storm {
 
 #[test]
 fn new_connections_give_way_to_the_recoveries_of_a_burst_at_shedding_gateways() {
-    let [alone, overloaded] = [0, 200].map(|percent| create_burst(true, percent).run_to_end());
+    check_burst_with_new_connections(true);
+}
+
+#[test]
+fn new_connections_give_way_to_the_recoveries_of_a_burst_of_steered_flows() {
+    check_burst_with_new_connections(false);
+}
+
+fn check_burst_with_new_connections(is_routed: bool) {
+    let [alone, overloaded] = [0, 200].map(|percent| create_burst(is_routed, percent).run_to_end());
     assert!(
         overloaded.broken_count == 0 && overloaded.max_stall < alone.max_stall * 4 / 3,
         "{alone:?} {overloaded:?}"
