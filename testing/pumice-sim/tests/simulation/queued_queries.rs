@@ -65,3 +65,40 @@ fn relays_for_a_silent_holder_end_after_its_return() {
     let is_relay = |_: &_, frame: &Frame<'_>| matches!(frame, Frame::Relay { .. });
     assert_eq!(count_frames(&cluster, is_relay), 0);
 }
+
+#[test]
+#[should_panic(expected = "the SYN was resent late")]
+fn known_issue_syn_that_is_queued_behind_lost_ones_is_resent_before_its_refusal_is_due() {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_config.min_horizon = get_full_size_horizon();
+    cluster.gateway_config.initial_query_window = 4;
+    cluster.add_gateways::<1>();
+    cluster.add_backend(1);
+    let devices = [(); 7].map(|()| cluster.add_device());
+    cluster.wait_until_ready();
+    (cluster.network).add_filter(FilterAction::Drop, |datagram| {
+        (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Syn { .. }))
+    });
+    // Each device leaves one lost SYN in the window, until one is queued.
+    let queued_device = devices.into_iter().find(|&device| {
+        cluster.try_start_connect(device, 0, SERVICE).unwrap();
+        cluster.run_for(SECOND * 24 / 100);
+        let is_queued = cluster.network.sent.iter().any(|(_, datagram)| {
+            (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Queued { .. }))
+        });
+        if !is_queued {
+            cluster.kill(device);
+        }
+        is_queued
+    });
+    let address = cluster.get_address(queued_device.unwrap());
+    cluster.network.sent.clear();
+    let delay = cluster.wait_until(|cluster| {
+        (cluster.network.sent.iter())
+            .any(|(_, datagram)| datagram.source == address && datagram.iter_packets().count() > 0)
+    });
+    assert!(
+        delay < SECOND,
+        "the SYN was resent late: delay = {delay} µs"
+    );
+}

@@ -391,3 +391,28 @@ fn successor_displaces_an_old_process_that_a_cold_gateway_heard_first() {
 fn known_issue_successor_whose_clock_is_behind_displaces_a_leased_old_process() {
     check_succession_at_cold_gateway(86_400_000);
 }
+
+/// The only gateway restarts long after a backend started with its wall clock set back, just before a
+/// flow of its predecessor sends.
+#[test]
+#[should_panic(expected = "the lost flow has no reset after 2 s")]
+fn known_issue_process_whose_clock_was_set_back_resets_its_predecessors_flows_at_a_new_gateway() {
+    let mut cluster = TestCluster::new();
+    let [mut gateway] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.kill(flow.acceptor.process);
+    gateway = cluster.restart_gateway(gateway);
+    cluster.wall_clock_millis -= 300_000;
+    cluster.add_backend(1);
+    for duration in [10 * SECOND, 400 * SECOND] {
+        cluster.run_for(duration);
+        cluster.kill(gateway);
+        cluster.run_for(10 * SECOND);
+        gateway = cluster.restart_gateway(gateway);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    let error = cluster.get_flow(flow.opener).error;
+    assert!(is_reset(&error), "the lost flow has no reset after 2 s");
+}

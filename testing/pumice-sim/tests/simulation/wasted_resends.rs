@@ -143,3 +143,47 @@ fn denial_is_relayed_to_a_peer_that_the_membership_still_lacks() {
     );
     assert!(cluster.now() - start < 2 * SECOND);
 }
+
+#[test]
+#[should_panic(expected = "the flow left the survivor")]
+fn known_issue_lost_segment_is_repeated_through_the_only_gateway_that_answered_a_search() {
+    let mut checked_count = 0;
+    for seed in 0..10 {
+        let mut cluster = TestCluster::with_seed(seed);
+        let gateways = cluster.add_gateways::<8>();
+        let connection = open_inbound_flow(&mut cluster);
+        cluster.run_for(SECOND);
+        let current = cluster.find_gateway(connection.opener).unwrap();
+        let survivor = gateways.into_iter().find(|&id| id != current).unwrap();
+        for victim in gateways.into_iter().filter(|&id| id != survivor) {
+            cluster.kill(victim);
+        }
+        let [device, gateway] =
+            [connection.opener.process, survivor].map(|id| cluster.get_address(id));
+        (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.source == device && datagram.iter_packets().count() > 0
+        });
+        cluster.network.sent.clear();
+        cluster.send(connection.opener, b"request");
+        cluster.run_for(5 * SECOND);
+        let answered_at = cluster.network.sent.iter().find_map(|(time, datagram)| {
+            (datagram.source == gateway && datagram.destination == device).then_some(*time)
+        });
+        let Some(answered_at) = answered_at else {
+            continue;
+        };
+        let mut times = list_segment_times(&cluster, connection.opener.process, survivor);
+        times.retain(|&(time, _)| time >= answered_at);
+        assert!(
+            times[0].1 && times[1].1,
+            "the flow left the survivor: seed {seed}: {times:?}"
+        );
+        // The survivor may be unable to forward, so the flow must still try others.
+        assert!(
+            times[2..4].iter().any(|time| !time.1),
+            "seed {seed}: {times:?}"
+        );
+        checked_count += 1;
+    }
+    assert!(checked_count >= 5, "checked_count = {checked_count}");
+}
