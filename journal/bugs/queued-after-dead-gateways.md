@@ -8,6 +8,6 @@
 
 **Cost.** In twelve simulated storms, packets for each flow rose by at most 5%. The longest stall moved by up to 0.3 floors either way, and in one storm from 3.6 to 4.8.
 
-**What remains.** The third run still takes 2.17 s. That flow loses two of its own datagrams, which P4 does not cover, and sends three resends to dead gateways, the last of them [needlessly](flow-leaves-the-gateway-that-a-search-found.md). So another change of timing can still fail the test, as 1 of these 8 sequences does.
+The third run had [another cause](flow-leaves-the-gateway-that-a-search-found.md).
 
 Test: `short_hold_after_dead_gateways_leaves_a_resend_within_p4`.

@@ -133,6 +133,11 @@ impl<T> Scheduler<T> {
         self.backlogs[class as usize].queued_count
     }
 
+    /// The queued requests of `class` that have been [`Overdue::Delayed`].
+    pub fn get_delayed_count(&self, class: Class) -> usize {
+        self.backlogs[class as usize].delayed_count
+    }
+
     /// Whether a request in the queue of `holder_id` has been [`Overdue::Delayed`].
     pub fn has_delayed(&self, holder_id: EndpointId, class: Class) -> bool {
         (self.holders.get(&holder_id))

@@ -122,6 +122,15 @@ impl Agent {
         if is_plain && timer.reason == WaitReason::Answer {
             timer.reason = WaitReason::Peer;
         }
+        // A move from the only gateway that has answered a search is a guess among those that may be dead.
+        if timer.take_search_result()
+            && (path, timer.reason) == (PathState::Heard, WaitReason::Answer)
+            && (gateways.get_list().iter()).all(|other| {
+                other.key == flow.gateway || !gateways.is_heard_after(other.key, wait_start)
+            })
+        {
+            return (TimeoutAction::Resend, path);
+        }
         (timer.select_action(now, path, is_tcp_prompt), path)
     }
 

@@ -101,6 +101,8 @@ bitflags::bitflags! {
         const LAST_LONG = 16;
         /// The flow has followed a `Redirect` since its last timeout.
         const REDIRECTED = 32;
+        /// The last resend followed the result of the wait's first search.
+        const SEARCH_ANSWERED = 64;
         /// The wait includes a window probe or keepalive of the transport.
         const TRANSPORT_PROBE = 128;
     }
@@ -133,7 +135,10 @@ impl ResendTimer {
             wait_start: now,
             round_trip_micros: self.round_trip_micros,
             samples: self.samples
-                - (Samples::PAYLOAD_DUE | Samples::REDIRECTED | Samples::TRANSPORT_PROBE),
+                - (Samples::PAYLOAD_DUE
+                    | Samples::REDIRECTED
+                    | Samples::SEARCH_ANSWERED
+                    | Samples::TRANSPORT_PROBE),
             ..Self::default()
         };
         self.set_deadline(now + self.get_base_timeout());
@@ -291,6 +296,7 @@ impl ResendTimer {
     pub fn handle_search_result(&mut self, now: Instant) {
         if self.contact_millis == 0 {
             (self.contact_millis, self.timeout_count) = (self.get_age_millis(now), 1);
+            self.samples.insert(Samples::SEARCH_ANSWERED);
         }
     }
 
@@ -301,6 +307,13 @@ impl ResendTimer {
     /// Whether [`Self::record_transport_probe`] was called since the wait began.
     pub fn has_transport_probe(&self) -> bool {
         self.samples.contains(Samples::TRANSPORT_PROBE)
+    }
+
+    /// Returns true at the first timeout after [`Self::handle_search_result`] has restarted the backoff.
+    pub fn take_search_result(&mut self) -> bool {
+        let is_answered = self.samples.contains(Samples::SEARCH_ANSWERED);
+        self.samples.remove(Samples::SEARCH_ANSWERED);
+        is_answered
     }
 
     /// Makes the next timeout follow a segment that is sent at `now` without a backoff.

@@ -15,8 +15,11 @@ use super::queries::{can_send_notice, get_reply_credit};
 use crate::directory::Endpoint;
 use crate::record::{PacketKey, Side};
 use crate::recovery::{ParkedPacket, Purpose, Source};
-use crate::scheduler::{Class, Entry, Overdue, SYN_TIMEOUT};
+use crate::scheduler::{Class, Entry, Overdue, QUEUED_NOTICE_DELAY, SYN_TIMEOUT};
 use crate::{DropReason, Event};
+
+/// Up to this many delayed SYNs wait for a lost or late answer, and not for an overload that ends in a refusal.
+const MAX_SHORT_SYN_QUEUE: usize = 4;
 
 /// About 25 MB, and a second of a worker's highest rate. Further SYNs are refused.
 const MAX_QUEUED_SYN_COUNT: usize = 1 << 16;
@@ -266,7 +269,9 @@ impl Turn<'_> {
             if self.state.outbox.len() >= max_outbox_length {
                 return;
             }
-            match self.state.scheduler.poll_overdue(self.now) {
+            let scheduler = &mut self.state.scheduler;
+            let is_syn_queue_short = scheduler.get_delayed_count(Class::Syn) < MAX_SHORT_SYN_QUEUE;
+            match scheduler.poll_overdue(self.now) {
                 None => return,
                 Some(Overdue::Refused(Entry {
                     request: Request::Syn(offer),
@@ -293,8 +298,12 @@ impl Turn<'_> {
                         ..
                     },
                 )) => {
-                    // An opener waits about twice the announced time, and should resend once its refusal is due.
-                    let (record, wait) = (offer.record, (*arrived_at + SYN_TIMEOUT - self.now) / 2);
+                    let wait = match is_syn_queue_short {
+                        true => QUEUED_NOTICE_DELAY,
+                        // An opener waits about twice the announced time, and should resend once its refusal is due.
+                        false => (*arrived_at + SYN_TIMEOUT - self.now) / 2,
+                    };
+                    let record = offer.record;
                     if let Some(route) = self.find_route(&record.session, Side::Opener) {
                         self.send_frame(&route, &create_notice(SessionId(record.nonce.0), wait));
                     }

@@ -67,8 +67,7 @@ fn relays_for_a_silent_holder_end_after_its_return() {
 }
 
 #[test]
-#[should_panic(expected = "the SYN was resent late")]
-fn known_issue_syn_that_is_queued_behind_lost_ones_is_resent_before_its_refusal_is_due() {
+fn syn_that_is_queued_behind_lost_ones_is_resent_before_its_refusal_is_due() {
     let mut cluster = TestCluster::new();
     cluster.gateway_config.min_horizon = get_full_size_horizon();
     cluster.gateway_config.initial_query_window = 4;
@@ -97,8 +96,5 @@ fn known_issue_syn_that_is_queued_behind_lost_ones_is_resent_before_its_refusal_
         (cluster.network.sent.iter())
             .any(|(_, datagram)| datagram.source == address && datagram.iter_packets().count() > 0)
     });
-    assert!(
-        delay < SECOND,
-        "the SYN was resent late: delay = {delay} µs"
-    );
+    assert!(delay < SECOND, "delay = {delay} µs");
 }

@@ -145,8 +145,7 @@ fn denial_is_relayed_to_a_peer_that_the_membership_still_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "the flow left the survivor")]
-fn known_issue_lost_segment_is_repeated_through_the_only_gateway_that_answered_a_search() {
+fn lost_segment_is_repeated_through_the_only_gateway_that_answered_a_search() {
     let mut checked_count = 0;
     for seed in 0..10 {
         let mut cluster = TestCluster::with_seed(seed);
@@ -174,10 +173,7 @@ fn known_issue_lost_segment_is_repeated_through_the_only_gateway_that_answered_a
         };
         let mut times = list_segment_times(&cluster, connection.opener.process, survivor);
         times.retain(|&(time, _)| time >= answered_at);
-        assert!(
-            times[0].1 && times[1].1,
-            "the flow left the survivor: seed {seed}: {times:?}"
-        );
+        assert!(times[0].1 && times[1].1, "seed {seed}: {times:?}");
         // The survivor may be unable to forward, so the flow must still try others.
         assert!(
             times[2..4].iter().any(|time| !time.1),
