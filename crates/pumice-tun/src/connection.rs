@@ -674,6 +674,10 @@ impl Connection {
     /// whose answer, if the socket has survived, gets an exact reset (RFC 5961, 3.2). A stateful firewall
     /// drops either if it acknowledges unsent data.
     pub fn reset_kernel(&self, output: &mut Coalescer) {
+        // After a SYN, connection tracking takes an inexact reset too. The socket would survive its entry.
+        if self.is_socket_unlisted && self.position.is_none() {
+            return;
+        }
         let (send_next, receive_next) = self.get_sequences();
         // In SYN-SENT only the acknowledgment counts.
         let reset = build_header(receive_next, send_next, TcpFlags::RST | TcpFlags::ACK);

@@ -96,6 +96,24 @@ fn cleanup_and_a_new_incarnation_reset_sockets_behind_the_hosts_nat() {
     }
 }
 
+/// Linux limits the rate of its challenge ACKs (RFC 5961, 7).
+#[test]
+fn cleanup_resets_sockets_behind_the_hosts_nat_whose_first_challenge_ack_is_missing() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (_container, [_client_agent, mut agent], pairs) = open_translated_flows(&network);
+    // A retransmission would show the socket's sequence numbers too.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    agent.process.kill();
+    let host = &network.backend;
+    host.run("nft add chain ip nat limits { type filter hook output priority raw ; }");
+    host.run("nft add rule ip nat limits tcp sport 9000 numgen inc mod 1000 0-7 drop");
+    let options = format_instance_options(&agent.instance);
+    host.run(&format!("{PROGRAM} agent cleanup {options}"));
+    pairs.iter().for_each(|(_, server)| assert_reset(server));
+}
+
 #[test]
 fn flows_through_the_hosts_nat_are_found_in_any_zone() {
     let Some(network) = Network::start(&["nft"]) else {
