@@ -69,6 +69,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [load-generator](load-generator.md) | How is a storm generated beside the gateways under test? |
 | [trunk](trunk.md) | How does the lab outrun an XDP gateway, and a network that is limited in datagrams? |
 | [multi-host-lab](multi-host-lab.md) | How does one scenario run on many machines with no remote shell? |
+| [suspicions](suspicions.md) | Which suspected losses show on real processes? |
 | [real-machines](real-machines.md) | What do real partitions, power losses and a soak show? |
 | [full-size](full-size.md) | What happened at 13 million flows and 400,000 connections a second? |
 | [simulation](simulation.md) | How are whole clusters replayed from a seed? |
@@ -311,3 +312,65 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A late final ACK hid from `serve` that an unused connection blocked its server](bugs/late-final-ack-hides-a-blocked-server.md)
 - [One unanswered SYN made a gateway refuse the next](bugs/syn-pause-outlasts-the-next-syn.md)
 - [Seven vanished clients made `serve` refuse every later one](bugs/unused-connections-fill-the-accept-queue.md)
+- [A SYN that another gateway had answered counted as overload](bugs/answered-syn-counts-as-a-timeout.md)
+- [An anycast backend stayed at a gateway that could not send](bugs/anycast-backend-stays-at-a-gateway-that-cannot-send.md)
+- [An endpoint with `anycast` on a gateway's host lost its flows with that gateway](bugs/anycast-endpoint-on-a-gateways-host.md)
+- [The flow log named an address that a device had left while the log was blocked](bugs/blocked-log-names-a-former-address.md)
+- [`serve` reset an established flow whose server was busy or restarting](bugs/busy-server-resets-a-late-handshake.md)
+- [A closed socket lost its data in an outage shorter than `user_timeout`](bugs/closed-socket-loses-its-data-in-an-outage.md)
+- [`connect` reset its clients while handshakes were slow](bugs/connect-resets-shed-connections.md)
+- [One damaged bit of a state file reset every flow](bugs/damaged-identity-resets-every-flow.md)
+- [A dead backend raised the missing key alert after a rotation](bugs/dead-backend-raises-the-missing-key-alert.md)
+- [Dead gateways on its own link throttled an endpoint](bugs/dead-gateways-throttle-an-endpoint.md)
+- [One delayed probe suspended a flow's resends until it timed out](bugs/delayed-probe-suspends-resends.md)
+- [A denial waited for the membership](bugs/denial-waits-for-the-membership.md)
+- [A full accept queue made gateways refuse connections](bugs/dropped-syns-count-as-overload.md)
+- [Each relay waited for a silence of its own](bugs/each-relay-waits-for-a-silence.md)
+- [An early socket check discarded a response that the agent still had](bugs/early-check-discards-the-last-segment.md)
+- [A gateway on the fallback key was misreported, and could not complete a rotation](bugs/fallback-key-is-misreported.md)
+- [A flow leaves the only gateway that its search has found](bugs/flow-leaves-the-gateway-that-a-search-found.md)
+- [Three uploads hung in a test of late readers](bugs/forks-stall-the-endpoints-of-tests.md)
+- [A gateway that started without the inside network was ready](bugs/gateway-that-starts-isolated-is-ready.md)
+- [A gateway with one endpoint and no peer stayed ready](bugs/gateway-with-one-endpoint-stays-ready.md)
+- [A gateway without its anycast address stayed ready](bugs/gateway-without-its-anycast-address-stays-ready.md)
+- [Gateways answered each other's replies without end](bugs/gateways-answer-each-others-replies.md)
+- [Gateways without `peers` that shared endpoints never refused a connection](bugs/gateways-without-peers-never-refuse.md)
+- [A group's host neither served nor exited after a change of its address](bugs/group-host-with-a-new-address-never-returns.md)
+- [A guess at a silent gateway took a whole backoff interval](bugs/guess-takes-a-whole-backoff.md)
+- [A guessed reset ended a socket's tracking entry, and the socket hung](bugs/guessed-reset-closes-the-tracking-entry.md)
+- [A half-open flow kept a backup that no gateway could open](bugs/half-open-flow-keeps-a-wrong-keys-backup.md)
+- [SIGHUP left the anycast route announced](bugs/hangup-leaves-the-route-announced.md)
+- [An IPv4-mapped prefix matched nothing](bugs/ipv4-mapped-prefix-matches-nothing.md)
+- [Routers used an isolated gateway beside the last healthy one](bugs/isolated-gateway-ties-with-the-last-one.md)
+- [The rotation after a leak could activate a leaked key](bugs/leaked-inactive-key-is-activated.md)
+- [A reload of long prefix lists blocked the controller](bugs/long-prefix-lists-block-a-reload.md)
+- [A loss probe's answer displaced the segment that it had shown to be lost](bugs/loss-probe-displaces-the-lost-segment.md)
+- [After a move to a longer route, a device refused its own connections](bugs/move-keeps-the-handshake-baseline.md)
+- [A moved service blocked the migrations of its flows](bugs/moved-service-blocks-migrations.md)
+- [A blocked writer behind a NAT never learned that its peer was dead](bugs/nat-probe-hides-a-dead-peer.md)
+- [Only one of a device's stalled downloads was probed](bugs/only-one-stalled-download-is-probed.md)
+- [Queries waited behind other flows' lost ones](bugs/queries-wait-behind-lost-ones.md)
+- [`Queued` turned the time spent on dead gateways into a backoff](bugs/queued-after-dead-gateways.md)
+- [A briefly queued SYN waits until its refusal would be due](bugs/queued-syn-waits-for-its-refusal.md)
+- [Plain flows hung after a restart without their service](bugs/reissued-services-stall-plain-flows.md)
+- [Relays missed the few gateways that reached a backend](bugs/relays-miss-the-reachable-gateway.md)
+- [Moving or removing a service address stalled its plain flows](bugs/removed-service-stalls-plain-flows.md)
+- [A rename missed the flows on a backend's former port](bugs/rename-misses-flows-on-a-former-port.md)
+- [Correcting a key file lost the flows that were sealed with the wrong one](bugs/replaced-key-loses-flows.md)
+- [Replays drew flows to a dead gateway](bugs/replays-draw-flows-to-a-dead-gateway.md)
+- [A request joined the backoff of a keepalive](bugs/request-joins-a-keepalives-backoff.md)
+- [A restart applied a change that a reload refuses](bugs/restart-applies-a-refused-change.md)
+- [A restarted agent refused connections, or waited for its weight file](bugs/restarted-agent-offers-nothing.md)
+- [A restarted device left no list watch](bugs/restarted-device-leaves-no-watch.md)
+- [Flows under a retired key were lost with the only gateway that had it](bugs/retired-key-flows-are-not-resealed.md)
+- [Behind routers, other gateways' connections starved a slow gateway's flows](bugs/return-traffic-starves-a-slow-gateway.md)
+- [A rollback stalled the flows of a host without TCP timestamps](bugs/rollback-stalls-added-timestamps.md)
+- [`serve` refused the clients of a full accept queue](bugs/serve-refuses-for-a-full-accept-queue.md)
+- [A slow log disk stopped all forwarding](bugs/slow-log-disk-stops-forwarding.md)
+- [A first gateway that started slowly was never ready](bugs/slow-start-skips-readiness.md)
+- [Behind a NAT, resends still filled a slow link](bugs/stall-probes-end-a-slow-path.md)
+- [A steering peer followed an anycast endpoint to a one-way gateway](bugs/steering-peer-follows-a-one-way-gateway.md)
+- [A successor with a slow wall clock passes for a suspended process](bugs/successor-passes-for-a-suspended-process.md)
+- [A closed socket behind the host's NAT lost its data in an outage](bugs/translated-socket-loses-its-data-in-an-outage.md)
+- [Widened waivers could hide late flows](bugs/waivers-hid-late-flows.md)
+- [A window update postponed the timeout of a blocked sender](bugs/window-update-postpones-a-timeout.md)

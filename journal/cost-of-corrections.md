@@ -14,3 +14,18 @@ Several fixes after 0.3.0 add work to hot paths: a lease comparison for each ins
 | time that the VM's CPUs waited for the host's, s | 0.4, 10.1, 0.5 | 1.6, 17.3, 55.5 |
 
 The storm's median stall is within the old range. Its gateways used 8% more CPU in the median, but those runs also lost more time to the host, so the true cost is probably lower. XDP, plain peers, the TUN agent and the proxies' throughput were not timed.
+
+## The later corrections
+
+The same method compared `7dca984` with `3a35538`. Cells are the longest recovery in ms, in the three runs, and in brackets the seconds of CPU steal of all 32 cores. `push` is a scenario in which servers push to 300,000 idle devices as one of five gateways dies, under ECMP and steady traffic, with one worker each.
+
+| scenario | `7dca984` | `3a35538` | gateways' CPU-s, medians |
+|---|---|---|---|
+| storm | 238 (0), 334 (4), 345 (0) | 257 (0), 321 (0), 323 (1) | 161, 153 |
+| surge | 1,485 (0), 1,796 (0), **2,187** (0) | 1,780 (0), 1,971 (0), 1,524 (0) | 34, 35 |
+| storm, XDP | 297 (10), 937 (34), 992 (111) | 710 (43), 1,520 (143), 400 (6) | 215, 214 |
+| storm-two-cores, XDP | 1,175 (0), 1,656 (0), 1,798 (0) | 1,969 (0), 1,446 (0), 1,460 (0) | 52, 52 |
+| push | **2,525** (1), **2,533** (0), **2,529** (0) | **2,589** (0), **2,747** (12), **2,812** (0) | 59, 59 |
+
+No flow was reset. The bold runs missed P4: `push` by 14,561 to 22,435 flows before and 18,161 to 27,847 after, so its longest recovery is 9% later in the median. The other medians are within the old ranges.
+`storm-two-cores` refused up to 12,844 new connections before, and up to 7,569 after. Plain peers, the TUN agent and the proxies were not timed, nor were the fixes that follow `3a35538`.
