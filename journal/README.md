@@ -374,3 +374,4 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A closed socket behind the host's NAT lost its data in an outage](bugs/translated-socket-loses-its-data-in-an-outage.md)
 - [Widened waivers could hide late flows](bugs/waivers-hid-late-flows.md)
 - [A window update postponed the timeout of a blocked sender](bugs/window-update-postpones-a-timeout.md)
+- [A server that accepted and reset at once got the connection twice](bugs/reset-counts-as-a-failed-connect.md)

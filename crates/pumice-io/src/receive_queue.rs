@@ -29,6 +29,13 @@ pub fn has_received_fin(socket: impl AsFd, read_length: u64) -> io::Result<bool>
     Ok(info.tcpi_bytes_received == read_length + get_receive_queue_length(socket)? + 1)
 }
 
+/// Whether the TCP `socket` has completed its `connect`, even if it has been reset since. This call leaves
+/// its error pending.
+pub fn has_completed_connect(socket: impl AsFd) -> io::Result<bool> {
+    // The SYN counts as one byte.
+    Ok(read_tcp_info(socket)?.tcpi_bytes_acked > 0)
+}
+
 /// The time from the last data that the TCP `socket` has sent, or from its handshake, to the last segment
 /// of its peer. The kernel measures it, so a pause of this process does not count.
 pub fn get_response_duration(socket: impl AsFd) -> io::Result<std::time::Duration> {

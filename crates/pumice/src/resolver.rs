@@ -1,7 +1,6 @@
 //! Addresses written as `HOST:PORT`, and their DNS lookups.
 
 use std::collections::BTreeSet;
-use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -10,7 +9,7 @@ use std::{fmt, io};
 
 use pumice_agent::Agent;
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -101,12 +100,12 @@ async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     if socket.peer_addr().ok() == Some(socket.local_addr()?) {
         return Err(io::Error::from_raw_os_error(libc::ECONNREFUSED));
     }
-    // Tokio's `connect` reads `SO_ERROR`, which loses the data of a server that has already sent a
-    // message and reset. A peek reports the error only if no data precedes it.
-    match SockRef::from(&socket).peek(&mut [MaybeUninit::uninit()]) {
-        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
-        _ => Ok(socket),
+    // Tokio's `connect` reads `SO_ERROR`, and so fails if the server has accepted and reset already. That
+    // would lose its data, and the connection would be tried again.
+    if pumice_io::has_completed_connect(&socket)? {
+        return Ok(socket);
     }
+    socket.take_error()?.map_or(Ok(socket), Err)
 }
 
 impl From<SocketAddr> for HostAddress {
@@ -401,5 +400,21 @@ mod tests {
         let addresses = resolver.wait_for_change().await;
         assert!(addresses.contains(&"127.0.0.1:7400".parse().unwrap()));
         assert!(!addresses.contains(&"127.0.0.9:7400".parse().unwrap()));
+    }
+
+    #[tokio::test]
+    async fn connection_that_is_reset_at_once_is_no_failed_connect() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut connect = std::pin::pin!(connect_address(listener.local_addr().unwrap()));
+        std::future::poll_fn(|context| {
+            assert!(connect.as_mut().poll(context).is_pending());
+            std::task::Poll::Ready(())
+        })
+        .await;
+        let (accepted, _) = listener.accept().unwrap();
+        (socket2::SockRef::from(&accepted).set_linger(Some(Duration::ZERO))).unwrap();
+        drop(accepted);
+        let error = connect.await.unwrap().peek(&mut [0]).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionReset);
     }
 }
