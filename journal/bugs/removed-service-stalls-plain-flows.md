@@ -13,5 +13,6 @@ Backends counted flows by service, so a refusal would have made one address of a
 **Cost.** 16 bytes in the heartbeat of a backend with plain clients, and a map update for each such flow's start and end; not measured. A reload that used to succeed is refused. Backends of the previous release count for every address of their service.
 
 **Open.** Removing an egress rule still stalls its flows, and no fix was tried. The same filter could carry the public addresses of outbound flows. A flow that opens between the last heartbeat and the reload is not seen either, unless the address was closed first.
+`known_issue_plain_flow_that_opens_just_before_the_removal_of_its_address_is_kept` shows that. It needs a service that is busy at another address, since a flow that raises its backend's threshold causes a heartbeat at once.
 
 Tests: `service_with_plain_flows_moves_to_another_port_neither_by_a_reload_nor_by_restarts`, `service_address_with_plain_flows_is_removed_neither_by_a_reload_nor_by_restarts`, `address_without_plain_flows_can_leave_a_service_that_has_some`, and `known_issue_removed_egress_rule_keeps_its_plain_flows` for the rest.

@@ -14,6 +14,7 @@ Endpoints count their backups by id and check, and send it the matching ones in 
 
 **A correction by restart** still lost 20 of 20 idle flows on real processes. A gateway whose key differs from the cluster's now asks for that key's backups as soon as it knows, and reseals them under the fallback key.
 It does not while it has a standby secret, since the cluster may have retired the secret from which its fallback key derives.
+Such a gateway's flows are still lost if it stops before its reload, as `known_issue_idle_flow_outlives_a_wrong_key_whose_gateway_has_a_standby_secret` shows.
 
 **What remains.** A gateway that stops before it has met a peer takes the only copy of the key with it. Until then it had the inputs of a last gateway with the right file.
 

@@ -51,5 +51,6 @@ The table's rows are now 1.4, 1.1, 1.4, 2.2 and 1.5. With shorter queues and ran
 
 Forty messages of 1,000 bytes in flight behind a queue of 20 packets became slower: 1.9 for 1.5.
 Forty transfers of 50 kB at 64 kbit/s timed out in all 12 cases of queue, loss and direction before, and still do in 8. The built-in TCP without any resend of the agent times out in all 12: at 200 bytes a second for each flow, two losses in a row outlast `user_timeout`.
+`known_issue_forty_downloads_complete_on_a_slow_link_whose_queue_overflows` shows the case with a queue of 100 packets and no random loss.
 
 Tests: `first_resends_of_many_flows_keep_a_slow_queue_within_user_timeout` and `slow_link_that_loses_datagrams_carries_mostly_payload`.

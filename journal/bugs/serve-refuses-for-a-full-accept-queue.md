@@ -11,5 +11,6 @@ No client failed in seven runs, of up to 100 clients, 5 gateways and a pause of 
 
 **Cost.** The client of an only server that never answers gets its own timeout instead of a refusal after 10 s. Gateways and backends both need the upgrade.
 A `serve` without a credential still refuses, and a plain client that has returned a SYN cookie is still reset, since it repeats no SYN.
+`known_issue_client_of_an_outside_server_waits_for_a_full_accept_queue` and `known_issue_plain_client_with_a_cookie_waits_for_a_full_accept_queue` show both in the simulator, by making `serve`'s calls to the stack.
 
 **Test.** `full_accept_queue_of_the_only_server_delays_clients_and_resets_none`. `late_final_ack_waits_for_a_full_accept_queue` had relied on the reset of a later client, and now kills that client's proxy.

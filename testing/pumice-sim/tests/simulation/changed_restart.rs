@@ -237,16 +237,22 @@ fn service_address_with_plain_flows_is_removed_neither_by_a_reload_nor_by_restar
     assert!(reload_gateway(&mut site, 0) && reload_gateway(&mut site, 1));
 }
 
-#[test]
-fn address_without_plain_flows_can_leave_a_service_that_has_some() {
+/// Returns a site whose last service address is a second one of [`SERVICE`]'s service, and that address.
+fn create_site_with_second_address() -> (Site, InnerAddress) {
     let other_address = InnerAddress {
         port: SERVICE.port + 1,
         ..SERVICE
     };
-    let mut site = Site::with_config(|cluster| {
+    let site = Site::with_config(|cluster| {
         let service_id = cluster.settings.services[0].service_id;
         (cluster.settings.services).push(Service::new_public(service_id, other_address));
     });
+    (site, other_address)
+}
+
+#[test]
+fn address_without_plain_flows_can_leave_a_service_that_has_some() {
+    let (mut site, other_address) = create_site_with_second_address();
     let ends = [site.peer, site.cluster.add_backend(1)];
     let [connection, other] =
         [SERVICE, other_address].map(|address| open_flow(&mut site, ends, address));
@@ -272,4 +278,30 @@ fn known_issue_removed_egress_rule_keeps_its_plain_flows() {
     reload_gateway(&mut site, 0);
     reload_gateway(&mut site, 1);
     assert_request_arrives(&mut site, connection);
+}
+
+/// The flow opens between two heartbeats. Without the earlier flows, it would raise its backend's
+/// threshold, which causes a heartbeat at once.
+#[test]
+#[should_panic(expected = "the request has not arrived")]
+fn known_issue_plain_flow_that_opens_just_before_the_removal_of_its_address_is_kept() {
+    const EARLIER_FLOW_COUNT: usize = 50;
+    let (mut site, other_address) = create_site_with_second_address();
+    let ends = [site.peer, site.cluster.add_backend(1)];
+    for _ in 0..EARLIER_FLOW_COUNT {
+        open_flow(&mut site, ends, SERVICE);
+    }
+    site.cluster.run_for(SECOND / 3);
+    let opener = site.cluster.start_connect(site.peer, 0, other_address);
+    site.cluster.run_for(SECOND / 100);
+    let acceptor = End {
+        process: ends[1],
+        index: EARLIER_FLOW_COUNT,
+    };
+    site.cluster.exchange(opener, acceptor);
+    site.cluster.settings.services.pop();
+    // A refusal would keep the flow too.
+    reload_gateway(&mut site, 0);
+    reload_gateway(&mut site, 1);
+    assert_request_arrives(&mut site, Connection { opener, acceptor });
 }

@@ -11,6 +11,7 @@ mod devices;
 mod failure_cases;
 mod fixtures;
 mod flow_events;
+mod full_accept_queue;
 mod harness;
 mod idle_devices;
 mod migration;

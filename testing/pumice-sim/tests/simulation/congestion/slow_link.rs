@@ -66,7 +66,11 @@ impl Transfer {
                     true => (flow.acceptor, flow.opener),
                     false => (flow.opener, flow.acceptor),
                 };
-                assert_eq!(cluster.get_flow(sender).error, None, "{self:?}");
+                let error = cluster.get_flow(sender).error;
+                assert!(
+                    error.is_none(),
+                    "a transfer failed with {error:?}: {self:?}"
+                );
                 let received_length = cluster.get_flow(receiver).received.len();
                 if received_length == *sent_length && received_length < total_length {
                     cluster.send(sender, &message);
@@ -190,6 +194,21 @@ fn first_resends_of_many_flows_keep_a_slow_queue_within_user_timeout() {
         nat_kind: None,
     };
     assert!(transfer.measure_slowdown() < 10.0);
+}
+
+#[test]
+#[should_panic(expected = "a transfer failed with Some(TimedOut)")]
+fn known_issue_forty_downloads_complete_on_a_slow_link_whose_queue_overflows() {
+    let transfer = Transfer {
+        kilobit_rate: 64,
+        flow_count: 40,
+        message_length: 50_000,
+        message_count: 1,
+        is_download: true,
+        is_full_size: false,
+        nat_kind: None,
+    };
+    assert!(transfer.measure_slowdown_with_losses(100 * 1300, 0.0) < 10.0);
 }
 
 #[test]

@@ -586,7 +586,19 @@ fn known_issue_flow_outlives_a_wrong_key_whose_gateway_stops_before_it_meets_a_p
 
 #[test]
 fn idle_flow_outlives_a_wrong_key_whose_gateway_has_met_a_peer() {
+    check_idle_flow_after_key_conflict(None);
+}
+
+#[test]
+#[should_panic(expected = "the flow was lost with its key")]
+fn known_issue_idle_flow_outlives_a_wrong_key_whose_gateway_has_a_standby_secret() {
+    check_idle_flow_after_key_conflict(Some(StandbySecret::Next(Secret([9; 32]))));
+}
+
+/// Reseals a flow under a wrong key 2 during a partition, and kills that gateway 10 s after it heals.
+fn check_idle_flow_after_key_conflict(standby_secret: Option<StandbySecret>) {
     let mut cluster = TestCluster::new();
+    cluster.settings.keys.standby_secret = standby_secret;
     set_keys(&mut cluster, &[10], 1);
     let [older] = cluster.add_gateways();
     cluster.run_for(10 * SECOND);

@@ -4,13 +4,23 @@ use super::*;
 
 /// The longest time without data on any of `downloads`, each of which sends a full segment every 50 ms.
 fn measure_stall(cluster: &mut TestCluster, downloads: &[Connection], duration: Micros) -> Micros {
+    measure_stall_with_interval(cluster, downloads, duration, SECOND / 20)
+}
+
+/// The same with a full segment every `interval`.
+fn measure_stall_with_interval(
+    cluster: &mut TestCluster,
+    downloads: &[Connection],
+    duration: Micros,
+    interval: Micros,
+) -> Micros {
     let start = cluster.now();
     let (mut progress, mut max_stall) = (vec![(0, start); downloads.len()], 0);
     while cluster.now() < start + duration {
         for download in downloads {
             cluster.send(download.acceptor, &[7; 1100]);
         }
-        cluster.run_for(SECOND / 20);
+        cluster.run_for(interval);
         for (download, (length, time)) in downloads.iter().zip(&mut progress) {
             let new_length = cluster.get_flow(download.opener).received.len();
             if std::mem::replace(length, new_length) != new_length {
@@ -64,4 +74,20 @@ fn download_beside_idle_flows_survives_the_death_of_its_gateway() {
 #[test]
 fn each_of_several_downloads_survives_a_rebinding() {
     assert_prompt_recovery((8, 0), |cluster, _| cluster.nats[0].clear_mappings());
+}
+
+#[test]
+#[should_panic(expected = "a slow download has stalled")]
+fn known_issue_each_of_several_slow_downloads_survives_the_death_of_its_gateway() {
+    let (mut cluster, _) = create_cluster::<4>();
+    let downloads = open_translated_flows(&mut cluster, NatKind::Symmetric, 8);
+    let interval = SECOND / 2;
+    let stall = measure_stall_with_interval(&mut cluster, &downloads, 10 * SECOND, interval);
+    assert!(stall < SECOND, "stall = {stall} µs before the fault");
+    kill_gateway(&mut cluster, downloads[0]);
+    let stall = measure_stall_with_interval(&mut cluster, &downloads, 40 * SECOND, interval);
+    assert!(
+        stall < 5 * SECOND,
+        "a slow download has stalled for {stall} µs"
+    );
 }

@@ -1,0 +1,70 @@
+//! The only server of a destination has a full accept queue for longer than `serve`'s connect timeout.
+
+use pumice_sim::{BACKEND_PORT, End, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+
+use crate::plain_site::Site;
+
+/// Makes the calls of `serve` at `process` for a connection attempt that times out after 10 s, and
+/// accepts any later SYN. Returns whether the request of `opener` then arrives.
+fn is_request_delivered(
+    cluster: &mut TestCluster,
+    opener: End,
+    process: ProcessId,
+    port: u16,
+) -> bool {
+    cluster.update_stack(process, |stack, _| stack.set_deferred_port(port, true));
+    cluster.send(opener, b"request");
+    cluster.run_for(SECOND / 4);
+    let acceptor = End { process, index: 0 };
+    cluster.update_flow(acceptor, |stack, flow, _| stack.set_server_busy(flow, true));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_flow(opener).error, None);
+    cluster.update_flow(acceptor, |stack, flow, now| {
+        stack.abort(now, flow);
+        stack.set_deferred_port(port, false);
+    });
+    cluster.run_for(30 * SECOND);
+    let flows = &cluster.get_endpoint(process).unwrap().flows;
+    flows.iter().any(|flow| flow.received == b"request")
+}
+
+fn is_plain_request_delivered(is_cookie_required: bool) -> bool {
+    let mut site = Site::new();
+    if is_cookie_required {
+        site.cluster.agent_config.max_unvalidated_count = 0;
+    }
+    let backend = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    is_request_delivered(&mut site.cluster, opener, backend, BACKEND_PORT)
+}
+
+#[test]
+#[should_panic(expected = "the client with a cookie has failed")]
+fn known_issue_plain_client_with_a_cookie_waits_for_a_full_accept_queue() {
+    assert!(is_plain_request_delivered(false), "no cookie was required");
+    assert!(
+        is_plain_request_delivered(true),
+        "the client with a cookie has failed"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the outside server's client has failed")]
+fn known_issue_client_of_an_outside_server_waits_for_a_full_accept_queue() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<2>();
+    let (backend, server) = (cluster.add_backend(1), cluster.add_server());
+    let client = cluster.add_client(2);
+    cluster.wait_until_ready();
+    let opener = cluster.start_connect(client, 0, SERVICE);
+    assert!(
+        is_request_delivered(&mut cluster, opener, backend, BACKEND_PORT),
+        "the inside backend's client has failed"
+    );
+    let opener = cluster.start_connect(client, 0, SERVER);
+    assert!(
+        is_request_delivered(&mut cluster, opener, server, SERVER.port),
+        "the outside server's client has failed"
+    );
+}
