@@ -16,3 +16,5 @@ Backends counted flows by service, so a refusal would have made one address of a
 `known_issue_plain_flow_that_opens_just_before_the_removal_of_its_address_is_kept` shows that. It needs a service that is busy at another address, since a flow that raises its backend's threshold causes a heartbeat at once.
 
 Tests: `service_with_plain_flows_moves_to_another_port_neither_by_a_reload_nor_by_restarts`, `service_address_with_plain_flows_is_removed_neither_by_a_reload_nor_by_restarts`, `address_without_plain_flows_can_leave_a_service_that_has_some`, and `known_issue_removed_egress_rule_keeps_its_plain_flows` for the rest.
+
+The heartbeat first had `max_leased_count` and `plain_addresses` as two optional fields in a row, so a count of 0 would have shifted the filter into its place. Senders avoided that value, but `datagrams_parse_and_round_trip` failed. The second is now nested in the first, with the same bytes.

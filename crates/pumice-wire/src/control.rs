@@ -189,9 +189,18 @@ wire_struct! {
         pub socket_identity: u64,
         /// The number of gateways that answered the sender's latest heartbeat to them, at most 255.
         pub answering_gateway_count: u8,
-        /// The highest `leased_count` in those answers.
-        pub max_leased_count: Suffix<u32>,
-        /// The service addresses of the sender's plain flows. It must be 0 if `max_leased_count` is.
+        /// The fields that may be omitted too.
+        pub extension: Suffix<HeartbeatExtension>,
+    }
+}
+
+wire_struct! {
+    /// The last fields of a [`HeartbeatSuffix`].
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct HeartbeatExtension {
+        /// The highest `leased_count` in the answers that `answering_gateway_count` counts.
+        pub max_leased_count: u32,
+        /// The service addresses of the sender's plain flows.
         pub plain_addresses: Suffix<AddressFilter>,
     }
 }

@@ -39,7 +39,7 @@ pub use backup::{
 };
 pub use control::{
     AddressFilter, Claims, DirectoryEntry, EndpointHint, GatewayInfo, GatewayState, Heartbeat,
-    HeartbeatAck, HeartbeatAckSuffix, HeartbeatSuffix, KeyUsage, LeaseNonce,
+    HeartbeatAck, HeartbeatAckSuffix, HeartbeatExtension, HeartbeatSuffix, KeyUsage, LeaseNonce,
     MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS,
     MAX_SERVICES, Precedence, ResponseTimes, ServiceOffer, Verdict, is_heartbeat_datagram,
 };

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::{Field, Suffix};
 use pumice_wire::{
-    Credential, Frame, Heartbeat, HeartbeatAck, HeartbeatSuffix, InnerAddress, Instant, ServiceId,
-    Verdict,
+    Credential, Frame, Heartbeat, HeartbeatAck, HeartbeatExtension, HeartbeatSuffix, InnerAddress,
+    Instant, ServiceId, Verdict,
 };
 
 use super::input::DropReason;
@@ -214,8 +214,7 @@ impl Agent {
             }
         }
         let thresholds = self.plain.thresholds.build_report(now);
-        let max_leased_count = registration.get_max_leased_count();
-        let plain_addresses = match thresholds.is_empty() || max_leased_count == 0 {
+        let plain_addresses = match thresholds.is_empty() {
             true => Default::default(),
             false => self.plain.build_address_filter(),
         };
@@ -228,8 +227,10 @@ impl Agent {
             suffix: Suffix(HeartbeatSuffix {
                 socket_identity: self.config.socket_identity,
                 answering_gateway_count: registration.count_answering_gateways(),
-                max_leased_count: Suffix(max_leased_count),
-                plain_addresses: Suffix(plain_addresses),
+                extension: Suffix(HeartbeatExtension {
+                    max_leased_count: registration.get_max_leased_count(),
+                    plain_addresses: Suffix(plain_addresses),
+                }),
             }),
             ..registration.build_heartbeat(now)
         };

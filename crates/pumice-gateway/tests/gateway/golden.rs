@@ -344,8 +344,8 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         heartbeat.key_usages,
         heartbeat.thresholds
     );
-    heartbeat.suffix.0.max_leased_count.0 = 1;
-    heartbeat.suffix.0.plain_addresses.0 =
+    heartbeat.suffix.0.extension.0.max_leased_count = 1;
+    heartbeat.suffix.0.extension.0.plain_addresses.0 =
         pumice_wire::AddressFilter::from_addresses([].into_iter());
     // An IPv6 header and a UDP header take 48 bytes.
     assert!(48 + overhead + encode(&heartbeat).len() <= 1280);
@@ -368,7 +368,7 @@ fn heartbeat_suffix_follows_the_older_fields_and_is_optional() {
     let body = [old_body, &[1, 2, 3, 4, 5, 6, 7, 8, 9]].concat();
     assert_eq!(encode(&heartbeat), body);
     assert_eq!(Heartbeat::read(&mut &body[..]).as_ref(), Ok(&heartbeat));
-    heartbeat.suffix.0.max_leased_count.0 = 0x0a0b_0c0d;
+    heartbeat.suffix.0.extension.0.max_leased_count = 0x0a0b_0c0d;
     let body = [&body[..], &[10, 11, 12, 13]].concat();
     assert_eq!(encode(&heartbeat), body);
     assert_eq!(Heartbeat::read(&mut &body[..]), Ok(heartbeat));
