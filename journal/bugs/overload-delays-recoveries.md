@@ -35,3 +35,9 @@ Removing either suspected cause of extra work gains at most 0.6 s:
 A device cannot tell a full socket from a dead gateway, and I found no cheaper way to tell it.
 
 Test: `known_issue_burst_beyond_the_gateways_capacity_takes_over_twice_its_cpu_time`.
+
+## A push storm is a lack of CPU
+
+Servers pushed to 300,000 idle, uncached devices as one of five gateways died, under ECMP and steady traffic, with one worker each. [All six timed runs](../cost-of-corrections.md#the-later-corrections) missed P4, with a longest recovery of 2.5 to 2.8 s, four of them without CPU steal.
+In one more run at `b597d55`, which took 3.2 s, `perf record` sampled the survivors at 999 Hz for the first 2 s of the storm. Each worker had 1,983 to 1,997 samples, so none waited. The kernel had 63% of them, and no function more than 2.8%. The machine's 32 cores lost 4.4 s to steal meanwhile.
+The formula of [Sizing](../../docs/sizing.md#3-gateways) had counted only the dead gateway's flows, and now counts the idle ones too.
