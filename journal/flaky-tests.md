@@ -68,3 +68,10 @@ At `c2fbd64`, `drained_backend_keeps_its_flows_and_gets_no_new_ones` failed once
 
 `wrong_key_file` failed once under load, with a correct `silent_gateway` for the gateway that it had killed. That stays a member for 2.5 to 6.2 s, and is listed if it has sent a summary, for which it usually ran too briefly.
 With a pause of 1.5 to 2.6 s before the kill, 1 of 8 runs failed so. The test now starts the gateway with the other secret once the killed one has left, and passed 8 of 8 with those pauses.
+
+## A packet in the datagram of a resent query
+
+`damaged_datagrams_have_the_same_result_as_without_the_program` failed once in a full run on a quiet machine, and 3 of 24 runs under load. Both gateways delivered the same packet, and only the datagram's `AUTHENTICATED` flag differed.
+Earlier damaged datagrams name unknown sessions, and the scripted backend answers no `Query`, so the worker resends those on a timer. A print of each signed datagram's frame types showed `Packet, Packet, Query` before all three failures: a resend fell into the same turn as the packet.
+
+The gateway is right, since the flag belongs to the `Query`. The fixture now hides that flag from an unsigned frame only if a signed frame shares its datagram, so a packet that is signed for no reason still fails the comparison. 48 of 48 runs then passed at the same load.

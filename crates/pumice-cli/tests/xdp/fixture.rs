@@ -14,8 +14,8 @@ use pumice_testbed::{
 };
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Datagram, DatagramHeader, EndpointId, Frame, HeartbeatAck, LeaseNonce, Packet, SessionId,
-    SessionOption, TcpFlags, Tuple, Verdict,
+    Datagram, DatagramFlags, DatagramHeader, EndpointId, Frame, HeartbeatAck, LeaseNonce, Packet,
+    SessionId, SessionOption, TcpFlags, Tuple, Verdict,
 };
 use tempfile::TempDir;
 
@@ -264,10 +264,17 @@ impl Fixture {
                 .contains(&Some(source))
             }));
             let datagram = Datagram::parse(&buffer[..length]).unwrap();
-            let mut frames = datagram.iter_frames();
-            if let Some(result) = frames.find_map(|frame| select(datagram.header, &frame.unwrap()))
-            {
-                return Some(result);
+            let frames: Vec<_> = datagram.iter_frames().map(Result::unwrap).collect();
+            let has_signed_frame = frames.iter().any(Frame::requires_authentication);
+            for frame in &frames {
+                let mut header = datagram.header;
+                // A worker may bundle any frame with a resent `Query`, whose flag this is.
+                if has_signed_frame && !frame.requires_authentication() {
+                    header.flags.remove(DatagramFlags::AUTHENTICATED);
+                }
+                if let Some(result) = select(header, frame) {
+                    return Some(result);
+                }
             }
         }
     }
