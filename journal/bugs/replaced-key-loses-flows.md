@@ -13,10 +13,14 @@ Endpoints count their backups by id and check, and send it the matching ones in 
 **Cost.** One more datagram per heartbeat and replaced key, until the id is retired or the gateway restarts. Endpoints of earlier releases count it as malformed, and need a rotation instead. So does 1 pair of keys in 65,536, whose checks are equal.
 
 **A correction by restart** still lost 20 of 20 idle flows on real processes. A gateway whose key differs from the cluster's now asks for that key's backups as soon as it knows, and reseals them under the fallback key.
-It does not while it has a standby secret, since the cluster may have retired the secret from which its fallback key derives.
-Such a gateway's flows are still lost if it stops before its reload, as `known_issue_idle_flow_outlives_a_wrong_key_whose_gateway_has_a_standby_secret` shows.
+
+**With a standby secret** it at first did not, since the cluster may have retired the secret from which its fallback key derives. It now uses the fallback key of the secret that issued the holder's credential,
+which the cluster has as long as it serves that holder. Backups under a retired key move in the same way. New flows still do not open there.
+
+**A missing key hid a different one.** If the cluster had also rotated to a newer key, the gateway reported only that, and asked for no backup. The different key now takes precedence.
 
 **What remains.** A gateway that stops before it has met a peer takes the only copy of the key with it. Until then it had the inputs of a last gateway with the right file.
 
-Tests: `flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_wrong_key_whose_gateway_has_met_a_peer`, `replaced_key_is_kept_only_if_it_was_activated`, the regression seeds,
+Tests: `flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_wrong_key_whose_gateway_has_met_a_peer`, `..._has_a_standby_secret`, `..._lacks_a_newer_key`,
+`flow_outlives_a_retired_key_whose_gateway_has_a_retired_secret`, `replaced_key_is_kept_only_if_it_was_activated`, the regression seeds,
 and `known_issue_flow_outlives_a_wrong_key_whose_gateway_stops_before_it_meets_a_peer`.

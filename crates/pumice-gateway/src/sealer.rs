@@ -79,8 +79,8 @@ pub(crate) struct Sealer {
     /// Each key, and the cipher that opens its version 1 backups.
     keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
     retired_keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
-    /// The key with [`FALLBACK_KEY_ID`] of each accepted secret, first that of the cluster secret.
-    fallback_keys: Vec<SealingKey>,
+    /// The fingerprint and the key with [`FALLBACK_KEY_ID`] of each accepted secret, first the cluster secret.
+    fallback_keys: Vec<(u64, SealingKey)>,
     /// The keys that reloads have replaced under ids of `keys`, newest first. They only open backups.
     replaced_keys: Vec<(KeyId, SealingKey)>,
 }
@@ -97,8 +97,10 @@ impl Sealer {
             keys: keys.sealing_keys.iter().map(expand_key).collect(),
             retired_keys: BTreeMap::new(),
             fallback_keys: (keys.iter_secrets())
-                .map(|secret| secret.derive_secret("pumice v2 fallback key"))
-                .map(|secret| secret.derive_sealing_key())
+                .map(|secret| {
+                    let key = secret.derive_secret("pumice v2 fallback key");
+                    (secret.get_fingerprint(), key.derive_sealing_key())
+                })
                 .collect(),
             replaced_keys: Vec::new(),
         }
@@ -200,19 +202,22 @@ impl Sealer {
         buffer: &'a mut BackupBuffer,
     ) -> Option<Backup<'a>> {
         let key = match key_id {
-            FALLBACK_KEY_ID => self.fallback_keys.first()?,
+            FALLBACK_KEY_ID => &self.fallback_keys.first()?.1,
             _ => &self.keys.get(&key_id)?.0,
         };
-        let mut plaintext = [0; MAX_BACKUP_LENGTH];
-        record.write(&mut plaintext.as_mut_slice());
-        let contents = BackupContents {
-            version: BACKUP_VERSION,
-            key_id,
-            session_id: record.session.session_id,
-            address_counter: record.session.address_counter,
-            sealed_record: &plaintext[..record.get_length()],
-        };
-        Some(key.seal_backup(&contents, buffer))
+        Some(seal_with_key(key_id, key, record, buffer))
+    }
+
+    /// Seals `record` with the fallback key of the secret with `secret_fingerprint`, if that is accepted.
+    pub fn seal_with_fallback_key<'a>(
+        &self,
+        secret_fingerprint: u64,
+        record: &Record,
+        buffer: &'a mut BackupBuffer,
+    ) -> Option<Backup<'a>> {
+        let (_, key) = (self.fallback_keys.iter())
+            .find(|(fingerprint, _)| *fingerprint == secret_fingerprint)?;
+        Some(seal_with_key(FALLBACK_KEY_ID, key, record, buffer))
     }
 
     pub fn open(&self, contents: &BackupContents<'_>) -> Result<Record, OpenError> {
@@ -224,7 +229,7 @@ impl Sealer {
             let mut buffer = [0; MAX_BACKUP_LENGTH];
             // A fallback key that is not among these was retired with its secret.
             return (self.fallback_keys.iter())
-                .find_map(|key| {
+                .find_map(|(_, key)| {
                     let plaintext = key.open_backup(contents.write_body(&mut buffer)).ok()?;
                     read_record(contents, plaintext)
                 })
@@ -243,6 +248,25 @@ impl Sealer {
 
 fn pack_group(side: Side, group_id: Option<EndpointId>) -> u64 {
     group_id.map_or(0, |id| u64::from(id.0) << GROUP_SHIFTS[side as usize])
+}
+
+#[inline]
+fn seal_with_key<'a>(
+    key_id: KeyId,
+    key: &SealingKey,
+    record: &Record,
+    buffer: &'a mut BackupBuffer,
+) -> Backup<'a> {
+    let mut plaintext = [0; MAX_BACKUP_LENGTH];
+    record.write(&mut plaintext.as_mut_slice());
+    let contents = BackupContents {
+        version: BACKUP_VERSION,
+        key_id,
+        session_id: record.session.session_id,
+        address_counter: record.session.address_counter,
+        sealed_record: &plaintext[..record.get_length()],
+    };
+    key.seal_backup(&contents, buffer)
 }
 
 #[inline]

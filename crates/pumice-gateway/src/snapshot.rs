@@ -35,6 +35,8 @@ pub(crate) enum KeyAgreement {
     Conflict {
         /// Whether it opens flows under [`FALLBACK_KEY_ID`].
         has_fallback: bool,
+        /// Whether the cluster has retired its keys. It moves all their backups to [`FALLBACK_KEY_ID`].
+        is_retired: bool,
         /// An id under which the cluster has another key. It moves its own key's backups to [`FALLBACK_KEY_ID`].
         unshared_key_id: Option<KeyId>,
     },
@@ -59,9 +61,10 @@ impl KeyAgreement {
     pub fn get_resealing_key_id(&self, key_id: KeyId) -> Option<KeyId> {
         match *self {
             Self::Conflict {
-                has_fallback,
+                is_retired,
                 unshared_key_id,
-            } => (has_fallback || unshared_key_id == Some(key_id)).then_some(FALLBACK_KEY_ID),
+                ..
+            } => (is_retired || unshared_key_id == Some(key_id)).then_some(FALLBACK_KEY_ID),
             Self::Shared { sealing_key_id, .. } => {
                 (key_id <= sealing_key_id).then_some(sealing_key_id)
             }

@@ -72,8 +72,11 @@ impl KeySet {
             .into_iter()
             .find(|&key| peer.find_key(key.key_id).is_some_and(|other| other != key));
         let is_unshared = !is_peer_behind && !peer.fingerprints.contains(&own_key);
-        (self.compare_with_summary(peer.summary))
+        let summary_conflict = self.compare_with_summary(peer.summary);
+        // A different key precedes a missing one, since only this gateway can reseal its backups.
+        (summary_conflict.filter(|conflict| matches!(conflict, KeyConflict::Retired(_))))
             .or(different_key.map(|key| KeyConflict::Different(key.key_id)))
+            .or(summary_conflict)
             .or(is_unshared.then_some(KeyConflict::Unshared(own_key.key_id)))
     }
 

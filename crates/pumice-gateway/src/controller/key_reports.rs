@@ -441,17 +441,16 @@ impl Controller {
             && (peers.iter()).all(|peer| !peer.keys.fingerprints.contains(&sealing_key))
             && { endpoints }.all(|summary| summary.sealing_key != sealing_key);
         let agreement = match reports.arbiter.conflict {
-            // The fallback key needs a cluster secret that is still in use. An inside endpoint's lease
-            // proves that only if this gateway has no `standby_secret`.
             Some(conflict) => {
-                let conflict =
-                    (self.policy.settings.keys.standby_secret.is_none()).then_some(conflict);
+                let keys = &self.policy.settings.keys;
+                let is_retired = matches!(conflict, KeyConflict::Retired(_));
                 KeyAgreement::Conflict {
-                    has_fallback: matches!(conflict, Some(KeyConflict::Retired(_))),
+                    // New flows need a cluster secret that is still in use. An inside endpoint's lease
+                    // proves that only if this gateway has no `standby_secret`.
+                    has_fallback: is_retired && keys.standby_secret.is_none(),
+                    is_retired,
                     unshared_key_id: match conflict {
-                        Some(KeyConflict::Different(id)) => {
-                            (id <= self.policy.settings.keys.sealing_key_id).then_some(id)
-                        }
+                        KeyConflict::Different(id) => (id <= keys.sealing_key_id).then_some(id),
                         _ => None,
                     },
                 }

@@ -10,7 +10,7 @@ use super::input::{Input, Sender};
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};
 use crate::recovery::{Generation, HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
-use crate::sealer::OpenError;
+use crate::sealer::{FALLBACK_KEY_ID, OpenError};
 use crate::session_cache::Usage;
 use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
@@ -288,12 +288,15 @@ impl<'a> Turn<'a> {
         event: Event,
     ) {
         let mut buffer = [0; MAX_BACKUP_LENGTH];
-        if let Some(backup) = self
-            .snapshot
-            .policy
-            .sealer
-            .seal(key_id, record, &mut buffer)
-        {
+        let sealer = &self.snapshot.policy.sealer;
+        let backup = match key_id {
+            // The cluster may have retired this gateway's secret, but not that of a holder that it serves.
+            FALLBACK_KEY_ID => {
+                sealer.seal_with_fallback_key(holder.secret_fingerprint, record, &mut buffer)
+            }
+            _ => sealer.seal(key_id, record, &mut buffer),
+        };
+        if let Some(backup) = backup {
             self.send_frame(&self.get_inside_route(holder), &Frame::Repair { backup });
             self.count_event(event);
         }

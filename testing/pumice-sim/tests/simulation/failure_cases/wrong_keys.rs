@@ -586,17 +586,44 @@ fn known_issue_flow_outlives_a_wrong_key_whose_gateway_stops_before_it_meets_a_p
 
 #[test]
 fn idle_flow_outlives_a_wrong_key_whose_gateway_has_met_a_peer() {
-    check_idle_flow_after_key_conflict(None);
+    check_idle_flow_after_key_conflict(None, &[10, 20]);
 }
 
 #[test]
-#[should_panic(expected = "the flow was lost with its key")]
-fn known_issue_idle_flow_outlives_a_wrong_key_whose_gateway_has_a_standby_secret() {
-    check_idle_flow_after_key_conflict(Some(StandbySecret::Next(Secret([9; 32]))));
+fn idle_flow_outlives_a_wrong_key_whose_gateway_lacks_a_newer_key() {
+    check_idle_flow_after_key_conflict(None, &[10, 20, 30]);
+}
+
+#[test]
+fn idle_flow_outlives_a_wrong_key_whose_gateway_has_a_standby_secret() {
+    check_idle_flow_after_key_conflict(Some(StandbySecret::Next(Secret([9; 32]))), &[10, 20]);
+}
+
+/// The stale gateway has the file of a rotation's first phase, and the cluster has retired both its secret
+/// and its sealing key.
+#[test]
+fn flow_outlives_a_retired_key_whose_gateway_has_a_retired_secret() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[20], 2);
+    let current_keys = cluster.settings.keys.clone();
+    set_keys(&mut cluster, &[10], 1);
+    let keys = &mut cluster.settings.keys;
+    let next_secret = std::mem::replace(&mut keys.cluster_secret, Secret([9; 32]));
+    keys.standby_secret = Some(StandbySecret::Next(next_secret));
+    let [stale] = cluster.add_gateways();
+    cluster.settings.keys = current_keys;
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.add_gateways::<2>();
+    cluster.run_for(10 * SECOND);
+    assert!(get_cause(&cluster, stale).is_some());
+    assert_eq!(get_backup_key_id(&mut cluster, flow.acceptor), KeyId(2));
+    cluster.kill(stale);
+    exchange_all(&mut cluster, &[flow]);
 }
 
 /// Reseals a flow under a wrong key 2 during a partition, and kills that gateway 10 s after it heals.
-fn check_idle_flow_after_key_conflict(standby_secret: Option<StandbySecret>) {
+/// The other gateway then has `cluster_keys`, and seals with the last.
+fn check_idle_flow_after_key_conflict(standby_secret: Option<StandbySecret>, cluster_keys: &[u8]) {
     let mut cluster = TestCluster::new();
     cluster.settings.keys.standby_secret = standby_secret;
     set_keys(&mut cluster, &[10], 1);
@@ -611,7 +638,7 @@ fn check_idle_flow_after_key_conflict(standby_secret: Option<StandbySecret>) {
     set_keys(&mut cluster, &[10, 21], 2);
     reload_gateway(&mut cluster, younger);
     cluster.run_for(10 * SECOND);
-    set_keys(&mut cluster, &[10, 20], 2);
+    set_keys(&mut cluster, cluster_keys, cluster_keys.len() as u16);
     reload_gateway(&mut cluster, older);
     for cut in cuts {
         cluster.network.remove_rule(cut);
