@@ -32,3 +32,23 @@ No flow was reset. The bold runs missed P4: `push` by 14,561 to 22,435 flows bef
 
 **An open lead.** An independent model tester ran a routed storm of 50,000 flows with `7dca984` and `8ef604a` side by side, at a load average of 100 to 160. The newer build had more flows over 2 s in 7 of 7 pairs, such as 74,010 against 15,937, partly in the final sweep. None was lost.
 On two or three cores of their own, both builds held P4 in 4 of 4 runs. Sharing four cores, the late flows were 0 and 52 at `ea9083b`, against 0 and 22,783. It was not bisected.
+
+## Endpoints and plain peers
+
+The benchmarks `stream`, `programs` and `connections` ran alternately at `e52f8e1` and `5e3558e`, three times each, on an idle VM of the same kind with no CPU steal. In the first two, each cell is the higher of two rounds.
+
+| figure | `e52f8e1` | `5e3558e` |
+|---|---|---|
+| library: Gbit/s | 12.8, 15.7, 13.3 | 11.2, 10.8, 9.9 |
+| library: CPU-s a GiB | 2.04, 1.72, 1.87 | 2.03, 2.16, 2.14 |
+| library: round trip p50, µs | 86, 70, 85 | 100, 93, 79 |
+| proxy pair: Gbit/s | 7.2, 9.5, 7.7 | 6.7, 7.5, 7.0 |
+| proxy pair: round trip p50, µs | 200, 157, 180 | 210, 231, 202 |
+| TUN agent: Gbit/s | 7.1, 8.1, 6.9 | 7.0, 7.1, 6.5 |
+| TUN agent: requests a second, 1 client | 5,277, 6,293, 5,828 | 5,002, 5,910, 5,061 |
+| TUN agent: requests a second, 50 clients | 90,909, 90,634, 94,637 | 75,949, 104,530, 82,305 |
+| XDP: CPU µs a connection | 24.3, 22.5, 22.2 | 23.2, 22.8, 20.0 |
+| XDP with plain peers: the same | 19.6, 18.4, 21.4 | 24.0, 21.1, 17.8 |
+
+One library stream is 19% slower in the median, and the two builds' ranges do not overlap. The proxy pair is 9% slower, and its round trip 17% longer. The other ranges overlap. No single fix was identified as the cause.
+`forwarding` was skipped, because nginx was not installed.
