@@ -128,8 +128,18 @@ async fn drain_on_signal(node: &Node, stop_signals: &mut StopSignals) -> Result<
     node.control
         .call(|control| control.controller.start_drain(read_clock()))
         .await?;
+    let drain = async {
+        let mut quiet = std::pin::pin!(wait_until_quiet(node));
+        // A slow flow log gets the second half of `drain_timeout` even if traffic continues.
+        let early_result = timeout(drain_timeout / 2, &mut quiet).await;
+        finish_flow_log_writes(node).await?;
+        match early_result {
+            Ok(result) => result,
+            Err(_) => quiet.await,
+        }
+    };
     let reason = tokio::select! {
-        result = timeout(drain_timeout, wait_until_quiet(node)) => match result {
+        result = timeout(drain_timeout, drain) => match result {
             Ok(result) => result.map(|()| "traffic has moved")?,
             Err(_) => "drain_timeout has passed",
         },
@@ -137,6 +147,17 @@ async fn drain_on_signal(node: &Node, stop_signals: &mut StopSignals) -> Result<
     };
     node.control.call(ControlLoop::leave_cluster).await?;
     tracing::info!(reason, "gateway stopped");
+    Ok(())
+}
+
+/// Returns once no worker has records that wait for a background write. Later writes are synchronous.
+async fn finish_flow_log_writes(node: &Node) -> Result<(), RequestError> {
+    let stop_writes = |state: &mut WorkerLoop| {
+        (state.flow_log.as_mut()).is_some_and(FlowLogWriter::stop_background_writes)
+    };
+    while node.call_workers(stop_writes).await?.contains(&true) {
+        sleep(DRAIN_POLL_INTERVAL).await;
+    }
     Ok(())
 }
 

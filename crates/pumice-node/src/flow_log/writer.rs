@@ -42,6 +42,8 @@ pub(crate) struct FlowLogWriter {
     retry_time: Option<Instant>,
     /// Whether the latest write took [`MAX_WRITE_DURATION`]. The next one then runs in the background.
     is_slow: bool,
+    /// Whether the process is about to exit, which would lose the records of a background write.
+    is_stopping: bool,
     background_write: Option<BackgroundWrite>,
     pub(crate) record_count: u64,
     pub(crate) failure_count: u64,
@@ -94,6 +96,7 @@ impl FlowLogWriter {
             migration_gap: None,
             retry_time: None,
             is_slow: false,
+            is_stopping: false,
             background_write: None,
             record_count: 0,
             failure_count: 0,
@@ -119,6 +122,13 @@ impl FlowLogWriter {
         if let Some(write) = &mut self.background_write {
             write.must_close_file = true;
         }
+    }
+
+    /// Makes every later write synchronous. Returns whether a background write is still running. The turn
+    /// that sees its end writes the remaining records.
+    pub(crate) fn stop_background_writes(&mut self) -> bool {
+        self.is_stopping = true;
+        self.background_write.is_some()
     }
 
     /// Writes the events of `worker`'s turn. Returns whether its outbox may be sent.
@@ -176,7 +186,7 @@ impl FlowLogWriter {
         {
             return true;
         }
-        if self.is_slow {
+        if self.is_slow && !self.is_stopping {
             if let Err(error) = self.start_background_write(worker, now) {
                 self.block_log(worker, now, &error);
             }
@@ -454,6 +464,25 @@ mod tests {
         }
         let path = &writer.file.as_ref().unwrap().path;
         assert_eq!(std::fs::read(path).unwrap(), b"1\n2\n3\n");
+    }
+
+    #[test]
+    fn stop_writes_the_records_that_wait_for_a_background_write() {
+        let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
+        let (mut writer, mut worker) = create_writer(directory.path(), now);
+        writer.is_slow = true;
+        std::thread::sleep(MAX_WRITE_DURATION);
+        writer.buffer.extend(b"1\n");
+        assert!(writer.write_events(&mut worker, now));
+        writer.buffer.extend(b"2\n");
+        assert!(writer.stop_background_writes());
+        while !(writer.background_write.as_ref()).is_some_and(|write| write.thread.is_finished()) {
+            std::thread::sleep(BACKGROUND_POLL_INTERVAL);
+        }
+        assert!(writer.write_events(&mut worker, now));
+        assert!(!writer.stop_background_writes());
+        let path = &writer.file.as_ref().unwrap().path;
+        assert_eq!(std::fs::read(path).unwrap(), b"1\n2\n");
     }
 
     #[test]
