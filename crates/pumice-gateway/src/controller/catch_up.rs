@@ -96,6 +96,14 @@ impl CatchUp {
 }
 
 impl Controller {
+    /// Counts `catch_up_timeout` from `now`. Call it before the first turn if that follows the creation by
+    /// a long time, as after an XDP attach. The gateway would otherwise be ready with an empty directory.
+    pub fn restart_catch_up_timeout(&mut self, now: Instant) {
+        if let Some(deadline) = &mut self.catch_up.wait_deadline {
+            *deadline = now + self.config.catch_up_timeout;
+        }
+    }
+
     /// Starts or repeats what is due, and decides whether the wait is over. A transfer from a ready
     /// peer is made even after the wait, since it finds endpoints that do not know this gateway.
     pub(super) fn advance_catch_up(&mut self, now: Instant) {

@@ -162,6 +162,7 @@ impl Node {
                 exit_sender,
             )?);
         }
+        controller.restart_catch_up_timeout(read_clock());
         let control_loop = ControlLoop::new(
             controller,
             control_socket,

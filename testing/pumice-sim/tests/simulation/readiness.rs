@@ -502,3 +502,20 @@ fn first_gateway_becomes_ready_after_a_slow_start() {
     });
     assert_eq!(states, [true, true, false]);
 }
+
+#[test]
+fn gateway_waits_for_a_directory_after_a_slow_start() {
+    let cluster = TestCluster::new();
+    let mut config = cluster.gateway_config.clone();
+    (config.data_address, config.control_address) =
+        (cluster.create_address(0, 1), cluster.create_address(0, 2));
+    config.expects_peers = true;
+    let settings = cluster.settings.clone();
+    let mut controller = Controller::new(config, settings, [1; 32], Instant::ZERO).unwrap();
+    controller.restart_catch_up_timeout(Instant::from_micros(5 * SECOND));
+    let states = [5, 6, 7].map(|seconds| {
+        controller.handle_timeout(Instant::from_micros(seconds * SECOND));
+        controller.get_state() == GatewayState::Ready
+    });
+    assert_eq!(states, [false, false, true]);
+}
