@@ -235,6 +235,18 @@ impl Agent {
         }
     }
 
+    /// A plain SYN's rejection bypasses the routers, so that one gateway sees each rejection of its search.
+    fn route_rejection(&mut self, now: Instant, index: u32) -> Option<Target> {
+        let handshake = (self.plain.get(index)).and_then(|flow| flow.handshake.as_ref());
+        match &self.flows[index].phase {
+            Phase::Accepting {
+                reply_target: Some(target),
+                ..
+            } if handshake.is_some_and(|state| state.syn_ack.is_none()) => Some(**target),
+            _ => self.route_segment(now, index, false),
+        }
+    }
+
     /// Removes a flow whose `syn` the server has left unanswered, so that the gateway tries another
     /// backend. If there is none, the opener is not refused.
     pub(crate) fn reject_dropped_syn(&mut self, now: Instant, id: FlowId, syn: &SegmentHeader) {
@@ -246,7 +258,7 @@ impl Agent {
         if !self.endpoint_id.is_inside() || handshake.is_some_and(|state| state.syn_ack.is_some()) {
             return self.reject_flow(now, id, syn, RejectReason::NotListening);
         }
-        if let Some(target) = self.route_segment(now, id.index, false) {
+        if let Some(target) = self.route_rejection(now, id.index) {
             let receipt = Frame::SynReceipt {
                 session_id,
                 is_dropped: true,
@@ -270,7 +282,7 @@ impl Agent {
             attempt,
             ..
         }) = self.flows.get_by_id(id).map(|flow| &flow.phase)
-            && let Some(target) = self.route_segment(now, id.index, false)
+            && let Some(target) = self.route_rejection(now, id.index)
         {
             if self.plain.get(id.index).is_some() {
                 self.reject_plain_flow(id.index, target, reason, attempt);

@@ -200,7 +200,8 @@ impl Agent {
         let phase = Phase::Accepting {
             is_validated: cookie_syn_ack.is_some(),
             attempt: offer.attempt,
-            reply_target: None,
+            // With `anycast`, only a rejection takes it. If that is lost, the client repeats its SYN.
+            reply_target: self.config.anycast.map(|_| Box::new(arrival.sender)),
         };
         let mut flow = Flow::new(
             arrival.now,
@@ -464,7 +465,9 @@ impl Agent {
                     self.plain.schedule_resend(now + interval, id);
                 }
                 // The gateway that delivered the SYN may have died with the final ACK.
-                if let Phase::Accepting { reply_target, .. } = &mut self.flows[id.index].phase {
+                if let Phase::Accepting { reply_target, .. } = &mut self.flows[id.index].phase
+                    && self.config.anycast.is_none()
+                {
                     *reply_target = None;
                 }
                 self.move_flow(id.index);

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use pumice_wire::{EndpointId, InnerAddress, Nonce, RefuseReason, SourceQuota, Tuple};
 
 use super::Turn;
-use crate::balancer::Backend;
+use crate::balancer::{Backend, Balancer};
 use crate::directory::Endpoint;
 use crate::limits::Client;
 use crate::snapshot::BalancerKey;
@@ -145,11 +145,15 @@ impl<'a> Turn<'a> {
 
     /// The number of backends that take flows for the service at `address`.
     pub(super) fn count_backends(&self, address: InnerAddress) -> usize {
-        let key = (self.snapshot.policy.find_service(address)).map(|service| BalancerKey {
-            service_id: service.service_id,
+        (self.find_service_balancer(address)).map_or(0, Balancer::len)
+    }
+
+    pub(super) fn find_service_balancer(&self, address: InnerAddress) -> Option<&'a Balancer> {
+        let key = BalancerKey {
+            service_id: self.snapshot.policy.find_service(address)?.service_id,
             is_ipv4: address.ip.is_ipv4(),
-        });
-        (key.and_then(|key| self.snapshot.balancers.get(&key))).map_or(0, |balancer| balancer.len())
+        };
+        self.snapshot.balancers.get(&key).map(AsRef::as_ref)
     }
 
     /// The public address of a flow's first offer. All outbound flows of one inner address get the

@@ -149,7 +149,13 @@ impl<'a> Turn<'a> {
         let (backend, offer) = (self.admit_backend_retry(reason, attempt, tuple.destination))
             .then(|| self.place_plain_flow(tuple, Some(rejecter_id)))
             .flatten()
-            .ok_or(self.get_final_failure(reason, tuple.destination))?;
+            .ok_or_else(|| match reason {
+                // The search may have passed that backend, and the client's next SYN returns to it.
+                RejectReason::NotListening if self.has_dropping_backend(tuple.destination) => {
+                    Failure::Refused(RefuseReason::Overloaded)
+                }
+                _ => self.get_final_failure(reason, tuple.destination),
+            })?;
         self.count_event(Event::BackendRetried);
         Ok((
             backend,

@@ -8,6 +8,7 @@ use super::Turn;
 use super::input::{Input, Sender};
 use super::offer::Offer;
 use super::placement::Failure;
+use crate::balancer::Backend;
 use crate::record::{Record, Side};
 use crate::{DropReason, Event, Locator};
 
@@ -104,10 +105,17 @@ impl<'a> Turn<'a> {
             })
         });
         // A full accept queue only delays the opener, which repeats its SYN.
-        let is_dropped = rejection.reason == RejectReason::Overloaded
-            && matches!(input.sender, Sender::Inside(backend) if self.now < backend.dropping_until.load());
+        let is_dropped = || match rejection.reason {
+            RejectReason::Overloaded => {
+                matches!(input.sender, Sender::Inside(backend) if self.now < backend.dropping_until.load())
+            }
+            RejectReason::NotListening => {
+                self.has_dropping_backend(record.session.opener_tuple.destination)
+            }
+            _ => false,
+        };
         if let Err(failure) = result
-            && !is_dropped
+            && !is_dropped()
         {
             self.report_failure(
                 input,
@@ -175,6 +183,17 @@ impl<'a> Turn<'a> {
             RejectReason::QuotaReached => RefuseReason::LimitReached,
             _ => RefuseReason::Overloaded,
         })
+    }
+
+    /// Whether a backend of the service at `address` has a full accept queue, which shows that it listens.
+    /// The time is linear in the number of backends.
+    pub(super) fn has_dropping_backend(&self, address: InnerAddress) -> bool {
+        let select = |backend: &Backend| {
+            (self.snapshot.directory.get(backend.endpoint_id))
+                .filter(|endpoint| self.now < endpoint.dropping_until.load())
+        };
+        (self.find_service_balancer(address))
+            .is_some_and(|balancer| balancer.pick_next(0, None, select).is_some())
     }
 
     /// An overloaded service gets few retries, since they add to its load. A SYN that found no

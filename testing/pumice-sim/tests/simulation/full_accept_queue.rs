@@ -1,6 +1,6 @@
 //! The only server of a destination has a full accept queue for longer than `serve`'s connect timeout.
 
-use pumice_sim::{BACKEND_PORT, End, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+use pumice_sim::{ANYCAST, BACKEND_PORT, End, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
 
 use crate::plain_site::Site;
 
@@ -67,4 +67,67 @@ fn known_issue_client_of_an_outside_server_waits_for_a_full_accept_queue() {
         is_request_delivered(&mut cluster, opener, server, SERVER.port),
         "the outside server's client has failed"
     );
+}
+
+/// The busy backend precedes the one without a listener in the search of some of the SYNs.
+#[test]
+fn backend_without_a_listener_causes_no_refusal_while_another_has_a_full_accept_queue() {
+    for (is_plain, anycast) in [(true, None), (false, None), (true, Some(ANYCAST))] {
+        let mut site = Site::new();
+        let cluster = &mut site.cluster;
+        cluster.agent_config.anycast = anycast;
+        let (busy, stopped) = (cluster.add_backend(1), cluster.add_backend(2));
+        let busy_address = cluster.get_address(busy);
+        let addresses = site.gateways.map(|gateway| cluster.get_address(gateway));
+        (site.router)
+            .set_routing(move |datagram| addresses[usize::from(datagram.source == busy_address)]);
+        let client = match is_plain {
+            true => site.peer,
+            false => cluster.add_client(3),
+        };
+        cluster.wait_until_ready();
+        for process in [busy, stopped] {
+            cluster.update_stack(process, |stack, _| {
+                stack.set_deferred_port(BACKEND_PORT, true);
+            });
+        }
+        let openers = [(); 8].map(|()| cluster.start_connect(client, 0, SERVICE));
+        let mut aborted_counts = [0; 2];
+        // In each round both servers fail their waiting connections, as after the connect timeout of `serve`.
+        for _ in 0..400 {
+            for (process, aborted_count) in [busy, stopped].into_iter().zip(&mut aborted_counts) {
+                cluster.run_for(SECOND / 50);
+                let flow_count = cluster.get_endpoint(process).unwrap().flows.len();
+                for index in std::mem::replace(aborted_count, flow_count)..flow_count {
+                    cluster.update_flow(End { process, index }, |stack, flow, now| {
+                        stack.set_server_busy(flow, process == busy);
+                        stack.abort(now, flow);
+                    });
+                }
+            }
+        }
+        assert!(aborted_counts.iter().all(|&count| count >= openers.len()));
+        for process in [busy, stopped] {
+            cluster.update_stack(process, |stack, _| {
+                stack.set_deferred_port(BACKEND_PORT, false);
+            });
+        }
+        for opener in openers {
+            cluster.send(opener, b"request");
+        }
+        cluster.run_for(30 * SECOND);
+        for opener in openers {
+            assert_eq!(
+                cluster.get_flow(opener).error,
+                None,
+                "plain: {is_plain}, anycast: {anycast:?}"
+            );
+        }
+        let request_count = [busy, stopped]
+            .iter()
+            .flat_map(|&process| &cluster.get_endpoint(process).unwrap().flows)
+            .filter(|flow| flow.received == b"request")
+            .count();
+        assert_eq!(request_count, openers.len());
+    }
 }
