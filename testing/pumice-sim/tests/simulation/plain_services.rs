@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use pumice_gateway::{Algorithm, Balancing, Event, FlowEventKind, FlowLogMode};
+use pumice_gateway::{Algorithm, Balancing, Event, FlowEventKind, FlowLogMode, Service};
 use pumice_sim::{ANYCAST, Connection, Datagram, End, ProcessId, SECOND, SERVICE};
 use pumice_wire::{
     Frame, InnerAddress, Packet, PacketBuilder, SegmentHeader, SequenceNumber, TcpFlags, Tuple,
@@ -274,4 +274,33 @@ fn prediction_names_the_backend_of_a_plain_client() {
             backends.map(|backend| cluster.get_endpoint(backend).unwrap().flows.len());
         assert_eq!(flow_counts, expected_counts);
     }
+}
+
+#[test]
+#[should_panic(expected = "an address without flows cannot be removed")]
+fn known_issue_unused_address_can_be_removed_beside_many_used_ones() {
+    const USED_COUNT: usize = 80;
+    let addresses = Vec::from_iter((1000..1090).map(|port| InnerAddress { port, ..SERVICE }));
+    let mut site = Site::with_config(|cluster| {
+        let service_id = cluster.settings.services[0].service_id;
+        let create_service = |&address| Service::new_public(service_id, address);
+        (cluster.settings.services).extend(addresses.iter().map(create_service));
+    });
+    let backend = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    for &address in &addresses[..USED_COUNT] {
+        site.cluster.start_connect(site.peer, 0, address);
+    }
+    site.cluster.run_for(5 * SECOND);
+    let flows = &site.cluster.get_endpoint(backend).unwrap().flows;
+    assert_eq!(flows.len(), USED_COUNT);
+    let mut settings = site.cluster.settings.clone();
+    (settings.services).retain(|service| !addresses[USED_COUNT..].contains(&service.address));
+    let result = (site.cluster).update_gateway(site.gateways[0], |gateway, now| {
+        gateway.controller.replace_settings(now, settings)
+    });
+    assert!(
+        result.unwrap().is_ok(),
+        "an address without flows cannot be removed"
+    );
 }
