@@ -14,7 +14,7 @@ Unless a row says otherwise, a trial used real processes of `7dca984`, once, on 
 | A segment reached a crashed address after 6.4 s. | A backend crashed under traffic, six times each with a normal gateway, the starved one, and a 30 kbit/s queue on the backend's link. Both ends of the path were captured. | The last segment left the gateway at most 2.9 s after the crash, within the lease of 3 s. Behind the queue it arrived after 7.4 to 10.0 s, so a queue explains such a time. The case of a paused gateway was [already fixed](bugs/resumed-gateway-sends-after-the-lease.md). |
 | Flows break behind routers when a gateway gets more SYN-ACKs than it can read. | The overload model, and the lab with one of four gateways starved. | **Reproduced in the model, and [fixed](bugs/return-traffic-starves-a-slow-gateway.md).** |
 | Pushes to 300,000 plain devices missed 2 s after gateways were replaced and backends added. | A tenth of that size with `--xdp`, with and without two added, one drained and one killed gateway and 30 added backends. | No flow broke. With 60 backends in a process, the longest recovery was 0.66 s, against 0.43 s without the changes. They raised the recovered flows from 9,769 to 27,015, and the gateways' CPU time for a push from 16 to 32 µs. With a process for each backend on 4 cores, 24,533 flows were late, and the trunk alone delayed by 0.9 s. So both count: the changes double the storm's work, and a lab without spare cores adds its own delay. No fault of logic showed. Not run at full size. |
-| Gateways counted `unauthenticated` drops in that run. | The same changes without the pushes. | 921, against 2,234 with the pushes and 0 without the changes. No flow broke. The added gateways did not know the backends yet, which is [fixed](bugs/slow-start-skips-the-catch-up.md). |
+| Gateways counted `unauthenticated` drops in that run. | The same changes without the pushes. | 921, against 2,234 with the pushes and 0 without the changes. No flow broke. The lab's routers use an added gateway 0.5 s after its start, whether or not it knows the backends. Tracing that showed [an early readiness](bugs/slow-start-skips-the-catch-up.md), whose fix leaves those drops. |
 | 18 accepted connections had no opener in an overload. | The lab's count of P2 in all runs above. | Did not show. |
 | After a restart of all gateways, 12,000 endpoints are refused before their next heartbeat. | 12,000 backends, 1,000 services and 200 connections a second; both gateways restarted at once. | Did not show: none refused or broken. Flows waited up to 6.7 s, about one heartbeat period. |
 

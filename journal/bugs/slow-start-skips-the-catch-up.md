@@ -7,7 +7,7 @@ On a loaded machine their XDP attach took over 3 s, and they logged their readin
 
 **Fix.** They run from the end of the set-up.
 
-A gateway counts a packet of an endpoint that it does not know yet as `unauthenticated` even if it relays it. In one run the two counts were equal. The lab's routers do not wait for readiness, so a run with slow starts can still count some.
+A gateway counts a packet of an endpoint that it does not know yet as `unauthenticated` even if it relays it. In one run the two counts were equal. The lab's routers do not wait for readiness, so the fix leaves those drops: two runs on a loaded machine counted 488 to 2,681 for each added gateway.
 
 **Cost.** After a slow start, the first gateway of a cluster waits 2 s for its peers, as after a fast one.
 
