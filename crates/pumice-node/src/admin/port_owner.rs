@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::cluster::collect_cluster;
 use super::error::ApiError;
 use super::{AdminClient, AdminError};
-use crate::runtime::Node;
+use crate::runtime::{ControlLoop, Node};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,9 +40,14 @@ pub(super) async fn get_port_owner(
     State(node): State<Arc<Node>>,
     Query(query): Query<OwnerQuery>,
 ) -> Result<Json<Option<PortOwner>>, ApiError> {
-    let (cluster, config) = (collect_cluster(&node).await?, node.get_config());
-    Ok(Json(config.egress.iter().find_map(|rule| {
-        let rule = rule.build_rule();
+    // The rules in force may be former ones, which the file no longer has.
+    let get_rules =
+        |control: &mut ControlLoop| control.controller.get_settings().egress_rules.clone();
+    let (cluster, rules) = (
+        collect_cluster(&node).await?,
+        node.control.call(get_rules).await?,
+    );
+    Ok(Json(rules.iter().find_map(|rule| {
         let inner_address = rule.find_owner(query.public.into())?;
         let entries = cluster
             .endpoints

@@ -19,7 +19,8 @@ use crate::monitor::{Status, collect_status};
 use crate::runtime::{ControlLoop, Node};
 
 /// How long `/ready` waits for the workers. One that hangs, for example on its flow log, forwards nothing.
-const WORKER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The answer must reach a probe whose own timeout is 1 s.
+const WORKER_TIMEOUT: Duration = Duration::from_millis(800);
 /// On an answer to `/ready`, it asks for a route that routers use only if they have no other.
 const LAST_RESORT_HEADER: &str = "pumice-last-resort";
 
@@ -47,14 +48,6 @@ async fn get_liveness(State(node): State<Arc<Node>>) -> Result<&'static str, Api
     Ok("live\n")
 }
 
-/// A bound socket outlasts its address, but a new one cannot be bound. This needs no netlink socket.
-fn find_missing_anycast_ip(node: &Node) -> Option<std::net::IpAddr> {
-    let mut address = node.get_config().anycast?;
-    address.set_port(0);
-    let error = std::net::UdpSocket::bind(address).err()?;
-    (error.kind() == std::io::ErrorKind::AddrNotAvailable).then_some(address.ip())
-}
-
 async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, ApiError> {
     let read_state = |control: &mut ControlLoop| {
         (
@@ -65,20 +58,17 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
     };
     let (state, cause, is_last_resort) = node.control.call(read_state).await?;
     if state == GatewayState::Ready {
-        if let Some(failure) = (node.plain_routes.as_ref()).and_then(|routes| routes.get_failure())
-        {
-            let text = format!("starting\nplain peers cannot be served: {failure}\n");
-            return Ok((StatusCode::SERVICE_UNAVAILABLE, None, text));
-        }
-        if let Some(ip) = find_missing_anycast_ip(&node) {
-            let text = format!("starting\nthe anycast address {ip} is not assigned to this host\n");
+        if let Some(failure) = node.find_host_failure() {
+            let text = format!("starting\n{failure}\n");
             return Ok((StatusCode::SERVICE_UNAVAILABLE, None, text));
         }
         match timeout(WORKER_TIMEOUT, node.call_workers(|_| ())).await {
             Ok(results) => drop(results?),
             Err(_) => {
                 let text = format!("starting\na worker has not answered for {WORKER_TIMEOUT:?}\n");
-                return Ok((StatusCode::SERVICE_UNAVAILABLE, None, text));
+                // It may only be slow, and so may those of all other gateways.
+                let headers = Some([(LAST_RESORT_HEADER, "true")]);
+                return Ok((StatusCode::SERVICE_UNAVAILABLE, headers, text));
             }
         }
     }
@@ -130,10 +120,11 @@ mod tests {
         let config_path = directory.path().join("gateway.toml");
         let node = Arc::new(Node::start(&config, &config_path, &exit_sender).unwrap());
         let fetch_status = async || {
-            get_readiness(State(node.clone()))
-                .await
-                .into_response()
-                .status()
+            let response = get_readiness(State(node.clone())).await.into_response();
+            (
+                response.status(),
+                response.headers().contains_key(LAST_RESORT_HEADER),
+            )
         };
 
         let (release_sender, release) = std::sync::mpsc::channel::<()>();
@@ -141,10 +132,10 @@ mod tests {
         tokio::select! {
             biased;
             _ = node.workers[1].call(move |_| release.recv()) => panic!("the worker returned"),
-            status = fetch_status() => assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE),
+            status = fetch_status() => assert_eq!(status, (StatusCode::SERVICE_UNAVAILABLE, true)),
         }
         drop(release_sender);
         node.call_workers(|_| ()).await.unwrap();
-        assert_eq!(fetch_status().await, StatusCode::OK);
+        assert_eq!(fetch_status().await.0, StatusCode::OK);
     }
 }

@@ -50,6 +50,14 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
         let mut summary = summary::build_summary(node, &previous, &status).await?;
         summary.problems.extend(diagnosis.find_problems(&status));
         summary.problems.extend(apply_start_refusal(node).await?);
+        if let Some(failure) = node.find_host_failure() {
+            let info = (node.control.call(|control| control.controller.get_info())).await?;
+            (summary.problems).push(Problem::new(
+                ProblemKind::HostNotReady,
+                info.data_address,
+                failure,
+            ));
+        }
         storm.log_transition(&previous, &status);
         if cache_size.record_size(status.get_gauge("cache.bytes")) {
             pumice_io::release_free_memory();
@@ -79,12 +87,12 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     }
 }
 
-/// Routes the addresses that the gateway has taken from its peers, and reports the cause.
+/// Routes the addresses that the gateway keeps against its file, and reports the cause.
 async fn apply_start_refusal(node: &Node) -> Result<Option<Problem>, RequestError> {
     let refusal = node.control.call(|control| {
         let controller = &control.controller;
         let detail = format!(
-            "it keeps its peers' value until a reload: {}",
+            "it keeps a former value until a reload: {}",
             controller.get_start_refusal()?
         );
         let address = controller.get_info().data_address;

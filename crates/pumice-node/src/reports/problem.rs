@@ -44,8 +44,10 @@ pub enum ProblemKind {
     WrongKeyFile,
     /// Gateways have different values of a shared configuration key.
     SettingsDiffer,
-    /// A gateway has started with a change that would break flows, and runs without it.
+    /// A gateway has a change in its file that would break flows, and runs without it.
     SettingsNotApplied,
+    /// A gateway's host lacks the anycast address, or does not route plain peers to it.
+    HostNotReady,
     /// A service has no active backend.
     NoBackend,
     /// A member has stopped reporting.

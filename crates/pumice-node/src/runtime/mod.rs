@@ -189,6 +189,20 @@ impl Node {
         self.config.borrow().clone()
     }
 
+    /// What the host lacks for the gateway's traffic, as a sentence.
+    pub(crate) fn find_host_failure(&self) -> Option<String> {
+        if let Some(failure) = (self.plain_routes.as_ref()).and_then(|routes| routes.get_failure())
+        {
+            return Some(format!("plain peers cannot be served: {failure}"));
+        }
+        // A bound socket outlasts its address, but a new one cannot be bound. This needs no netlink socket.
+        let mut address = self.get_config().anycast?;
+        address.set_port(0);
+        let (error, ip) = (std::net::UdpSocket::bind(address).err()?, address.ip());
+        (error.kind() == std::io::ErrorKind::AddrNotAvailable)
+            .then(|| format!("the anycast address {ip} is not assigned to this host"))
+    }
+
     /// Runs `request` on every worker's thread, one worker after another.
     pub(crate) async fn call_workers<R: Send + 'static>(
         &self,
