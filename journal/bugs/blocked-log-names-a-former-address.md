@@ -11,9 +11,11 @@ and removes it once every record is written. A device whose address was last pro
 
 **Cost.** Up to 4 MiB for each worker, and one file creation a minute, while the log is blocked.
 
-**Limit.** A directory that takes not even an empty file has no marker. A kill then loses the migrations, until the flow sends again and another gateway logs its recovery.
-Its files then equal those of a run in which the device stayed and the gateway was killed while idle. A query can only doubt both, which would make every device of every killed gateway `possibly held`, and was not built.
-Having a peer log the migration would help unless every directory fails; that was not tried. `known_issue_migration_outlives_a_kill_while_the_log_takes_no_file` shows it.
+**Without a marker.** A directory may take not even an empty file. The worker then sends the migration to up to three peers, which log it as their own and do not pass it on. Doing so for every migration would multiply the records, and add orders that depend on clocks.
 
-Tests: `migration_is_reported_while_the_log_is_blocked`, `blocked_log_keeps_migrations_and_marks_their_period`, `device_is_not_certain_between_a_gap_and_its_next_migration`
+**What remains.** No gateway can write, or none of those datagrams arrives. In one execution the disks fail, the device moves and the gateways are killed. In the other they are killed, and the device stays idle at its address. The files are equal, and a query reads nothing else.
+Only two changes separate them: refusing the migration, which breaks a live flow, or doubting every device of every killed gateway, which ends `held` for the failure that the product is made for.
+`known_issue_migration_outlives_a_kill_while_no_log_takes_a_file` shows it.
+
+Tests: `migration_outlives_a_kill_while_the_log_takes_no_file`, `migration_is_reported_while_the_log_is_blocked`, `blocked_log_keeps_migrations_and_marks_their_period`, `device_is_not_certain_between_a_gap_and_its_next_migration`
 and `gap_marker_lasts_as_long_as_the_records_before_it`.

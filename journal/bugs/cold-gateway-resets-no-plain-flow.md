@@ -15,10 +15,14 @@ Other endpoints do not know of each other, so they cannot supply the list.
 | the gateway's inputs | A's new heartbeats, the client's segment, A's denial | the same |
 | the right answer | an RST | none until B resumes |
 
-No field can separate them, since neither running process has any memory, and the client is not ours. Two ways remain, and neither was built:
+No field can separate them, since neither running process has any memory, and the client is not ours.
+
+A gateway that was warm from its start was built to test this. It reset the flow in execution 1, and the live one in execution 2. A backup of the directory at each endpoint would not help, since in both executions the only reachable endpoint has restarted.
+
+Two ways remain, and neither was built:
 
 - **A file of the gateway's endpoints.** It separates these two, but not a third execution, in which another gateway served B while this one was down, and has died too. The file is then the same as in execution 1.
   The reset would rest on a disk being current, which no other rule does.
 - **A mark of the holder in the segment.** A client echoes only sequence numbers, which advance, and a timestamp, which the backend's kernel chooses and some clients lack. A mark of a few bits would reset some live flows.
 
-Test: `known_issue_cold_gateway_resets_the_flow_of_a_restarted_backend`.
+Tests: `known_issue_cold_gateway_resets_the_flow_of_a_restarted_backend` is execution 1, and `cold_gateway_resets_no_flow_of_a_paused_backend_after_another_has_restarted` is execution 2.

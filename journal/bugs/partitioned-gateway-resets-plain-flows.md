@@ -13,6 +13,7 @@ In the second, the peers have died, and the segment is of an older flow that its
 | attempt at a refutation | why it fails |
 |---|---|
 | No RST after the loss of all peers | The flow survives, but the last gateway then never resets one. 51 of 1,000 plain seeds failed, as did `successor_at_the_same_address_sees_no_byte_and_the_peer_is_reset` and the test of a flow that its server has dropped. |
+| No RST for `holder_timeout` after the loss of all peers | The flow outlasts a partition of that length, but no longer one. The same two tests failed, as did 6 of 1,000 plain seeds, whose lost flows got no reset in time. |
 | Reset only where a known backend has lost flows | A live backend can drop a flow too, and a real cluster always has such a history. |
 | Read the flow's age from its segment | A peer need not use timestamps, and its sequence numbers are arbitrary. |
 

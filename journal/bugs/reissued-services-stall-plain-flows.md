@@ -6,6 +6,7 @@
 
 **Fix.** It does not restore them. Their sockets are reset, and gateways reset the clients as for any lost plain flow. Flows with a session continue.
 
-**Cost.** Their slots count as `lost_slots`. A client learns of it when it sends, and not before a gateway has run for `holder_timeout`.
+**Cost.** Their slots count as `lost_slots`. A client learns of it when it sends, and not before a gateway has run for `holder_timeout`, as for [any lost flow](cold-gateway-resets-no-plain-flow.md).
+In a cluster that had just started, Linux clients were reset 215 s after their request: their backoff sent nothing between 102 s and then.
 
 **Test.** `restart_without_a_service_resets_its_plain_flows`.

@@ -19,9 +19,13 @@ The first version also followed a peer's later reload, and so gave the ports of 
 
 **Cost.** 27 bytes in each status between gateways (39 over IPv6). A rolling restart no longer forces such a change; the steps that the reload's message names do.
 
-**Open.** With no running peer of this release, nothing has the former settings: a lone gateway, or all at once. Endpoints know their flows, but a gateway cannot let a backend say which address it may use.
-A gateway without `peers` is ready at once, and serves by its own file until a peer contacts it.
+**Without a running peer.** After a restart of all gateways at once, or at a gateway without `peers`, only the endpoints have outlived the change. A backend must not choose its own addresses, so gateways give each endpoint a signed backup
+of the part of the plan that concerns it. A starting gateway with another digest asks for it with its first challenge, so the answer precedes the heartbeat that registers. Only what that endpoint's flows use is kept, so a lone gateway without such flows
+still applies its file. A final peer outranks the backups. This costs 24 bytes in each heartbeat, up to 908 bytes in each endpoint, and one datagram from each gateway to each endpoint after a change; it was not benchmarked.
+The first version asked at every differing digest, and so a young gateway followed a peer's later reload again. `gateway_that_restarts_with_another_egress_rule_relays_its_flows` showed it. Only an endpoint's first digest counts now.
 
-Tests: the module `changed_restart`, in which `known_issue_gateways_that_all_restart_at_once_with_another_service_name_keep_plain_flows` is expected to fail, and
+**What remains.** A backup is one datagram, so it omits a long route table. Pages would lift that, at the table's size for each pair of gateway and endpoint after every change; they were not built.
+A gateway also serves its own file until the host of a former flow registers. It cannot tell a paused host from none, and waiting for one would stop every new cluster.
+
+Tests: the module `changed_restart`, in which `known_issue_gateways_that_all_restart_at_once_keep_the_via_of_a_long_route_table` is expected to fail, and
 `rolling_restart_with_changes_that_a_reload_refuses_keeps_the_flows_and_is_reported`.
-`known_issue_gateway_without_peers_and_with_another_service_name_keeps_plain_flows` is expected to fail too. No fix was tried: until the first contact, such a gateway cannot tell itself from a lone one.

@@ -282,6 +282,7 @@ local frames = {
         define_suffix(9, { define_hex("socket_identity", 8), define_integer("answering_gateway_count", 1) }),
         define_suffix(4, { define_integer("max_leased_count", 4) }),
         define_suffix(16, { define_fixed("plain_addresses", 16, "bytes") }),
+        define_suffix(8, { define_hex("digest", 8) }),
         define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {
@@ -377,6 +378,9 @@ local frames = {
     [64] = { "SilentSockets", { read_token, define_rest("sockets", "bytes") } },
     [70] = { "Redirect", { read_session_id, define_address("data address") } },
     [75] = { "ResealRequest", { define_address("data address"), read_key_id, define_hex("replaced_key_check", 2) } },
+    [82] = { "PlanBackup", { define_hex("digest", 8), define_rest("plan_backup", "bytes") } },
+    [83] = { "PlanBackupRequest", { define_address("data address") } },
+    [84] = { "MigrationRecord", { read_session_id, define_rest("migration_record", "bytes") } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -143,6 +143,8 @@ pub struct Agent {
     local_address_hash: Option<u32>,
     has_accepted_flow: bool,
     key_usages: KeyUsages,
+    /// The digest and the bytes of the latest `PlanBackup`.
+    plan_backup: Option<(u64, Box<[u8]>)>,
     reseal: backups::Reseal,
     timers: TimerQueue,
     /// No flow times out earlier, because this process was paused.
@@ -250,6 +252,7 @@ impl Agent {
             former_sessions: FormerSessions::default(),
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
+            plan_backup: None,
             local_address_hash: None,
             has_accepted_flow: false,
             reseal: backups::Reseal::default(),

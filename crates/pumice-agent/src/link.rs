@@ -161,14 +161,15 @@ impl Link {
         self.signer = self.signer.map(|signer| Signer { key, ..signer });
     }
 
-    /// Sends a heartbeat in a datagram of its own, which the gateway's kernel gives to its controller.
-    pub fn push_heartbeat(&mut self, address: SocketAddr, body: &[u8]) {
+    /// Sends `frames`, of which the first is a heartbeat, in a datagram of their own. The gateway's kernel
+    /// gives that to its controller.
+    pub fn push_heartbeat(&mut self, address: SocketAddr, frames: &[Frame<'_>]) {
         let route = Route {
             is_bundled: false,
             signer: self.signer.as_ref(),
             ..self.get_route(Target { address, lane: 0 })
         };
-        self.outbox.push_frame(&route, &Frame::Heartbeat { body });
+        self.outbox.push_frames(&route, frames);
     }
 
     #[inline]

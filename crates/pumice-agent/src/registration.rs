@@ -484,7 +484,10 @@ impl Registration {
                         .unwrap_or(u32::MAX);
                 let mut body = encode(&heartbeat);
                 body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
-                link.push_heartbeat(lease.info.data_address, &body);
+                link.push_heartbeat(
+                    lease.info.data_address,
+                    &[pumice_wire::Frame::Heartbeat { body: &body }],
+                );
                 let mut retry_interval =
                     FIRST_RETRY_INTERVAL * (1 << lease.unanswered_count.min(10));
                 // A storm delays the answers of all endpoints at once, so a lease holder retries late.

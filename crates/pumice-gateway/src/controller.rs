@@ -10,10 +10,12 @@ mod key_reports;
 mod leases;
 mod peers;
 mod plain_reports;
+mod plan_backups;
 mod readiness;
 mod registry;
 mod relay_hints;
 mod reports;
+mod retired_addresses;
 mod rivals;
 mod service_bytes;
 mod silent_sockets;
@@ -78,6 +80,8 @@ pub struct Controller {
     configured_peers: ConfiguredPeers,
     catch_up: CatchUp,
     start_check: StartCheck,
+    plan_backups: plan_backups::PlanBackups,
+    retired_addresses: retired_addresses::RetiredAddresses,
     rivals: rivals::Rivals,
     silent_sockets: silent_sockets::SilentSockets,
     relay_hints: RelayHints,
@@ -161,6 +165,8 @@ impl Controller {
             relay_hints: RelayHints::default(),
             silent_sockets: Default::default(),
             start_check: StartCheck::new(now, &policy.settings),
+            plan_backups: Default::default(),
+            retired_addresses: Default::default(),
             key_reports,
             policy,
             registry: Registry::default(),
@@ -236,6 +242,8 @@ impl Controller {
                 Ok(Frame::Heartbeat { body }) => {
                     self.handle_heartbeat(now, source, &datagram, body)
                 }
+                // It is handled with the heartbeat that precedes it.
+                Ok(Frame::PlanBackup { .. }) => Ok(()),
                 Ok(Frame::SecretCheck { token }) if is_from_peer => {
                     self.reject_previous_secret(source, token, &datagram);
                     Ok(())
@@ -342,6 +350,7 @@ impl Controller {
             let interval = self.next_lease_check_at - now;
             self.check_leases(now);
             self.update_visibility(now, interval);
+            self.restore_used_addresses(now);
             self.update_plain_snapshot(now);
             self.update_relay_groups(now);
             self.check_silent_sockets();
@@ -466,7 +475,9 @@ impl Controller {
         let policy = Policy::new(settings)?;
         self.check_address_changes(now, &policy)?;
         self.start_check.record_reload(&policy.settings);
+        let old_policy = Arc::clone(&self.policy);
         self.replace_policy(now, policy);
+        self.retire_addresses(now, &old_policy.settings);
         Ok(())
     }
 

@@ -36,9 +36,16 @@ pub enum FlowEventKind {
     Reset,
     /// The opener, a device, has proved the new address that the session names.
     Migrated,
+    /// The same, at a peer that cannot log it.
+    MigratedAtPeer,
 }
 
 impl FlowEventKind {
+    /// Whether the session has a new address of its opener.
+    pub fn is_migration(self) -> bool {
+        matches!(self, Self::Migrated | Self::MigratedAtPeer)
+    }
+
     #[inline]
     pub(crate) fn from_flags(flags: TcpFlags, sender: Side) -> Option<Self> {
         match sender {
@@ -119,8 +126,7 @@ impl FlowEvents {
 
     #[inline]
     pub fn push(&mut self, kind: FlowEventKind, session: &Session) {
-        if self.is_enabled() || self.mode == FlowLogMode::Blocked && kind == FlowEventKind::Migrated
-        {
+        if self.is_enabled() || self.mode == FlowLogMode::Blocked && kind.is_migration() {
             self.pending.push(FlowEvent {
                 kind,
                 session: *session,

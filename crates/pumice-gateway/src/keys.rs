@@ -171,7 +171,11 @@ impl KeyedHasher {
     pub fn hash<'a>(&self, value: &impl Field<'a>) -> u64 {
         let mut buffer = [0; MAX_BACKUP_LENGTH];
         value.write(&mut buffer.as_mut_slice());
-        self.0.hash(&buffer[..value.get_length()])
+        self.hash_bytes(&buffer[..value.get_length()])
+    }
+
+    pub fn hash_bytes(&self, bytes: &[u8]) -> u64 {
+        self.0.hash(bytes)
     }
 }
 

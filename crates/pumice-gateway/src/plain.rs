@@ -10,6 +10,8 @@ mod holder_index;
 mod lookups;
 mod miss_queue;
 
+use pumice_wire::{AddressFilter, InnerAddress, ServiceId};
+
 pub(crate) use accepted_draws::AcceptedDraws;
 pub(crate) use census::{CONTACT_PERIOD_COUNT, Census, CensusMember};
 pub(crate) use egress::{
@@ -25,4 +27,14 @@ pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Step};
 pub(crate) struct PlainSnapshot {
     pub holders: HolderIndex,
     pub conflicts: EgressConflicts,
+    /// Each backend's services and addresses, if a peer may have given an address another name.
+    pub backend_addresses: Vec<(Vec<ServiceId>, AddressFilter)>,
+}
+
+impl PlainSnapshot {
+    /// Whether a backend may hold flows of `address` under another name than that of `service_id`.
+    pub fn has_foreign_holder(&self, address: InnerAddress, service_id: ServiceId) -> bool {
+        (self.backend_addresses.iter())
+            .any(|(ids, filter)| filter.may_contain(address) && !ids.contains(&service_id))
+    }
 }

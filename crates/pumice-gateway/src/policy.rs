@@ -160,6 +160,11 @@ impl Policy {
         self.services.get(&address)
     }
 
+    /// Whether the address of `service` has its name.
+    pub fn has_service(&self, service: &Service) -> bool {
+        (self.find_service(service.address)).is_some_and(|own| own.service_id == service.service_id)
+    }
+
     /// Whether `source_ip` may use a flow whose restricted service address is gone, and whose service is one of
     /// `service_ids`. Each must still have an address, some address a restriction, and none may exclude it.
     pub fn is_allowed_by_all(&self, service_ids: &[ServiceId], source_ip: IpAddr) -> bool {

@@ -141,7 +141,7 @@ pub enum SettingsError {
     )]
     RenamedService(InnerAddress, EndpointId),
     #[error(
-        "service address {0} has another name at a running gateway, and may have plain flows; set `access = \"inside\"`, wait for the service's connections to end, and reload"
+        "service address {0} had another name before, and may have plain flows of that name; set `access = \"inside\"`, wait for the service's connections to end, and reload"
     )]
     RenamedAtStart(InnerAddress),
     #[error(
@@ -156,6 +156,10 @@ pub enum SettingsError {
         "addresses of {0} would get another `via`, whose server does not know the tuples of the former one's flows; change `public` to other addresses or ports in the same reload, or, if those flows have ended, first reload without any route that covers them"
     )]
     ChangedRoute(IpNet),
+    #[error(
+        "{0} is the underlay address of endpoint {1}, which a gateway with `[plain]` would no longer reach; use an address that no host has"
+    )]
+    CapturedEndpoint(IpAddr, EndpointId),
     #[error("cannot allocate 13 bytes for each of {0} flows, as `[plain]` needs at the start")]
     HolderTableTooLarge(usize),
     #[error("no gateway counts outbound connections; use `connections_per_source`")]

@@ -193,6 +193,7 @@ fn replace_settings(
         .map_err(|error| create_key_error(format!("{error}; only a restart drops a key in use")))?;
     (controller.replace_settings(read_clock(), settings)).map_err(|error| match error {
         SettingsError::Egress(_)
+        | SettingsError::CapturedEndpoint(..)
         | SettingsError::ChangedRoute(_)
         | SettingsError::MovedService(_)
         | SettingsError::RemovedService(_)

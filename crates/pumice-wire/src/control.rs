@@ -200,8 +200,23 @@ wire_struct! {
     pub struct HeartbeatExtension {
         /// The highest `leased_count` in the answers that `answering_gateway_count` counts.
         pub max_leased_count: u32,
-        /// The service addresses of the sender's plain flows.
-        pub plain_addresses: Suffix<AddressFilter>,
+        /// What the sender's flows need of the gateways' settings.
+        pub plan_usage: Suffix<PlanUsage>,
+    }
+}
+
+/// The `plan_digest` of an endpoint that has not been sent a [`PlanBackup`](crate::Frame::PlanBackup).
+pub const EMPTY_PLAN_DIGEST: u64 = 1;
+
+wire_struct! {
+    /// The last fields of a [`HeartbeatExtension`].
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct PlanUsage {
+        /// The service addresses of the sender's inbound plain flows, and with port 0 the public addresses
+        /// of its outbound ones.
+        pub plain_addresses: AddressFilter,
+        /// That of the sender's [`PlanBackup`](crate::Frame::PlanBackup), or [`EMPTY_PLAN_DIGEST`].
+        pub plan_digest: Suffix<u64>,
     }
 }
 
@@ -221,6 +236,11 @@ impl AddressFilter {
         Self {
             bytes: bits.to_be_bytes(),
         }
+    }
+
+    /// Whether the sender has reported the filter.
+    pub fn is_known(&self) -> bool {
+        *self != Self::default()
     }
 
     /// False only if the filter was built without `address`.

@@ -412,6 +412,14 @@ frames! {
     /// Gateway to inside endpoint: send `gateway` your backups that have `key_id` and `key_check`. That key
     /// is not the cluster's, so no other gateway may have it.
     ResealRequest = 75 { gateway: SocketAddr, key_id: crate::KeyId, key_check: u16 }
+    /// Gateway to inside endpoint: store `backup`, the part of the plan with `digest` on which your flows
+    /// depend. It returns behind a [`Frame::Heartbeat`] that only names the sender.
+    PlanBackup = 82 { digest: u64, backup: &'a [u8] }
+    /// Gateway to inside endpoint: send `gateway` your [`Frame::PlanBackup`].
+    PlanBackupRequest = 83 { gateway: SocketAddr }
+    /// Between data addresses: log that the session with the unsealed `record` has migrated, since the
+    /// sender cannot.
+    MigrationRecord = 84 { session_id: SessionId, record: &'a [u8] }
 }
 
 impl<'a> Frame<'a> {

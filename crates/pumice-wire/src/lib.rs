@@ -38,10 +38,11 @@ pub use backup::{
     BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH, SessionFlags,
 };
 pub use control::{
-    AddressFilter, Claims, DirectoryEntry, EndpointHint, GatewayInfo, GatewayState, Heartbeat,
-    HeartbeatAck, HeartbeatAckSuffix, HeartbeatExtension, HeartbeatSuffix, KeyUsage, LeaseNonce,
-    MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS,
-    MAX_SERVICES, Precedence, ResponseTimes, ServiceOffer, Verdict, is_heartbeat_datagram,
+    AddressFilter, Claims, DirectoryEntry, EMPTY_PLAN_DIGEST, EndpointHint, GatewayInfo,
+    GatewayState, Heartbeat, HeartbeatAck, HeartbeatAckSuffix, HeartbeatExtension, HeartbeatSuffix,
+    KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES,
+    MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, PlanUsage, Precedence, ResponseTimes, ServiceOffer,
+    Verdict, is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,

@@ -177,6 +177,20 @@ impl Outbox {
         self.slots[self.last_slot_index].is_bundled = route.is_bundled;
     }
 
+    /// Appends `frames` to one datagram, whatever their length.
+    pub fn push_frames(&mut self, route: &Route<'_>, frames: &[Frame<'_>]) {
+        let signer = (route.signer).filter(|_| frames.iter().any(Frame::requires_authentication));
+        let lengths = frames.iter().map(Frame::get_body_length);
+        let length = frames.len() * FRAME_HEADER_LENGTH + lengths.sum::<usize>();
+        let mut output = self.allocate_bytes(route, signer, length);
+        for frame in frames {
+            (frame.get_type(), frame.get_body_length() as u16).write(&mut output);
+            let (body, rest) = output.split_at_mut(frame.get_body_length());
+            frame.write_body(body);
+            output = rest;
+        }
+    }
+
     /// Appends a [`Frame::Packet`], and returns its `packet_length` bytes for the caller to fill.
     #[inline]
     pub fn allocate_packet(&mut self, route: &Route<'_>, packet_length: usize) -> &mut [u8] {

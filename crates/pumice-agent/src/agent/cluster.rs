@@ -74,7 +74,11 @@ impl Agent {
 
     /// The known gateways, if none of them accepts this inside endpoint.
     pub fn list_gateways_if_cut_off(&self) -> Option<Vec<std::net::SocketAddr>> {
-        (self.get_status().accepted_gateway_count == 0).then(|| self.iter_gateways().collect())
+        // A gateway stays listed while it answers anything else, such as a probe.
+        let is_unanswered =
+            (self.registration.as_ref()).is_some_and(|state| state.count_answering_gateways() == 0);
+        (is_unanswered || self.get_status().accepted_gateway_count == 0)
+            .then(|| self.iter_gateways().collect())
     }
 
     /// Whether gateways have accepted this endpoint, and none of them has an address for `service`.
@@ -213,23 +217,25 @@ impl Agent {
                     .complete_offer(now, &credential.claims, offer);
             }
         }
-        let thresholds = self.plain.thresholds.build_report(now);
-        let plain_addresses = match thresholds.is_empty() {
-            true => Default::default(),
-            false => self.plain.build_address_filter(),
+        let plan_usage = pumice_wire::PlanUsage {
+            plain_addresses: self.plain.build_address_filter(),
+            plan_digest: Suffix(
+                (self.plan_backup.as_ref())
+                    .map_or(pumice_wire::EMPTY_PLAN_DIGEST, |(digest, _)| *digest),
+            ),
         };
         let heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
             offers,
             key_usages: self.key_usages.get_report(),
-            thresholds,
+            thresholds: self.plain.thresholds.build_report(now),
             suffix: Suffix(HeartbeatSuffix {
                 socket_identity: self.config.socket_identity,
                 answering_gateway_count: registration.count_answering_gateways(),
                 extension: Suffix(HeartbeatExtension {
                     max_leased_count: registration.get_max_leased_count(),
-                    plain_addresses: Suffix(plain_addresses),
+                    plan_usage: Suffix(plan_usage),
                 }),
             }),
             ..registration.build_heartbeat(now)
@@ -243,6 +249,27 @@ impl Agent {
             self.config.user_timeout,
         );
         self.update_inside_list(now);
+    }
+
+    /// Returns the stored `PlanBackup` to a starting `gateway`.
+    pub(super) fn send_plan_backup(
+        &mut self,
+        gateway: std::net::SocketAddr,
+    ) -> Result<(), DropReason> {
+        let (credential, (digest, backup)) = (self.config.credential.as_ref())
+            .zip(self.plan_backup.as_ref())
+            .ok_or(DropReason::Unexpected)?;
+        let body = &pumice_wire::codec::encode(&Heartbeat {
+            member: credential.member,
+            ..Heartbeat::new(credential.claims.clone(), 0, 0)
+        });
+        let digest = *digest;
+        let frames = [
+            Frame::Heartbeat { body },
+            Frame::PlanBackup { digest, backup },
+        ];
+        self.io.link.push_heartbeat(gateway, &frames);
+        Ok(())
     }
 
     pub(super) fn update_inside_list(&mut self, now: Instant) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    AddressCounter, Backup, BackupContents, KeyId, MAX_BACKUP_LENGTH, SegmentHeader,
+    AddressCounter, Backup, BackupContents, InnerAddress, KeyId, MAX_BACKUP_LENGTH, SegmentHeader,
     SequenceNumber, SessionId, TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
 };
 
@@ -41,6 +41,15 @@ wire_struct! {
 }
 
 impl PlainRecord {
+    /// The service address of an inbound flow, or the public address of an outbound one with port 0.
+    pub fn get_own_address(&self) -> InnerAddress {
+        let source = self.outer_tuple.source;
+        InnerAddress {
+            port: self.threshold.map_or(0, |_| source.port),
+            ..source
+        }
+    }
+
     pub fn write_backup<'a>(
         &self,
         session_id: SessionId,

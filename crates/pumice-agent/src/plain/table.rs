@@ -26,7 +26,7 @@ pub(crate) struct PlainTable {
     /// Absent for an outside endpoint, which has no plain peers.
     pub token: Option<LinkToken>,
     pub thresholds: Thresholds,
-    /// The number of inbound flows of each service address that has any.
+    /// The number of flows of each [own address](super::PlainRecord::get_own_address) that has any.
     address_counts: BTreeMap<InnerAddress, usize>,
     pub cookies: CookieJar,
     /// The cookies that have opened a flow, for at least as long as they are valid.
@@ -106,9 +106,11 @@ impl PlainTable {
     pub fn insert(&mut self, index: u32, flow: PlainFlow) {
         if let Some(threshold) = flow.record.threshold {
             self.thresholds.add_flow(threshold);
-            let address = flow.record.outer_tuple.source;
-            *self.address_counts.entry(address).or_default() += 1;
         }
+        *self
+            .address_counts
+            .entry(flow.record.get_own_address())
+            .or_default() += 1;
         self.handshake_count += usize::from(flow.handshake.is_some());
         let length = self.flows.len().max(index as usize + 1);
         self.flows.resize_with(length, || None);
@@ -133,16 +135,16 @@ impl PlainTable {
             .remove();
         if let Some(threshold) = flow.record.threshold {
             self.thresholds.remove_flow(threshold);
-            let address = flow.record.outer_tuple.source;
-            match self.address_counts.get_mut(&address) {
-                Some(count @ 2..) => *count -= 1,
-                _ => _ = self.address_counts.remove(&address),
-            }
+        }
+        let address = flow.record.get_own_address();
+        match self.address_counts.get_mut(&address) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.address_counts.remove(&address),
         }
         Some(flow)
     }
 
-    /// The service addresses of the inbound flows.
+    /// The service and public addresses of the flows.
     pub fn build_address_filter(&self) -> AddressFilter {
         AddressFilter::from_addresses(self.address_counts.keys().copied())
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
 
+use pumice_io::Signal;
 use pumice_testbed::{set_timeouts, wait_until};
 
 use crate::fixture::*;
@@ -234,16 +236,34 @@ fn rolling_restart_with_changes_that_a_reload_refuses_keeps_the_flows_and_is_rep
         process.wait_for_exit();
         process.read_output().contains("settings_not_applied")
     });
+    let owner = site.run_pumice("explain --config 1.toml --public 198.51.100.1:10000");
+    assert!(owner.contains("belongs to 10.0.0.9 "), "{owner}");
+}
+
+#[test]
+fn status_reports_a_host_without_forwarding() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    site.gateway_hosts[0].set_sysctl("net/ipv4/ip_forward", "0");
+    wait_until("`status` names the problem", || {
+        let command_line = format!("{PROGRAM} status --config 1.toml");
+        let mut process = site.start_program(&site.router, &command_line);
+        process.wait_for_exit();
+        process.read_output().contains("host_not_ready")
+    });
 }
 
 #[test]
 fn host_cannot_use_a_public_address_after_the_removal_of_its_rule() {
-    let Some(mut site) = Site::start(&[]) else {
+    const HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
+    let Some(mut site) = Site::start_with(&[], &format!("holder_timeout = '{HOLDER_TIMEOUT:?}'"))
+    else {
         return;
     };
     site.kill_gateway(1);
     let listener = site.peer.call(|| TcpListener::bind(SERVERS[0])).unwrap();
-    let host = add_tun_client(&site, 2);
+    let mut host = add_tun_client(&site, 2);
     let mut client = host
         .namespace
         .call(|| TcpStream::connect(SERVERS[0]))
@@ -255,7 +275,16 @@ fn host_cannot_use_a_public_address_after_the_removal_of_its_rule() {
         !HAS_XDP || site.sum_counter("xdp.forwarded") > 10
     });
     let rule = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
-    assert!(site.reload_gateway(0, rule, "").0);
+    let (is_applied, output) = site.reload_gateway(0, rule, "");
+    assert!(
+        !is_applied && output.contains("may have plain flows"),
+        "{output}"
+    );
+    // A host keeps a rule only if it is heard within `holder_timeout` of the removal.
+    host.process.send_signal(Signal::STOP);
+    wait_until("the rule is removed", || site.reload_gateway(0, rule, "").0);
+    std::thread::sleep(HOLDER_TIMEOUT);
+    host.process.send_signal(Signal::CONT);
     client.write_all(b"?").unwrap();
     server.set_nonblocking(true).unwrap();
     wait_until("a worker refuses the segment", || {

@@ -132,6 +132,10 @@ impl Controller {
             signer: Some(&receiver.signer),
         };
         let body = &buffer[..ack.get_length()];
+        // A request precedes the answer, so that the backup arrives before the heartbeat that registers.
+        if let (Verdict::Accepted | Verdict::Challenge, Some(heartbeat)) = (verdict, heartbeat) {
+            self.exchange_plan_backup(&route, heartbeat, verdict == Verdict::Accepted);
+        }
         (self.ack_outbox).push_frame(&route, &Frame::HeartbeatAck { body });
         if let (Verdict::Accepted, Some(heartbeat)) = (verdict, heartbeat) {
             self.request_reseals(&route, heartbeat);

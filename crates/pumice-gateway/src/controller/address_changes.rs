@@ -5,22 +5,31 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use ipnet::IpNet;
-use pumice_wire::{AddressFilter, EndpointId, InnerAddress, Instant, ServiceId};
+use pumice_wire::{AddressFilter, EndpointId, Instant, ServiceId, ServiceOffer};
 
 use super::Controller;
 use super::registry::Entry;
+use crate::address_plan::UsedAddresses;
 use crate::plain::{HolderCache, check_egress_change, revert_rule_changes};
 use crate::policy::Policy;
-use crate::{Access, OutsideRoute, Service, Settings, SettingsError};
+use crate::prefix_map::PrefixMap;
+use crate::{Access, EgressError, EgressRule, OutsideRoute, Service, Settings, SettingsError};
 
 /// For each service that may have plain flows, their backends and those backends' service addresses.
 pub(super) struct PlainHolders(BTreeMap<ServiceId, Vec<(EndpointId, AddressFilter)>>);
 
 impl PlainHolders {
+    /// Whether a backend that reports its addresses has that of `service`.
+    pub fn has_reported_holder(&self, service: &Service) -> bool {
+        (self.0.get(&service.service_id).into_iter().flatten())
+            .any(|(_, filter)| filter.is_known() && filter.may_contain(service.address))
+    }
+
     /// A backend that may hold plain flows of the address of `service`.
     pub fn find_holder(&self, service: &Service) -> Option<EndpointId> {
         (self.0.get(&service.service_id)?.iter())
@@ -41,7 +50,9 @@ impl Controller {
             (settings.services.iter()).map(|service| (service.address, service.service_id)),
         );
         let is_changed = (self.policy.settings.services.iter())
-            .any(|old| ids.get(&old.address) != Some(&old.service_id));
+            .any(|old| ids.get(&old.address) != Some(&old.service_id))
+            || (self.policy.settings.egress_rules.iter())
+                .any(|old| old.is_absent_from(&settings.egress_rules));
         match is_changed && self.config.holder_timeout.is_some() {
             true => self.heartbeat_period * 5 / 4,
             false => Duration::ZERO,
@@ -55,6 +66,7 @@ impl Controller {
     ) -> Result<(), SettingsError> {
         check_egress_change(&self.policy.settings, &policy.settings)?;
         check_route_change(&self.policy.settings, &policy.settings)?;
+        self.check_underlay_addresses(now, policy)?;
         let holders = self.find_plain_holders(now, policy);
         for old in &self.policy.settings.services {
             let new_id = policy.find_service(old.address).map(|new| new.service_id);
@@ -71,17 +83,70 @@ impl Controller {
                 });
             }
         }
-        Ok(())
+        (self.policy.settings.egress_rules.iter())
+            .filter(|old| old.is_absent_from(&policy.settings.egress_rules))
+            .find(|old| self.may_have_egress_flows(now, policy, old))
+            .map_or(Ok(()), |old| {
+                Err(EgressError::RemovedRule(old.public).into())
+            })
+    }
+
+    /// The gateway's host routes each plain prefix to itself, and would no longer reach an endpoint in a new one.
+    fn check_underlay_addresses(&self, now: Instant, policy: &Policy) -> Result<(), SettingsError> {
+        let old_prefixes = HashSet::<_>::from_iter(self.policy.settings.iter_plain_prefixes());
+        let added_prefixes: PrefixMap<()> = (policy.settings.iter_plain_prefixes())
+            .filter(|prefix| self.config.holder_timeout.is_some() && !old_prefixes.contains(prefix))
+            .map(|prefix| (prefix, ()))
+            .collect();
+        (self
+            .iter_possible_holders(now, policy)
+            .map(|entry| &entry.endpoint))
+        .filter(|endpoint| !endpoint.is_departed)
+        .find(|endpoint| {
+            added_prefixes
+                .find_longest_match(endpoint.address.ip())
+                .is_some()
+        })
+        .map_or(Ok(()), |endpoint| {
+            Err(SettingsError::CapturedEndpoint(
+                endpoint.address.ip(),
+                endpoint.get_id(),
+            ))
+        })
+    }
+
+    /// The endpoints that may still run, and that `policy` has not revoked.
+    pub(super) fn iter_possible_holders(
+        &self,
+        now: Instant,
+        policy: &Policy,
+    ) -> impl Iterator<Item = &Entry> {
+        let holder_timeout = self.config.holder_timeout.unwrap_or_default();
+        (self.registry.entries.values()).filter(move |entry| {
+            entry.get_silence(now) < holder_timeout
+                && !policy.is_credential_revoked(&entry.endpoint.credential)
+        })
+    }
+
+    /// A host that reports no addresses counts only until `rule` drains, since any flow of it may be another's.
+    pub(super) fn may_have_egress_flows(
+        &self,
+        now: Instant,
+        policy: &Policy,
+        rule: &EgressRule,
+    ) -> bool {
+        self.iter_possible_holders(now, policy).any(|entry| {
+            let (report, filter) = (&entry.report, entry.report.plain_addresses);
+            rule.may_be_used(&entry.endpoint.credential.claims, filter)
+                && (filter.is_known()
+                    || !rule.is_draining && has_unoffered_flows(report.flow_count, &report.offers))
+        })
     }
 
     /// The backends that may have plain flows, and that `policy` lets hold them.
     pub(super) fn find_plain_holders(&self, now: Instant, policy: &Policy) -> PlainHolders {
-        let holder_timeout = self.config.holder_timeout.unwrap_or_default();
         let mut holders = BTreeMap::<_, Vec<_>>::new();
-        for entry in (self.registry.entries.values()).filter(|entry| {
-            entry.get_silence(now) < holder_timeout
-                && !policy.is_credential_revoked(&entry.endpoint.credential)
-        }) {
+        for entry in self.iter_possible_holders(now, policy) {
             for service_id in iter_plain_services(entry) {
                 let holder = (entry.endpoint.get_id(), entry.report.plain_addresses);
                 holders.entry(service_id).or_default().push(holder);
@@ -145,44 +210,58 @@ fn list_moved_services(old: &Settings, new: &Settings) -> Vec<Service> {
     .collect()
 }
 
-/// Gives `new` the values of `running` wherever a reload would be refused, and returns one such refusal.
-/// `used_addresses` are its service addresses that may have plain flows.
-pub(super) fn revert_refused_changes(
+/// Undoes in `new` each move of a `used` service address of `running`, and returns one such refusal.
+pub(super) fn revert_moved_services(
     running: &Settings,
-    used_addresses: &HashSet<InnerAddress>,
+    used: &UsedAddresses,
+    new: &mut Settings,
+) -> Option<SettingsError> {
+    let running_addresses = UsedAddresses::from_settings(running).services;
+    let mut moved_services = list_moved_services(running, new);
+    moved_services.retain(|moved| used.services.contains(&moved.address));
+    let moved_ids = HashSet::<_>::from_iter(moved_services.iter().map(|moved| moved.service_id));
+    (new.services).retain(|service| {
+        !moved_ids.contains(&service.service_id) || running_addresses.contains(&service.address)
+    });
+    let refusal = (moved_services.first()).map(|moved| SettingsError::MovedService(moved.address));
+    new.services.extend(moved_services);
+    refusal
+}
+
+/// Gives `new` the service addresses and egress rules of `running` wherever a reload would be refused, and
+/// returns one such refusal. One that `new` has removed takes no new plain flow.
+pub(super) fn revert_address_changes(
+    running: &Settings,
+    used: &UsedAddresses,
     new: &mut Settings,
 ) -> Option<SettingsError> {
     let mut refusal = None;
-    let running_ids = HashMap::<_, _>::from_iter(
-        (running.services.iter()).map(|service| (service.address, service.service_id)),
+    let old_services = HashMap::<_, _>::from_iter(
+        (running.services.iter()).map(|service| (service.address, service)),
     );
     for service in &mut new.services {
-        if let Some(&id) =
-            (running_ids.get(&service.address)).filter(|&&id| id != service.service_id)
-            && used_addresses.contains(&service.address)
+        if let Some(old) = old_services.get(&service.address)
+            && old.service_id != service.service_id
+            && used.services.contains(&service.address)
         {
             if let Some(&balancing) = new.balancing.get(&service.service_id) {
-                new.balancing.entry(id).or_insert(balancing);
+                new.balancing.entry(old.service_id).or_insert(balancing);
             }
-            service.service_id = id;
+            // The new entry's clients are those of another service.
+            if old.access == Access::Inside {
+                service.access = Access::Inside;
+            }
+            if old.allowed_sources.is_some() {
+                service.allowed_sources = Some(Vec::new());
+            }
+            service.service_id = old.service_id;
             refusal = Some(SettingsError::RenamedAtStart(service.address));
         }
     }
-    let mut moved_services = list_moved_services(running, new);
-    moved_services.retain(|moved| used_addresses.contains(&moved.address));
-    let moved_ids = HashSet::<_>::from_iter(moved_services.iter().map(|moved| moved.service_id));
-    (new.services).retain(|service| {
-        !moved_ids.contains(&service.service_id) || running_ids.contains_key(&service.address)
-    });
-    refusal = (moved_services
-        .first()
-        .map(|moved| SettingsError::MovedService(moved.address)))
-    .or(refusal);
-    new.services.extend(moved_services);
-    let new_addresses = HashSet::<_>::from_iter(new.services.iter().map(|service| service.address));
-    for removed in (running.services.iter()).filter(|old| {
-        used_addresses.contains(&old.address) && !new_addresses.contains(&old.address)
-    }) {
+    let mut new_addresses = UsedAddresses::from_settings(new).services;
+    for removed in (running.services.iter())
+        .filter(|old| used.services.contains(&old.address) && new_addresses.insert(old.address))
+    {
         new.services.push(Service {
             access: Access::Inside,
             ..removed.clone()
@@ -192,15 +271,58 @@ pub(super) fn revert_refused_changes(
     if let Some(error) = revert_rule_changes(&running.egress_rules, &mut new.egress_rules) {
         refusal = Some(error.into());
     }
-    // The remaining refusals all need a difference in `routes`.
-    if let Err(error) = (check_egress_change(running, new).map_err(SettingsError::from))
+    for old in &running.egress_rules {
+        if used.rules.contains(&old.public) && old.is_absent_from(&new.egress_rules) {
+            new.egress_rules.push(EgressRule {
+                is_draining: true,
+                ..old.clone()
+            });
+            refusal = Some(EgressError::RemovedRule(old.public).into());
+        }
+    }
+    // `new` must stay valid, so its own values yield to the former ones.
+    let is_owned =
+        |rule: &EgressRule, service: &Service| rule.find_owner(service.address).is_some();
+    (new.services).retain(|service| {
+        used.services.contains(&service.address) && old_services.contains_key(&service.address)
+            || !new.egress_rules.iter().any(|rule| is_owned(rule, service))
+    });
+    (new.egress_rules).retain(|rule| !new.services.iter().any(|service| is_owned(rule, service)));
+    for ip in list_first_public_addresses(running) {
+        if (new.services.iter()).any(|service| service.address.ip.is_ipv4() == ip.is_ipv4())
+            && (new.public_addresses.iter()).all(|own| own.is_ipv4() != ip.is_ipv4())
+        {
+            new.public_addresses.push(ip);
+        }
+    }
+    refusal
+}
+
+/// One public address of each IP version that `settings` has. A service address needs one.
+pub(super) fn list_first_public_addresses(settings: &Settings) -> Vec<IpAddr> {
+    let find_address =
+        |is_ipv4| (settings.public_addresses.iter()).find(|ip| ip.is_ipv4() == is_ipv4);
+    [true, false]
+        .into_iter()
+        .filter_map(find_address)
+        .copied()
+        .collect()
+}
+
+/// Gives `new` the routes of `running` if a reload would be refused after [`revert_address_changes`], and
+/// returns that refusal.
+pub(super) fn revert_route_changes(
+    running: &Settings,
+    new: &mut Settings,
+) -> Option<SettingsError> {
+    let refusal = (check_egress_change(running, new).map_err(SettingsError::from))
         .and_then(|()| check_route_change(running, new))
-    {
+        .err();
+    if refusal.is_some() {
         let has_public_address = |route: &&OutsideRoute| {
             (new.public_addresses.iter()).any(|ip| ip.is_ipv4() == route.prefix.addr().is_ipv4())
         };
         new.routes = Vec::from_iter(running.routes.iter().filter(has_public_address).copied());
-        refusal = Some(error);
     }
     refusal
 }
@@ -239,14 +361,18 @@ fn check_route_change(old: &Settings, new: &Settings) -> Result<(), SettingsErro
 /// counts only the flows on its current port, so those that no offer counts may be of any service.
 fn iter_plain_services(entry: &Entry) -> impl Iterator<Item = ServiceId> {
     let report = &entry.report;
-    let port_counts = BTreeMap::from_iter(
-        (report.offers.iter()).map(|offer| (offer.port, u64::from(offer.flow_count))),
-    );
-    let has_other_flows = u64::from(report.flow_count) > port_counts.values().sum();
+    let has_other_flows = has_unoffered_flows(report.flow_count, &report.offers);
     (report.thresholds.iter())
         .map(|threshold| threshold.service_id)
         .filter(move |&service_id| {
             let offer = (report.offers.iter()).find(|offer| offer.service_id == service_id);
             has_other_flows || offer.map_or(report.flow_count, |offer| offer.flow_count) > 0
         })
+}
+
+/// Whether an endpoint with `flow_count` flows has one that none of its `offers` counts.
+pub(super) fn has_unoffered_flows(flow_count: u32, offers: &[ServiceOffer]) -> bool {
+    let port_counts =
+        BTreeMap::from_iter((offers.iter()).map(|offer| (offer.port, u64::from(offer.flow_count))));
+    u64::from(flow_count) > port_counts.values().sum()
 }

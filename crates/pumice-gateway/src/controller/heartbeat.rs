@@ -70,6 +70,11 @@ impl Controller {
         let (credential, secret_fingerprint) = (self
             .authenticate_heartbeat(&heartbeat, address, datagram))
         .ok_or(DropReason::Unauthenticated)?;
+        if let Some(Ok(pumice_wire::Frame::PlanBackup { digest, backup })) =
+            datagram.iter_frames().nth(1)
+        {
+            return self.handle_plan_backup(now, &heartbeat.claims, digest, backup);
+        }
         // The heartbeat was sent between the nonce's issue and now, and its uptime is rounded down.
         let issued_at = Instant::from_micros(heartbeat.nonce.issued_micros);
         let uptime_micros = i128::from(heartbeat.uptime_millis) * 1000;
@@ -99,7 +104,7 @@ impl Controller {
                 socket_identity: heartbeat.suffix.0.socket_identity,
                 answering_gateway_count: heartbeat.suffix.0.answering_gateway_count,
                 max_leased_count: heartbeat.suffix.0.extension.0.max_leased_count,
-                plain_addresses: heartbeat.suffix.0.extension.0.plain_addresses.0,
+                plain_addresses: heartbeat.suffix.0.extension.0.plan_usage.0.plain_addresses,
                 cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
                 offers: heartbeat.offers.to_vec(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Frame, Instant};
+use pumice_wire::{AddressFilter, Frame, Instant, ServiceId};
 
 use super::Controller;
 use super::peers::Peers;
@@ -20,6 +20,7 @@ const MAX_BOUNDS_LENGTH: usize = 85 * 12;
 impl Controller {
     pub(super) fn update_plain_snapshot(&mut self, now: Instant) {
         let is_partitioned = self.is_partitioned(now) || self.has_empty_directory();
+        let backend_addresses = self.list_backend_addresses(now);
         if let Some(census) = &mut self.census {
             let members = iter_members(&self.registry, &self.peers);
             self.plain_snapshot = Arc::new(PlainSnapshot {
@@ -31,9 +32,30 @@ impl Controller {
                     members,
                 ),
                 conflicts: self.egress_conflicts.clone(),
+                backend_addresses,
             });
             self.is_snapshot_stale = true;
         }
+    }
+
+    /// The services and addresses of each backend's plain flows, if some may be of another plan.
+    fn list_backend_addresses(&self, now: Instant) -> Vec<(Vec<ServiceId>, AddressFilter)> {
+        let holder_timeout = self.config.holder_timeout;
+        if !holder_timeout.is_some_and(|timeout| self.start_check.has_other_plan(now, timeout)) {
+            return Vec::new();
+        }
+        (self.iter_possible_holders(now, &self.policy))
+            .filter(|entry| !entry.endpoint.is_departed)
+            .map(|entry| &entry.report)
+            .filter(|report| report.plain_addresses.is_known() && !report.thresholds.is_empty())
+            .map(|report| {
+                let ids = report
+                    .thresholds
+                    .iter()
+                    .map(|threshold| threshold.service_id);
+                (ids.collect(), report.plain_addresses)
+            })
+            .collect()
     }
 
     /// Reports a changed list before workers can use it, so that no peer resets the flows of an

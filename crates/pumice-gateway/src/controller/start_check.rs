@@ -3,15 +3,15 @@
 //! Where that reload would be refused, the gateway keeps the peer's value, so it passes the value on
 //! through a rolling restart. Only a reload then applies the gateway's own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{Frame, GatewayState, Instant};
 
 use super::Controller;
-use super::address_changes::revert_refused_changes;
-use crate::address_plan::{compute_plan_digest, decode_plan, encode_plan};
+use super::address_changes::{revert_address_changes, revert_moved_services, revert_route_changes};
+use crate::address_plan::{UsedAddresses, compute_plan_digest, decode_plan, encode_plan};
 use crate::policy::Policy;
 use crate::{DropReason, Settings, SettingsError};
 
@@ -49,6 +49,12 @@ pub(super) struct StartCheck {
     refusal: Option<SettingsError>,
     /// The digest and the encoding of the plan, as of the latest request for a first page.
     served_plan: Option<(u64, Vec<u8>)>,
+    /// When a peer last announced another plan.
+    disagreed_at: Option<Instant>,
+    /// The last digest of each peer, dead ones included.
+    last_digests: BTreeMap<SocketAddr, u64>,
+    /// The peers that have taken another plan since this gateway's last reload of its own.
+    divergent_peers: BTreeSet<SocketAddr>,
 }
 
 impl StartCheck {
@@ -63,6 +69,9 @@ impl StartCheck {
             transfer: None,
             refusal: None,
             served_plan: None,
+            disagreed_at: None,
+            last_digests: BTreeMap::new(),
+            divergent_peers: BTreeSet::new(),
         }
     }
 
@@ -79,16 +88,43 @@ impl StartCheck {
         } else if let Some(own) = &mut self.own {
             own.0 = settings.clone();
         }
+        if digest != self.digest {
+            self.divergent_peers.clear();
+        }
         (self.digest, self.refusal) = (digest, None);
     }
 
-    fn is_final(&self) -> bool {
+    fn record_peer_digest(&mut self, now: Instant, sender: SocketAddr, digest: u64) {
+        let is_new = self.last_digests.insert(sender, digest) != Some(digest);
+        if digest == self.digest {
+            self.divergent_peers.remove(&sender);
+        } else {
+            self.disagreed_at = Some(now);
+            self.divergent_peers.extend(is_new.then_some(sender));
+        }
+    }
+
+    /// Whether a peer may have opened flows under another plan. Those of an earlier plan are reported
+    /// within `holder_timeout`, and then keep their addresses.
+    pub fn has_other_plan(&self, now: Instant, holder_timeout: Duration) -> bool {
+        !self.divergent_peers.is_empty()
+            || self
+                .disagreed_at
+                .is_some_and(|time| now - time < holder_timeout)
+    }
+
+    pub fn get_digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// Whether no other plan can replace the one in force.
+    pub fn is_final(&self) -> bool {
         self.own.is_none() || self.reference.is_some_and(|(_, (is_final, _))| is_final)
     }
 }
 
 impl Controller {
-    /// Why some configured values are not in force since the start, if its peers' values are instead.
+    /// Why some configured values are not in force, if the gateway keeps former ones instead.
     pub fn get_start_refusal(&self) -> Option<SettingsError> {
         self.start_check.refusal
     }
@@ -128,6 +164,7 @@ impl Controller {
                 uptime_millis,
                 is_final,
             } => {
+                self.start_check.record_peer_digest(now, sender, digest);
                 let own_uptime = now - self.start_check.started_at;
                 let lead = Duration::from_millis(uptime_millis).saturating_sub(own_uptime);
                 self.handle_plan_digest(now, sender, digest, (is_final, lead));
@@ -210,14 +247,27 @@ impl Controller {
     }
 
     fn encode_own_plan(&self, now: Instant) -> Vec<u8> {
+        // What the gateway has kept may be for an endpoint that has been silent since before its start.
+        let uptime = now - self.start_check.started_at;
         let is_directory_partial = self.state == GatewayState::Starting
+            || self.start_check.refusal.is_some() && Some(uptime) < self.config.holder_timeout
             || now < self.first_lease_end
             || self.visibility.has_partial_directory;
         let holders = self.find_plain_holders(now, &self.policy);
-        encode_plan(&self.policy.settings, |service| {
-            self.config.holder_timeout.is_some()
-                && (is_directory_partial || holders.find_holder(service).is_some())
-        })
+        let (settings, has_plain_peers) =
+            (&self.policy.settings, self.config.holder_timeout.is_some());
+        let services = (settings.services.iter()).filter(|service| {
+            has_plain_peers && (is_directory_partial || holders.find_holder(service).is_some())
+        });
+        let rules = (settings.egress_rules.iter()).filter(|rule| {
+            has_plain_peers
+                && (is_directory_partial || self.may_have_egress_flows(now, &self.policy, rule))
+        });
+        let used = UsedAddresses {
+            services: services.map(|service| service.address).collect(),
+            rules: rules.map(|rule| rule.public).collect(),
+        };
+        encode_plan(settings, &used)
     }
 
     fn send_plan_page(&mut self, now: Instant, token: u64, requester: SocketAddr, offset: u32) {
@@ -240,16 +290,33 @@ impl Controller {
     fn finish_plan_transfer(&mut self, now: Instant) -> Result<(), DropReason> {
         let check = &mut self.start_check;
         if let (Some(transfer), Some((own_settings, _))) = (check.transfer.take(), &check.own) {
-            let (running, used_addresses) = decode_plan(&transfer.bytes, own_settings)?;
+            let (running, used) = decode_plan(&mut transfer.bytes.as_slice(), own_settings)?;
             let mut settings = own_settings.clone();
-            let refusal = revert_refused_changes(&running, &used_addresses, &mut settings);
+            let refusal = revert_moved_services(&running, &used, &mut settings);
+            let refusal = revert_address_changes(&running, &used, &mut settings).or(refusal);
+            let refusal = revert_route_changes(&running, &mut settings).or(refusal);
             check.reference = Some((transfer.peer_address, transfer.rank));
             self.apply_checked_settings(now, settings, refusal);
+            self.retire_addresses(now, &running);
         }
         Ok(())
     }
 
+    /// Applies the result of a comparison with a peer. One that is not final knows no more than the endpoints.
     fn apply_checked_settings(
+        &mut self,
+        now: Instant,
+        mut settings: Settings,
+        mut refusal: Option<SettingsError>,
+    ) {
+        if !self.start_check.is_final() {
+            refusal = self.plan_backups.revert_changes(&mut settings).or(refusal);
+        }
+        self.apply_kept_settings(now, settings, refusal);
+    }
+
+    /// Applies `settings`, which differ from the configured ones if there is a `refusal`.
+    pub(super) fn apply_kept_settings(
         &mut self,
         now: Instant,
         settings: Settings,

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
-use pumice_wire::{InnerAddress, Instant, Tuple, hash_tuple};
+use pumice_wire::{AddressFilter, Claims, InnerAddress, Instant, Tuple, hash_tuple};
 
 use crate::Settings;
 
@@ -59,9 +59,13 @@ pub enum EgressError {
     )]
     ChangedRule(IpNet),
     #[error(
-        "the rule for {0} would lose destinations, and their live flows; set `draining = true` on it, add a rule with other public addresses, and remove the old one to end those flows"
+        "the rule for {0} would lose destinations, and their live flows; set `draining = true` on it, add a rule with other public addresses, and remove the old one once those flows have ended"
     )]
     NarrowedDestinations(IpNet),
+    #[error(
+        "the rule for {0} may have plain flows, which its removal would stall; set `draining = true` on it, and remove it once they have ended or their hosts have restarted"
+    )]
+    RemovedRule(IpNet),
     #[error(
         "public prefix {0} shares addresses and ports with `public`, so its flows and those of the route to {1} could have one tuple if this reload added or removed that route; first give `public` other addresses or ports, and let the flows on the former ones end"
     )]
@@ -95,6 +99,17 @@ impl EgressRule {
         is_routable(destination)
             && (self.destinations.as_ref())
                 .is_none_or(|prefixes| prefixes.iter().any(|prefix| prefix.contains(&destination)))
+    }
+
+    /// Whether `filter`, of the host with `claims`, may have the public address of that host's block.
+    pub(crate) fn may_be_used(&self, claims: &Claims, filter: AddressFilter) -> bool {
+        (claims.iter_addresses().filter_map(|ip| self.find_block(ip)))
+            .any(|PortBlock { ip, .. }| filter.may_contain(InnerAddress { ip, port: 0 }))
+    }
+
+    /// Whether none of `rules` has a public address of this one.
+    pub(crate) fn is_absent_from(&self, rules: &[Self]) -> bool {
+        !(rules.iter()).any(|rule| has_overlap(rule.public, self.public))
     }
 
     /// The destinations, sorted and with adjacent prefixes merged. Only those of the rule's IP version count.

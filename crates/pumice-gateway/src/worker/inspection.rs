@@ -130,6 +130,11 @@ impl Worker {
         self.state.flow_events.set_mode(mode);
     }
 
+    /// The argument of the latest [`Self::set_flow_log_mode`].
+    pub fn get_flow_log_mode(&self) -> FlowLogMode {
+        self.state.flow_events.mode
+    }
+
     /// Ends a batch of [`FlowLogMode::Deferred`]. Call it after [`Self::drain_flow_events`].
     pub fn close_flow_event_batch(&mut self) {
         self.state.flow_events.close_batch();

@@ -288,11 +288,17 @@ impl<'a> Turn<'a> {
             (snapshot.policy.find_service(destination)).map(|service| service.service_id);
         let has_holder_ended = (state.holders.identify_sender(&lookup.segment))
             .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
-        if has_conflict || snapshot.state == GatewayState::Starting {
+        // A peer with other settings may have a service on a port that no host owns.
+        let is_unassigned = service_id.is_none()
+            && (snapshot.policy.find_egress_rule(destination.ip))
+                .is_some_and(|rule| rule.find_owner(destination).is_none());
+        if has_conflict || is_unassigned || snapshot.state == GatewayState::Starting {
             Evidence::Unavailable
         } else if has_holder_ended {
             Evidence::Conclusive
-        } else if !index.is_warm {
+        } else if !index.is_warm
+            || service_id.is_some_and(|id| snapshot.plain.has_foreign_holder(destination, id))
+        {
             Evidence::Unavailable
         } else if index.is_complete(service_id, lookup.arrived_at) {
             Evidence::Complete

@@ -245,6 +245,9 @@ fn every_frame_type_has_its_bytes() {
         Frame::SilentSockets { token, sockets: &[1, 2, 3] },
         Frame::Redirect { session_id, gateway: address },
         Frame::ResealRequest { gateway: address, key_id: KeyId(2), key_check: 0x0102 },
+        Frame::PlanBackup { digest: token, backup: &[1, 2, 3] },
+        Frame::PlanBackupRequest { gateway: address },
+        Frame::MigrationRecord { session_id, record: &[1, 2, 3] },
     ];
     let mut text = String::new();
     for frame in &frames {
@@ -345,8 +348,10 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         heartbeat.thresholds
     );
     heartbeat.suffix.0.extension.0.max_leased_count = 1;
-    heartbeat.suffix.0.extension.0.plain_addresses.0 =
-        pumice_wire::AddressFilter::from_addresses([].into_iter());
+    heartbeat.suffix.0.extension.0.plan_usage.0 = PlanUsage {
+        plain_addresses: AddressFilter::from_addresses([].into_iter()),
+        plan_digest: Suffix(EMPTY_PLAN_DIGEST),
+    };
     // An IPv6 header and a UDP header take 48 bytes.
     assert!(48 + overhead + encode(&heartbeat).len() <= 1280);
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use jiff::Timestamp;
+use pumice_gateway::Session;
 use pumice_wire::Instant;
 
 use super::files::build_gap_name;
@@ -23,6 +24,8 @@ pub(super) struct MigrationGap {
     retry_time: Instant,
     /// Whether a record did not fit the writer's buffer, so that the gap is permanent.
     pub has_lost_records: bool,
+    /// Those that this worker has moved in the current turn.
+    pub new_sessions: Vec<Session>,
 }
 
 impl MigrationGap {
@@ -32,6 +35,7 @@ impl MigrationGap {
             marker: None,
             retry_time: Instant::ZERO,
             has_lost_records: false,
+            new_sessions: Vec::new(),
         }
     }
 
@@ -59,14 +63,26 @@ impl MigrationGap {
         is_marked && is_written
     }
 
+    /// Takes `new_sessions`, and returns them unless the marker covers their migrations.
+    pub fn take_unmarked_sessions(&mut self) -> Vec<Session> {
+        if self.is_marked() {
+            self.new_sessions.clear();
+        }
+        std::mem::take(&mut self.new_sessions)
+    }
+
+    fn is_marked(&self) -> bool {
+        (self.marker.as_ref()).is_some_and(|(_, period)| {
+            period.contains(self.period.start()) && period.contains(self.period.end())
+        })
+    }
+
     /// Returns whether a marker in `directory` covers the period. An empty file fits a full disk.
     fn write_marker(&mut self, directory: &Path) -> bool {
-        let (start, end) = (*self.period.start(), *self.period.end());
-        if (self.marker.as_ref())
-            .is_some_and(|(_, period)| period.contains(&start) && period.contains(&end))
-        {
+        if self.is_marked() {
             return true;
         }
+        let (start, end) = (*self.period.start(), *self.period.end());
         // Names have whole seconds.
         let marked_end = (end.checked_add(MARKER_LEAD_TIME))
             .and_then(|end| Timestamp::from_second(end.as_second()));

@@ -45,4 +45,6 @@ enum EventName {
     Reset,
     #[serde(rename = "recovered", skip_deserializing)]
     Migrated,
+    #[serde(rename = "recovered", skip_deserializing)]
+    MigratedAtPeer,
 }

@@ -141,6 +141,11 @@ impl FlowLogWriter {
         {
             self.migration_gap = None;
         }
+        if let Some(gap) = &mut self.migration_gap {
+            for session in gap.take_unmarked_sessions() {
+                worker.send_migration_record(now, &session);
+            }
+        }
         may_send
     }
 
@@ -149,10 +154,13 @@ impl FlowLogWriter {
         let (mut turn_time, mut has_new_flow) = (None, false);
         for event in events {
             let time = *turn_time.get_or_insert_with(Timestamp::now);
-            let is_migration = event.kind == FlowEventKind::Migrated;
+            let is_migration = event.kind.is_migration();
             if is_migration {
                 let gap = (self.migration_gap).get_or_insert_with(|| MigrationGap::new(time));
                 gap.add_migration(time);
+                if event.kind == FlowEventKind::Migrated {
+                    gap.new_sessions.push(event.session);
+                }
                 if self.retry_time.is_some() && self.buffer.len() >= MAX_KEPT_BYTES {
                     gap.has_lost_records = true;
                     continue;
@@ -354,11 +362,36 @@ mod tests {
     const PUBLIC_SOURCE: ([u8; 4], u16) = ([203, 0, 113, 1], 1024);
 
     fn create_writer(directory: &Path, now: Instant) -> (FlowLogWriter, Worker) {
-        let (config, address) = (FlowLogConfig::new(directory), ([127, 0, 0, 1], 1).into());
-        let settings = Settings::new(ClusterKeys::from_seed([1; 32]));
-        let controller =
-            Controller::new(GatewayConfig::new(address, address), settings, [2; 32], now);
-        let mut worker = controller.unwrap().create_worker(0, now);
+        create_member_writer(directory, now, 1, &[])
+    }
+
+    /// The gateways are on the loopback ports `port` and `peer_ports`.
+    fn create_member_writer(
+        directory: &Path,
+        now: Instant,
+        port: u16,
+        peer_ports: &[u16],
+    ) -> (FlowLogWriter, Worker) {
+        let create_controller = |port: u16| {
+            let (address, keys) = (
+                ([127, 0, 0, 1], port).into(),
+                ClusterKeys::from_seed([1; 32]),
+            );
+            let config = GatewayConfig::new(address, address);
+            Controller::new(config, Settings::new(keys), [2; 32], now).unwrap()
+        };
+        let mut controller = create_controller(port);
+        controller.set_peers(
+            now,
+            peer_ports
+                .iter()
+                .map(|&port| create_controller(port).get_info()),
+        );
+        controller.flush(now);
+        let (config, mut worker) = (
+            FlowLogConfig::new(directory),
+            controller.create_worker(0, now),
+        );
         let retention = Retention::start(&config, 1).unwrap();
         (FlowLogWriter::new(&config, retention, &mut worker), worker)
     }
@@ -413,13 +446,23 @@ mod tests {
     }
 
     #[test]
+    fn migration_outlives_a_kill_while_the_log_takes_no_file() {
+        check_migration_without_a_file(&[2]);
+    }
+
+    #[test]
     #[should_panic(expected = "the log names a former address as certain")]
-    fn known_issue_migration_outlives_a_kill_while_the_log_takes_no_file() {
+    fn known_issue_migration_outlives_a_kill_while_no_log_takes_a_file() {
+        check_migration_without_a_file(&[]);
+    }
+
+    /// The peers on `peer_ports` have working logs.
+    fn check_migration_without_a_file(peer_ports: &[u16]) {
         let (parent, now) = (tempfile::tempdir().unwrap(), read_clock());
         let [directory, volume] = ["link", "volume"].map(|name| parent.path().join(name));
         std::fs::create_dir(&volume).unwrap();
         std::os::unix::fs::symlink(&volume, &directory).unwrap();
-        let (mut writer, mut worker) = create_writer(&directory, now);
+        let (mut writer, mut worker) = create_member_writer(&directory, now, 1, peer_ports);
         writer.buffer_events([create_event(FlowEventKind::Opened, 1)].into_iter());
         assert!(writer.write_events(&mut worker, now));
 
@@ -431,7 +474,16 @@ mod tests {
         assert_eq!(writer.failure_count, 1);
         drop(writer);
 
-        let history = TupleHistory::load(&[detached_volume], PUBLIC_SOURCE.into()).unwrap();
+        let mut directories = vec![detached_volume];
+        for datagram in worker.flush(now + FILE_DURATION).finish() {
+            let port = datagram.destination.port();
+            let directory = parent.path().join(port.to_string());
+            let (mut writer, mut peer) = create_member_writer(&directory, now, port, &[1]);
+            peer.handle_datagram(now, ([127, 0, 0, 1], 1).into(), datagram.bytes);
+            assert!(writer.write_events(&mut peer, now));
+            directories.push(directory);
+        }
+        let history = TupleHistory::load(&directories, PUBLIC_SOURCE.into()).unwrap();
         let holder = &history.find_holders(Timestamp::now(), None, Duration::ZERO)[0];
         let former_opener = FlowEnd::Underlay(([10, 1, 0, 1], 9).into());
         assert!(
@@ -449,6 +501,7 @@ mod tests {
         writer.buffer.extend(b"1\n");
         assert!(writer.write_events(&mut worker, now));
         assert!(writer.is_slow && writer.get_deadline().is_none());
+        assert_eq!(worker.get_flow_log_mode(), FlowLogMode::Deferred);
 
         let late_time = read_clock() + Duration::from_secs(600);
         for (line, time, is_slow) in [(b"2\n", now, true), (b"3\n", late_time, false)] {
@@ -461,6 +514,8 @@ mod tests {
                 assert_eq!(writer.get_retry_time(), None);
             }
             assert_eq!(writer.is_slow, is_slow);
+            let expected_mode = [FlowLogMode::Enabled, FlowLogMode::Deferred][usize::from(is_slow)];
+            assert_eq!(worker.get_flow_log_mode(), expected_mode);
         }
         let path = &writer.file.as_ref().unwrap().path;
         assert_eq!(std::fs::read(path).unwrap(), b"1\n2\n3\n");

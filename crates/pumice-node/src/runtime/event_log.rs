@@ -28,7 +28,7 @@ impl EventLogger {
         if std::mem::replace(&mut self.start_refusal, refusal) != refusal
             && let Some(refusal) = refusal
         {
-            tracing::error!("the gateway keeps its peers' value until a reload: {refusal}");
+            tracing::error!("the gateway keeps a former value until a reload: {refusal}");
         }
         let gateways = controller.get_gateways();
         if self.gateways == gateways {

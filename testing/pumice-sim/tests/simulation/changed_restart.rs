@@ -1,6 +1,6 @@
 //! Gateways that restart with a change that a reload would refuse.
 
-use pumice_gateway::{OutsideRoute, Service, Settings};
+use pumice_gateway::{Access, OutsideRoute, Service, Settings};
 use pumice_sim::{Connection, End, ProcessId, SECOND, SERVER, SERVICE};
 use pumice_wire::{InnerAddress, ServiceId};
 
@@ -191,8 +191,7 @@ fn peer_that_has_missed_reloads_does_not_revert_a_restarted_gateway() {
 
 /// No running gateway has the former settings.
 #[test]
-#[should_panic(expected = "the request has not arrived")]
-fn known_issue_gateways_that_all_restart_at_once_with_another_service_name_keep_plain_flows() {
+fn gateways_that_all_restart_at_once_with_another_service_name_keep_plain_flows() {
     let (mut site, connection) = create_inbound_site();
     rename_service(&mut site.cluster.settings);
     site.cluster.kill(site.gateways[1]);
@@ -202,8 +201,7 @@ fn known_issue_gateways_that_all_restart_at_once_with_another_service_name_keep_
 
 /// It is ready at once, and no running gateway has its address yet.
 #[test]
-#[should_panic(expected = "the request has not arrived")]
-fn known_issue_gateway_without_peers_and_with_another_service_name_keeps_plain_flows() {
+fn gateway_without_peers_and_with_another_service_name_keeps_plain_flows() {
     let (mut site, connection) = create_inbound_site();
     rename_service(&mut site.cluster.settings);
     site.cluster.kill(site.gateways[0]);
@@ -212,6 +210,252 @@ fn known_issue_gateway_without_peers_and_with_another_service_name_keeps_plain_f
     site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
     site.cluster.run_for(5 * SECOND);
     assert_request_arrives(&mut site, connection);
+}
+
+fn restart_all_gateways(site: &mut Site) {
+    site.cluster.kill(site.gateways[1]);
+    site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+    restart_gateway(site, 1);
+    site.cluster.run_for(2 * SECOND);
+}
+
+fn create_outbound_site() -> (Site, Connection) {
+    let mut site = Site::new();
+    let ends = [site.cluster.add_client(40), site.peer];
+    let server = site.get_server_address();
+    let connection = open_flow(&mut site, ends, server);
+    (site, connection)
+}
+
+#[test]
+fn plain_flows_outlast_repeated_restarts_of_all_gateways_with_a_refused_change() {
+    type Case = (fn() -> (Site, Connection), fn(&mut Settings));
+    let cases: [Case; 7] = [
+        (create_inbound_site, rename_service),
+        (create_inbound_site, |settings| {
+            settings.services[0].address.port += 1
+        }),
+        (create_inbound_site, |settings| {
+            (
+                settings.services,
+                settings.routes,
+                settings.public_addresses,
+            ) = Default::default();
+        }),
+        (create_inbound_site, |settings| {
+            settings.services.clear();
+            settings.egress_rules[0].public = SERVICE.ip.into();
+            settings.egress_rules[0].ports = 1..=u16::MAX;
+        }),
+        (create_outbound_site, |settings| {
+            settings.egress_rules.clear()
+        }),
+        (create_outbound_site, |settings| {
+            settings.egress_rules[0].ports = 1040..=2063
+        }),
+        (create_outbound_site, |settings| {
+            settings.egress_rules[0].ports = 3000..=4023;
+            settings.services[0].address = InnerAddress {
+                ip: [192, 0, 2, 128].into(),
+                port: 1024,
+            };
+        }),
+    ];
+    for (index, (create_site, edit)) in cases.into_iter().enumerate() {
+        for is_rolling in [false, true] {
+            println!("index={index} is_rolling={is_rolling}");
+            let (mut site, connection) = create_site();
+            edit(&mut site.cluster.settings);
+            for gateway_index in [0, 1, 0] {
+                match is_rolling {
+                    true => restart_gateway(&mut site, gateway_index),
+                    false => restart_all_gateways(&mut site),
+                }
+                site.route_through(gateway_index);
+                assert_request_arrives(&mut site, connection);
+            }
+            assert_eq!(count_refusals(&site), 2);
+        }
+    }
+}
+
+#[test]
+fn restart_of_all_gateways_applies_a_change_that_breaks_no_flow() {
+    let (mut site, connection) = create_inbound_site();
+    site.cluster.close(connection);
+    site.cluster.run_for(5 * SECOND);
+    rename_service(&mut site.cluster.settings);
+    site.cluster.settings.egress_rules.clear();
+    site.cluster.settings.routes[0].underlay = site.cluster.create_address(9, 2);
+    restart_all_gateways(&mut site);
+    for gateway in site.cluster.iter_gateways() {
+        assert_eq!(*gateway.controller.get_settings(), site.cluster.settings);
+    }
+}
+
+/// Restarts all gateways with another `via` for a live flow's server, among `route_count` other routes.
+fn check_restart_with_another_via(route_count: u8) {
+    let mut site = Site::with_config(|cluster| {
+        cluster.settings.public_ports = 2000..=2000;
+        let underlay = cluster.create_address(9, 1);
+        (cluster.settings.routes).extend((0..route_count).map(|index| OutsideRoute {
+            prefix: format!("100.64.{index}.0/24").parse().unwrap(),
+            underlay,
+        }));
+    });
+    let ends = [site.cluster.add_client(1), site.cluster.add_server()];
+    let connection = open_flow(&mut site, ends, SERVER);
+    let other_via = site.cluster.create_address(9, 2);
+    site.cluster.settings.routes[0].underlay = other_via;
+    restart_all_gateways(&mut site);
+    assert_request_arrives(&mut site, connection);
+    site.cluster.start_connect(ends[0], 0, SERVER);
+    site.cluster.run_for(5 * SECOND);
+    let mut sent = site.cluster.network.sent.iter();
+    let is_unused = sent.all(|(_, datagram)| datagram.destination != other_via);
+    assert!(is_unused, "another server was offered a live tuple");
+}
+
+#[test]
+fn gateways_that_all_restart_at_once_with_another_via_give_no_flow_a_live_tuple() {
+    check_restart_with_another_via(40);
+}
+
+#[test]
+#[should_panic(expected = "another server was offered a live tuple")]
+fn known_issue_gateways_that_all_restart_at_once_keep_the_via_of_a_long_route_table() {
+    check_restart_with_another_via(255);
+}
+
+#[test]
+fn kept_service_name_keeps_its_restrictions() {
+    let edits: [fn(&mut Service); 2] = [
+        |service| service.access = Access::Inside,
+        |service| service.allowed_sources = Some(vec!["100.64.0.0/10".parse().unwrap()]),
+    ];
+    for edit in edits {
+        let (mut site, connection) = create_inbound_site();
+        let open_settings = site.cluster.settings.clone();
+        edit(&mut site.cluster.settings.services[0]);
+        assert!(reload_gateway(&mut site, 0) && reload_gateway(&mut site, 1));
+        site.cluster.settings = open_settings;
+        rename_service(&mut site.cluster.settings);
+        assert_flow_outlasts_restarts(&mut site, connection);
+        let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.run_for(2 * SECOND);
+        assert!(site.cluster.get_flow(opener).error.is_some());
+    }
+}
+
+#[test]
+fn rolling_restart_keeps_the_address_of_a_silent_backend() {
+    let (mut site, connection) = create_inbound_site();
+    site.cluster.add_client(2);
+    site.cluster.run_for(FINAL_UPTIME);
+    site.cluster.set_paused(connection.acceptor.process, true);
+    site.cluster.settings.services.remove(0);
+    for index in [0, 1, 0, 1] {
+        site.gateways[index] = site.cluster.restart_gateway(site.gateways[index]);
+        site.cluster.run_for(8 * SECOND);
+    }
+    site.cluster.set_paused(connection.acceptor.process, false);
+    site.cluster.run_for(5 * SECOND);
+    assert_request_arrives(&mut site, connection);
+}
+
+#[test]
+fn gateway_with_the_former_name_of_an_address_resets_no_flow_of_the_new_one() {
+    let holder_timeout = Some(std::time::Duration::from_secs(10));
+    let mut site =
+        Site::with_config(|cluster| cluster.gateway_config.holder_timeout = holder_timeout);
+    let backend = site.cluster.add_backend(1);
+    let settings = site.cluster.settings.clone();
+    rename_service(&mut site.cluster.settings);
+    assert!(reload_gateway(&mut site, 0) && reload_gateway(&mut site, 1));
+    site.cluster.run_for(70 * SECOND);
+    site.cluster.settings = settings;
+    assert!(reload_gateway(&mut site, 0));
+    let ends = [site.peer, backend];
+    let Connection { opener, acceptor } = open_flow(&mut site, ends, SERVICE);
+    site.cluster.kill(site.gateways[0]);
+    site.route_through(1);
+    site.cluster.update_membership();
+    site.cluster.run_for(15 * SECOND);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(10 * SECOND);
+    assert!(reload_gateway(&mut site, 1));
+    site.cluster.run_for(20 * SECOND);
+    assert_eq!(site.cluster.get_flow(opener).error, None);
+    assert!(
+        site.cluster
+            .get_flow(acceptor)
+            .received
+            .ends_with(b"request")
+    );
+    site.cluster.exchange(acceptor, opener);
+}
+
+#[test]
+fn gateway_without_a_new_service_on_an_egress_address_resets_none_of_its_flows() {
+    let mut site = Site::new();
+    let ends = [site.peer, site.cluster.add_backend(1)];
+    site.cluster.run_for(70 * SECOND);
+    let address = InnerAddress {
+        ip: [192, 0, 2, 128].into(),
+        port: 443,
+    };
+    let service_id = site.cluster.settings.services[0].service_id;
+    (site.cluster.settings.services).push(Service::new_public(service_id, address));
+    assert!(reload_gateway(&mut site, 0));
+    let Connection { opener, .. } = open_flow(&mut site, ends, address);
+    site.route_through(1);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(10 * SECOND);
+    assert_eq!(site.cluster.get_flow(opener).error, None);
+}
+
+#[test]
+fn reload_adds_no_service_at_the_underlay_address_of_an_endpoint() {
+    let (mut site, connection) = create_inbound_site();
+    let address = site.cluster.get_address(connection.acceptor.process);
+    let service = Service::new_public(ServiceId::from_name("db"), address.into());
+    site.cluster.settings.services.push(service);
+    assert!(!reload_gateway(&mut site, 0));
+}
+
+#[test]
+fn egress_rule_is_removed_once_its_flows_have_ended() {
+    let (mut site, connection) = create_outbound_site();
+    site.cluster.settings.egress_rules.clear();
+    assert!(!reload_gateway(&mut site, 0));
+    site.cluster.close(connection);
+    site.cluster.run_for(70 * SECOND);
+    assert!(reload_gateway(&mut site, 0) && reload_gateway(&mut site, 1));
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(count_refusals(&site), 0);
+}
+
+#[test]
+fn egress_flow_that_opens_between_two_gateways_reloads_keeps_its_rule_at_both() {
+    let mut site = Site::new();
+    let ends = [site.cluster.add_client(40), site.peer];
+    site.cluster.run_for(FINAL_UPTIME);
+    site.cluster.settings.egress_rules.clear();
+    assert!(reload_gateway(&mut site, 0));
+    let cut = site.cluster.cut_link(ends[0], site.gateways[0]);
+    site.cluster.run_for(5 * SECOND);
+    site.route_through(1);
+    let opener = (site.cluster).start_connect(ends[0], 0, site.get_server_address());
+    site.cluster.run_for(2 * SECOND);
+    site.cluster.network.remove_rule(cut);
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.kill(site.gateways[1]);
+    site.route_through(0);
+    let acceptor = End {
+        process: site.peer,
+        index: 0,
+    };
+    assert_request_arrives(&mut site, Connection { opener, acceptor });
 }
 
 #[test]
@@ -267,12 +511,8 @@ fn address_without_plain_flows_can_leave_a_service_that_has_some() {
 }
 
 #[test]
-#[should_panic(expected = "the request has not arrived")]
-fn known_issue_removed_egress_rule_keeps_its_plain_flows() {
-    let mut site = Site::new();
-    let ends = [site.cluster.add_client(40), site.peer];
-    let server = site.get_server_address();
-    let connection = open_flow(&mut site, ends, server);
+fn removed_egress_rule_keeps_its_plain_flows() {
+    let (mut site, connection) = create_outbound_site();
     site.cluster.settings.egress_rules.clear();
     // A refusal would keep the flow too.
     reload_gateway(&mut site, 0);
@@ -283,8 +523,7 @@ fn known_issue_removed_egress_rule_keeps_its_plain_flows() {
 /// The flow opens between two heartbeats. Without the earlier flows, it would raise its backend's
 /// threshold, which causes a heartbeat at once.
 #[test]
-#[should_panic(expected = "the request has not arrived")]
-fn known_issue_plain_flow_that_opens_just_before_the_removal_of_its_address_is_kept() {
+fn plain_flow_that_opens_just_before_the_removal_of_its_address_is_kept() {
     const EARLIER_FLOW_COUNT: usize = 50;
     let (mut site, other_address) = create_site_with_second_address();
     let ends = [site.peer, site.cluster.add_backend(1)];

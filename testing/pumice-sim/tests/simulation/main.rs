@@ -34,5 +34,6 @@ mod steering;
 mod stream_integrity;
 mod superseded_process;
 mod trust;
+mod unanswered_heartbeats;
 mod unanswered_segments;
 mod wasted_resends;

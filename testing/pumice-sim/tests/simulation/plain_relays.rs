@@ -51,8 +51,8 @@ fn gateway_that_restarts_with_another_egress_rule_relays_its_flows() {
         // Each host's ports now belong to the previous one.
         site.cluster.settings.egress_rules[0].ports = 1040..=2063;
         let gateway = site.cluster.restart_gateway(site.gateways[0]);
-        site.cluster.run_for(5 * SECOND);
-        // A start keeps the peer's rule, so only its removal lets the two gateways conflict.
+        // A start keeps the peer's rule, so only its removal lets the two gateways conflict. That is
+        // refused once the host has registered.
         if is_reloaded {
             let mut settings = site.cluster.settings.clone();
             for rules in [Vec::new(), settings.egress_rules.clone()] {
@@ -64,8 +64,13 @@ fn gateway_that_restarts_with_another_egress_rule_relays_its_flows() {
                         .unwrap()
                 });
             }
-            site.cluster.run_for(5 * SECOND);
         }
+        site.cluster.run_for(5 * SECOND);
+        let controller = &site.cluster.get_gateway(gateway).unwrap().controller;
+        assert_eq!(
+            *controller.get_settings() == site.cluster.settings,
+            is_reloaded
+        );
         site.cluster.exchange(acceptor, opener);
         let other_address = site.cluster.get_address(other_host);
         let segment_count = count_frames(&site.cluster, |datagram, frame| {

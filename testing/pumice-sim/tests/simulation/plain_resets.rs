@@ -275,3 +275,28 @@ fn known_issue_cold_gateway_resets_the_flow_of_a_restarted_backend() {
         "the lost flow has no RST after 10 s"
     );
 }
+
+/// The new gateway has the inputs of `known_issue_cold_gateway_resets_the_flow_of_a_restarted_backend`.
+#[test]
+fn cold_gateway_resets_no_flow_of_a_paused_backend_after_another_has_restarted() {
+    let mut site = Site::new();
+    let holder = site.cluster.add_backend(2);
+    site.cluster.run_for(70 * SECOND);
+    let (opener, acceptor) = site.open_flow(holder);
+    let backend = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    let address = site.cluster.get_address(backend);
+    site.cluster.set_paused(holder, true);
+    for process in site.gateways.into_iter().chain([backend]) {
+        site.cluster.kill(process);
+    }
+    site.cluster.add_backend_at(1, address);
+    site.cluster.restart_gateway(site.gateways[0]);
+    site.cluster.run_for(4 * SECOND);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(10 * SECOND);
+    assert_eq!(site.cluster.get_flow(opener).error, None);
+    site.cluster.set_paused(holder, false);
+    site.cluster.run_for(30 * SECOND);
+    assert_eq!(site.cluster.get_flow(acceptor).received, b"request");
+}

@@ -1,0 +1,205 @@
+//! Stores with each inside endpoint the part of the address plan on which its flows depend.
+//!
+//! A gateway that starts without a running peer fetches those backups, and keeps what a reload could
+//! not change. Only gateways can sign one, so an endpoint gains no address that it has not had.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pumice_wire::codec::{Field, encode};
+use pumice_wire::{
+    AddressFilter, Claims, EMPTY_PLAN_DIGEST, EndpointId, Frame, GatewayState, Heartbeat, Instant,
+    Route,
+};
+
+use super::Controller;
+use super::address_changes::{
+    has_unoffered_flows, list_first_public_addresses, revert_address_changes, revert_route_changes,
+};
+use crate::address_plan::{UsedAddresses, decode_plan, encode_plan};
+use crate::{DropReason, Settings, SettingsError};
+
+/// The longest plans of a backup. With the longest claims, they fit the smallest datagram.
+const MAX_PLANS_LENGTH: usize = 900;
+/// Gateways whose plans differ replace each other's backup, so each does that only once in this many heartbeats.
+const REPLACEMENT_INTERVAL: u8 = 4;
+
+/// What the flows of one endpoint need of its backup.
+struct FormerPlan {
+    settings: Settings,
+    /// Whether `settings` has the pool and the routes.
+    has_routes: bool,
+}
+
+impl FormerPlan {
+    fn revert_changes(&self, new: &mut Settings) -> Option<SettingsError> {
+        let used = UsedAddresses::from_settings(&self.settings);
+        let refusal = revert_address_changes(&self.settings, &used, new);
+        (self
+            .has_routes
+            .then(|| revert_route_changes(&self.settings, new))
+            .flatten())
+        .or(refusal)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PlanBackups {
+    /// The endpoints that were heard during the start check. While its backup is awaited, each has its plain
+    /// addresses, and whether it may have flows to routed addresses.
+    requests: BTreeMap<EndpointId, Option<(AddressFilter, bool)>>,
+    /// The encodings of the plans that have been compared.
+    compared_plans: BTreeSet<Vec<u8>>,
+    /// Those that the settings would have broken.
+    kept_plans: Vec<FormerPlan>,
+    /// The digest of a plan, and the encoding of only its pool and routes.
+    route_plan: Option<(u64, Vec<u8>)>,
+}
+
+impl PlanBackups {
+    /// Gives `settings` the values that the backups so far have needed, and returns one refusal.
+    pub fn revert_changes(&self, settings: &mut Settings) -> Option<SettingsError> {
+        (self.kept_plans.iter()).fold(None, |refusal, plan| {
+            plan.revert_changes(settings).or(refusal)
+        })
+    }
+}
+
+impl Controller {
+    /// Requests or replaces the backup of the sender of `heartbeat`, if it is of another plan.
+    pub(super) fn exchange_plan_backup(
+        &mut self,
+        route: &Route<'_>,
+        heartbeat: &Heartbeat,
+        is_accepted: bool,
+    ) {
+        let usage = heartbeat.suffix.0.extension.0.plan_usage.0;
+        let (stored_digest, digest) = (usage.plan_digest.0, self.start_check.get_digest());
+        let is_empty = stored_digest == EMPTY_PLAN_DIGEST;
+        let is_different = stored_digest != 0 && stored_digest != digest;
+        if !self.start_check.is_final() {
+            // Only an endpoint's first digest counts, since a later one may be of a peer's reload.
+            let request = (self.plan_backups.requests).entry(heartbeat.claims.endpoint_id);
+            let flows = request.or_insert_with(|| {
+                let may_be_routed = !heartbeat.key_usages.is_empty()
+                    && has_unoffered_flows(heartbeat.flow_count, &heartbeat.offers);
+                (is_different && !is_empty && heartbeat.flow_count > 0)
+                    .then_some((usage.plain_addresses, may_be_routed))
+            });
+            // A successor of the endpoint has no backup.
+            flows.take_if(|_| is_empty);
+            if flows.is_some() {
+                let gateway = self.config.data_address;
+                return (self.ack_outbox).push_frame(route, &Frame::PlanBackupRequest { gateway });
+            }
+        }
+        if is_different
+            && is_accepted
+            && self.state == GatewayState::Ready
+            && (is_empty || heartbeat.sequence.is_multiple_of(REPLACEMENT_INTERVAL))
+        {
+            let plans = self.encode_endpoint_plans(&heartbeat.claims);
+            let tag = self.compute_backup_tag(&heartbeat.claims, digest, &plans);
+            let backup = &[encode(&tag), plans].concat();
+            (self.ack_outbox).push_frame(route, &Frame::PlanBackup { digest, backup });
+        }
+    }
+
+    /// Encodes a plan of the service addresses and egress rules that `claims` cover, and then one of the pool and
+    /// the routes. What does not fit [`MAX_PLANS_LENGTH`] is omitted.
+    fn encode_endpoint_plans(&mut self, claims: &Claims) -> Vec<u8> {
+        let (own, digest) = (&self.policy.settings, self.start_check.get_digest());
+        let cache = &mut self.plan_backups.route_plan;
+        cache.take_if(|(cached_digest, _)| *cached_digest != digest);
+        let (_, route_plan) = cache.get_or_insert_with(|| {
+            let mut plan = own.clone();
+            (plan.services, plan.egress_rules) = Default::default();
+            (digest, encode_plan(&plan, &UsedAddresses::default()))
+        });
+        let mut plan = Settings::new(own.keys.clone());
+        if self.config.holder_timeout.is_some() {
+            plan.public_addresses = list_first_public_addresses(own);
+            let services = (own.services.iter())
+                .filter(|service| claims.services.contains(&service.service_id));
+            // The encoding only says whether there is a list.
+            plan.services.extend(
+                services
+                    .take(MAX_PLANS_LENGTH)
+                    .map(|service| crate::Service {
+                        allowed_sources: service.allowed_sources.as_ref().map(|_| Vec::new()),
+                        ..*service
+                    }),
+            );
+            let rules = own.egress_rules.iter().filter(|rule| {
+                claims.iter_addresses().any(|ip| rule.inner.contains(&ip))
+                    && (rule.destinations.as_ref())
+                        .is_none_or(|prefixes| prefixes.len() < MAX_PLANS_LENGTH)
+            });
+            plan.egress_rules.extend(rules.cloned());
+            (plan.egress_rules).sort_by_key(|rule| rule.destinations.as_ref().map(Vec::len));
+        }
+        loop {
+            let mut bytes = encode_plan(&plan, &UsedAddresses::from_settings(&plan));
+            if bytes.len() + route_plan.len() <= MAX_PLANS_LENGTH {
+                bytes.extend_from_slice(route_plan);
+            }
+            if bytes.len() <= MAX_PLANS_LENGTH {
+                return bytes;
+            }
+            if plan.egress_rules.pop().is_none() {
+                let count = plan.services.len() * MAX_PLANS_LENGTH / bytes.len();
+                plan.services.truncate(count);
+            }
+        }
+    }
+
+    fn compute_backup_tag(&self, claims: &Claims, digest: u64, plans: &[u8]) -> u64 {
+        let hasher = (self.policy.settings.keys.hash_secret).derive_hasher("pumice v1 plan backup");
+        hasher.hash_bytes(&[&encode(&(claims.endpoint_id, digest)), plans].concat())
+    }
+
+    /// Handles the answer of the endpoint with `claims` to a request.
+    pub(super) fn handle_plan_backup(
+        &mut self,
+        now: Instant,
+        claims: &Claims,
+        digest: u64,
+        mut backup: &[u8],
+    ) -> Result<(), DropReason> {
+        let (filter, may_be_routed) = (self.plan_backups.requests.get_mut(&claims.endpoint_id))
+            .and_then(Option::take)
+            .filter(|_| !self.start_check.is_final())
+            .ok_or(DropReason::StaleAnswer)?;
+        if u64::read(&mut backup)? != self.compute_backup_tag(claims, digest, backup) {
+            return Err(DropReason::InvalidBackup);
+        }
+        let policy = &self.policy;
+        let (mut settings, _) =
+            decode_plan(&mut backup, &Settings::new(policy.settings.keys.clone()))?;
+        (settings.services)
+            .retain(|old| filter.may_contain(old.address) && !policy.has_service(old));
+        (settings.egress_rules).retain(|old| old.may_be_used(claims, filter));
+        let has_routes = !backup.is_empty() && (may_be_routed || !settings.egress_rules.is_empty());
+        if has_routes {
+            let (plan, _) = decode_plan(&mut backup, &settings)?;
+            (settings.public_addresses, settings.public_ports) =
+                (plan.public_addresses, plan.public_ports);
+            settings.routes = plan.routes;
+        }
+        // Most endpoints have equal plans, and a comparison takes time linear in the settings.
+        let bytes = encode_plan(&settings, &UsedAddresses::default());
+        if self.plan_backups.compared_plans.insert(bytes) {
+            let (plan, mut settings) = (
+                FormerPlan {
+                    settings,
+                    has_routes,
+                },
+                policy.settings.clone(),
+            );
+            if let Some(refusal) = plan.revert_changes(&mut settings) {
+                self.plan_backups.kept_plans.push(plan);
+                self.apply_kept_settings(now, settings, Some(refusal));
+            }
+        }
+        Ok(())
+    }
+}
