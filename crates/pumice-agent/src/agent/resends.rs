@@ -256,7 +256,7 @@ impl Agent {
         let flow = &mut self.flows[index];
         // A plain server that uses SYN cookies and lacks the final ACK resets any segment but the first.
         let may_lack_connection =
-            self.plain.get(index).is_some() && flow.sequences.build_unconfirmed_segment().is_some();
+            (self.plain.get(index)).is_some_and(|plain| plain.build_final_ack().is_some());
         if !flow.resend_timer.take_payload_turn() && !may_lack_connection {
             flow.sequences.request_loss_probe();
         }

@@ -1,13 +1,14 @@
 //! A plain server that uses SYN cookies has no state until it gets a segment that directly follows the
 //! SYN. It resets any other, and never repeats its SYN-ACK.
 
-use pumice_sim::{FilterAction, SECOND};
+use pumice_sim::{FilterAction, Micros, SECOND};
 use pumice_wire::TcpFlags;
 
 use crate::plain_site::Site;
 
-/// Connects and writes `request`, all of which is lost with a gateway after the SYN-ACK.
-fn check_lost_final_ack(request: &[u8]) {
+/// Connects and writes `request`, all of which is lost with a gateway after the SYN-ACK, and for `loss_duration`
+/// after that. Returns whether every segment of that time directly followed the SYN.
+fn check_lost_final_ack(request: &[u8], loss_duration: Micros) -> bool {
     let mut site = Site::new();
     let host = site.cluster.add_backend(1);
     site.cluster.run_for(5 * SECOND);
@@ -37,7 +38,7 @@ fn check_lost_final_ack(request: &[u8]) {
                 && headers.any(|header| header.flags.contains(TcpFlags::SYN))
         });
     cluster.send(opener, request);
-    cluster.run_for(SECOND / 100);
+    cluster.run_for(loss_duration);
     let list_headers = |sent: &[(_, pumice_sim::Datagram)]| -> Vec<_> {
         let datagrams = sent
             .iter()
@@ -47,7 +48,8 @@ fn check_lost_final_ack(request: &[u8]) {
             .map(|packet| packet.parse_header().unwrap())
             .collect()
     };
-    let syn = list_headers(&cluster.network.sent).remove(0);
+    let mut lost_headers = list_headers(&cluster.network.sent);
+    let syn = lost_headers.remove(0);
     assert!(syn.flags.contains(TcpFlags::SYN));
     let start_index = cluster.network.sent.len();
     cluster.network.remove_rule(loss);
@@ -61,14 +63,21 @@ fn check_lost_final_ack(request: &[u8]) {
     );
     let flows = &site.cluster.get_endpoint(site.peer).unwrap().flows;
     assert_eq!(flows[0].received, request);
+    (lost_headers.iter()).all(|header| header.sequence == syn.sequence + 1)
 }
 
 #[test]
 fn first_segment_after_a_lost_flight_directly_follows_the_syn() {
-    check_lost_final_ack(&[7; 4000]);
+    check_lost_final_ack(&[7; 4000], SECOND / 100);
 }
 
 #[test]
 fn lost_final_ack_of_a_silent_client_is_repeated() {
-    check_lost_final_ack(b"");
+    check_lost_final_ack(b"", SECOND / 100);
+}
+
+/// A full accept queue drops the final ACK, and any other sequence number then draws an RST.
+#[test]
+fn resends_of_one_segment_to_a_busy_server_directly_follow_the_syn() {
+    assert!(check_lost_final_ack(&[7; 500], 6 * SECOND));
 }
