@@ -15,8 +15,9 @@ A keepalive's reply also made it forget that flow.
 
 Downloads other than the latest are now probed after a round only if that lasts at most 2 s. In 72 simulated cases on links of 20 to 1,000 kbit/s, the same 10 time out as without these probes.
 
-**Limit.** Downloads that average under five full segments a second still wait for the keepalive, like idle flows, unless they received the host's last full segment.
-In `known_issue_each_of_several_slow_downloads_survives_the_death_of_its_gateway`, eight downloads of two segments a second stall for up to 26.5 s.
+**Slow downloads.** Those that averaged under five full segments a second still waited for the keepalive: eight downloads of two segments a second stalled for up to 26.5 s. The rate of arrival cannot tell slow senders from a slow link, but a round trip can.
+When such a download has paused for 1 s, the device probes a gateway, at most once a second. An answer within 750 ms shows that nothing is queued, and every paused download is then probed. A late answer ends these probes until a flow has a timely one.
+The same downloads now continue within 3 s.
 
 **Cost.** One probe and its ACK for each download that pauses, and a scan of the host's flows each second while one runs.
 

@@ -301,6 +301,9 @@ impl Agent {
             self.accept_answer(arrival, RequestKind::Probe, token, list_version)?;
         self.relist_former_gateway(arrival, host_index, evidence);
         self.list_gateway_alias(arrival, host_index, list_version, evidence);
+        if let Evidence::AliveSince(send_time) = evidence {
+            self.probe_downloads_on_idle_link(arrival.now, host_index, send_time);
+        }
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.io.get_prober(arrival.now, host_index);
         let is_listed = host.gateways.get_list().find(arrival.key).is_some();

@@ -77,17 +77,21 @@ fn each_of_several_downloads_survives_a_rebinding() {
 }
 
 #[test]
-#[should_panic(expected = "a slow download has stalled")]
-fn known_issue_each_of_several_slow_downloads_survives_the_death_of_its_gateway() {
-    let (mut cluster, _) = create_cluster::<4>();
-    let downloads = open_translated_flows(&mut cluster, NatKind::Symmetric, 8);
-    let interval = SECOND / 2;
-    let stall = measure_stall_with_interval(&mut cluster, &downloads, 10 * SECOND, interval);
-    assert!(stall < SECOND, "stall = {stall} µs before the fault");
-    kill_gateway(&mut cluster, downloads[0]);
-    let stall = measure_stall_with_interval(&mut cluster, &downloads, 40 * SECOND, interval);
-    assert!(
-        stall < 5 * SECOND,
-        "a slow download has stalled for {stall} µs"
-    );
+fn each_of_several_slow_downloads_survives_the_death_of_its_gateway() {
+    for kind in NatKind::ALL {
+        for (phase, interval) in (0..5).zip([SECOND / 2, SECOND / 4].into_iter().cycle()) {
+            let (mut cluster, _) = create_cluster::<4>();
+            let downloads = open_translated_flows(&mut cluster, kind, 8);
+            let duration = 10 * SECOND + phase * SECOND / 4;
+            let stall = measure_stall_with_interval(&mut cluster, &downloads, duration, interval);
+            assert!(stall < SECOND, "stall = {stall} µs before the fault");
+            kill_gateway(&mut cluster, downloads[0]);
+            let stall =
+                measure_stall_with_interval(&mut cluster, &downloads, 40 * SECOND, interval);
+            assert!(
+                stall < 3 * SECOND,
+                "{kind:?}, phase = {phase}: stall = {stall} µs"
+            );
+        }
+    }
 }
