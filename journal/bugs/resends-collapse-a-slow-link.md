@@ -50,7 +50,40 @@ The table's rows are now 1.4, 1.1, 1.4, 2.2 and 1.5. With shorter queues and ran
 | 300, 10% | - | 2.2 | - | 1.9 |
 
 Forty messages of 1,000 bytes in flight behind a queue of 20 packets became slower: 1.9 for 1.5.
-Forty transfers of 50 kB at 64 kbit/s timed out in all 12 cases of queue, loss and direction before, and still do in 8. The built-in TCP without any resend of the agent times out in all 12: at 200 bytes a second for each flow, two losses in a row outlast `user_timeout`.
-`known_issue_forty_downloads_complete_on_a_slow_link_whose_queue_overflows` shows the case with a queue of 100 packets and no random loss.
+Forty transfers of 50 kB at 64 kbit/s timed out in all 12 cases of queue, loss and direction before, and then still did in 8. The built-in TCP without any resend of the agent times out in all 12: at 200 bytes a second for each flow, two losses in a row outlast `user_timeout`.
 
 Tests: `first_resends_of_many_flows_keep_a_slow_queue_within_user_timeout` and `slow_link_that_loses_datagrams_carries_mostly_payload`.
+
+## A queue that overflows
+
+With a queue of 100 packets, the forty downloads offered the link four times its rate, nearly all of it retransmissions. One flow lost 18 copies in a row. The earlier guess, that 200 bytes a second are too few, was wrong.
+
+**Cause.** An overflowing queue leaves gaps, and each rule above took a gap for the end of the queue.
+
+1. An ACK with a gap was no evidence of a slow path, so many flows never detected one. A proven loss ended it for the others.
+2. TCP's own retransmissions pass once there is a gap. Every round-trip sample was void, so its timeout was 2 s on a round trip of 16 s, and no loss took its window below ten segments.
+
+**Fix,** for the built-in TCP only. A gap that stays unfilled for 2 s after a late answer, while ACKs arrive, makes the path slow. The agent's timeout is then TCP's shortest, a loss limits the flight to two segments, and resends repeat the oldest segment, whole from the fourth on.
+One timely delivery of an original ends the slow path, or 64 of retransmissions.
+
+Timeouts among 12 simulated cases: both directions, with queues of 20, 100, 300 and 1,000 packets, and of 300 with 2% and 10% loss. No case that passed before fails.
+
+| kbit/s, flows, bytes | before | after | slowdown of the others, after |
+|---|---|---|---|
+| 64, 30, 50,000 | 5 | 0 | 1.2 to 1.7 |
+| 64, 40, 50,000 | 10 | 3 | 1.2 to 1.8 |
+| 64, 60, 30,000 | 12 | 9 | 1.2 to 1.4 |
+| 20, 10, 50,000 | 9 | 8 | 1.2 to 1.5 |
+| 256, 150, 50,000 | 12 | 8 | 1.3 to 1.5 |
+
+**What failed.**
+
+- TCP's longer timeout and smaller window without the new evidence: the load stayed at four times the rate.
+- Ending the slow path after three timely deliveries. The ACKs of an earlier flight look timely, and a deep queue's slowdown rose from 1.3 to 1.7.
+- Counting a gap that is reported after 2 s of silence. That saved six more cases in the last row, but a flow that needs another gateway for each direction then timed out.
+
+**Cost.** A slow path that has become fast needs a delivery to show it, so a further loss can cost one more timeout of up to 10 s.
+
+**Open.** The remaining failures have first flights that need about half of `user_timeout` of the link, or more. Those are sent before any evidence, and the round trip then leaves time for one or two attempts. A window of two segments from the first evidence on, with or without a loss, saved none of the forty behind 1,000 packets.
+
+Tests: `forty_transfers_complete_on_a_slow_link_whose_queue_overflows`, `transfer_regains_its_window_once_its_overflowing_link_is_fast_again` and `known_issue_forty_downloads_complete_behind_a_queue_of_over_two_minutes`.

@@ -162,6 +162,21 @@ impl Connection {
         }
     }
 
+    /// Whether any data or FIN is unsent or unacknowledged.
+    #[inline]
+    pub fn has_sender(&self) -> bool {
+        self.sender.is_some()
+    }
+
+    /// Sets the lower bound of the retransmission timeout on a *slow path*, whose queue holds each segment
+    /// for seconds. Retransmissions void every round-trip sample there, so the connection cannot measure it.
+    /// A `timeout` of zero means another path. Returns whether the path still counts as slow, which a few
+    /// timely deliveries refute.
+    #[inline]
+    pub fn set_slow_path_timeout(&mut self, timeout: core::time::Duration) -> bool {
+        (self.sender.as_mut()).is_none_or(|sender| sender.set_slow_path_timeout(timeout))
+    }
+
     /// The free space of the send buffer.
     pub fn get_writable_length(&self, config: &Config) -> usize {
         config

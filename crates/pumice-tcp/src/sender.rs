@@ -15,6 +15,11 @@ use crate::scoreboard::{MAX_SEGMENT_COUNT, Scoreboard, SentSegment, Transmission
 const DUPLICATE_THRESHOLD: u32 = 3;
 /// A throttled sender keeps this many segments in flight, which draws ACKs without delay.
 const THROTTLED_WINDOW: u32 = 2;
+/// A delivery is timely if it follows the segment's last transmission within this time.
+const MAX_TIMELY_RTT: Duration = Duration::from_secs(1);
+/// One timely delivery of an original ends a slow path, or this many consecutive ones of retransmissions.
+/// Fewer may be the ACKs of an earlier flight.
+const MIN_TIMELY_DELIVERY_COUNT: u8 = 64;
 
 /// What a connection knows about its path, and keeps while it is idle.
 #[derive(Debug)]
@@ -77,6 +82,12 @@ pub(crate) struct Sender {
     pub last_progress_time: Instant,
     /// See [`Connection::set_throttled`](crate::Connection::set_throttled).
     pub is_throttled: bool,
+    /// See [`Connection::set_slow_path_timeout`](crate::Connection::set_slow_path_timeout). 0 on other paths.
+    slow_timeout_millis: u16,
+    /// The consecutive timely deliveries on a slow path.
+    timely_delivery_count: u8,
+    /// Whether the slow path has lost a segment, which limits the flight to [`THROTTLED_WINDOW`].
+    has_slow_path_loss: bool,
     /// Window probes since the peer's window closed.
     pub window_probe_count: u8,
     /// The serial of the newest delivered transmission, and its round-trip time.
@@ -94,6 +105,27 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
+    /// Returns false, and takes `timeout` as zero, if the deliveries show that the path is no longer slow.
+    #[inline]
+    pub fn set_slow_path_timeout(&mut self, timeout: Duration) -> bool {
+        let is_slow = !timeout.is_zero() && self.timely_delivery_count < MIN_TIMELY_DELIVERY_COUNT;
+        if is_slow {
+            self.slow_timeout_millis = timeout.as_millis().try_into().unwrap_or(u16::MAX);
+        } else {
+            (self.slow_timeout_millis, self.timely_delivery_count) = (0, 0);
+            self.has_slow_path_loss = false;
+        }
+        is_slow
+    }
+
+    pub fn get_slow_path_timeout(&self) -> Duration {
+        Duration::from_millis(self.slow_timeout_millis.into())
+    }
+
+    pub fn is_path_slow(&self) -> bool {
+        self.slow_timeout_millis > 0
+    }
+
     /// Processes the cumulative and selective acknowledgment of one segment. Returns whether it
     /// reported the delivery of anything new.
     pub fn handle_acknowledgment(
@@ -214,6 +246,9 @@ impl Sender {
         if flight_count >= path.get_window() && !fits_loss_window {
             return false;
         }
+        if self.has_slow_path_loss && flight_count >= THROTTLED_WINDOW {
+            return false;
+        }
         if self.is_throttled && flight_count >= THROTTLED_WINDOW {
             let delay = Duration::from_secs_f64(TIMER_GRANULARITY_SECONDS);
             self.pacing_deadline = Some(now + delay.max(path.rtt.get_smoothed() / 16));
@@ -250,14 +285,15 @@ impl Sender {
 
     /// Records and returns the retransmission of the newest missing segment as a probe. If the
     /// peer answers but has not taken that probe, it may lack the memory to store anything beyond
-    /// a gap, so the oldest segment is the probe.
+    /// a gap, so the oldest segment is the probe. It is also on a slow path, where the further round trip
+    /// could outlast the caller's timeout.
     pub fn take_probe(&mut self, now: Instant) -> Option<SentSegment> {
         let mut index = self.scoreboard.find_last_missing()?;
         let is_repeat = self.scoreboard.get_segment(index)?.transmission == Transmission::Probe;
         // The oldest segment's ACK is cumulative, so it also counts if it is repeated without SACK
         // blocks. A false alarm then repeats the whole flight, so that must be short.
         let is_flight_short = index <= self.scoreboard.get_first_index() + 1;
-        if is_flight_short || is_repeat && self.has_ack_without_delivery {
+        if self.is_path_slow() || is_flight_short || is_repeat && self.has_ack_without_delivery {
             index = self.scoreboard.get_first_index();
         } else {
             self.has_ack_without_delivery = false;
@@ -288,6 +324,13 @@ impl Sender {
                 self.declare_lost(path, index, &missing);
             }
         }
+        if self.is_path_slow() {
+            self.timely_delivery_count = match segment.transmission {
+                _ if rtt >= MAX_TIMELY_RTT => 0,
+                Transmission::Original => MIN_TIMELY_DELIVERY_COUNT,
+                _ => self.timely_delivery_count.saturating_add(1),
+            };
+        }
         let is_sample =
             segment.transmission == Transmission::Original && segment.serial >= self.sample_serial;
         is_sample
@@ -297,6 +340,7 @@ impl Sender {
 
     fn declare_lost(&mut self, path: &mut Path, index: u64, segment: &SentSegment) {
         self.scoreboard.mark_lost(index);
+        self.has_slow_path_loss |= self.is_path_slow();
         let next_serial = self.scoreboard.get_next_serial();
         if segment.serial >= self.recovery_serial {
             self.recovery_serial = next_serial;

@@ -8,6 +8,7 @@ use rand::Rng;
 
 use super::input::DropReason;
 use super::{Agent, Arrival, NoticeKind};
+use crate::FlowId;
 use crate::discovery::GatewayKey;
 use crate::failover::{
     BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, Silence, TimeoutAction,
@@ -265,8 +266,31 @@ impl Agent {
     /// Repeats the content that the answer to a loss probe has shown to be lost.
     #[cold]
     pub(super) fn resend_lost_content(&mut self, now: Instant, index: u32) {
-        self.flows[index].resend_timer.handle_proven_loss(now);
+        let timer = &mut self.flows[index].resend_timer;
+        // The built-in TCP tells when its path is fast again. A full queue loses segments too.
+        if !self.is_flight_repeated {
+            timer.end_slow_path(now);
+        }
+        timer.handle_proven_loss(now);
         self.resend_segment(now, index);
+    }
+
+    /// Passes the timeout of the flow `id` to `set_timeout`, or zero unless its path is slow. If that returns
+    /// false, the transport has measured a shorter round trip, and the slow path ends.
+    #[inline]
+    pub(crate) fn update_slow_path(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        set_timeout: impl FnOnce(Duration) -> bool,
+    ) {
+        let timer = self.flows.get_by_id(id).map(|flow| &flow.resend_timer);
+        let timeout =
+            (timer.filter(|timer| timer.is_path_slow())).map(|timer| timer.get_base_timeout());
+        if !set_timeout(timeout.unwrap_or_default()) && timeout.is_some() {
+            self.flows[id.index].resend_timer.end_slow_path(now);
+            self.schedule_flow(id.index);
+        }
     }
 
     /// Sends something that the peer of the flow at `index` must answer.

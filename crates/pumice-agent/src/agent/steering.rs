@@ -221,6 +221,13 @@ impl Agent {
             (flow.resend_timer).handle_redundant_ack(arrival.now, self.config.user_timeout);
         } else if observation.has_gap {
             flow.resend_timer.handle_gap();
+            if self.is_flight_repeated && flow.sequences.is_content_awaited() {
+                (flow.resend_timer).handle_unfilled_gap(
+                    arrival.now,
+                    observation.idle_time,
+                    self.config.user_timeout,
+                );
+            }
         }
         let flow = &mut self.flows[index];
         let timer = &mut flow.resend_timer;

@@ -28,7 +28,7 @@ pub(super) const BACKOFF_FACTOR: u32 = 2;
 const OUTAGE_DIVISOR: u32 = 5;
 /// No interval exceeds `user_timeout` divided by this.
 const MIN_RESEND_COUNT: u32 = 12;
-/// The first timeout of a wait that repeats a payload on a slow path.
+/// The first timeout of a wait from which each repeats a payload on a slow path.
 const FIRST_SLOW_PAYLOAD_TIMEOUT: u8 = 4;
 /// While gateways answer `Unreachable`, a flow tries each of them this often within `user_timeout`.
 const MIN_SWEEP_COUNT: u32 = 4;
@@ -97,7 +97,7 @@ bitflags::bitflags! {
         /// The peer has sent an ACK without SACK blocks since the last resend, and may store nothing that
         /// follows a gap.
         const PAYLOAD_DUE = 8;
-        /// The last answer took longer than [`RECOVERY_BOUND`].
+        /// The last answer, or a report of a gap since, took longer than [`RECOVERY_BOUND`].
         const LAST_LONG = 16;
         /// The flow has followed a `Redirect` since its last timeout.
         const REDIRECTED = 32;
@@ -156,7 +156,7 @@ impl ResendTimer {
         }
     }
 
-    /// Only [`Self::handle_redundant_ack`] raises the estimate above [`RECOVERY_BOUND`].
+    /// Only [`Self::try_raise_slow_estimate`] raises the estimate above [`RECOVERY_BOUND`].
     #[inline]
     pub fn is_path_slow(&self) -> bool {
         self.round_trip_micros > RECOVERY_BOUND.as_micros() as u32
@@ -354,12 +354,11 @@ impl ResendTimer {
             true => silence,
             false => silence.min(estimate.max(RECOVERY_BOUND)),
         };
-        let timeout = (BACKOFF_FACTOR * delay).min(user_timeout / MIN_RESEND_COUNT);
         // The ACK of a needless resend follows that of its original, which was therefore late.
         let is_proven = self.samples.contains(Samples::LAST_AMBIGUOUS) && silence >= RECOVERY_BOUND;
-        if timeout > RECOVERY_BOUND && (self.is_path_slow() || is_proven) {
-            let micros = u32::try_from(timeout.as_micros()).unwrap_or(u32::MAX);
-            self.round_trip_micros = self.round_trip_micros.max(micros);
+        if (self.is_path_slow() || is_proven)
+            && let Some(timeout) = self.try_raise_slow_estimate(delay, user_timeout)
+        {
             let interval = timeout.min(user_timeout.saturating_sub(silence) / 2);
             self.set_deadline(self.get_deadline().max(now + interval));
         }
@@ -367,20 +366,29 @@ impl ResendTimer {
     }
 
     /// Whether the resend of the latest timeout repeats its whole payload. Only timeouts 1, 2, 4, 8 and so
-    /// on do, which is less often than TCP's would. The others send a loss probe.
+    /// on do, which is less often than TCP's would. The others send a loss probe. A slow path has few timeouts,
+    /// so all but its first do.
     pub fn take_payload_turn(&mut self) -> bool {
         let is_due = self.samples.contains(Samples::PAYLOAD_DUE);
         self.samples.remove(Samples::PAYLOAD_DUE);
         is_due
-            || self.timeout_count.is_power_of_two()
-                && (!self.is_path_slow() || self.timeout_count >= FIRST_SLOW_PAYLOAD_TIMEOUT)
+            || match self.is_path_slow() {
+                true => self.timeout_count >= FIRST_SLOW_PAYLOAD_TIMEOUT,
+                false => self.timeout_count.is_power_of_two(),
+            }
     }
 
-    /// Restarts the backoff and ends a slow path, because a loss probe has overtaken the awaited content.
-    pub fn handle_proven_loss(&mut self, now: Instant) {
+    /// Returns to the timeouts of a path without a long queue, if the path was slow.
+    pub fn end_slow_path(&mut self, now: Instant) {
         if self.is_path_slow() {
             self.round_trip_micros = MAX_EARLY_SILENCE.as_micros() as u32;
+            self.set_deadline(self.get_deadline().min(now + MAX_EARLY_SILENCE));
         }
+    }
+
+    /// Restarts the backoff, because a loss probe has overtaken the awaited content.
+    pub fn handle_proven_loss(&mut self, now: Instant) {
+        self.samples.insert(Samples::PAYLOAD_DUE);
         (self.contact_millis, self.timeout_count) = (self.get_age_millis(now), 0);
     }
 
@@ -388,6 +396,45 @@ impl ResendTimer {
     /// of the peer's agent.
     pub fn handle_gap(&mut self) {
         self.samples.remove(Samples::LAST_AMBIGUOUS);
+    }
+
+    /// Takes an ACK that reports a gap and nothing new before it, for a transport that fills a gap at once.
+    /// The first one after [`RECOVERY_BOUND`] may end an outage. If the peer still sends them after as long
+    /// again, or the last answer took that long too, the path is slow and its queue overflows. An ACK that ends
+    /// a long `idle_time` is no such evidence: only some gateways may deliver the peer's ACKs.
+    pub fn handle_unfilled_gap(
+        &mut self,
+        now: Instant,
+        idle_time: Duration,
+        user_timeout: Duration,
+    ) {
+        let contact_time = self.wait_start + Duration::from_millis(self.contact_millis.into());
+        if now - self.wait_start <= RECOVERY_BOUND {
+            return;
+        }
+        if !self.samples.contains(Samples::LAST_LONG) {
+            self.samples.insert(Samples::LAST_LONG);
+            self.contact_millis = self.get_age_millis(now);
+        } else if now - contact_time > RECOVERY_BOUND
+            && (self.is_path_slow() || idle_time < RECOVERY_BOUND)
+        {
+            self.try_raise_slow_estimate(now - contact_time, user_timeout);
+        }
+    }
+
+    /// Makes the path slow, with a queue of `delay`, and returns the timeout for that. Returns `None` if
+    /// `user_timeout` leaves no room for such timeouts.
+    fn try_raise_slow_estimate(
+        &mut self,
+        delay: Duration,
+        user_timeout: Duration,
+    ) -> Option<Duration> {
+        let timeout = (BACKOFF_FACTOR * delay).min(user_timeout / MIN_RESEND_COUNT);
+        (timeout > RECOVERY_BOUND).then(|| {
+            let micros = u32::try_from(timeout.as_micros()).unwrap_or(u32::MAX);
+            self.round_trip_micros = self.round_trip_micros.max(micros);
+            timeout
+        })
     }
 
     /// Restarts the backoff at the first `Unreachable`, and at each from a gateway that `is_starting` and so
@@ -694,7 +741,7 @@ mod tests {
     }
 
     #[test]
-    fn proven_loss_ends_a_slow_path_and_is_followed_by_whole_payloads() {
+    fn proven_loss_and_the_end_of_a_slow_path_are_followed_by_whole_payloads() {
         let mut timer = create_timer();
         add_sample(&mut timer, 5000);
         timer.restart(Instant::ZERO);
@@ -705,7 +752,10 @@ mod tests {
                 timer.take_payload_turn()
             }))
         };
-        assert_eq!(list_payload_timeouts(&mut timer), [4, 8]);
+        assert_eq!(list_payload_timeouts(&mut timer), [4, 5, 6, 7, 8, 9]);
+        timer.handle_proven_loss(timer.get_deadline());
+        assert_eq!(list_payload_timeouts(&mut timer), [1, 4, 5, 6, 7, 8, 9]);
+        timer.end_slow_path(timer.get_deadline());
         timer.handle_proven_loss(timer.get_deadline());
         assert_eq!(timer.get_base_timeout(), MAX_EARLY_SILENCE);
         assert_eq!(list_payload_timeouts(&mut timer), [1, 2, 4, 8]);

@@ -490,6 +490,11 @@ impl Sockets {
                 continue;
             }
             socket.connection.set_throttled(self.is_throttled);
+            if socket.connection.has_sender() {
+                agent.update_slow_path(now, id, |timeout| {
+                    socket.connection.set_slow_path_timeout(timeout)
+                });
+            }
             while let Some(segment) = socket.connection.poll_segment(config, now) {
                 agent.send_segment(now, id, &segment.header, segment.payload);
             }

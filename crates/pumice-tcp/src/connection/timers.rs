@@ -93,7 +93,9 @@ impl Connection {
     }
 
     pub(super) fn restart_retransmission_timer(&mut self, now: Instant) {
-        self.retransmission_deadline = now + self.path.rtt.get_timeout();
+        let min_timeout = (self.sender.as_ref()).map(|sender| sender.get_slow_path_timeout());
+        self.retransmission_deadline =
+            now + (self.path.rtt.get_timeout()).max(min_timeout.unwrap_or_default());
     }
 
     /// Starts the persist timer if the peer's window is all that stops the sender.
@@ -110,7 +112,8 @@ impl Connection {
     /// probes at once, unless its last transmission may still be in flight. After any delivery such
     /// an ACK only answers a duplicate, and a probe would cause the next one and void the RTT sample.
     pub(super) fn resume_after_outage(&mut self, now: Instant) {
-        if !self.path.is_timed_out() || self.send_window == 0 {
+        let is_path_slow = (self.sender.as_ref()).is_some_and(|sender| sender.is_path_slow());
+        if !self.path.is_timed_out() || self.send_window == 0 || is_path_slow {
             return;
         }
         self.path.rtt.limit_backoff();

@@ -196,19 +196,60 @@ fn first_resends_of_many_flows_keep_a_slow_queue_within_user_timeout() {
     assert!(transfer.measure_slowdown() < 10.0);
 }
 
+const FORTY_DOWNLOADS: Transfer = Transfer {
+    kilobit_rate: 64,
+    flow_count: 40,
+    message_length: 50_000,
+    message_count: 1,
+    is_download: true,
+    is_full_size: false,
+    nat_kind: None,
+};
+
+#[test]
+fn forty_transfers_complete_on_a_slow_link_whose_queue_overflows() {
+    for is_download in [true, false] {
+        for (queue_length, loss_probability) in [(20, 0.0), (100, 0.0), (300, 0.0), (300, 0.02)] {
+            let transfer = Transfer {
+                is_download,
+                ..FORTY_DOWNLOADS
+            };
+            let slowdown =
+                transfer.measure_slowdown_with_losses(queue_length * 1300, loss_probability);
+            assert!(
+                slowdown < 2.0,
+                "{transfer:?}, {queue_length}, {loss_probability}: slowdown = {slowdown:.2}"
+            );
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "a transfer failed with Some(TimedOut)")]
-fn known_issue_forty_downloads_complete_on_a_slow_link_whose_queue_overflows() {
-    let transfer = Transfer {
-        kilobit_rate: 64,
-        flow_count: 40,
-        message_length: 50_000,
-        message_count: 1,
-        is_download: true,
-        is_full_size: false,
-        nat_kind: None,
-    };
-    assert!(transfer.measure_slowdown_with_losses(100 * 1300, 0.0) < 10.0);
+fn known_issue_forty_downloads_complete_behind_a_queue_of_over_two_minutes() {
+    assert!(FORTY_DOWNLOADS.measure_slowdown() < 10.0);
+}
+
+#[test]
+fn transfer_regains_its_window_once_its_overflowing_link_is_fast_again() {
+    for slow_seconds in [20, 30, 40, 50] {
+        let mut cluster = TestCluster::new();
+        cluster.network.is_recording = false;
+        cluster.network.latency = 10_000;
+        cluster.add_gateways::<2>();
+        let flow = open_inbound_flow(&mut cluster);
+        let ip = cluster.get_address(flow.opener.process).ip();
+        (cluster.network).limit_byte_rate(ip, 1000, 8 * SECOND);
+        let expected_length = cluster.get_flow(flow.acceptor).received.len() + 2_000_000;
+        cluster.send(flow.opener, &vec![7; 2_000_000]);
+        cluster.run_for(slow_seconds * SECOND);
+        cluster.network.limit_byte_rate(ip, 0, 0);
+        let wait = cluster.wait_until(|cluster| {
+            cluster.get_flow(flow.acceptor).received.len() == expected_length
+        });
+        // The queue drains within 8 s. Two segments in each round trip would take 35 s.
+        assert!(wait < 15 * SECOND, "the transfer took {wait} µs");
+    }
 }
 
 #[test]
