@@ -42,8 +42,8 @@ fn send_requests(scheduler: &mut Scheduler<EndpointId>, now: Instant) -> Vec<End
     requests
 }
 
-/// Keeps one holder's queue full. Returns the size of each of 200 rounds, which lasts as many
-/// milliseconds as `get_round_trip` gives for its index and size.
+/// Queues 300,000 requests for one holder, and never lets its queue empty. Returns the size of each of 200
+/// rounds, which lasts as many milliseconds as `get_round_trip` gives for its index and size.
 fn run_rounds(get_round_trip: impl Fn(usize, u64) -> u64) -> Vec<u64> {
     let (mut scheduler, mut now) = (Scheduler::new(1024, 10), Instant::ZERO);
     enqueue_requests(&mut scheduler, 0, FIRST, Class::Inward, 300_000);
@@ -54,6 +54,9 @@ fn run_rounds(get_round_trip: impl Fn(usize, u64) -> u64) -> Vec<u64> {
             scheduler.record_answer(now, FIRST, sent_at);
             scheduler.release_slot(now, FIRST);
         }
+        let missing_count =
+            1024u64.saturating_sub(scheduler.get_queued_count(Class::Inward) as u64);
+        enqueue_requests(&mut scheduler, 0, FIRST, Class::Inward, missing_count);
         size
     };
     (0..200).map(run_round).collect()
@@ -139,7 +142,8 @@ fn delay_that_does_not_depend_on_the_load_throttles_only_until_it_is_the_baselin
     for (millis, max_round_count) in [(400, 20), (1200, 72)] {
         let sizes = run_rounds(|index, _| if index == 0 { 1 } else { millis });
         let answer_count: u64 = sizes[..max_round_count].iter().sum();
-        assert_eq!(answer_count, 300_000, "{sizes:?}");
+        assert!(answer_count >= 300_000, "{sizes:?}");
+        assert!(sizes[170..].iter().all(|&size| size >= 64), "{sizes:?}");
     }
 }
 
