@@ -58,8 +58,12 @@ pub fn restore_flows(input: &[u8]) {
     };
     let used_count = count_used_slots(&contents);
     // A slot of SYN cookies counts as lost only if it is damaged.
-    let cookie_count = count_slots(&contents, |slot| slot.starts_with(COOKIE_MAGIC));
-    let expected_counts = used_count..=used_count + cookie_count;
+    let is_cookie = |slot: &[u8]| slot.starts_with(COOKIE_MAGIC);
+    let damaged_count = count_slots(&contents, |slot| {
+        is_cookie(slot) && has_wrong_checksum(slot)
+    });
+    let cookie_count = count_slots(&contents, is_cookie);
+    let expected_counts = used_count + damaged_count..=used_count + cookie_count;
     assert!(expected_counts.contains(&(first.restored_flows + first.lost_slots)));
     assert_eq!(count_used_slots(&read_file()), first.restored_flows);
 
@@ -80,6 +84,12 @@ fn count_used_slots(contents: &[u8]) -> u64 {
 fn count_slots(contents: &[u8], is_counted: impl Fn(&[u8]) -> bool) -> u64 {
     let slots = contents.chunks_exact(SLOT_LENGTH).skip(FIRST_FLOW_SLOT);
     slots.filter(|slot| is_counted(slot)).count() as u64
+}
+
+fn has_wrong_checksum(slot: &[u8]) -> bool {
+    let mut repaired = slot.to_vec();
+    repair_checksum(&mut repaired);
+    repaired != slot
 }
 
 fn repair_checksum(slot: &mut [u8]) {
@@ -103,6 +113,16 @@ pub fn create_corpus() -> Vec<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn damaged_slot_of_cookies_counts_as_lost() {
+        let mut slot = [0; SLOT_LENGTH];
+        slot[..COOKIE_MAGIC.len()].copy_from_slice(COOKIE_MAGIC);
+        assert!(has_wrong_checksum(&slot));
+        for input in create_corpus() {
+            restore_flows(&[&input[..], &slot].concat());
+        }
+    }
 
     /// Otherwise every edited input would stop at its checksum.
     #[test]
