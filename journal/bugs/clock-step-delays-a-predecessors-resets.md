@@ -11,12 +11,11 @@ and none has changed for 120 s. The last condition covers a successor that reach
 
 Ending the backend's absence after a fixed time was rejected. A successor may start at any time during a partition, and its live flows matter more than this reset.
 
-**What remains.** Seeds 811004235 and 811022255 (2 of 40,000) fail with and without the fix: the backend returns from a long absence to a new gateway. It and the gateway then have the inputs of
+**What that left.** Seeds 811004235 and 811022255 (2 of 40,000) fail with and without the fix: the backend returns from a long absence to a new gateway. It and the gateway then have the inputs of
 `old_process_that_resumes_at_a_cold_gateway_resets_no_flow_of_its_successor`, where a raise resets a live flow. A missing peer likewise may be serving a successor behind a partition. The reset waits in both cases.
 
 Seeds 200008047, 210100521, 210129372, 210143291, 220011016, 220039697, 230003181, 731002331 and 732009006 fail in the same way. So did 220008306 and 732010948 before the fix.
 
-**A fix that is left to try.** The flow's other end does have different inputs in the two cases. A predecessor's flow is older than the denying process, and a successor's is younger. `Unreachable` could carry that process's uptime, and the sender could
-reset its own flow if that is older by more than the clocks' drift. This was not built. A flow keeps no start time and has no spare byte within its 512, and a suspended VM understates its uptime, so that a live flow could be reset.
+**Second fix.** The flow's other end does have different inputs in the two cases. [Gateways' clocks and the sender's idle time](wall-clocks-misorder-processes.md) now separate them, unless those clocks differ or the flow has been idle for very long, as in most of these seeds.
 
-Tests: `process_whose_clock_was_set_back_resets_its_predecessors_flows`, the regression seed, and `known_issue_process_whose_clock_was_set_back_resets_its_predecessors_flows_without_a_peer` and `..._at_a_new_gateway`.
+Tests: `process_whose_clock_was_set_back_resets_its_predecessors_flows`, `..._without_a_peer`, `..._at_a_new_gateway`, the regression seed, and `known_issue_process_whose_clock_was_set_back_resets_flows_if_the_gateways_clocks_differ_too`.

@@ -22,7 +22,9 @@ A process with a rank does not raise its counter above such a value for `user_ti
 directory entry, and withholds the verdict while one names another incarnation. The request is the catch-up's, so gateways of `e52f8e1` answer it too, with up to eight pages instead of one entry.
 It costs a reset after a clock step one round trip between gateways, or 200 ms and a lease check if a member is silent.
 
-**What remains.** These two executions give the gateway and the process the same inputs. In the first, process A is replaced by B, whose wall clock is a day ahead, and a partition hides B and all its gateways from a cold gateway that hears A.
+**Third fix.** [Gateways' clocks and the sender's idle time](wall-clocks-misorder-processes.md) show the order without a peer.
+
+**What remains.** If the gateways' clocks differ too, these two executions give the gateway and the process the same inputs. In the first, process A is replaced by B, whose wall clock is a day ahead, and a partition hides B and all its gateways from a cold gateway that hears A.
 In the second, B ran first and has died with those gateways, and A started with a clock that is a day behind. A's denial must reset B's flows in the second, and must not in the first. The same holds for a VM whose clocks stopped,
 and for a process that was replaced within its first lease. If B's clock is behind and none of its gateways knew A, then A needs no raise, and no peer is asked: that would delay the reset of every restarted backend's flows.
 
@@ -35,4 +37,4 @@ and for a process that was replaced within its first lease. If B's clock is behi
 The simulator no longer hides an old process for a step of its wall clock. With no old process hidden, 7 of 40,000 seeds failed, all with a suspended one or one without a rank, so those stay hidden.
 
 Tests: the module `superseded_process`.
-`known_issue_old_process_behind_a_partition_resets_no_flow_of_a_successor_whose_clock_is_ahead` shows what remains.
+`known_issue_old_process_resets_no_flow_of_its_successor_if_the_gateways_clocks_differ_too` shows what remains.

@@ -283,6 +283,7 @@ local frames = {
         define_suffix(4, { define_integer("max_leased_count", 4) }),
         define_suffix(16, { define_fixed("plain_addresses", 16, "bytes") }),
         define_suffix(8, { define_hex("digest", 8) }),
+        define_suffix(8, { define_integer("uncontested_millis", 8) }),
         define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {
@@ -381,6 +382,8 @@ local frames = {
     [82] = { "PlanBackup", { define_hex("digest", 8), define_rest("plan_backup", "bytes") } },
     [83] = { "PlanBackupRequest", { define_address("data address") } },
     [84] = { "MigrationRecord", { read_session_id, define_rest("migration_record", "bytes") } },
+    [85] = { "IdleTimeQuery", { read_session_id } },
+    [86] = { "IdleTime", { read_session_id, define_integer("idle_millis", 8) } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -1,5 +1,6 @@
 //! An inside endpoint's heartbeats to every gateway.
 
+mod clock_check;
 mod lease;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use pumice_wire::{
 };
 use rand::Rng;
 
+use self::clock_check::ClockCheck;
 use self::lease::Lease;
 use crate::AgentState;
 use crate::discovery::{Gateway, GatewayKey, GatewayList};
@@ -65,6 +67,7 @@ pub(crate) struct Registration {
     rank: Option<u64>,
     moved_at_millis: u64,
     takeover: Takeover,
+    clock_check: ClockCheck,
     /// The earliest time at which a successor may have started without fencing this process.
     first_absence: Option<Instant>,
     /// The highest counter of a process that may have succeeded this one, and when a gateway first named it.
@@ -88,6 +91,7 @@ impl Registration {
             rank: None,
             moved_at_millis: 0,
             takeover: Takeover::Complete,
+            clock_check: ClockCheck::default(),
             first_absence: None,
             possible_successor: None,
             cluster_keys: None,
@@ -98,6 +102,7 @@ impl Registration {
     /// a clone, and if it has had a successor, this one must not pass for a new start.
     pub fn mark_resumed(&mut self, now: Instant) {
         self.rank = Some(self.counter);
+        self.clock_check.has_failed = true;
         (self.moved_at_millis, self.takeover) = (self.get_uptime_millis(now), Takeover::Pending);
     }
 
@@ -146,6 +151,13 @@ impl Registration {
     /// Never 0, which marks an unsolicited answer.
     fn get_uptime_millis(&self, now: Instant) -> u64 {
         (now - self.start_time).as_millis() as u64 + 1
+    }
+
+    /// The uptime before which no successor can have started unnoticed, or 0 if the uptime is unreliable.
+    pub fn get_uncontested_millis(&self) -> u64 {
+        let absence_millis = (self.first_absence).map_or(0, |time| self.get_uptime_millis(time));
+        (self.clock_check.get_error_millis())
+            .map_or(0, |error| absence_millis.saturating_sub(error).max(1))
     }
 
     /// Whether a gateway has recently reported a younger process with this identity. This one must
@@ -268,6 +280,7 @@ impl Registration {
             return None;
         }
         let round_trip = self.get_round_trip_time(now, ack);
+        (self.clock_check).record_ack(ack, self.get_uptime_millis(now));
         let is_deferring = self.defer_to_successor(now, ack, user_timeout);
         let lease = self
             .leases
@@ -373,6 +386,9 @@ impl Registration {
     /// A counter starts at the wall-clock time, so one from after this process was first out of contact
     /// suggests a successor. It may be a predecessor's if the clock was set back, and a successor may have
     /// died. So this ends when the flows that were waiting for it have timed out.
+    ///
+    /// With a reliable uptime, every higher counter may be a successor's: gateways then recognize a
+    /// predecessor's flows by their idle times, and need no raise.
     fn defer_to_successor(
         &mut self,
         now: Instant,
@@ -387,8 +403,11 @@ impl Registration {
         }
         let get_wall_clock = |time| rank.saturating_add(self.get_uptime_millis(time));
         let is_from_absence = |start| {
-            (get_wall_clock(start).max(self.counter)..=get_wall_clock(now))
-                .contains(&ack.rival_counter)
+            let counters = match self.clock_check.get_error_millis() {
+                Some(_) => self.counter..=u64::MAX,
+                None => get_wall_clock(start).max(self.counter)..=get_wall_clock(now),
+            };
+            counters.contains(&ack.rival_counter)
         };
         if ack.suffix.0.is_order_unknown
             && self.first_absence.is_some_and(is_from_absence)

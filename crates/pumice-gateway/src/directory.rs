@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, Hash};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -54,6 +54,11 @@ pub(crate) struct Endpoint {
     pub cookie_required_until: AtomicInstant,
     /// Written by workers: 1 above the highest counter seen in another incarnation's record.
     pub required_counter: AtomicU64,
+    /// Any other process of this identifier that ran before then is a predecessor. The time may precede the
+    /// clock's origin, and is `i64::MIN` if unknown.
+    pub uncontested_until_micros: AtomicI64,
+    /// Whether it has been out of contact, and a successor from then may be hidden from this gateway.
+    pub may_have_successor: AtomicBool,
     /// Indexed by `FlowHashKind`, and shared by the successive entries of one identifier.
     pub accepted_draws: Arc<[AcceptedDraws; 2]>,
 }
@@ -80,6 +85,8 @@ impl Endpoint {
             dropping_until: AtomicInstant::default(),
             cookie_required_until: AtomicInstant::default(),
             required_counter: AtomicU64::new(0),
+            uncontested_until_micros: AtomicI64::new(i64::MIN),
+            may_have_successor: AtomicBool::new(false),
             accepted_draws: Arc::default(),
         }
     }
@@ -101,6 +108,13 @@ impl Endpoint {
             endpoint_id: self.get_id(),
             incarnation: self.get_incarnation(),
         }
+    }
+
+    /// The time since `uncontested_until_micros`, if that is known.
+    pub fn get_contested_millis(&self, now: Instant) -> Option<u64> {
+        let time = Some(self.uncontested_until_micros.load(Ordering::Relaxed))
+            .filter(|&micros| micros != i64::MIN)?;
+        Some((now.as_micros() as i64).saturating_sub(time).max(0) as u64 / 1000)
     }
 
     #[inline]

@@ -201,6 +201,7 @@ impl RecoveryTable {
             phase: Phase::New,
             phase_started_at: started_at,
             blocked_at: Instant::MAX,
+            is_peer_recent: None,
             query_count: 0,
             queried_at: started_at,
             deadline: Instant::MAX,

@@ -284,6 +284,9 @@ pub struct GatewayConfig {
     pub holder_timeout: Option<Duration>,
     /// Whether endpoints are asked to send one packet a datagram, as the XDP program needs.
     pub requests_unbundled: bool,
+    /// The wall clock minus the monotonic clock at the start, modulo 2^64. Lease nonces include it, so that
+    /// endpoints can compare the times of several gateways.
+    pub wall_clock_offset_micros: u64,
 }
 
 impl GatewayConfig {
@@ -308,6 +311,7 @@ impl GatewayConfig {
             expects_peers: false,
             holder_timeout: None,
             requests_unbundled: false,
+            wall_clock_offset_micros: 0,
         }
     }
 

@@ -23,6 +23,11 @@ pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 124;
 /// The most [`Heartbeat::nonce_credit_millis`] that a gateway honours.
 pub const MAX_NONCE_CREDIT_MILLIS: u32 = 60_000;
 
+/// The most that the monotonic clocks of two hosts drift apart in `millis`: 200 parts per million.
+pub fn compute_max_drift_millis(millis: u64) -> u64 {
+    millis / 5000
+}
+
 /// Whether `datagram`, which has reached a data address, is for the gateway's controller.
 #[inline]
 pub fn is_heartbeat_datagram(datagram: &[u8]) -> bool {
@@ -121,7 +126,7 @@ wire_struct! {
     /// A gateway's challenge. Echoing it proves that one incarnation held one address at one time.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct LeaseNonce {
-        /// The time of issue on the gateway's monotonic clock.
+        /// The time of issue on the gateway's monotonic clock, which it sets to its wall clock when it starts.
         pub issued_micros: u64,
         /// The gateway's MAC of that time, the address, the identifier and the incarnation.
         pub tag: u64,
@@ -217,6 +222,9 @@ wire_struct! {
         pub plain_addresses: AddressFilter,
         /// That of the sender's [`PlanBackup`](crate::Frame::PlanBackup), or [`EMPTY_PLAN_DIGEST`].
         pub plan_digest: Suffix<u64>,
+        /// The `uptime_millis` before which no successor can have started unnoticed. It is 0 unless the
+        /// gateways' clocks show that the sender has never been suspended. It needs a `plan_digest` that is not 0.
+        pub uncontested_millis: Suffix<u64>,
     }
 }
 

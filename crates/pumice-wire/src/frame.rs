@@ -420,6 +420,10 @@ frames! {
     /// Between data addresses: log that the session with the unsealed `record` has migrated, since the
     /// sender cannot.
     MigrationRecord = 84 { session_id: SessionId, record: &'a [u8] }
+    /// Gateway to a segment's sender: another process than its record names has denied the session.
+    IdleTimeQuery = 85 { session_id: SessionId }
+    /// The answer: the flow's peer was last heard `idle_millis` ago, so that process had started by then.
+    IdleTime = 86 { session_id: SessionId, idle_millis: u64 }
 }
 
 impl<'a> Frame<'a> {

@@ -42,7 +42,7 @@ pub use control::{
     GatewayState, Heartbeat, HeartbeatAck, HeartbeatAckSuffix, HeartbeatExtension, HeartbeatSuffix,
     KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES,
     MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, PlanUsage, Precedence, ResponseTimes, ServiceOffer,
-    Verdict, is_heartbeat_datagram,
+    Verdict, compute_max_drift_millis, is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,

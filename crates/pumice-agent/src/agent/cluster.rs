@@ -221,8 +221,11 @@ impl Agent {
             plain_addresses: self.plain.build_address_filter(),
             plan_digest: Suffix(
                 (self.plan_backup.as_ref())
-                    .map_or(pumice_wire::EMPTY_PLAN_DIGEST, |(digest, _)| *digest),
+                    .map_or(pumice_wire::EMPTY_PLAN_DIGEST, |(digest, _)| {
+                        (*digest).max(1)
+                    }),
             ),
+            uncontested_millis: Suffix(registration.get_uncontested_millis()),
         };
         let heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),

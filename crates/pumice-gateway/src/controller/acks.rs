@@ -42,7 +42,7 @@ impl Controller {
             (signer.endpoint_id, signer.incarnation),
         );
         LeaseNonce {
-            issued_micros,
+            issued_micros: issued_micros.wrapping_add(self.config.wall_clock_offset_micros),
             tag: self.nonce_hasher.hash(&fields),
         }
     }

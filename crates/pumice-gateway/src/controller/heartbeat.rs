@@ -50,6 +50,7 @@ impl Claimant<'_> {
             counter: self.heartbeat.counter,
             start_bounds: self.report.start_bounds.clone(),
             precedence: self.report.precedence,
+            is_uptime_reliable: self.report.uncontested_millis != 0,
         }
     }
 }
@@ -76,7 +77,9 @@ impl Controller {
             return self.handle_plan_backup(now, &heartbeat.claims, digest, backup);
         }
         // The heartbeat was sent between the nonce's issue and now, and its uptime is rounded down.
-        let issued_at = Instant::from_micros(heartbeat.nonce.issued_micros);
+        let issued_at = Instant::from_micros(
+            (heartbeat.nonce.issued_micros).wrapping_sub(self.config.wall_clock_offset_micros),
+        );
         let uptime_micros = i128::from(heartbeat.uptime_millis) * 1000;
         let get_start = |instant: Instant| i128::from(instant.as_micros()) - uptime_micros;
         let mut precedence = heartbeat.precedence;
@@ -105,6 +108,9 @@ impl Controller {
                 answering_gateway_count: heartbeat.suffix.0.answering_gateway_count,
                 max_leased_count: heartbeat.suffix.0.extension.0.max_leased_count,
                 plain_addresses: heartbeat.suffix.0.extension.0.plan_usage.0.plain_addresses,
+                uncontested_millis: (heartbeat.suffix.0.extension.0.plan_usage.0)
+                    .uncontested_millis
+                    .0,
                 cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
                 offers: heartbeat.offers.to_vec(),
@@ -243,6 +249,7 @@ impl Controller {
         if let Some(entry) = self.registry.entries.get_mut(&endpoint_id) {
             entry.leased_since = leased_since;
         }
+        self.publish_uncontested_time(now, endpoint_id);
         self.counters.add_events(Event::HeartbeatLost, lost_count);
         self.registry.assign_inner_addresses(&heartbeat.claims);
         self.catch_up.record_registration(now, endpoint_id);

@@ -43,6 +43,8 @@ pub(super) struct Report {
     pub answering_gateway_count: u8,
     pub max_leased_count: u32,
     pub plain_addresses: pumice_wire::AddressFilter,
+    /// The uptime before which it had no successor, or 0 if its uptime is unreliable.
+    pub uncontested_millis: u64,
     pub cluster_keys: Option<KeySummary>,
     pub flow_count: u32,
     /// The offers as they were reported, with their counts.
@@ -146,6 +148,7 @@ impl Entry {
                 is_leased: self.endpoint.is_leased(now) || self.report.precedence.is_leased,
                 ..self.report.precedence
             },
+            is_uptime_reliable: self.report.uncontested_millis != 0,
         }
     }
 

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pumice_wire::codec::{Field, Suffix};
@@ -181,7 +182,28 @@ impl Controller {
             .saturating_add((now - report.proven_at).as_millis() as u64);
         let rival_age = Duration::from_millis(wall_clock.saturating_sub(rival_counter));
         rival_age < (now - self.rivals.start_time).saturating_sub(self.get_lease_duration())
-            && now - self.rivals.peers_changed_at > PEER_CHANGE_TIMEOUT
+            && self.is_membership_settled(now)
+    }
+
+    /// Tells the workers from when the registered process of `endpoint_id` may have had a successor.
+    pub(super) fn publish_uncontested_time(&self, now: Instant, endpoint_id: EndpointId) {
+        let Some(entry) = self.registry.entries.get(&endpoint_id) else {
+            return;
+        };
+        let (endpoint, report) = (&entry.endpoint, &entry.report);
+        let micros = report.start_bounds.start() + i128::from(report.uncontested_millis) * 1000;
+        if let (1.., Ok(micros)) = (report.uncontested_millis, i64::try_from(micros)) {
+            (endpoint.uncontested_until_micros).fetch_max(micros, Ordering::Relaxed);
+        }
+        // A predecessor too may have been heard in this process's first period.
+        let may_have_successor = Duration::from_millis(report.uncontested_millis) > report.period
+            && !self.is_membership_settled(now);
+        (endpoint.may_have_successor).store(may_have_successor, Ordering::Relaxed);
+    }
+
+    /// Whether this gateway hears all others, and none has recently changed.
+    fn is_membership_settled(&self, now: Instant) -> bool {
+        now - self.rivals.peers_changed_at > PEER_CHANGE_TIMEOUT
             && !self.peers.has_lost_member()
             && !self.has_unheard_configured_peer()
             && !self.is_partitioned(now)

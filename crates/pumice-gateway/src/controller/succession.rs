@@ -18,6 +18,8 @@ pub(super) struct Contender {
     /// When its uptime was 0, in microseconds on this gateway's clock.
     pub start_bounds: RangeInclusive<i128>,
     pub precedence: Precedence,
+    /// Whether the gateways' clocks have shown that it was never suspended.
+    pub is_uptime_reliable: bool,
 }
 
 impl Contender {
@@ -49,8 +51,12 @@ impl Contender {
 
     /// Whether this process has the lower uptime only because its clock stopped with its VM. Had it
     /// started while `other` held a lease, gateways would have raised its rank above that one's.
+    ///
+    /// Gateways that never knew `other` would not have, so two reliable uptimes decide alone. One is not
+    /// enough, since a gateway may have been suspended with it.
     fn was_suspended_before(&self, other: &Self) -> bool {
         other.precedence.is_leased
+            && !(self.is_uptime_reliable && other.is_uptime_reliable)
             && (self.precedence.rank).is_some_and(|rank| rank < other.get_rank())
     }
 
@@ -104,8 +110,9 @@ mod tests {
                 moved_at_millis: (bits & 8).into(),
                 is_leased: bits & 16 != 0,
             },
+            is_uptime_reliable: bits & 32 != 0,
         };
-        (0..64).map(create).collect()
+        (0..128).map(create).collect()
     }
 
     #[test]

@@ -111,6 +111,8 @@ pub(crate) struct Recovery {
     pub slot: Option<EndpointId>,
     pub holder_answer: Option<HolderAnswer>,
     pub sender_copy: Option<SenderCopy>,
+    /// Whether the sender has heard its peer since the denying holder may have had a successor.
+    pub is_peer_recent: Option<bool>,
     pub is_key_unknown: bool,
     /// False while the source has sent only RSTs, which are never answered.
     pub expects_answer: bool,

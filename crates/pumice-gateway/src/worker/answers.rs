@@ -1,8 +1,8 @@
-//! Handles what endpoints say about a session: `Backup`, `Deny`, `TaggedDeny` and `Reseal`.
+//! Handles what endpoints say about a session: `Backup`, `Deny`, `TaggedDeny`, `IdleTime` and `Reseal`.
 
 use pumice_wire::{
     Backup, BackupContents, DenyReason, EndpointId, Frame, KeyId, MAX_BACKUP_LENGTH, ResetCause,
-    SessionId,
+    SessionId, compute_max_drift_millis,
 };
 
 use super::Turn;
@@ -249,6 +249,38 @@ impl<'a> Turn<'a> {
         {
             (input.needs_relay, input.source.is_relayable) = (true, !input.source.is_relayed);
         }
+    }
+
+    /// Resets the sender's flow if its holder has denied it, and its peer was that process's predecessor.
+    /// The counters do not show that after a step of a wall clock. A delay only understates `idle_millis`.
+    pub(super) fn handle_idle_time(
+        &mut self,
+        input: &Input<'a>,
+        session_id: SessionId,
+        idle_millis: u64,
+    ) -> Result<(), DropReason> {
+        input.get_locator()?;
+        for id in self.state.recoveries.find(session_id) {
+            if let Some(&mut recovery) = self.state.recoveries.get_mut(id)
+                && self.is_from_source(input, &recovery)
+                && let Some(SenderCopy::Verified(_)) = recovery.sender_copy
+                && let Some(HolderAnswer::Unknown(denier)) = recovery.holder_answer
+                && let Some(holder) = self.snapshot.directory.get(recovery.purpose.get_peer_id())
+                && holder.get_incarnation() == denier.incarnation
+                && let Some(contested_millis) = holder.get_contested_millis(self.now)
+            {
+                let drift_millis = compute_max_drift_millis(contested_millis);
+                if idle_millis > contested_millis + drift_millis {
+                    self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted);
+                } else {
+                    let is_recent = idle_millis < contested_millis - drift_millis;
+                    self.update_recovery(id, |recovery| {
+                        recovery.is_peer_recent.replace(is_recent).is_none()
+                    });
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn handle_reseal(

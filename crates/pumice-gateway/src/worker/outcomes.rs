@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, PACKET_FRAME_TYPE,
-    Packet, ResetCause, SessionFlags,
+    DatagramFlags, DatagramHeader, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH,
+    Incarnation, Instant, PACKET_FRAME_TYPE, Packet, ResetCause, SessionFlags,
 };
 
 use super::Turn;
@@ -187,12 +187,36 @@ impl<'a> Turn<'a> {
                     holder
                         .required_counter
                         .fetch_max(named.counter.saturating_add(1), Ordering::Relaxed);
+                    // The holder may refuse to raise its counter.
+                    if holder.get_contested_millis(self.now).is_some()
+                        && recovery.blocked_at == Instant::MAX
+                    {
+                        self.query_idle_time(recovery);
+                    }
                     return self.block_recovery(id, Event::DirectoryBehind);
                 }
                 self.fail_recovery(id, Event::DirectoryBehind);
             }
+            Some(SenderCopy::Verified(named))
+                if !is_named
+                    && recovery.is_peer_recent != Some(false)
+                    && self.may_be_successor(holder_id, named.incarnation) =>
+            {
+                match recovery.is_peer_recent {
+                    None => self.wait_for_idle_time(id, recovery),
+                    Some(_) => self.fail_recovery(id, Event::DirectoryBehind),
+                }
+            }
             _ => self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted),
         }
+    }
+
+    /// Whether `incarnation` may have replaced the registered process of `holder_id`, despite a lower counter.
+    fn may_be_successor(&self, holder_id: EndpointId, incarnation: Incarnation) -> bool {
+        let directory = &self.snapshot.directory;
+        (directory.get(holder_id))
+            .is_some_and(|holder| holder.may_have_successor.load(Ordering::Relaxed))
+            && !directory.has_ended(holder_id, incarnation)
     }
 
     /// Discards the holder's answer, and advances the recovery without it.

@@ -248,6 +248,8 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlanBackup { digest: token, backup: &[1, 2, 3] },
         Frame::PlanBackupRequest { gateway: address },
         Frame::MigrationRecord { session_id, record: &[1, 2, 3] },
+        Frame::IdleTimeQuery { session_id },
+        Frame::IdleTime { session_id, idle_millis: 0x0102 },
     ];
     let mut text = String::new();
     for frame in &frames {
@@ -351,6 +353,7 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
     heartbeat.suffix.0.extension.0.plan_usage.0 = PlanUsage {
         plain_addresses: AddressFilter::from_addresses([].into_iter()),
         plan_digest: Suffix(EMPTY_PLAN_DIGEST),
+        uncontested_millis: Suffix(1),
     };
     // An IPv6 header and a UDP header take 48 bytes.
     assert!(48 + overhead + encode(&heartbeat).len() <= 1280);

@@ -103,8 +103,11 @@ impl Node {
             data_group.heartbeats.local_address(),
             control_socket.local_address(),
         );
-        let gateway_config = config.build_gateway_config(data_address, control_address);
+        let mut gateway_config = config.build_gateway_config(data_address, control_address);
         let now = read_clock();
+        let wall_clock = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        gateway_config.wall_clock_offset_micros =
+            (wall_clock.as_micros() as u64).wrapping_sub(now.as_micros());
         let mut controller = Controller::new(gateway_config, settings, rand::random(), now)
             .map_err(|error| convert_settings_error(config_path, error))?;
         tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");

@@ -87,6 +87,8 @@ pub struct TestCluster {
     pub tcp_config: pumice_tcp::Config,
     /// The wall clock at time 0, from which an endpoint's counter starts.
     pub wall_clock_millis: u64,
+    /// The same for the gateways that start next.
+    pub gateway_wall_clock_millis: u64,
     gateways: Vec<(ProcessId, SocketAddr)>,
     endpoints: Vec<ProcessId>,
     random: ChaCha8Rng,
@@ -145,6 +147,7 @@ impl TestCluster {
             has_membership: true,
             tcp_config: pumice_tcp::Config::default(),
             wall_clock_millis: 1_800_000_000_000,
+            gateway_wall_clock_millis: 1_800_000_000_000,
             gateways: Vec::new(),
             endpoints: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -178,6 +181,8 @@ impl TestCluster {
         config.control_address = SocketAddr::new(data_address.ip(), data_address.port() + 1);
         config.expects_peers |= self.has_membership && self.iter_gateways().next().is_some();
         let clock = self.draw_clock();
+        config.wall_clock_offset_micros =
+            (self.gateway_wall_clock_millis * 1000 + self.now()).wrapping_sub(clock.as_micros());
         let mut gateway = Gateway::new(config, self.settings.clone(), self.random.random(), clock)
             .expect("the settings are valid");
         gateway.anycast_address = ANYCAST;

@@ -16,7 +16,7 @@ use super::stale_nodes::StaleNode;
 use super::windows::WindowMonitor;
 use crate::{Datagram, Gateway, Nat, NatKind, Process, ProcessId, Program};
 
-const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
+pub(super) const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
 
 /// What makes the incarnation, the counter and the uptime of a process.
 #[derive(Clone, Copy)]

@@ -6,6 +6,7 @@ use pumice_check::{Action, Micros, Operation, Role, SECOND, Target, to_micros};
 use pumice_gateway::{EndpointCoverage, GatewayConfig, Secret, Worker};
 use pumice_wire::{Horizon, Instant, KeyId};
 
+use super::endpoints::WALL_CLOCK_ORIGIN_MILLIS;
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
 use crate::{Gateway, ProcessId, Processor, Program};
@@ -18,7 +19,14 @@ impl Run<'_> {
         let (cluster, tuning) = (&self.script.scenario.cluster, &self.script.tuning);
         let addresses = self.plan.options.gateways[&index];
         let defaults = GatewayConfig::new(addresses.data, addresses.control);
+        let clock = self.draw_clock();
+        // One gateway process in eight starts before its wall clock is set.
+        let wall_clock_micros = match clock.as_micros() % 8 {
+            0 => clock.as_micros(),
+            _ => WALL_CLOCK_ORIGIN_MILLIS * 1000 + self.cluster.now(),
+        };
         let config = GatewayConfig {
+            wall_clock_offset_micros: wall_clock_micros.wrapping_sub(clock.as_micros()),
             worker_count: cluster.workers as u8,
             heartbeat_period: Duration::from_micros(tuning.heartbeat_period),
             cache_capacity: cluster
@@ -37,7 +45,6 @@ impl Run<'_> {
             expects_peers: self.plan.options.gateways.len() > 1,
             ..defaults
         };
-        let clock = self.draw_clock();
         let mut gateway = Gateway::new(
             config,
             self.read_settings(index),

@@ -3,15 +3,20 @@
 
 use pumice_agent::{AgentState, FlowError};
 use pumice_gateway::EndpointState;
-use pumice_sim::{Connection, Datagram, End, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
-use pumice_wire::InnerAddress;
+use pumice_sim::{
+    Connection, Datagram, End, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster,
+};
+use pumice_wire::{Frame, InnerAddress};
 
 use crate::fixtures::{
-    EVERY_TIMEOUT, assert_no_reset, count_cached_flows, count_flows, exchange_all,
+    EVERY_TIMEOUT, assert_no_reset, count_cached_flows, count_flows, count_frames, exchange_all,
     get_public_address, open_flows, open_inbound_flow,
 };
 
 const FLOW_COUNT: usize = 3;
+const DAY_MILLIS: u64 = 86_400_000;
+/// With such a difference between two gateways' clocks, no process can rule out its own suspension.
+const SKEW_MILLIS: u64 = 5000;
 
 /// Two processes of backend 1, each with flows, and each heard by one of two gateways.
 struct SplitIdentity {
@@ -43,10 +48,17 @@ impl SplitIdentity {
     /// With `is_restarted`, the old process's gateway starts empty after the successor has its flows.
     /// The successor's wall clock is `clock_lead_millis` ahead of the old process's.
     fn new(is_restarted: bool, clock_lead_millis: u64) -> Self {
+        Self::with_gateway_skew(is_restarted, clock_lead_millis, 0)
+    }
+
+    /// The gateways' wall clocks differ by `skew_millis`.
+    fn with_gateway_skew(is_restarted: bool, clock_lead_millis: u64, skew_millis: u64) -> Self {
         let mut cluster = TestCluster::new();
         // Both processes must use the same ports, and each has one to spare.
         cluster.settings.public_ports = 2000..=2000 + FLOW_COUNT as u16;
-        let [mut old_gateway, new_gateway] = cluster.add_gateways();
+        let [mut old_gateway] = cluster.add_gateways();
+        cluster.gateway_wall_clock_millis += skew_millis;
+        let [new_gateway] = cluster.add_gateways();
         let old_process = cluster.add_backend(1);
         let [old_device, new_device] = [(); 2].map(|()| cluster.add_device());
         cluster.wait_until_ready();
@@ -262,12 +274,12 @@ fn old_process_regains_its_identity_once_its_dead_successors_flows_have_timed_ou
     );
 }
 
-/// No peer can report the successor, so the old process takes a counter from the future for that of a
-/// predecessor, and raises its own.
+/// No peer can report the successor, and the gateways' clocks disagree. So the old process takes a counter
+/// from the future for that of a predecessor, and raises its own.
 #[test]
 fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_old_process() {
     for is_restarted in [false, true] {
-        let mut split = SplitIdentity::new(is_restarted, 86_400_000);
+        let mut split = SplitIdentity::with_gateway_skew(is_restarted, DAY_MILLIS, SKEW_MILLIS);
         let (cluster, new_flows) = (&mut split.cluster, split.new_flows.clone());
         let new_gateway = cluster.find_gateway(new_flows[0].opener).unwrap();
         remove_rules(cluster, &split.device_cuts);
@@ -281,9 +293,8 @@ fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_
     }
 }
 
-/// Leaves the successor's device only the gateway that hears the old process, whose clock is a day behind.
-fn check_flow_of_successor_with_clock_lead(is_restarted: bool, is_peer_heard: bool) {
-    let mut split = SplitIdentity::new(is_restarted, 86_400_000);
+/// Leaves the successor's device only the gateway that hears the old process.
+fn check_flow_of_successor(mut split: SplitIdentity, is_peer_heard: bool) {
     let (cluster, flow) = (&mut split.cluster, split.new_flows[0]);
     let new_gateway = cluster.find_gateway(flow.opener).unwrap();
     remove_rules(cluster, &split.device_cuts);
@@ -311,25 +322,40 @@ fn check_flow_of_successor_with_clock_lead(is_restarted: bool, is_peer_heard: bo
 #[test]
 fn old_process_resets_no_flow_of_a_successor_whose_clock_is_ahead() {
     for is_restarted in [false, true] {
-        check_flow_of_successor_with_clock_lead(is_restarted, true);
+        for skew_millis in [0, SKEW_MILLIS] {
+            let split = SplitIdentity::with_gateway_skew(is_restarted, DAY_MILLIS, skew_millis);
+            check_flow_of_successor(split, true);
+        }
+    }
+}
+
+#[test]
+fn old_process_behind_a_partition_resets_no_flow_of_a_successor_whose_clock_is_ahead() {
+    for is_restarted in [false, true] {
+        check_flow_of_successor(SplitIdentity::new(is_restarted, DAY_MILLIS), false);
     }
 }
 
 #[test]
 #[should_panic(expected = "the successor's flow was reset")]
-fn known_issue_old_process_behind_a_partition_resets_no_flow_of_a_successor_whose_clock_is_ahead() {
-    check_flow_of_successor_with_clock_lead(true, false);
+fn known_issue_old_process_resets_no_flow_of_its_successor_if_the_gateways_clocks_differ_too() {
+    let split = SplitIdentity::with_gateway_skew(true, DAY_MILLIS, SKEW_MILLIS);
+    check_flow_of_successor(split, false);
 }
 
 /// Starts a backend whose wall clock is 300 s behind its predecessor's at cold gateways, and later sends on
-/// a flow of the predecessor. Meanwhile, one gateway is down for a while or for good.
-fn check_reset_after_clock_step(is_peer_restarted: bool) {
+/// a flow of the predecessor. Meanwhile, one gateway is down for a while or for good. The cold gateways'
+/// wall clocks differ by `skew_millis`.
+fn check_reset_after_clock_step(is_peer_restarted: bool, skew_millis: u64) {
     let mut cluster = TestCluster::new();
     let gateways = cluster.add_gateways::<2>();
     let flow = open_inbound_flow(&mut cluster);
     cluster.kill(flow.acceptor.process);
     gateways.into_iter().for_each(|id| drop(cluster.kill(id)));
-    let [_, peer] = gateways.map(|id| cluster.restart_gateway(id));
+    let [_, peer] = gateways.map(|id| {
+        cluster.gateway_wall_clock_millis += skew_millis;
+        cluster.restart_gateway(id)
+    });
     cluster.wall_clock_millis -= 300_000;
     cluster.add_backend(1);
     cluster.run_for(10 * SECOND);
@@ -348,18 +374,26 @@ fn check_reset_after_clock_step(is_peer_restarted: bool) {
 
 #[test]
 fn process_whose_clock_was_set_back_resets_its_predecessors_flows() {
-    check_reset_after_clock_step(true);
+    for skew_millis in [0, SKEW_MILLIS] {
+        check_reset_after_clock_step(true, skew_millis);
+    }
+}
+
+#[test]
+fn process_whose_clock_was_set_back_resets_its_predecessors_flows_without_a_peer() {
+    check_reset_after_clock_step(false, 0);
 }
 
 #[test]
 #[should_panic(expected = "the lost flow has no reset after 2 s")]
-fn known_issue_process_whose_clock_was_set_back_resets_its_predecessors_flows_without_a_peer() {
-    check_reset_after_clock_step(false);
+fn known_issue_process_whose_clock_was_set_back_resets_flows_if_the_gateways_clocks_differ_too() {
+    check_reset_after_clock_step(false, SKEW_MILLIS);
 }
 
 /// Starts a successor whose wall clock is `clock_lag_millis` behind at a cold gateway. After another restart,
-/// that gateway hears the old process alone for 500 ms, and then both.
-fn check_succession_at_cold_gateway(clock_lag_millis: u64) {
+/// that gateway hears the old process alone for 500 ms, and then both. That restart advances the gateway's
+/// wall clock by `skew_millis`.
+fn check_succession_at_cold_gateway(clock_lag_millis: u64, skew_millis: u64) {
     let mut cluster = TestCluster::new();
     let [gateway] = cluster.add_gateways();
     let (old_process, device) = (cluster.add_backend(1), cluster.add_device());
@@ -371,6 +405,7 @@ fn check_succession_at_cold_gateway(clock_lag_millis: u64) {
     cluster.run_for(10 * SECOND);
     let flow = cluster.connect(device, SERVICE);
     cluster.set_paused(successor, true);
+    cluster.gateway_wall_clock_millis += skew_millis;
     cluster.restart_gateway(gateway);
     cluster.set_paused(old_process, false);
     cluster.run_for(SECOND / 2);
@@ -383,20 +418,56 @@ fn check_succession_at_cold_gateway(clock_lag_millis: u64) {
 
 #[test]
 fn successor_displaces_an_old_process_that_a_cold_gateway_heard_first() {
-    check_succession_at_cold_gateway(0);
+    for skew_millis in [0, SKEW_MILLIS] {
+        check_succession_at_cold_gateway(0, skew_millis);
+    }
+}
+
+#[test]
+fn successor_whose_clock_is_behind_displaces_a_leased_old_process() {
+    check_succession_at_cold_gateway(86_400_000, 0);
 }
 
 #[test]
 #[should_panic(expected = "the successor was fenced")]
-fn known_issue_successor_whose_clock_is_behind_displaces_a_leased_old_process() {
-    check_succession_at_cold_gateway(86_400_000);
+fn known_issue_successor_whose_clock_is_behind_wins_if_the_gateways_clocks_differ_too() {
+    check_succession_at_cold_gateway(86_400_000, SKEW_MILLIS);
+}
+
+/// Starts a backend at a cold gateway, which later restarts again, so that the backend may have a successor.
+/// A flow of its predecessor, which has the lower counter, then sends.
+#[test]
+fn process_that_was_out_of_contact_resets_its_predecessors_flows() {
+    for is_sender_old in [false, true] {
+        let mut cluster = TestCluster::new();
+        let [mut gateway] = cluster.add_gateways();
+        let flow = open_inbound_flow(&mut cluster);
+        cluster.run_for(SECOND);
+        cluster.kill(flow.acceptor.process);
+        gateway = cluster.restart_gateway(gateway);
+        cluster.add_backend(1);
+        cluster.run_for(10 * SECOND);
+        cluster.kill(gateway);
+        cluster.run_for(10 * SECOND);
+        cluster.restart_gateway(gateway);
+        cluster.run_for(10 * SECOND);
+        let is_query = |frame: &Frame<'_>| matches!(frame, Frame::IdleTimeQuery { .. });
+        cluster
+            .network
+            .add_filter(FilterAction::Drop, move |datagram| {
+                is_sender_old && datagram.iter_frames().any(|frame| is_query(&frame))
+            });
+        cluster.send(flow.opener, b"request");
+        cluster.run_for(if is_sender_old { SECOND } else { SECOND / 10 });
+        assert!(is_reset(&cluster.get_flow(flow.opener).error));
+        assert!(count_frames(&cluster, |_, frame| is_query(frame)) > 0);
+    }
 }
 
 /// The only gateway restarts long after a backend started with its wall clock set back, just before a
 /// flow of its predecessor sends.
 #[test]
-#[should_panic(expected = "the lost flow has no reset after 2 s")]
-fn known_issue_process_whose_clock_was_set_back_resets_its_predecessors_flows_at_a_new_gateway() {
+fn process_whose_clock_was_set_back_resets_its_predecessors_flows_at_a_new_gateway() {
     let mut cluster = TestCluster::new();
     let [mut gateway] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
