@@ -518,7 +518,7 @@ impl Controller {
         {
             let old = &entry.endpoint;
             (entry.challenge_count, entry.contest_count) = (0, 0);
-            entry.has_stale_heartbeat = false;
+            (entry.has_stale_heartbeat, entry.is_lapse_confirmed) = (false, false);
             entry.report.period = report.period;
             if old.address == claimant.address {
                 if report.is_earlier_than(&entry.report) {

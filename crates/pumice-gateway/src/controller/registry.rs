@@ -90,6 +90,8 @@ pub(super) struct Entry {
     pub challenged_at: Instant,
     /// Whether a heartbeat with an expired nonce has arrived since the latest accepted one.
     pub has_stale_heartbeat: bool,
+    /// Whether every gateway that answered it was heard after its lapse, and had no more endpoints than this one.
+    pub is_lapse_confirmed: bool,
     /// The challenges since then on behalf of another process or address.
     pub contest_count: u8,
     /// Until then, the latest of those may still be answered.
@@ -226,6 +228,7 @@ impl Registry {
             challenge_count: 0,
             challenged_at: Instant::ZERO,
             has_stale_heartbeat: false,
+            is_lapse_confirmed: false,
             contest_count: 0,
             contest_deadline: Instant::ZERO,
             counter_claim_times: None,

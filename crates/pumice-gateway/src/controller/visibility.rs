@@ -47,6 +47,7 @@ pub(super) struct Visibility {
     /// For each lapsed endpoint, the time after which no peer's report counts it if it is dead. Sorted.
     lapse_deadlines: Vec<Instant>,
     /// The highest `answering_gateway_count` in a lapsed endpoint's last report, or `u8::MAX` if one omits it.
+    /// It leaves out the endpoints whose lapse the peers have confirmed.
     lapsed_answering_count: u8,
     /// The highest one of the endpoints in lease, at the latest pass that found any.
     last_answering_count: u8,
@@ -142,13 +143,20 @@ impl Controller {
         let is_standalone = self.is_standalone();
         let contact_timeout = self.config.heartbeat_period * CONTACT_PERIOD_COUNT;
         let heard_count = 1 + self.peers.count_heard(now, contact_timeout);
+        // The reports that count no endpoint that this gateway lacks, latest first.
+        let mut report_times = Vec::from_iter(
+            (self.peers.iter_reports())
+                .filter(|report| report.leased_count <= self.leased_count)
+                .map(|report| report.arrived_at),
+        );
+        report_times.sort_unstable_by(|left, right| right.cmp(left));
         let visibility = &mut self.visibility;
         let (mut late_backends, mut answering_count) = (BTreeSet::new(), 0);
         // From the endpoints that have answers from more than `heard_count` gateways.
         let mut relayed_counts = Vec::new();
         visibility.lapse_deadlines.clear();
         visibility.lapsed_answering_count = 0;
-        for entry in self.registry.entries.values() {
+        for entry in self.registry.entries.values_mut() {
             let (endpoint, report) = (&entry.endpoint, &entry.report);
             match entry.get_state(now) {
                 EndpointState::Departed => continue,
@@ -159,13 +167,19 @@ impl Controller {
                     }
                 }
                 EndpointState::Lapsed => {
-                    (visibility.lapse_deadlines).push(compute_lapse_deadline(entry));
+                    let deadline = compute_lapse_deadline(entry);
+                    visibility.lapse_deadlines.push(deadline);
                     let count = match report.answering_gateway_count {
                         0 => u8::MAX,
                         count => count,
                     };
-                    visibility.lapsed_answering_count =
-                        visibility.lapsed_answering_count.max(count);
+                    let peer_count = report_times.partition_point(|&time| time >= deadline);
+                    entry.is_lapse_confirmed |=
+                        !entry.has_stale_heartbeat && usize::from(count) <= 1 + peer_count;
+                    if !entry.is_lapse_confirmed {
+                        visibility.lapsed_answering_count =
+                            visibility.lapsed_answering_count.max(count);
+                    }
                 }
             }
             if endpoint.overdue_at.load() <= now + interval

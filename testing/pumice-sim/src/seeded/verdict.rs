@@ -129,29 +129,31 @@ impl Run<'_> {
         list_failures(self)
     }
 
-    /// Whether every inside endpoint ran for three leases after the last change of a gateway or a link.
-    /// Their heartbeats have then shown each gateway that no other one is behind a partition.
+    /// Whether every inside endpoint ran for three leases after the last change of a gateway or a link, or
+    /// ended that long before the first. Their heartbeats have then shown each gateway that no other one is behind a partition.
     fn have_endpoints_outlived_faults(&self) -> bool {
         let timeline = &self.plan.timeline;
-        let fault_ends = (self.faults.values()).filter_map(|fault| match fault.operation {
+        let fault_spans = (self.faults.values()).filter_map(|fault| match fault.operation {
             Operation::Process { action, target } => (target.role == Role::Gateway
                 || matches!(action, Action::Pause | Action::Resume))
-            .then_some(fault.finished_at),
+            .then_some(fault.started_at..fault.finished_at),
             _ => None,
         });
         let isolations =
             (timeline.iter_targets()).flat_map(|target| timeline.get_isolations(target));
         let spans = (self.script.disturbances.iter()).map(|disturbance| &disturbance.span);
-        let link_ends = spans.chain(isolations).map(|span| span.end);
-        let last_end = fault_ends.chain(link_ends).max().unwrap_or(0);
+        let spans = Vec::from_iter(fault_spans.chain(spans.chain(isolations).cloned()));
+        let first_start = spans.iter().map(|span| span.start).min().unwrap_or(0);
+        let last_end = spans.iter().map(|span| span.end).max().unwrap_or(0);
+        let min_duration = 3 * self.history.log.lease;
         let mut lifetimes = (timeline.iter_targets())
             .flat_map(|target| timeline.get_lifetimes(target))
             .filter(|lifetime| lifetime.endpoint_id.is_inside())
+            .filter(|lifetime| first_start.saturating_sub(lifetime.end) <= min_duration)
             .peekable();
         lifetimes.peek().is_some()
             && lifetimes.all(|lifetime| {
-                lifetime.end.saturating_sub(lifetime.start.max(last_end))
-                    > 3 * self.history.log.lease
+                lifetime.end.saturating_sub(lifetime.start.max(last_end)) > min_duration
             })
     }
 

@@ -294,12 +294,18 @@ fn known_issue_gateway_whose_endpoints_have_lost_its_peers_too_resets_no_plain_f
 }
 
 /// Kills one of `N` gateways, and later the only backend. Its successor's only seed is the anycast address,
-/// which leads to a gateway once that is ready.
-fn check_backend_restart_through_anycast<const N: usize>() {
+/// which leads to a gateway once that is ready. With `has_earlier_death`, another backend dies before all that.
+fn check_backend_restart_through_anycast<const N: usize>(has_earlier_death: bool) {
     let mut cluster = TestCluster::new();
     let gateways = cluster.add_gateways::<N>();
     let backend = cluster.add_backend(1);
     cluster.wait_until_ready();
+    if has_earlier_death {
+        let earlier_backend = cluster.add_backend(2);
+        cluster.run_for(5 * SECOND);
+        cluster.kill(earlier_backend);
+        cluster.run_for(8 * SECOND);
+    }
     cluster.kill(gateways[N - 1]);
     cluster.update_membership();
     cluster.run_for(8 * SECOND);
@@ -322,12 +328,18 @@ fn check_backend_restart_through_anycast<const N: usize>() {
 
 #[test]
 fn gateways_that_lost_a_peer_before_their_last_backend_keep_their_route() {
-    check_backend_restart_through_anycast::<3>();
+    check_backend_restart_through_anycast::<3>(false);
 }
 
 #[test]
 fn last_gateway_gets_a_backend_whose_only_seed_is_the_anycast_address() {
-    check_backend_restart_through_anycast::<2>();
+    check_backend_restart_through_anycast::<2>(false);
+}
+
+#[test]
+fn backend_that_died_before_a_peer_withdraws_no_route() {
+    check_backend_restart_through_anycast::<2>(true);
+    check_backend_restart_through_anycast::<3>(true);
 }
 
 /// Routers that ignore `pumice-last-resort` follow the state alone.
