@@ -16,6 +16,7 @@ Endpoints count their backups by id and check, and send it the matching ones in 
 
 **With a standby secret** it at first did not, since the cluster may have retired the secret from which its fallback key derives. It now uses the fallback key of the secret that issued the holder's credential,
 which the cluster has as long as it serves that holder. Backups under a retired key move in the same way. New flows still do not open there.
+An unverified gateway had the same fault for its new flows, which were reset once the other gateways returned. So every fallback key is now chosen that way.
 
 **A missing key hid a different one.** If the cluster had also rotated to a newer key, the gateway reported only that, and asked for no backup. The different key now takes precedence.
 

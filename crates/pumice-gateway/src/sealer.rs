@@ -79,7 +79,7 @@ pub(crate) struct Sealer {
     /// Each key, and the cipher that opens its version 1 backups.
     keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
     retired_keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
-    /// The fingerprint and the key with [`FALLBACK_KEY_ID`] of each accepted secret, first the cluster secret.
+    /// The fingerprint and the key with [`FALLBACK_KEY_ID`] of each accepted secret.
     fallback_keys: Vec<(u64, SealingKey)>,
     /// The keys that reloads have replaced under ids of `keys`, newest first. They only open backups.
     replaced_keys: Vec<(KeyId, SealingKey)>,
@@ -201,10 +201,7 @@ impl Sealer {
         record: &Record,
         buffer: &'a mut BackupBuffer,
     ) -> Option<Backup<'a>> {
-        let key = match key_id {
-            FALLBACK_KEY_ID => &self.fallback_keys.first()?.1,
-            _ => &self.keys.get(&key_id)?.0,
-        };
+        let (key, _) = self.keys.get(&key_id)?;
         Some(seal_with_key(key_id, key, record, buffer))
     }
 

@@ -156,8 +156,26 @@ impl Snapshot {
         record: &Record,
         buffer: &'a mut BackupBuffer,
     ) -> Option<Backup<'a>> {
-        let key_id = self.key_agreement.get_active_key_id()?;
-        self.policy.sealer.seal(key_id, record, buffer)
+        self.seal_under_key(self.key_agreement.get_active_key_id()?, record, buffer)
+    }
+
+    /// Seals `record`, if this gateway has the key `key_id`. The fallback key is that of the secret that
+    /// issued an inside end's credential, since the cluster may have retired this gateway's own secret.
+    #[inline]
+    pub fn seal_under_key<'a>(
+        &self,
+        key_id: KeyId,
+        record: &Record,
+        buffer: &'a mut BackupBuffer,
+    ) -> Option<Backup<'a>> {
+        let sealer = &self.policy.sealer;
+        if key_id != FALLBACK_KEY_ID {
+            return sealer.seal(key_id, record, buffer);
+        }
+        let holder = [record.session.acceptor, record.session.opener]
+            .into_iter()
+            .find_map(|end| self.directory.get(end.get_endpoint_id()))?;
+        sealer.seal_with_fallback_key(holder.secret_fingerprint, record, buffer)
     }
 }
 

@@ -10,7 +10,7 @@ use super::input::{Input, Sender};
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};
 use crate::recovery::{Generation, HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
-use crate::sealer::{FALLBACK_KEY_ID, OpenError};
+use crate::sealer::OpenError;
 use crate::session_cache::Usage;
 use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
@@ -320,15 +320,7 @@ impl<'a> Turn<'a> {
         event: Event,
     ) {
         let mut buffer = [0; MAX_BACKUP_LENGTH];
-        let sealer = &self.snapshot.policy.sealer;
-        let backup = match key_id {
-            // The cluster may have retired this gateway's secret, but not that of a holder that it serves.
-            FALLBACK_KEY_ID => {
-                sealer.seal_with_fallback_key(holder.secret_fingerprint, record, &mut buffer)
-            }
-            _ => sealer.seal(key_id, record, &mut buffer),
-        };
-        if let Some(backup) = backup {
+        if let Some(backup) = self.snapshot.seal_under_key(key_id, record, &mut buffer) {
             self.send_frame(&self.get_inside_route(holder), &Frame::Repair { backup });
             self.count_event(event);
         }

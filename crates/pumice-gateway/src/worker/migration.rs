@@ -272,7 +272,7 @@ impl<'a> Turn<'a> {
         (claim, tag): (AddressClaim, u64),
         address: SocketAddr,
     ) -> Result<(), DropReason> {
-        let (policy, session) = (&self.snapshot.policy, &mut record.session);
+        let session = &mut record.session;
         if session.session_id != claim.session_id
             || !session.is_device(Side::Opener)
             || tag != record.nonce.compute_proof_tag(&claim)
@@ -289,8 +289,8 @@ impl<'a> Turn<'a> {
         let holder_route =
             (self.find_route(session, Side::Acceptor)).ok_or(DropReason::ReceiverUnreachable)?;
         let mut buffer = [0; MAX_BACKUP_LENGTH];
-        let backup =
-            (policy.sealer.seal(key_id, &record, &mut buffer)).ok_or(DropReason::UnknownKey)?;
+        let backup = (self.snapshot.seal_under_key(key_id, &record, &mut buffer))
+            .ok_or(DropReason::UnknownKey)?;
         self.send_frame(&holder_route, &Frame::Repair { backup });
         (self.state.flow_events).push(FlowEventKind::Migrated, &record.session);
         self.count_event(Event::SessionMigrated);

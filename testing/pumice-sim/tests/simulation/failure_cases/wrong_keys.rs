@@ -518,6 +518,10 @@ fn check_flow_under_retired_key(overlap_micros: u64) {
     cluster.add_gateways::<2>();
     cluster.run_for(overlap_micros);
     cluster.kill(stale);
+    if overlap_micros == 0 {
+        // The endpoints know no other gateway.
+        cluster.restart_gateway(stale);
+    }
     cluster.send(flow.opener, b"request");
     cluster.run_for(20 * SECOND);
     let received = &cluster.get_flow(flow.acceptor).received;
@@ -603,7 +607,14 @@ fn idle_flow_outlives_a_wrong_key_whose_gateway_has_a_standby_secret() {
 /// and its sealing key.
 #[test]
 fn flow_outlives_a_retired_key_whose_gateway_has_a_retired_secret() {
+    for expects_peers in [false, true] {
+        check_flow_under_retired_secret(expects_peers);
+    }
+}
+
+fn check_flow_under_retired_secret(expects_peers: bool) {
     let mut cluster = TestCluster::new();
+    cluster.gateway_config.expects_peers = expects_peers;
     set_keys(&mut cluster, &[20], 2);
     let current_keys = cluster.settings.keys.clone();
     set_keys(&mut cluster, &[10], 1);
