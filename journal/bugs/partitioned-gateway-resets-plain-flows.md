@@ -15,6 +15,7 @@ In the second, the peers have died, and the segment is of an older flow that its
 | No RST after the loss of all peers | The flow survives, but the last gateway then never resets one. 51 of 1,000 plain seeds failed, as did `successor_at_the_same_address_sees_no_byte_and_the_peer_is_reset` and the test of a flow that its server has dropped. |
 | No RST for `holder_timeout` after the loss of all peers | The flow outlasts a partition of that length, but no longer one. The same two tests failed, as did 6 of 1,000 plain seeds, whose lost flows got no reset in time. |
 | Reset only where a known backend has lost flows | A live backend can drop a flow too, and a real cluster always has such a history. |
+| Wait for `holder_timeout` only for inbound flows, and only if no backend of the service has ended | The flow survives, and the plain seeds of the test suite pass. `flow_that_its_server_has_dropped_is_reset_and_keeps_its_port_until_then` still fails: it is the second execution. A record of dropped flows at the backend would separate it, but the exception for ended backends resets live flows in any busy cluster. |
 | Read the flow's age from its segment | A peer need not use timestamps, and its sequence numbers are arbitrary. |
 
 Routers can tell the executions apart. A gateway that has also lost half of its endpoints is the [last resort](gateways-without-endpoints-withdraw-for-good.md), and then gets no such segment.
