@@ -22,3 +22,4 @@ So either forged SYNs hold any number of connections, or the real one may be rel
 A released handshake now [waits 10 s for a listener](busy-server-resets-a-late-handshake.md). Only a server that stays away resets it, as Linux resets a final ACK whose listener has closed.
 
 The drain has the same two executions: a client that has vanished, and one whose ACK an outage delays for 29 s. Ending the drain earlier would reset the second. A vanished client of an established connection has always delayed it as long.
+`known_issue_drain_ends_early_if_the_client_of_a_handshake_has_vanished` shows the first.

@@ -422,6 +422,47 @@ fn test_of_an_unhealthy_servers_listener_has_a_proxy_header() {
     assert_eq!(read_to_end(&server.accept()), expected);
 }
 
+#[test]
+fn released_connection_has_a_proxy_header_before_its_reset() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "--proxy-protocol");
+    let (_runtime, _opening, unused) = start_late_handshake(&fixture, &mut serve, &server);
+    let _sockets = start_unanswered_handshakes(&fixture, &server);
+    assert_eq!(
+        read_until_reset(&unused),
+        pumice::proxy::encode_local_header()
+    );
+}
+
+#[test]
+fn client_reaches_another_backend_after_the_connect_timeout_of_a_full_accept_queue() {
+    let (mut fixture, busy, other) = (Fixture::start(1), Server::bind(), Server::bind());
+    let _busy_serve = fixture.spawn_serve(busy.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (_first, _queued) = (busy.open_connection(proxy), busy.fill_accept_queue());
+    let client = connect_tcp(proxy).unwrap();
+    let pattern = format!(":{:04X} 02 ", busy.address.port());
+    wait_until("the first backend has a socket in SYN-SENT", || {
+        (std::fs::read_to_string("/proc/net/tcp").unwrap()).contains(&pattern)
+    });
+    let _other_serve = fixture.spawn_serve(other.address, "");
+    assert_connected(&client, &other.accept());
+}
+
+#[test]
+#[should_panic(expected = "the drain waits for the vanished client")]
+fn known_issue_drain_ends_early_if_the_client_of_a_handshake_has_vanished() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "--drain-timeout 6s");
+    let _handshake = start_late_handshake(&fixture, &mut serve, &server);
+    serve.send_signal(Signal::TERM);
+    assert!(serve.wait_for_exit().success());
+    assert!(
+        !serve.read_output().contains("the drain timed out"),
+        "the drain waits for the vanished client"
+    );
+}
+
 /// Makes the server unhealthy during a late handshake, after it has closed its listener unless
 /// `is_listening`. `check` gets the opener and the server's socket.
 fn fail_health_check(

@@ -115,7 +115,7 @@ struct OverdueHandshakes {
     /// Notified while a connection attempt to the server has taken longer than [`RESPONSE_TIMEOUT`].
     slow_connect: Notify,
     offer: watch::Receiver<Offer>,
-    /// The PROXY header of a connection that only tests whether the server listens.
+    /// The PROXY header of a connection that carries no client.
     probe_header: Vec<u8>,
 }
 
@@ -147,6 +147,12 @@ impl OverdueHandshakes {
         };
         let index = self.connection_count.fetch_add(1, Relaxed) + 1;
         Ok(ServerConnection { socket, index })
+    }
+
+    /// Resets a `connection` whose handshake has not completed. A FIN would look like an empty request.
+    fn release_connection(&self, connection: ServerConnection) {
+        // The server may have closed it.
+        let _ = connection.socket.try_write(&self.probe_header);
     }
 
     /// Returns once `server` is unhealthy although it listens. Its checks may wait behind unused connections.
@@ -210,7 +216,10 @@ async fn carry_connection(
     if let Ok(result) = timeout_at(deadline, stream.admit()).await
         && Instant::now() < deadline
     {
-        result.map_err(describe_error("completing the handshake"))?;
+        if let Err(error) = result {
+            overdue.release_connection(connection);
+            return Err(describe_error("completing the handshake")(error));
+        }
     } else {
         let completion =
             complete_overdue_handshake(&stream, connection, &server, &overdue, start_index);
@@ -260,13 +269,18 @@ async fn complete_overdue_handshake(
             .is_ok_and(|duration| duration < HANDSHAKE_TIMEOUT);
     let is_kept = tokio::select! {
         biased;
-        _ = stream.admit() => true,
+        result = stream.admit() => result.is_ok(),
         () = overdue.wait_for_eviction(), if stream.is_handshake_unvalidated() => false,
         () = overdue.wait_for_server_stall(start_index), if !has_complete_response => false,
         () = overdue.slow_connect.notified(), if !has_complete_response => false,
         () = overdue.wait_for_failed_check(server), if !has_complete_response => false,
     };
-    let connection = is_kept.then_some(connection);
+    let connection = if is_kept {
+        Some(connection)
+    } else {
+        overdue.release_connection(connection);
+        None
+    };
     if stream.admit().await.is_err() {
         return Ok(None);
     }
