@@ -20,11 +20,12 @@ A server wrote and closed at the start of an outage, with Linux's default settin
 | A zero window | It exempts only open sockets from the limit. |
 | An ICMP error that moves a retransmission to just before the limit | It gains one timeout, and no more for a longer `user_timeout`. |
 | Acknowledge and buffer everything | The agent would need a second TCP sender, and a kill would lose the data. |
-| Raise `tcp_orphan_retries` | It changes every socket of the host. |
 
-**Cost.** A flow that resends has its socket checked within 26 s instead of 60 s, and while it is unanswered, once for each timeout and about seven times before each late one.
+**Cost.** A flow that resends has its socket checked within 13 s instead of 60 s, and while it is unanswered, once for each timeout and about seven times before each late one.
 
-**What remains.** [Sockets behind the host's NAT](translated-socket-loses-its-data-in-an-outage.md) needed another method, and can still lose their data at a restart.
-While no agent runs, nothing can answer the kernel, which has the only copy: `known_issue_closed_socket_keeps_its_data_while_no_agent_runs`.
+[Sockets behind the host's NAT](translated-socket-loses-its-data-in-an-outage.md) needed another method, and so did [restarts and the time in which no agent runs](closed-socket-loses-its-data-at-a-restart.md).
+
+An idle peer gets no reset after an outage of 135 s. That is no bug of this fix: a flow that has timed out sends one reset, as documented, and the peer's keepalive draws another.
+An earlier build had seemed to do better only because it lost the data after 102 s, and repeated that reset. `keepalive_resets_the_idle_peer_of_a_closed_socket_that_has_timed_out` checks the keepalive.
 
 **Test.** `closed_socket_keeps_its_data_for_longer_than_linux_would`.

@@ -9,6 +9,6 @@ From then on the agent repeated what the peer had, and the kernel waited for a t
 
 **Cost.** A second segment of memory for each flow with data in flight.
 
-**What remains.** If the peer's ACK advances to a gap that the kernel does not repeat, the agent has no copy. Such stalls still occur, and the fix did not measurably change the slowest exchange of a run.
+Later gaps still stalled, until the agent [kept more segments](tun-resend-fills-no-gap.md).
 
 **Test.** `resend_fills_a_reported_gap_although_the_kernel_has_sent_more`.

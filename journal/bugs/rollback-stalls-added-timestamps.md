@@ -7,6 +7,7 @@
 **Fix.** It cannot be until 2 GiB have arrived. Before that, the peer's agent takes such data as a sign that timestamps have ended. All 10 flows continue.
 
 **What remains.** A flow still stalls if its peer has received more, is an agent of 0.3.0, or was itself restored behind its host's NAT. The built-in TCP accepts such data for the first 2.5 GiB.
-Accepting more would reopen the delivery of stale bytes.
+Accepting more would reopen the delivery of stale bytes: a segment without timestamps and its copy that arrives 4 GiB later are the same bytes at the same place in the window.
+A peer of 0.3.0 cannot be changed. `known_issue_flow_of_over_2_gibibytes_outlives_a_rollback_that_ends_its_timestamps` shows the drop.
 
 **Test.** `peer_may_stop_sending_timestamps_before_a_wrap`.

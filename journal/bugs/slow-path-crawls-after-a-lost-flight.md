@@ -45,11 +45,11 @@ Captures of the TUN agents on the lossy link showed the remaining stalls, of up 
 so it waited for its own timeout, which a round-trip sample across the outage had raised to over 10 s.
 Nothing is dropped now while the peer reports a gap. And only the built-in TCP's retransmissions are withheld on a slow path: Linux detects a needless timeout itself.
 
-**Open.** With both changes, the slowest exchange of a run took 7 to 15 s in seven runs, and 27 to 34 s in four. `e52f8e1` took 4 to 12 s in three runs beside them.
+**The remaining stalls.** With both changes, the slowest exchange of a run took 7 to 15 s in seven runs, and 27 to 34 s in four. `e52f8e1` took 4 to 12 s in three runs beside them.
 In the one long stall that was traced, the agent repeated a segment that the peer had, twice a second, and the kernel sent nothing for the gap until its timeout, which fell into the next outage.
 Keeping the kernel's last 16 retransmissions for resends did not end those: 4 of 8 runs still took 32 to 34 s. Without any loss probe for the kernel's segments, ten runs took 6 to 17 s, but two of six later ones took 23 and 32 s.
 Hiding the probes' SACK blocks from the kernel left 22 and 33 s in two of six. Sending whole resends once the peer has reported a gap gave 12 to 18 s in five, too few to judge, and was not tried on a slow link.
 After the fix of [one traced cause](loss-probe-displaces-the-lost-segment.md), ten runs took 7 to 17 s and two 32 and 33 s, beside 10 to 22 s in twelve runs of `e52f8e1`.
-`known_issue_tun_resend_fills_no_gap_before_the_kernels_last_segment` shows the useless resend.
+[Keeping the segments near the peer's ACK](tun-resend-fills-no-gap.md) ended them.
 
 Tests: `flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again`, `proven_loss_ends_a_slow_path_and_is_followed_by_whole_payloads` and `only_the_first_answer_to_a_current_loss_probe_proves_a_loss`.

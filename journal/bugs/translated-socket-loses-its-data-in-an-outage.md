@@ -19,16 +19,6 @@ All 20 responses of 2 bytes to 20 kB then arrived in each of four runs, with rou
 **Cost.** A trailing field in the slot, which earlier releases skip, so a rollback before the peer has those bytes breaks the flow. One flag test for each received segment.
 Behind the NAT, a `TCP_USER_TIMEOUT` of over 77 s can expire one retransmission late.
 
-**What remains.** A restart during the wait can lose the data, and the peer is then reset. In an outage of 112 s:
+A restart during the wait [could still lose the data](closed-socket-loses-its-data-at-a-restart.md).
 
-| socket | restart after | result |
-|---|---|---|
-| not translated | 30 or 60 s | delivered |
-| not translated | 90 or 108 s | lost, except a single segment at 90 s: the restart ends the backoff, and the agent does not take the short timeouts for final ones |
-| translated | 30 s | lost, except a single segment: the new agent starts to count at the next retransmission |
-| translated | 90 s | delivered |
-
-Without an outage, a translated socket that has sent its last retransmission while no agent ran shows the new agent no byte to acknowledge. Saving the start of the wait and the whole segment could fix the rows of the table, and was not tried.
-
-**Tests.** `closed_socket_behind_the_hosts_nat_keeps_its_data`, `open_socket_behind_the_hosts_nat_keeps_its_data_through_a_restart_late_in_an_outage`, which fails if the bytes are not saved,
-and `known_issue_closed_socket_behind_the_hosts_nat_keeps_its_data_through_a_late_restart`.
+**Tests.** `closed_socket_behind_the_hosts_nat_keeps_its_data`, and `open_socket_behind_the_hosts_nat_keeps_its_data_through_a_restart_late_in_an_outage`, which fails if the bytes are not saved.

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use etherparse::icmpv4::DestUnreachableHeader;
 use etherparse::icmpv6::DestUnreachableCode;
 use etherparse::{Icmpv4Type, Icmpv6Type, IpHeaders, PacketBuilder, PacketBuilderStep};
-use pumice_io::tun::{OFFLOAD_HEADER_LENGTH, TunQueue};
+use pumice_io::tun::OFFLOAD_HEADER_LENGTH;
 use pumice_wire::{SequenceNumber, Tuple};
 
 const HOP_LIMIT: u8 = 64;
@@ -35,15 +35,15 @@ fn start_packet(source: IpAddr, destination: IpAddr) -> Option<PacketBuilderStep
 }
 
 impl Backoff {
-    /// Makes the socket retransmit within its base timeout. A failure costs only that time.
-    pub fn revert(&self, queue: &TunQueue) {
+    /// Makes the socket retransmit within its base timeout, by passing packets to `write`.
+    pub fn revert(&self, mut write: impl FnMut(&[u8])) {
         let Some(packet) = self.build_error() else {
             return;
         };
         // Each ICMP error undoes one doubling (RFC 6069). One extra covers the doubling after the
         // retransmission that they trigger.
         for _ in 0..=self.doubling_count {
-            let _ = queue.write_packet(&packet);
+            write(&packet);
         }
     }
 

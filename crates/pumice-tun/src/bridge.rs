@@ -17,9 +17,9 @@ use pumice_memory::prefetch::prefetch_value;
 use pumice_wire::{Backup, Instant, Origin, Tuple, get_max_segment_size};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::orphans::OrphanLimit;
 use super::connection::{Connection, Stage};
 use super::moderation::Moderator;
+use super::orphan_limit::OrphanLimit;
 use super::records::{FlowRecord, FlowTrailer};
 use super::saved_cookies::SavedCookies;
 use super::slot_conflicts::SavedSlot;
@@ -213,7 +213,7 @@ impl Bridge {
             replayed_window_scale: connection.replayed_window_scale,
             added_timestamps: (connection.added_timestamps)
                 .map(|added| (added.option.value, added.option.echo)),
-            pinned_bytes: connection.get_pinned_bytes(),
+            ..connection.build_pinned_fields().unwrap_or_default()
         };
         let backup = Backup(self.agent.get_backup(id));
         let result = (self.state_file).write_flow(&mut connection.slot, record, backup, trailer);

@@ -83,6 +83,14 @@ impl Coalescer {
         self.buffer.extend_from_slice(payload);
     }
 
+    /// Adds a complete `packet`, which starts with its offload header.
+    pub fn push_packet(&mut self, queue_index: usize, packet: &[u8]) {
+        self.close_packet();
+        let start = self.buffer.len();
+        self.buffer.extend_from_slice(packet);
+        self.packets.push((queue_index, start..self.buffer.len()));
+    }
+
     /// Passes each packet, which starts with its offload header, and its queue index to `write`.
     pub fn flush(&mut self, mut write: impl FnMut(usize, &[u8])) {
         self.close_packet();

@@ -9,12 +9,17 @@ use pumice_wire::{
 
 use super::added_timestamps::AddedTimestamps;
 use super::coalescer::Coalescer;
-use super::records::{Handshake, MAX_PINNED_BYTE_COUNT, PinnedBytes, build_old_ack};
+use super::records::{FlowTrailer, Handshake, MAX_PINNED_BYTE_COUNT, build_old_ack};
 
 /// Linux's `TCP_MIN_SND_MSS` less the longest SACK option, rounded down.
 const MIN_SEGMENT_SIZE: usize = 16;
 /// With a window of at most 2^30 bytes, no wrap of the sequence numbers matters before this many.
 const WRAP_FREE_LENGTH: u32 = 1 << 31;
+/// Segments that start within this many bytes of the peer's last ACK are kept to fill gaps. After a
+/// timeout, the kernel's congestion window is smaller.
+const KEPT_WINDOW_LENGTH: u32 = 32 << 10;
+/// The most `earlier_segments` of a connection.
+const MAX_EARLIER_SEGMENT_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -92,7 +97,7 @@ impl Position {
     }
 }
 
-/// The last segment that took sequence space, until it is acknowledged.
+/// A segment that took sequence space, until it is acknowledged.
 #[derive(Debug)]
 struct UnacknowledgedSegment {
     sequence: SequenceNumber,
@@ -103,9 +108,37 @@ struct UnacknowledgedSegment {
     is_pinned: bool,
     /// How many of its first bytes the kernel takes for delivered, if the bridge has acknowledged any.
     discarded_length: u16,
+    /// How often in a row the kernel has repeated it.
+    repetition_count: u8,
+    /// Whether a SACK block has reported its first byte, which no loss probe repeats.
+    is_reported: bool,
 }
 
 impl UnacknowledgedSegment {
+    #[inline]
+    fn new(header: &SegmentHeader, payload: &[u8]) -> Self {
+        Self {
+            sequence: header.sequence,
+            flags: header.flags,
+            urgent_pointer: header.urgent_pointer,
+            payload: payload.into(),
+            is_pinned: false,
+            discarded_length: 0,
+            repetition_count: 0,
+            is_reported: false,
+        }
+    }
+
+    #[inline]
+    fn contains(&self, sequence: SequenceNumber) -> bool {
+        sequence - self.sequence < self.get_length()
+    }
+
+    #[inline]
+    fn get_end(&self) -> SequenceNumber {
+        self.sequence + self.get_length()
+    }
+
     /// The sequence numbers that it takes, of which there is at least one.
     #[inline]
     fn get_length(&self) -> u32 {
@@ -144,6 +177,10 @@ pub(super) struct Connection {
     pub pending_reset: Option<SequenceNumber>,
     /// Whether the flow was restored without a socket on its tuple, as behind the host's NAT.
     pub is_socket_unlisted: bool,
+    /// Whether such a socket has sent no content since, so that its timer may have backed off.
+    pub may_have_backoff: bool,
+    /// Whether the flow was restored, and its socket's last timeout may be close.
+    pub needs_early_check: bool,
     /// Present if the peer uses timestamps and the kernel does not.
     pub added_timestamps: Option<AddedTimestamps>,
     /// The window scale of the kernel's answer to a replayed SYN, if the peer was told another.
@@ -168,13 +205,18 @@ pub(super) struct Connection {
     pub has_ack_timer: bool,
     /// Whether the kernel's socket was sent a reset in TIME_WAIT.
     is_time_wait_reset: bool,
+    /// The last one that the kernel has sent.
     unacknowledged_segment: Option<UnacknowledgedSegment>,
-    /// The segment with the peer's next expected byte, if the kernel has sent another since.
-    first_segment: Option<UnacknowledgedSegment>,
+    /// Those sent before it, within [`KEPT_WINDOW_LENGTH`]. One may stand for several on the wire.
+    earlier_segments: Vec<UnacknowledgedSegment>,
     /// Whether the peer has reported that its next expected byte is missing.
     is_gap_reported: bool,
-    /// Whether the slot may have [`Self::get_pinned_bytes`], which must not outlast their ACK.
+    /// The start of the gap that the last resend has filled, unless the kernel has sent content since.
+    pub filled_gap: Option<SequenceNumber>,
+    /// Whether the slot may have [`Self::build_pinned_fields`], which must not outlast their ACK.
     pub has_pinned_bytes: bool,
+    /// Whether those are from an earlier process, and this one has not sent them yet.
+    pub has_restored_bytes: bool,
     /// The peer's last ACK at a resend, and when to acknowledge a byte if the socket cannot be queried
     /// and that ACK has not advanced.
     pub blind_ack_timer: Option<(SequenceNumber, Instant)>,
@@ -199,6 +241,8 @@ impl Connection {
             has_delivered_data: false,
             pending_reset: None,
             is_socket_unlisted: false,
+            may_have_backoff: false,
+            needs_early_check: false,
             added_timestamps: None,
             replayed_window_scale: None,
             has_received_timestamps: false,
@@ -214,9 +258,11 @@ impl Connection {
             has_ack_timer: false,
             is_time_wait_reset: false,
             unacknowledged_segment: None,
-            first_segment: None,
+            earlier_segments: Vec::new(),
             is_gap_reported: false,
+            filled_gap: None,
             has_pinned_bytes: false,
+            has_restored_bytes: false,
             blind_ack_timer: None,
         }
     }
@@ -254,7 +300,7 @@ impl Connection {
 
     /// Takes the state of a restored connection from its socket, and returns `SND.UNA` if that shows it.
     pub fn restore_from_socket(&mut self, socket: &SocketInfo) -> Option<SequenceNumber> {
-        self.is_socket_unlisted = false;
+        (self.is_socket_unlisted, self.may_have_backoff) = (false, false);
         if socket.is_half_open {
             self.has_delivered_data = false;
         }
@@ -319,6 +365,7 @@ impl Connection {
     #[inline]
     pub fn record_sent(&mut self, header: &SegmentHeader, payload: &[u8]) {
         let mut position = Position::from_segment(header, payload.len());
+        let (end, old_position) = (position.send_next, self.position);
         if let Some(old) = self
             .position
             .filter(|old| old.send_next.is_after(position.send_next))
@@ -331,14 +378,19 @@ impl Connection {
             header.acknowledgment - self.handshake.get_peer_syn().get_end() >= WRAP_FREE_LENGTH;
         self.local_fin.record_segment(header, payload.len());
         self.remote_fin.record_acknowledgment(header);
+        if end == header.sequence {
+            return;
+        }
+        (self.may_have_backoff, self.filled_gap) = (false, None);
         match &mut self.unacknowledged_segment {
-            _ if header.get_end_sequence(payload.len()) == header.sequence => {}
             Some(segment) if segment.is_pinned => {
                 // Restored bytes alone would draw no ACK that restarts the kernel.
-                if segment.get_length() == u32::from(segment.discarded_length)
-                    && header.sequence == segment.sequence + segment.get_length()
+                if header.sequence == segment.sequence + u32::from(segment.discarded_length)
+                    && end.is_after(segment.get_end())
+                    && let Some(discarded_bytes) =
+                        segment.payload.get(..segment.discarded_length.into())
                 {
-                    segment.payload = [&segment.payload, payload].concat().into();
+                    segment.payload = [discarded_bytes, payload].concat().into();
                     segment.flags = header.flags;
                     segment.urgent_pointer = match header.urgent_pointer {
                         0 => 0,
@@ -347,41 +399,106 @@ impl Connection {
                 }
             }
             segment => {
-                let old_segment = segment.replace(UnacknowledgedSegment {
-                    sequence: header.sequence,
-                    flags: header.flags,
-                    urgent_pointer: header.urgent_pointer,
-                    payload: payload.into(),
-                    is_pinned: false,
-                    discarded_length: 0,
-                });
-                if let Some((segment, peer)) = old_segment.zip(self.peer_position)
-                    && peer.receive_next - segment.sequence < segment.get_length()
+                let mut new_segment = UnacknowledgedSegment::new(header, payload);
+                if old_position.is_some_and(|old| header.sequence.is_before(old.send_next)) {
+                    let old_segment = segment
+                        .as_ref()
+                        .filter(|old| old.sequence == header.sequence);
+                    new_segment.repetition_count =
+                        old_segment.map_or(1, |old| old.repetition_count.saturating_add(1));
+                }
+                if let Some(old_segment) = segment.replace(new_segment)
+                    && self.is_in_kept_window(old_segment.sequence, old_segment.get_length())
                 {
-                    self.first_segment = Some(segment);
+                    self.keep_earlier_segment(old_segment);
                 }
             }
         }
     }
 
-    /// The bytes that the kernel has discarded, unless a slot has no room for them.
-    pub fn get_pinned_bytes(&self) -> Option<PinnedBytes> {
-        let segment = self.unacknowledged_segment.as_ref()?;
-        let bytes = segment.payload.get(..segment.discarded_length.into())?;
-        (!bytes.is_empty()).then_some((segment.sequence.0, bytes.try_into().ok()?))
+    /// Records a packet from the kernel without its last segment, before [`Self::record_sent`].
+    #[inline]
+    pub fn record_leading_segments(&mut self, header: &SegmentHeader, payload: &[u8]) {
+        if self.is_in_kept_window(header.sequence, payload.len() as u32) {
+            self.keep_earlier_segment(UnacknowledgedSegment::new(header, payload));
+        }
     }
 
-    /// Makes resends start with the [`Self::get_pinned_bytes`] of an earlier process.
-    pub fn restore_pinned_bytes(&mut self, (sequence, bytes): PinnedBytes) {
-        self.has_pinned_bytes = !bytes.is_empty();
-        self.unacknowledged_segment = self.has_pinned_bytes.then(|| UnacknowledgedSegment {
-            sequence: SequenceNumber(sequence),
-            flags: TcpFlags::ACK,
-            urgent_pointer: 0,
-            payload: bytes[..].into(),
+    /// Whether any of the `length` sequence numbers from `start` is within [`KEPT_WINDOW_LENGTH`].
+    #[inline]
+    fn is_in_kept_window(&self, start: SequenceNumber, length: u32) -> bool {
+        self.peer_position.is_some_and(|peer| {
+            start - peer.receive_next < KEPT_WINDOW_LENGTH || peer.receive_next - start < length
+        })
+    }
+
+    fn keep_earlier_segment(&mut self, segment: UnacknowledgedSegment) {
+        let segments = &mut self.earlier_segments;
+        let is_duplicate = (segments.iter())
+            .any(|kept| kept.contains(segment.sequence) && kept.contains(segment.get_end() - 1));
+        if !is_duplicate {
+            let index = segments.partition_point(|kept| kept.sequence.is_before(segment.sequence));
+            segments.insert(index, segment);
+            segments.truncate(MAX_EARLIER_SEGMENT_COUNT);
+        }
+    }
+
+    /// The fields of a slot that hold the start of the pinned segment. It is `None` if they have no room
+    /// for the discarded bytes.
+    pub fn build_pinned_fields(&self) -> Option<FlowTrailer> {
+        let segment = (self.unacknowledged_segment.as_ref()).filter(|segment| segment.is_pinned)?;
+        let bytes = (segment.payload.iter().copied()).take(MAX_PINNED_BYTE_COUNT);
+        Some(FlowTrailer {
+            undiscarded_length: bytes.len().checked_sub(segment.discarded_length.into())? as u8,
+            has_pinned_fin: bytes.len() == segment.payload.len() && self.has_final_segment(),
+            pinned_bytes: Some((segment.sequence.0, bytes.collect())),
+            ..FlowTrailer::default()
+        })
+    }
+
+    /// Makes resends start with the [`Self::build_pinned_fields`] of an earlier process.
+    pub fn restore_pinned_bytes(&mut self, now: Instant, trailer: &FlowTrailer) {
+        let Some((sequence, bytes)) =
+            (trailer.pinned_bytes.as_ref()).filter(|(_, bytes)| !bytes.is_empty())
+        else {
+            return;
+        };
+        let mut header = build_header(SequenceNumber(*sequence), SequenceNumber(0), TcpFlags::ACK);
+        header.flags.set(TcpFlags::FIN, trailer.has_pinned_fin);
+        self.local_fin.record_segment(&header, bytes.len());
+        self.unacknowledged_segment = Some(UnacknowledgedSegment {
             is_pinned: true,
-            discarded_length: bytes.len() as u16,
+            discarded_length: bytes
+                .len()
+                .saturating_sub(trailer.undiscarded_length.into())
+                as u16,
+            ..UnacknowledgedSegment::new(&header, bytes)
         });
+        (self.has_pinned_bytes, self.has_restored_bytes) = (true, true);
+        self.blind_ack_timer = Some((header.sequence, now));
+    }
+
+    /// Whether the bridge has acknowledged bytes that the peer may lack.
+    pub fn has_discarded_bytes(&self) -> bool {
+        (self.unacknowledged_segment.as_ref()).is_some_and(|segment| segment.discarded_length > 0)
+    }
+
+    /// The acknowledgment and the window of the peer's last segment.
+    pub fn get_peer_acknowledgment(&self) -> Option<(SequenceNumber, u16)> {
+        (self.peer_position).map(|peer| (peer.receive_next, peer.window))
+    }
+
+    /// An empty segment that is old for the peer, whatever it lacks of the largest window.
+    pub fn build_old_probe(&self) -> Option<SegmentHeader> {
+        let position = self.position?;
+        Some(SegmentHeader {
+            window: position.window,
+            ..build_header(
+                position.send_next - (1 << 30),
+                position.receive_next,
+                TcpFlags::ACK,
+            )
+        })
     }
 
     /// The peer's last ACK, if content is unacknowledged and the peer's window is open.
@@ -390,6 +507,12 @@ impl Connection {
         match self.peer_position {
             _ if segment.discarded_length > 0 => Some(segment.sequence),
             Some(peer) => (peer.window > 0).then_some(peer.receive_next),
+            // Without an ACK, only a timeout repeats a retransmission, and it does so from `SND.UNA`.
+            None if segment.is_pinned
+                || self.is_socket_unlisted && segment.repetition_count > 1 =>
+            {
+                Some(segment.sequence)
+            }
             None => (!self.is_socket_unlisted).then(|| self.handshake.get_own_syn().get_end()),
         }
     }
@@ -469,15 +592,26 @@ impl Connection {
             .any(|block| block.start.is_after(header.acknowledgment))
             || self.is_gap_reported
                 && (self.peer_position).is_some_and(|old| old.receive_next == peer.receive_next);
+        if self.is_gap_reported
+            && let Some(segment) = &mut self.unacknowledged_segment
+        {
+            segment.is_reported |= (header.sack_blocks.iter())
+                .any(|block| segment.sequence - block.start < block.end - block.start);
+        }
         let is_repeated = (self.peer_position.replace(peer) == Some(peer))
             & std::mem::replace(&mut self.is_kernel_silent, true);
-        for segment in [&mut self.unacknowledged_segment, &mut self.first_segment] {
-            segment.take_if(|segment| {
-            !(segment.sequence + segment.get_length()).is_after(header.acknowledgment)
+        self.unacknowledged_segment.take_if(|segment| {
+            !segment.get_end().is_after(header.acknowledgment)
                 // A restarted peer's keepalive can acknowledge unsent data.
                 && (!segment.is_pinned
                     || (self.position).is_some_and(|own| !header.acknowledgment.is_after(own.send_next)))
         });
+        if !self.earlier_segments.is_empty() {
+            (self.earlier_segments)
+                .retain(|segment| segment.get_end().is_after(header.acknowledgment));
+            if self.earlier_segments.is_empty() {
+                self.earlier_segments = Vec::new();
+            }
         }
         self.write_to_kernel(header, payload, output);
         // Connection tracking takes the answers to the agent's probes, which it has not seen, for
@@ -599,14 +733,37 @@ impl Connection {
             .max(MIN_SEGMENT_SIZE)
     }
 
+    /// The segment with the peer's next expected byte, if the peer has the one that the kernel sent last.
+    /// Until it has, only the SACK of that one makes the kernel resume.
+    fn find_missing_segment(&self) -> Option<&UnacknowledgedSegment> {
+        let has_last_segment = (self.unacknowledged_segment.as_ref())
+            .is_none_or(|last| last.is_reported && self.is_gap_reported);
+        let peer = self.peer_position.filter(|_| has_last_segment)?;
+        (self.earlier_segments.iter()).find(|segment| segment.contains(peer.receive_next))
+    }
+
+    /// Notes which gap the segment of [`Self::build_resend`] fills, if any.
+    pub fn record_resend(&mut self) {
+        self.filled_gap =
+            (self.find_missing_segment().and(self.peer_position)).map(|peer| peer.receive_next);
+    }
+
+    /// Whether the peer has acknowledged the filled gap and reported another, whose resend is due at once.
+    /// Each such ACK restarts the kernel's timer, so only one segment would move for each of the agent's.
+    pub fn take_next_gap(&mut self) -> bool {
+        let acknowledgment = self.peer_position.map(|peer| peer.receive_next);
+        let is_filled =
+            |start: &mut SequenceNumber| acknowledgment.is_some_and(|end| start.is_before(end));
+        self.filled_gap.take_if(is_filled).is_some() && self.find_missing_segment().is_some()
+    }
+
     /// A segment that the peer must answer. The last one sent acts as a tail loss probe: its SACK
     /// makes the kernel retransmit all that was lost before it. One that exceeds `limit` is resent in
     /// parts, each after the peer has acknowledged the one before. A reported gap comes first, since the
     /// kernel repeats a lost retransmission only at a timeout that an outage may have raised.
     pub fn build_resend(&self, limit: u16) -> Option<(SegmentHeader, &[u8])> {
         let position = self.position?;
-        let segment = (self.first_segment.as_ref().filter(|_| self.is_gap_reported))
-            .or(self.unacknowledged_segment.as_ref());
+        let segment = (self.find_missing_segment()).or(self.unacknowledged_segment.as_ref());
         let (sequence, flags, payload) = match segment {
             Some(segment) => (segment.sequence, segment.flags, &*segment.payload),
             None => (self.peer_position?.receive_next - 1, TcpFlags::ACK, &[][..]),
@@ -718,9 +875,15 @@ mod tests {
 
     use super::*;
 
-    /// Sends segments of 100 bytes at 100, 200 and 300, and returns the start of the resend after an
-    /// ACK of `acknowledgment` that reports the bytes from `block_start` to 400.
-    fn find_resend_start(acknowledgment: u32, block_start: Option<u32>) -> u32 {
+    fn create_header(sequence: u32, acknowledgment: u32) -> SegmentHeader {
+        build_header(
+            SequenceNumber(sequence),
+            SequenceNumber(acknowledgment),
+            TcpFlags::ACK,
+        )
+    }
+
+    fn create_connection() -> Connection {
         let [source, destination] =
             [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 80)).into());
         let tuple = Tuple {
@@ -729,7 +892,13 @@ mod tests {
         };
         let mut agent = Agent::new(AgentConfig::default(), [0; 32], 0, Instant::ZERO);
         let id = agent.open_flow(Instant::ZERO, tuple, 0).unwrap();
-        let mut connection = Connection::new(id, tuple, Stage::Established, Handshake::default());
+        Connection::new(id, tuple, Stage::Established, Handshake::default())
+    }
+
+    /// Sends segments of 100 bytes at 100, 200 and 300, and returns the start of the resend after an
+    /// ACK of `acknowledgment` that reports the bytes from `block_start` to 400.
+    fn find_resend_start(acknowledgment: u32, block_start: Option<u32>) -> u32 {
+        let mut connection = create_connection();
         let mut answer = build_header(SequenceNumber(1), SequenceNumber(100), TcpFlags::ACK);
         connection.deliver_segment(&answer, &[], &mut Coalescer::default());
         for sequence in [100, 200, 300].map(SequenceNumber) {
@@ -759,9 +928,67 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the resend repeats what the peer has")]
-    fn known_issue_tun_resend_fills_no_gap_before_the_kernels_last_segment() {
+    fn resend_fills_a_gap_between_the_kernels_first_and_last_segments() {
         let start = find_resend_start(200, Some(300));
         assert_eq!(start, 200, "the resend repeats what the peer has");
+    }
+
+    /// The kernel ignores the SACK of a loss probe, which covers only the last byte.
+    #[test]
+    fn resend_repeats_the_last_segment_until_the_peer_has_all_of_it() {
+        assert_eq!(find_resend_start(100, Some(399)), 300);
+    }
+
+    #[test]
+    fn resend_repeats_a_lost_tail_after_the_ack_of_a_retransmission() {
+        let mut connection = create_connection();
+        connection.deliver_segment(&create_header(1, 100), &[], &mut Coalescer::default());
+        for sequence in [100, 200, 100] {
+            connection.record_sent(&create_header(sequence, 1), &[7; 100]);
+        }
+        connection.deliver_segment(&create_header(1, 200), &[], &mut Coalescer::default());
+        let (header, payload) = connection.build_resend(1200).unwrap();
+        assert_eq!((header.sequence.0, payload.len()), (200, 100));
+    }
+
+    #[test]
+    fn each_ack_of_a_filled_gap_makes_the_next_part_of_a_packet_due() {
+        let mut connection = create_connection();
+        connection.deliver_segment(&create_header(1, 100), &[], &mut Coalescer::default());
+        connection.record_leading_segments(&create_header(100, 1), &[7; 200]);
+        connection.record_sent(&create_header(300, 1), &[7; 100]);
+        let steps = [100, 100, 200, 400].map(|acknowledgment| {
+            let mut answer = create_header(1, acknowledgment);
+            let [start, end] = [300, 400].map(SequenceNumber);
+            answer.sack_blocks.push(SackBlock { start, end });
+            connection.deliver_segment(&answer, &[], &mut Coalescer::default());
+            let is_due = connection.take_next_gap();
+            connection.record_resend();
+            (is_due, connection.build_resend(100).unwrap().0.sequence.0)
+        });
+        assert_eq!(
+            steps,
+            [(false, 100), (false, 100), (true, 200), (false, 399)]
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "the data after the rollback is dropped")]
+    fn known_issue_flow_of_over_2_gibibytes_outlives_a_rollback_that_ends_its_timestamps() {
+        let mut connection = create_connection();
+        connection.handshake.syn_ack.timestamp = Some(1);
+        let position = SequenceNumber(3 << 30);
+        let mut header = build_header(position, SequenceNumber(1), TcpFlags::ACK);
+        header.timestamps = Some(Timestamps { value: 2, echo: 1 });
+        connection.deliver_segment(&header, &[], &mut Coalescer::default());
+        connection.record_sent(
+            &build_header(SequenceNumber(1), position, TcpFlags::ACK),
+            &[],
+        );
+        let (mut output, mut packet_count) = (Coalescer::default(), 0);
+        header.timestamps = None;
+        connection.deliver_segment(&header, b"data", &mut output);
+        output.flush(|_, _| packet_count += 1);
+        assert_eq!(packet_count, 1, "the data after the rollback is dropped");
     }
 }

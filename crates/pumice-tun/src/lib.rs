@@ -17,6 +17,7 @@ mod dry_run;
 mod error;
 mod host;
 mod moderation;
+mod orphan_limit;
 mod queries;
 mod records;
 mod saved_cookies;
@@ -24,6 +25,7 @@ mod setup;
 mod slot_conflicts;
 mod socket_checks;
 mod state_file;
+mod sysctls;
 
 pub use agent::TunAgent;
 pub use bridge::TunCounters;

@@ -319,7 +319,11 @@ wire_struct! {
         pub replayed_window_scale: Option<Option<u8>>,
         /// Whether the opener has had an answer to its final ACK, and so no longer repeats it.
         pub is_window_closed: bool,
-        /// Bytes that the peer may lack although the bridge has acknowledged them to the kernel.
+        /// Bytes that the peer may lack although the bridge has acknowledged them to the kernel, or may.
         pub pinned_bytes: Option<PinnedBytes>,
+        /// How many of the last `pinned_bytes` the bridge has not acknowledged yet.
+        pub undiscarded_length: u8,
+        /// Whether the FIN follows `pinned_bytes`.
+        pub has_pinned_fin: bool,
     }
 }

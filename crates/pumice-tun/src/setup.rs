@@ -14,10 +14,12 @@ use pumice_io::tun::{
 };
 use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
 
-use crate::bridge::{Bridge, OrphanLimit};
+use crate::bridge::Bridge;
 use crate::host::HostSetup;
+use crate::orphan_limit::OrphanLimit;
 use crate::records::{AccessRecord, ClusterRecord, IdentityRecord, KernelId, MAX_SAVED_GATEWAYS};
 use crate::state_file::StateFile;
+use crate::sysctls::{delete_device_and_restore_sysctls, raise_sysctls};
 use crate::{TunConfig, TunError, TunInstance};
 
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
@@ -136,7 +138,6 @@ pub(super) fn create_bridge(
     let result = result.and_then(|()| state_file.write_cluster(&cluster));
     result.map_err(TunError::describe("write the state file"))?;
     let mut bridge = Bridge::new(agent, state_file, addresses);
-    bridge.orphan_limit = OrphanLimit::read_setting();
     let result = bridge.restore_flows(now);
     result.map_err(TunError::describe("read the state file"))?;
     Ok(bridge)
@@ -217,11 +218,14 @@ pub(super) fn open_device(
     let repair = host
         .repair(now, &queues)
         .map_err(TunError::describe(format!("configure {name}")))?;
+    raise_sysctls(name, bridge.agent.get_config().user_timeout);
+    bridge.orphan_limit = OrphanLimit::read_setting();
     bridge.host_addresses = repair.host_addresses;
     bridge.device_addresses = repair.device_addresses;
     let diagnostics = SocketDiagnostics::open(repair.device_index).and_then(|mut diagnostics| {
         for backoff in bridge.reconcile_sockets(now, &mut diagnostics, &queues)? {
-            backoff.revert(&queues[0]);
+            // A failure only delays the retransmission.
+            backoff.revert(|packet| _ = queues[0].write_packet(packet));
         }
         Ok(diagnostics)
     });
@@ -237,6 +241,7 @@ pub(super) fn delete_device(instance: &TunInstance) -> Result<(), TunError> {
     // The socket is absent if the agent did not get as far as binding it.
     let _ = fs::remove_file(instance.get_socket_path());
     let name = &instance.device;
-    let result = Device::find(name).and_then(|device| device.map_or(Ok(()), Device::delete));
+    let result = Device::find(name)
+        .and_then(|device| device.map_or(Ok(()), delete_device_and_restore_sysctls));
     result.map_err(TunError::describe(format!("delete the device {name}")))
 }

@@ -77,6 +77,7 @@ pub(super) fn check_sockets(
         path.update_bridge(output, |bridge, now, packets| {
             for (check, state) in checks.iter().zip(states) {
                 bridge.handle_check_result(now, check.id, state, packets);
+                bridge.send_restored_bytes(now, check.id, packets);
             }
             for (id, socket) in unanswered_ids.into_iter().zip(sockets) {
                 socket.inspect(|socket| bridge.keep_orphan(now, id, socket, packets));

@@ -308,6 +308,8 @@ mod tests {
             replayed_window_scale: Some(Some(12)),
             is_window_closed: true,
             pinned_bytes: Some((13, [14; MAX_PINNED_BYTE_COUNT].into())),
+            undiscarded_length: 15,
+            has_pinned_fin: true,
         }
     }
 

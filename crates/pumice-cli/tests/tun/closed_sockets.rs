@@ -2,9 +2,9 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use pumice_testbed::{expect_failure, wait_until};
+use pumice_testbed::{Namespace, expect_failure, wait_until};
 
 use crate::fixture::{Network, SERVER_PORT, SERVICE_IPV4, SERVICE_IPV6};
 use crate::host::open_translated_flows;
@@ -52,11 +52,11 @@ fn closed_socket_keeps_its_data_for_longer_than_linux_would() {
     let (_plain_client, mut plain_server) =
         network.open_pair(&listener, &format!("10.9.2.2:{SERVER_PORT}"));
     network.router.set_sysctl("net/ipv4/ip_forward", "0");
-    let write_and_close = |(mut writer, reader, message): (TcpStream, TcpStream, Vec<u8>)| {
+    let start_transfer = |(mut writer, reader, message): (TcpStream, TcpStream, Vec<u8>)| {
         writer.write_all(&message).unwrap();
         (reader, message)
     };
-    let readers: Vec<_> = transfers.into_iter().map(write_and_close).collect();
+    let readers: Vec<_> = transfers.into_iter().map(start_transfer).collect();
     plain_server.write_all(b"response").unwrap();
     drop(plain_server);
     std::thread::sleep(OUTAGE_DURATION);
@@ -148,6 +148,42 @@ fn open_socket_behind_the_hosts_nat_keeps_its_data_through_a_restart_late_in_an_
 }
 
 #[test]
+fn agents_raise_the_default_limits_of_closed_sockets_until_the_last_has_stopped() {
+    const NAMES: [&str; 2] = [
+        "net/ipv4/tcp_orphan_retries",
+        "net/netfilter/nf_conntrack_tcp_timeout_last_ack",
+    ];
+    let Some(network) = start_network_with("0") else {
+        return;
+    };
+    let host = &network.client;
+    let read_values = || {
+        NAMES.map(|name| {
+            let text = host.call(|| std::fs::read_to_string(format!("/proc/sys/{name}")));
+            text.unwrap().trim().to_owned()
+        })
+    };
+    let mut first = network.start_client_agent("");
+    let options = "--inner-address 192.0.0.9 --route 198.51.100.7";
+    let mut second = network.start_agent(host, "second0", options);
+    first.restart(host);
+    first.stop();
+    second.process.kill();
+    assert_eq!(read_values(), ["9", "150"]);
+    second.restart(host);
+    second.stop();
+    assert_eq!(read_values(), ["0", "30"]);
+    for values in [["3", "10"], ["9", "300"]] {
+        std::iter::zip(NAMES, values).for_each(|(name, value)| host.set_sysctl(name, value));
+        let mut agent = network.start_client_agent("");
+        assert_eq!(read_values(), values);
+        agent.stop();
+        assert_eq!(read_values(), values);
+    }
+}
+
+/// An agent leaves the administrator's limit unchanged.
+#[test]
 fn known_issue_closed_socket_keeps_its_data_while_no_agent_runs() {
     const MESSAGE: &str = "the response was lost";
     let Some(network) = start_network() else {
@@ -170,30 +206,103 @@ fn known_issue_closed_socket_keeps_its_data_while_no_agent_runs() {
     });
 }
 
+/// Waits until `timeout_count` timeouts have passed for the closed socket of `host`, or it has ended.
+fn wait_for_timeouts(host: &Namespace, timeout_count: u8) {
+    wait_until("the socket has timed out often enough", || {
+        let text = host.run("ss -Htno state fin-wait-1");
+        text.is_empty() || (timeout_count..20).any(|count| text.contains(&format!(",{count})")))
+    });
+}
+
+fn write_and_close(mut writer: TcpStream, message: &[u8]) {
+    writer.write_all(message).unwrap();
+    // A process that another test is spawning can hold the descriptor, and delay the FIN of a close.
+    writer.shutdown(Shutdown::Write).unwrap();
+}
+
 #[test]
-fn known_issue_closed_socket_behind_the_hosts_nat_keeps_its_data_through_a_late_restart() {
-    const MESSAGE: &str = "the response was lost";
+fn closed_socket_behind_the_hosts_nat_keeps_its_data_through_a_late_restart() {
     let Some(network) = start_network_with("5") else {
         return;
     };
     let (_container, [_client_agent, mut agent], mut pairs) = open_translated_flows(&network);
-    let (client, mut server) = pairs.remove(0);
+    let (client, server) = pairs.remove(0);
     agent.process.kill();
-    server.write_all(b"response").unwrap();
-    // A process that another test is spawning can hold the descriptor, and delay the FIN of a close.
-    server.shutdown(Shutdown::Write).unwrap();
-    drop(server);
-    let list_closed_sockets = || network.backend.run("ss -Htno state fin-wait-1");
-    wait_until("the socket's next timeout will end it", || {
-        let text = list_closed_sockets();
-        text.is_empty() || text.contains(",5)") || text.contains(",6)")
-    });
+    write_and_close(server, b"response");
+    // The socket's next timeout will end it.
+    wait_for_timeouts(&network.backend, 5);
     agent.restart(&network.backend);
-    wait_until("the socket has ended", || list_closed_sockets().is_empty());
+    wait_for_timeouts(&network.backend, u8::MAX);
     // The reset that answers it ends the read at once.
     let _ = (&client).write_all(b"request");
-    let result = read_message(&client);
-    expect_failure(MESSAGE, || {
-        assert_eq!(result, Ok(b"response".to_vec()), "{MESSAGE}")
+    assert_eq!(read_message(&client), Ok(b"response".to_vec()));
+}
+
+/// Restarts the backend's agent at each of `restart_seconds` of an outage. Linux alone would end the closed
+/// socket after 13 s.
+fn check_restarts_in_an_outage(is_translated: bool, length: usize, restart_seconds: &[u64]) {
+    let Some(network) = start_network_with("5") else {
+        return;
+    };
+    let (_container, [_client_agent, mut agent], (client, server)) = if is_translated {
+        let (container, agents, mut pairs) = open_translated_flows(&network);
+        (Some(container), agents, pairs.remove(0))
+    } else {
+        let agents = network.start_agents();
+        let pair = network.open_pair(&network.listen(), SERVICE_IPV4);
+        exchange_messages(&pair.0, &pair.1);
+        (None, agents, pair)
+    };
+    network.router.set_sysctl("net/ipv4/ip_forward", "0");
+    let (message, start_time) = (build_payload(length), Instant::now());
+    write_and_close(server, &message);
+    let sleep_until = |seconds| {
+        std::thread::sleep(Duration::from_secs(seconds).saturating_sub(start_time.elapsed()))
+    };
+    for &seconds in restart_seconds {
+        sleep_until(seconds);
+        agent.restart(&network.backend);
+    }
+    sleep_until(18);
+    network.router.enable_forwarding();
+    let result = read_message(&client).map(|received| received == message);
+    assert_eq!(result, Ok(true));
+}
+
+#[test]
+fn closed_socket_keeps_its_data_through_restarts_in_an_outage() {
+    std::thread::scope(|scope| {
+        for (is_translated, length, restart_seconds) in [
+            (false, 20_000, &[8][..]),
+            (false, 2, &[16]),
+            (true, 20_000, &[7, 17]),
+        ] {
+            scope
+                .spawn(move || check_restarts_in_an_outage(is_translated, length, restart_seconds));
+        }
     });
+}
+
+/// The agent sends the reset of a timed-out flow only once, like Linux, and the outage drops it.
+#[test]
+fn keepalive_resets_the_idle_peer_of_a_closed_socket_that_has_timed_out() {
+    let Some(network) = Network::start(&["ss"]) else {
+        return;
+    };
+    let path = network.get_path("endpoint.toml");
+    let config = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, config.clone() + "keepalive_interval = '1s'").unwrap();
+    let _client_agent = network.start_client_agent("");
+    std::fs::write(&path, config + "user_timeout = '5s'").unwrap();
+    let _backend_agent = network.start_backend_agent("");
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    exchange_messages(&client, &server);
+    network.router.set_sysctl("net/ipv4/ip_forward", "0");
+    write_and_close(server, b"response");
+    wait_for_timeouts(&network.backend, u8::MAX);
+    network.router.enable_forwarding();
+    assert_eq!(
+        read_message(&client),
+        Err(std::io::ErrorKind::ConnectionReset)
+    );
 }

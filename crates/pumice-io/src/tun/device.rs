@@ -39,6 +39,15 @@ pub struct Device {
     link: LinkMessage,
 }
 
+fn find_alias(link: &LinkMessage) -> Option<&str> {
+    link.attributes
+        .iter()
+        .find_map(|attribute| match attribute {
+            LinkAttribute::IfAlias(alias) => Some(alias.as_str()),
+            _ => None,
+        })
+}
+
 impl Device {
     /// The device called `name`, if there is one.
     pub fn find(name: &str) -> io::Result<Option<Self>> {
@@ -64,6 +73,28 @@ impl Device {
     /// Whether the device has carrier. A TUN device has while it is up and open.
     pub fn has_carrier(&self) -> bool {
         self.link.header.flags.contains(LinkFlags::LowerUp)
+    }
+
+    /// The device's description, which `ip link` shows.
+    pub fn get_alias(&self) -> Option<&str> {
+        find_alias(&self.link)
+    }
+
+    /// The descriptions of all devices of this network namespace.
+    pub fn list_aliases() -> io::Result<Vec<String>> {
+        let links = Netlink::open()?.send_request(GetLink(LinkMessage::default()), NLM_F_DUMP)?;
+        let aliases = links.iter().filter_map(|reply| match reply {
+            NewLink(link) => find_alias(link).map(str::to_owned),
+            _ => None,
+        });
+        Ok(aliases.collect())
+    }
+
+    /// Sets the device's description.
+    pub fn set_alias(&mut self, alias: &str) -> io::Result<()> {
+        let mut link = self.build_link();
+        link.attributes = vec![LinkAttribute::IfAlias(alias.to_owned())];
+        (self.netlink.apply_change(NewLink(link), 0, libc::EEXIST)).map(drop)
     }
 
     /// Brings the device up, and adds the addresses, routes and policy rules that it lacks. Returns

@@ -52,7 +52,8 @@ impl Bridge {
                         if is_plain
                             && connection.stage == Stage::Established
                             && !connection.is_closing()
-                            && !connection.has_pinned_bytes =>
+                            && !connection.has_pinned_bytes
+                            && connection.filled_gap.is_none() =>
                     {
                         connection.deliver_segment(delivery.header, delivery.payload, output);
                         self.ack_timers.start_timer(now, connection);
@@ -157,6 +158,9 @@ impl Bridge {
         if let Some(connection) = self.connections.get_mut(id).filter(|_| is_deliverable) {
             connection.deliver_segment(header, payload, output);
             self.ack_timers.start_timer(now, connection);
+            if connection.take_next_gap() {
+                self.resend_segment(now, id);
+            }
             self.release_pinned_bytes(now, id);
             self.check_close(now, id);
         }

@@ -7,6 +7,7 @@ use pumice_io::tun::SocketState;
 use pumice_wire::{Backup, Instant, Tuple};
 
 use super::Bridge;
+use super::orphans::end_unlisted_backoff;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
 
@@ -18,6 +19,8 @@ const MAX_DOUBLING_COUNT: u8 = 6;
 /// A tracking entry can outlive its socket by days, so it holds a failed flow for only this many checks.
 const MAX_TRANSLATED_RESET_COUNT: u8 = 12;
 
+/// The checks, within two minutes, that await the peer of a restored socket behind the host's NAT.
+const MAX_BACKOFF_CHECK_COUNT: u8 = 24;
 /// The checks, within 0.7 s, during which TIME_WAIT always answers a retransmitted FIN.
 const MIN_TIME_WAIT_CHECK_COUNT: u8 = 3;
 /// The interval between attempts to replace a flow's slot.
@@ -63,11 +66,9 @@ impl Bridge {
                     );
                 }
                 NoticeKind::Resend => {
-                    let limit = self.segment_limits.get(&connection.tuple);
-                    if let Some((header, payload)) = connection.build_resend(limit) {
-                        self.agent.send_segment(now, id, &header, [payload, &[]]);
-                    }
-                    if connection.is_stream_incomplete() {
+                    let is_stream_incomplete = connection.is_stream_incomplete();
+                    self.resend_segment(now, id);
+                    if is_stream_incomplete {
                         self.schedule_orphan_check(now, id);
                     }
                 }
@@ -129,7 +130,7 @@ impl Bridge {
                     tuple: connection.tuple,
                     has_failed: connection.stage == Stage::Failed,
                     is_unanswered: connection.is_stream_incomplete()
-                        && self.agent.is_awaiting_answer(id),
+                        && (self.agent.is_awaiting_answer(id) || connection.has_pinned_bytes),
                     needs_nat_lookup: match connection.stage {
                         Stage::Unconfirmed | Stage::Established => true,
                         Stage::Failed => connection.check_count < MAX_TRANSLATED_RESET_COUNT,
@@ -220,6 +221,16 @@ impl Bridge {
                     connection.request_sequences(state, output);
                 }
                 advance_backoff(connection)
+            }
+            Stage::Established if connection.may_have_backoff => {
+                connection.pending_reset = None;
+                end_unlisted_backoff(&mut self.agent, now, connection, output);
+                match connection.may_have_backoff
+                    && connection.check_count < MAX_BACKOFF_CHECK_COUNT
+                {
+                    true => advance_backoff(connection),
+                    false => OPEN_CHECK_INTERVAL,
+                }
             }
             Stage::Unconfirmed | Stage::Established => {
                 connection.pending_reset = None;

@@ -5,63 +5,59 @@
 //! byte of the segment that it holds for resends. No program can observe that.
 //!
 //! A socket behind the host's NAT may be in another network namespace, where it cannot be queried. Whether
-//! closed or not, it gets such a *blind ACK* between any two late timeouts. The flow's slot keeps the bytes.
+//! closed or not, it gets such a *blind ACK* between any two late timeouts.
+//!
+//! The flow's slot keeps the start of that segment, since a restarted agent may see no further retransmission.
 
 use std::time::Duration;
 
-use pumice_agent::FlowId;
-use pumice_io::tun::{RetransmissionTimer, SocketInfo};
+use pumice_agent::{Agent, FlowId};
+use pumice_io::tun::SocketInfo;
 use pumice_wire::Instant;
 
 use super::Bridge;
+use crate::backoff::Backoff;
 use crate::coalescer::Coalescer;
+use crate::connection::Connection;
+use crate::records::build_old_ack;
 use crate::socket_checks::TICK_INTERVAL;
 
-/// Linux's choice if `tcp_orphan_retries` is 0.
-const DEFAULT_RETRY_COUNT: u8 = 8;
-/// `TCP_RTO_MIN`, from which Linux converts a count of retries to a time.
-const MIN_TIMEOUT: Duration = Duration::from_millis(200);
 /// The byte is acknowledged at most this long before the timeout, so that a shorter outage needs none.
 const MAX_LEAD_DURATION: Duration = Duration::from_secs(5);
 
-/// When Linux gives up on the data of an orphan.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct OrphanLimit {
-    retry_count: u8,
-}
+/// Linux answers at most one old ACK in this time (`tcp_invalid_ratelimit`).
+const OLD_ACK_INTERVAL: Duration = Duration::from_millis(500);
+/// A timeout of 120 s has doubled at most this often, as long as `tcp_retries2` keeps its socket.
+const MAX_DOUBLING_COUNT: u8 = 16;
 
-impl OrphanLimit {
-    pub const DEFAULT: Self = Self {
-        retry_count: DEFAULT_RETRY_COUNT,
-    };
-
-    /// Reads the setting of this thread's network namespace.
-    pub fn read_setting() -> Self {
-        let text = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_orphan_retries");
-        match text.ok().and_then(|text| text.trim().parse().ok()) {
-            // Linux stops doubling after 9 retries, so a higher count is underestimated.
-            Some(count @ 1u8..) => Self {
-                retry_count: count.min(9),
-            },
-            _ => Self::DEFAULT,
+/// Ends the backoff of a restored socket behind the host's NAT, whose next timeout may be its last.
+/// The socket shows only `SND.NXT`, so the peer's ACK must show `SND.UNA`.
+pub(super) fn end_unlisted_backoff(
+    agent: &mut Agent,
+    now: Instant,
+    connection: &mut Connection,
+    output: &mut Coalescer,
+) {
+    let Some((acknowledgment, window)) = connection.get_peer_acknowledgment() else {
+        // The agent's own probe is within the window of a peer that lacks data, which ignores it.
+        if agent.is_awaiting_answer(connection.id)
+            && let Some(probe) = connection.build_old_probe()
+        {
+            agent.send_segment(now, connection.id, &probe, [&[], &[]]);
         }
-    }
-
-    fn get_duration(self) -> Duration {
-        MIN_TIMEOUT * ((2 << self.retry_count) - 1)
-    }
-
-    /// A timeout that may end an orphan follows the previous one by at least twice this.
-    /// Another network namespace may have the default setting.
-    fn get_quarter_duration(self) -> Duration {
-        self.get_duration().min(Self::DEFAULT.get_duration()) / 4
-    }
-
-    /// Whether the expiry of `timer` may end an orphan. The earlier timeouts add up to about as
-    /// much as this one, and each can be an eighth late.
-    fn may_be_final(self, timer: RetransmissionTimer) -> bool {
-        timer.timeout_count >= self.retry_count
-            || timer.timeout_count > 0 && timer.timeout * 9 / 4 >= self.get_duration()
+        return;
+    };
+    connection.may_have_backoff = false;
+    if acknowledgment.is_before(connection.get_sequences().0)
+        && window > 0
+        && !connection.has_discarded_bytes()
+    {
+        let backoff = Backoff {
+            tuple: connection.tuple,
+            sequence: acknowledgment - connection.handshake.sequence_offset,
+            doubling_count: MAX_DOUBLING_COUNT,
+        };
+        backoff.revert(|packet| output.push_packet(connection.queue_index.into(), packet));
     }
 }
 
@@ -69,21 +65,37 @@ impl Bridge {
     /// Makes a check of the unanswered flow `id` precede the last timeout of its socket.
     pub(super) fn schedule_orphan_check(&mut self, now: Instant, id: FlowId) {
         let quarter_duration = self.orphan_limit.get_quarter_duration();
-        if let Some(connection) = self.connections.get_mut(id) {
-            connection.blind_ack_timer = connection.get_stalled_sequence().map(|sequence| {
-                (connection
-                    .blind_ack_timer
-                    .filter(|timer| timer.0 == sequence))
-                .unwrap_or((sequence, now + quarter_duration * 3))
-            });
-        }
-        self.advance_check(id, now + quarter_duration);
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        // The wait of a restored flow may be older than this process.
+        connection.needs_early_check &= connection.get_peer_acknowledgment().is_none();
+        let blind_ack_delay = match connection.needs_early_check {
+            true => Duration::ZERO,
+            false => quarter_duration * 3,
+        };
+        connection.blind_ack_timer = connection.get_stalled_sequence().map(|sequence| {
+            (connection
+                .blind_ack_timer
+                .filter(|timer| timer.0 == sequence))
+            .unwrap_or((sequence, now + blind_ack_delay))
+        });
+        let is_check_due = (!connection.is_socket_unlisted || connection.blind_ack_timer.is_some())
+            && std::mem::take(&mut connection.needs_early_check);
+        let delay = if is_check_due {
+            Duration::ZERO
+        } else {
+            quarter_duration / 2
+        };
+        self.advance_check(id, now + delay);
     }
 
     /// Like [`Self::keep_orphan`], for a socket that the host's NAT translates.
     pub fn keep_translated_socket(&mut self, now: Instant, id: FlowId, output: &mut Coalescer) {
         let connection = self.connections.get_mut(id);
-        let Some(connection) = connection.filter(|open| open.is_stream_incomplete()) else {
+        let Some(connection) = connection
+            .filter(|open| open.is_stream_incomplete() && open.get_receive_next().is_some())
+        else {
             return;
         };
         let Some((stalled_sequence, mut due_time)) = (connection.blind_ack_timer)
@@ -96,18 +108,40 @@ impl Bridge {
         if connection.is_closing() {
             connection.write_ack(stalled_sequence, output);
         }
-        if due_time <= now {
-            let Some(sequence) = (connection.infer_send_unacknowledged())
-                .filter(|sequence| connection.try_pin_byte(*sequence))
-            else {
-                return;
-            };
+        let Some(sequence) = (connection.infer_send_unacknowledged())
+            .filter(|sequence| connection.try_pin_byte(*sequence))
+        else {
+            return;
+        };
+        let is_due = due_time <= now;
+        if is_due {
             due_time = now + self.orphan_limit.get_quarter_duration() * 2;
             connection.blind_ack_timer = Some((stalled_sequence, due_time));
             connection.acknowledge_pinned_byte(sequence, output);
+        }
+        if !std::mem::replace(&mut connection.has_pinned_bytes, true) || is_due {
             self.rewrite_flow(now, id);
         }
         self.advance_check(id, due_time);
+    }
+
+    /// Sends the restored bytes of `id`, without waiting for a retransmission that may be 120 s away.
+    pub fn send_restored_bytes(&mut self, now: Instant, id: FlowId, output: &mut Coalescer) {
+        let Some(connection) = (self.connections.get_mut(id)).filter(|connection| {
+            connection.has_restored_bytes && connection.is_stream_incomplete()
+        }) else {
+            return;
+        };
+        if connection.last_send_time != Instant::MAX {
+            connection.has_restored_bytes = false;
+            self.resend_segment(now, id);
+        } else if let Some((sequence, receive_next)) =
+            (connection.get_stalled_sequence()).zip(connection.get_receive_next())
+        {
+            // The answer has the window and the timestamps that a resend needs.
+            connection.write_to_kernel(&build_old_ack(sequence, receive_next), &[], output);
+            self.advance_check(id, now + OLD_ACK_INTERVAL);
+        }
     }
 
     /// Removes the pinned bytes of `id` from its slot once the peer has them. After a wrap of the sequence
@@ -115,9 +149,9 @@ impl Bridge {
     pub(super) fn release_pinned_bytes(&mut self, now: Instant, id: FlowId) {
         if let Some(connection) = self.connections.get_mut(id)
             && connection.has_pinned_bytes
-            && connection.get_pinned_bytes().is_none()
+            && connection.build_pinned_fields().is_none()
         {
-            connection.has_pinned_bytes = false;
+            (connection.has_pinned_bytes, connection.has_restored_bytes) = (false, false);
             self.rewrite_flow(now, id);
         }
     }
@@ -139,8 +173,12 @@ impl Bridge {
             return;
         };
         let (send_unacknowledged, _) = connection.handshake.get_sequences(byte_counts);
-        let is_at_risk =
-            self.orphan_limit.may_be_final(timer) && connection.try_pin_byte(send_unacknowledged);
+        // An ACK resets the count of timeouts, but not the time that Linux compares with the limit.
+        let is_at_risk = (self.orphan_limit.may_be_final(timer)
+            || connection.has_discarded_bytes())
+            && connection.try_pin_byte(send_unacknowledged);
+        let mut is_save_due =
+            is_at_risk && !std::mem::replace(&mut connection.has_pinned_bytes, true);
         let remaining_duration = timer.remaining_duration;
         let delay = if !is_at_risk {
             remaining_duration
@@ -148,12 +186,15 @@ impl Bridge {
             remaining_duration - MAX_LEAD_DURATION
         } else if socket.is_orphan {
             connection.acknowledge_pinned_byte(send_unacknowledged, output);
-            self.rewrite_flow(now, id);
+            is_save_due = true;
             remaining_duration
         } else {
             // The program may yet close it.
             remaining_duration / 2
         };
+        if is_save_due {
+            self.rewrite_flow(now, id);
+        }
         self.advance_check(id, now + delay + TICK_INTERVAL);
     }
 }

@@ -157,6 +157,10 @@ impl Bridge {
         .then(|| header.clone());
         let (last_flags, mut rest) = (header.flags & (TcpFlags::FIN | TcpFlags::PSH), payload);
         header.flags -= last_flags;
+        if payload.len() > segment_size && whole_header.is_none() {
+            let leading_length = (payload.len() - 1) / segment_size * segment_size;
+            connection.record_leading_segments(&header, &payload[..leading_length]);
+        }
         while rest.len() > segment_size {
             let segment;
             (segment, rest) = rest.split_at(segment_size);
@@ -182,6 +186,18 @@ impl Bridge {
         }
         if is_closing {
             self.check_close(now, id);
+        }
+    }
+
+    /// Repeats one of the kernel's segments.
+    pub(super) fn resend_segment(&mut self, now: Instant, id: FlowId) {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        connection.record_resend();
+        let limit = self.segment_limits.get(&connection.tuple);
+        if let Some((header, payload)) = connection.build_resend(limit) {
+            self.agent.send_segment(now, id, &header, [payload, &[]]);
         }
     }
 

@@ -50,12 +50,11 @@ fn restore_connection(
     connection.saved_key_id = agent.get_backup_key_id(id);
     connection.has_delivered_data = trailer.has_delivered_data;
     (connection.is_socket_unlisted, connection.may_have_wrapped) = (true, true);
+    (connection.may_have_backoff, connection.needs_early_check) = (true, true);
     connection.added_timestamps = trailer.added_timestamps.map(AddedTimestamps::restore);
     connection.replayed_window_scale = trailer.replayed_window_scale;
     connection.is_window_closed = trailer.is_window_closed;
-    if let Some(bytes) = trailer.pinned_bytes {
-        connection.restore_pinned_bytes(bytes);
-    }
+    connection.restore_pinned_bytes(now, &trailer);
     if stage == Stage::Completing {
         let (send_next, receive_next) = connection.get_sequences();
         agent.restore_sequences(id, send_next, receive_next);
@@ -181,7 +180,13 @@ impl Bridge {
         if socket.unsent_length > 0 && socket.in_flight_length == 0 {
             self.agent.probe_flow(now, id);
         }
-        (socket.backoff > 0).then_some(Backoff {
+        // The ICMP errors cause a timeout, which would precede the ACK that keeps the socket.
+        let is_past_limit = socket.is_orphan
+            && connection.has_pinned_bytes
+            && (connection.has_discarded_bytes()
+                || (socket.unanswered_duration)
+                    .is_some_and(|duration| duration * 5 / 4 >= self.orphan_limit.get_duration()));
+        (socket.backoff > 0 && !is_past_limit).then_some(Backoff {
             tuple: socket.tuple,
             sequence,
             doubling_count: socket.backoff,
