@@ -19,6 +19,10 @@ Other gateways still compare only counters, so all pick the same process. The or
 The copy must accept flows in the second, and cannot know the original's tuples in the first. Only a quorum would separate them, and the last gateway must work alone.
 Three ways around that were considered. Ports reserved for copies shrink every original's pool, and two copies collide again. A copy that accepts nothing while a gateway is missing makes every restored or renumbered
 backend useless after a gateway's death. The original's tuples cannot be in the snapshot, since it opens flows afterwards.
+The second way was then built: a process that had moved rejected SYNs while fewer gateways answered than it had once heard. The clone opened no flow, but a backend that had merely changed its address refused its clients too,
+in `gateway_that_cannot_reach_a_moved_endpoint_relays_its_segments`. It was not kept. Ports that belong to one gateway would not help either: the original may hold every tuple of the pool, opened through
+the copy's gateway before that restarted, and then any flow that the copy accepts collides. In the test, twelve flows have eight ports. Gateways' clocks show the copy that it was suspended, but equally so in both executions.
+
 For that reason the simulator still lets a gateway hear a clone only after its original.
 
 Tests: `original_that_kept_its_lease_wins_against_a_clone_that_took_over_behind_a_partition`, and `known_issue_clone_behind_a_partition_shares_no_tuple_with_its_original`.

@@ -21,6 +21,7 @@ An unverified gateway had the same fault for its new flows, which were reset onc
 **A missing key hid a different one.** If the cluster had also rotated to a newer key, the gateway reported only that, and asked for no backup. The different key now takes precedence.
 
 **What remains.** A gateway that stops before it has met a peer takes the only copy of the key with it. Until then it had the inputs of a last gateway with the right file.
+[Sealing with the fallback key until then](retired-key-flows-are-not-resealed.md) was tried. It helps only if the gateway started with the wrong key, and not after a rotation as in these seeds.
 
 Tests: `flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_wrong_key_whose_gateway_has_met_a_peer`, `..._has_a_standby_secret`, `..._lacks_a_newer_key`,
 `flow_outlives_a_retired_key_whose_gateway_has_a_retired_secret`, `replaced_key_is_kept_only_if_it_was_activated`, the regression seeds,

@@ -10,4 +10,9 @@ a nonce that was issued after that message proves the order. The gateway drops a
 **Cost.** Up to 32 more datagrams at a start. They are not repeated, so a loss leaves the reset late, as does a restart of all gateways at once.
 
 Tests: `flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts`, `restarted_gateways_reset_no_flow_for_another_socket_at_a_silent_backends_address`.
-`known_issue_flow_is_reset_after_a_takeover_that_follows_a_restart_of_all_gateways_at_once` is expected to fail. No fix was tried: it needs the silent sockets in a file.
+`known_issue_flow_is_reset_after_a_takeover_that_follows_a_restart_of_all_gateways_at_once` is expected to fail.
+
+**Failed attempt.** In the simulator, a restarting gateway kept its endpoints' sockets as if in a file, and treated them like a peer's. That test then passed. But a file misses whatever happens while its gateway is down.
+A backend moved to another address in that time, and another identity bound the one that it had left. The gateway heard that one first, and reset the moved backend's live flow, which survives without the file.
+
+**Why no fix is safe.** That execution gives the gateway, its file and the new process the same inputs as the backend's crash, for as long as the moved backend is not heard.

@@ -11,4 +11,7 @@ Whoever forges one needs the session id, with which a `Reset` can be forged anyw
 or a successor that it has never heard has it, and the goodbye was that of an older process. Only the sealed record differs. Keeping the key in the key file, or sending it to peers, would defeat its retirement.
 Resealing the device's copy needs a device that is reachable during the rotation.
 
+**Failed attempt.** A goodbye said until when its process had heard all its gateways, and the gateway reset a flow that had been [idle since before then](wall-clocks-misorder-processes.md). The test passed.
+But a successor can run at a gateway that the old process has never known. Its live flow, whose sender's copy did not verify, was then reset by the old process's goodbye. Without the change it waits.
+
 Tests: `flow_with_a_retired_key_is_reset_after_its_backends_goodbye`, and `known_issue_gateway_that_never_had_a_retired_key_resets_its_flow_after_a_goodbye` for the rest.

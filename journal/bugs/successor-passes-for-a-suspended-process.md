@@ -9,7 +9,7 @@ In the seed, a new flow opens to the old process after the gateway has fenced th
 **Root cause.** No gateway knew the old process when the successor took its `rank`, so that rank is its wall-clock time, and the lower one.
 `was_suspended_before` takes a process with the lower uptime and the lower rank for a resumed VM, once its rival has a lease.
 
-**Fix.** [Gateways' clocks and the sender's idle time](wall-clocks-misorder-processes.md) show the order.
+**Fix.** [Gateways' clocks and the sender's idle time](wall-clocks-misorder-processes.md) show the order. On real processes the old process now exits and the flow continues, in 3 of 3 runs.
 
 **What remains.** If the gateways' clocks differ too, these two executions give the last gateway the same heartbeats, and neither process has heard of the other:
 

@@ -32,15 +32,15 @@ Each had been argued impossible from the inputs of the gateway and the denying p
 - While a gateway is missing or new, a lost flow whose incarnation no gateway remembers may be reset a round trip later, or 600 ms later if its sender is of an earlier release.
   It waits until the membership has settled, or for `user_timeout`, if its sender understates the idle time by a suspension or a TUN agent's restart.
 - After a clock step in that state, an earlier release's flow waits too, and so does one that has been idle for too long (below). They used to only if the predecessor's counter lay after the backend's first absence.
-  Seeds 881035881 and 881055889 newly have such a late reset, after a step of 5 s and over 12 days of silence.
+  Seeds 881035881 and 881055889 newly have such a late reset, after a step of 5 s and over 12 days of silence. Of the 100,000 seeds from 881000000, 4 fail, against 2 before.
 
 ## What remains
 
 The former rules, with their three bugs, apply to a process that has heard two gateways whose clocks differ by over 1 s, or one of an earlier release beside a newer one, and to a suspended VM or a restarted TUN agent.
 That process has the inputs of a resumed VM, so the pairs of executions in the three files hold. A successor's flow with the lower counter is also reset if its sender is of an earlier release.
 
-Two hosts' clocks drift apart, and the gateway allows 200 parts per million for that. Of 13 seeds with a late reset, 200008047 now passes. The other 12 still fail, among them 941007634, 230003181 and 512002709. In the seven that were traced, the flow was idle
-for 4 to 30 days and the backend had started within seconds of its last segment. A successor's flow and a fast clock give the same two durations, so the reset waits.
-Seed 513000497 still fails, since two of its gateway processes now have an unset clock, as one in eight has in the simulator.
+Two hosts' clocks drift apart, and the gateway allows 200 parts per million for that. Of 13 seeds with a late reset, 200008047 now passes. The other 12 still fail, among them 941007634, 230003181 and 512002709. In the seven that were traced, the flow had been idle
+for 4 to 30 days, since the first seconds of the run, where the restarts were too. A successor's flow and a fast clock give the same two durations, so the reset waits.
+Seed 513000497 still fails. Some of its gateway processes now have an unset clock, as one in eight has in the simulator.
 
 Tests: the module `superseded_process`. Its three `known_issue_..._if_the_gateways_clocks_differ_too` show what remains.
