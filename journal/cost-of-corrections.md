@@ -30,8 +30,12 @@ The same method compared `7dca984` with `3a35538`. Cells are the longest recover
 No flow was reset. The bold runs missed P4: `push` by 14,561 to 22,435 flows before and 18,161 to 27,847 after, so its longest recovery is 9% later in the median. The other medians are within the old ranges.
 `storm-two-cores` refused up to 12,844 new connections before, and up to 7,569 after. Plain peers, the TUN agent and the proxies were not timed, nor were the fixes that follow `3a35538`.
 
-**An open lead.** An independent model tester ran a routed storm of 50,000 flows with `7dca984` and `8ef604a` side by side, at a load average of 100 to 160. The newer build had more flows over 2 s in 7 of 7 pairs, such as 74,010 against 15,937, partly in the final sweep. None was lost.
+**A lead that did not repeat.** An independent model tester ran a routed storm of 50,000 flows with `7dca984` and `8ef604a` side by side, at a load average of 100 to 160. The newer build had more flows over 2 s in 7 of 7 pairs, such as 74,010 against 15,937, partly in the final sweep. None was lost.
 On two or three cores of their own, both builds held P4 in 4 of 4 runs. Sharing four cores, the late flows were 0 and 52 at `ea9083b`, against 0 and 22,783. It was not bisected.
+
+The same storm then ran with `cd7cb07` and `7dca984` side by side, confined to three or four shared cores of a loaded machine. In 17 pairs the newer build had more late flows in 8, fewer in 7, and neither had any in 2. None lost a flow.
+As a control, `7dca984` ran beside itself five times. Two pairs had no late flow, and the others 26,711 against 10,705, 13,720 against 1,174 and 11,386 against 1,333, each time with more for the process that started first.
+So one binary differs from itself by as much as the builds did, and these runs show no regression. They cannot exclude a small one. The push storm was not run again; its 9% are three runs of each build.
 
 ## Endpoints and plain peers
 

@@ -32,6 +32,19 @@ Removing either suspected cause of extra work gains at most 0.6 s:
 | The same at shedding gateways, before the fix | 10.3, 11.1, 8.4 | 10.4, 11.1, 7.9 |
 | No `Queued`, with steering endpoints (one seed) | 10.3 | 8.6 |
 
+A second attempt removed the needless moves themselves. Each row is one run, with steering endpoints:
+
+| rule | longest stall, s | recoveries |
+|---|---|---|
+| none | 9.0 | 15,700 |
+| A flow moves only at every third timeout, unless its gateway is suspected. | 5.8 | 11,400 |
+| It moves only once in its first 4 s, with the same exception. | 5.8 | 10,600 |
+| It never leaves a gateway that it hears. | 8.1 | 14,700 |
+| After 1.25 s it waits once, or half, its silence in place of twice. | 9.6, 9.2 | 16,000, 17,000 |
+| The second and third rule, half the silence, and a shorter wait after `Queued` | 6.6 | 11,600 |
+
+None reaches twice the floor, 5.2 s. The best ones spend their resends on dead gateways: with the first, a connect took 32 s in `zone_loss_on_a_lossy_network_has_a_short_tail`, which failed. Exempting SYNs from it was not tried.
+
 A device cannot tell a full socket from a dead gateway, and I found no cheaper way to tell it.
 
 Test: `known_issue_burst_beyond_the_gateways_capacity_takes_over_twice_its_cpu_time`.

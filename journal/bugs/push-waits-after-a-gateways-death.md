@@ -28,11 +28,16 @@ A NAT that admits any source has no such delay (`push_through_a_nat_that_does_no
 Take two executions in which the device has sent to the set *S* of gateways within the NAT's timeout. In the first all run. In the second, those of *S* crash just after the device's last exchange, and the backend pushes.
 The NAT admits only sources in *S*, and no survivor has such an address, so the device receives nothing in either. It therefore sends its next datagram at the same time in both, and no push arrives before that.
 Meeting 2 s in the second execution thus means sending every 2 s in the first, or an *S* that the crash does not cover.
+P4 counts from the first packet that reaches a survivor, and one survivor is enough for it, so *S* would have to hold every gateway. The argument needs no property of the protocol: no further frame, field or file at any process reaches the device.
+It does assume that a dead host's address sends nothing. If only the process dies, its successor on that host has the address in *S*.
 
 | option | why not |
 |---|---|
 | a keepalive every 2 s | 127 MB a month, against a budget of 10. `nat_keepalive_interval` allows it. |
 | *S* of two gateways | 18 MB a month. Without most replies it could fit over IPv4, but a forgotten mapping, which only a reply reveals, would then delay pushes for longer than a crash does now. A symmetric NAT gives the second mapping an address for which the record has no room. |
+| the backend sends to the device itself | The NAT filters it like a survivor, unless the device has sent to it, which is a second member of *S*. It also lies behind the gateways. |
+| the backend probes its idle flows, or a gateway announces the death | Either finds the death sooner, but has no source in *S* to tell the device. |
+| the NAT opens a port on request (PCP, UPnP) | That is a NAT which does not filter. |
 | a survivor sends from the dead gateway's address | This is `anycast`, or the takeover of an advertised address. |
 
 **Test.** `known_issue_push_to_an_idle_nat_device_is_late_after_its_gateway_dies`.
