@@ -24,5 +24,14 @@ It is a frame of its own, so the `Unreachable` keeps its meaning for an endpoint
 
 Test: `redirect_finds_the_only_gateway_that_reaches_a_backend_within_two_seconds`.
 
-**Open.** A gateway names a backend only after its heartbeats count few answering gateways, which takes about a lease. At the full size's horizon, a request that is sent 2 or 3 s after the partition backs off meanwhile, and takes 6.3 s. One at 4 s takes 1.9 s.
-A shorter backoff there is the storm's multiplication again. `known_issue_request_just_after_a_partition_precedes_the_redirects` shows it.
+## Just after the partition
+
+At the full size's horizon, a request that was sent 2 or 3 s after the partition took 6.3 s: it had backed off before the first `Redirect`.
+
+**Cause.** The first guess was the delay of the periodic `RareLeases`. Sending it at once when it names a new endpoint left the 6.3 s as they were. The partition was one-way, so the cut-off gateways' challenges still arrived, and each counted as an answer. The backend reported few answering gateways only when the challenges ended, after 4 s.
+
+**Fix.** Only an answer that echoes a heartbeat counts. With the immediate report, a request that is sent 0 to 5 s after the partition takes at most 0.55 s. Until the lease lapses, a miss still waits for its query.
+
+**Cost.** One more scan of the directory at each lease check.
+
+Test: `request_just_after_a_partition_gets_a_redirect`.

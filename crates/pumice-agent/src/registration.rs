@@ -173,7 +173,7 @@ impl Registration {
     /// The gateways that have answered the latest heartbeat, or the one before a heartbeat in flight.
     fn iter_answering_leases(&self) -> impl Iterator<Item = &Lease> {
         (self.leases.values())
-            .filter(|lease| lease.observed_address.is_some() && lease.unanswered_count <= 1)
+            .filter(|lease| lease.observed_address.is_some() && lease.unechoed_count <= 1)
     }
 
     pub fn count_answering_gateways(&self) -> u8 {
@@ -289,6 +289,7 @@ impl Registration {
         if ack.echoed_uptime_millis != 0 {
             lease.add_round_trip(now, round_trip?);
             lease.last_echoed_uptime_millis = ack.echoed_uptime_millis;
+            lease.unechoed_count = 0;
             lease.is_accepted = ack.verdict == Verdict::Accepted;
             lease.unknown_service_mask = ack.unknown_service_mask;
             lease.leased_count = ack.suffix.0.leased_count.0;
@@ -519,6 +520,7 @@ impl Registration {
                         .min(lease.period / 2)
                         .max(lease.get_min_interval());
                 lease.unanswered_count = lease.unanswered_count.saturating_add(1);
+                lease.unechoed_count = lease.unechoed_count.saturating_add(1);
             }
             self.deadline = self.deadline.min(lease.next_heartbeat);
             true

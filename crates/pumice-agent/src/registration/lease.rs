@@ -31,6 +31,8 @@ pub(super) struct Lease {
     /// The source address of the last heartbeat that was answered.
     pub observed_address: Option<SocketAddr>,
     pub unanswered_count: u8,
+    /// The same since the last answer that echoed one. A gateway that hears none still sends challenges.
+    pub unechoed_count: u8,
     pub sequence: u8,
     pub accepted_until: Option<Instant>,
     /// Whether the last heartbeat that was answered was accepted.
@@ -57,6 +59,7 @@ impl Lease {
             round_trips: [Duration::ZERO; 2],
             observed_address: None,
             unanswered_count: 0,
+            unechoed_count: 0,
             sequence: 0,
             accepted_until: None,
             is_accepted: false,

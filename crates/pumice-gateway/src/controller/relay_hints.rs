@@ -8,13 +8,20 @@ use pumice_wire::codec::{Field, encode};
 use pumice_wire::{EndpointId, Frame, GatewayState, Instant};
 
 use super::Controller;
+use crate::EndpointState;
 
 /// Fits the smallest datagram.
 const MAX_ENDPOINT_COUNT: usize = 256;
 
-/// For each endpoint without a lease here, the peers that have it in lease: the ready ones, or else the
-/// others. Each set appears once.
-pub(crate) type RelayGroups = Arc<[Vec<SocketAddr>]>;
+/// The peers that have some endpoints in lease which have no lease here: the ready ones, or else the others.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct RelayGroup {
+    pub peer_addresses: Vec<SocketAddr>,
+    pub endpoint_ids: BTreeSet<EndpointId>,
+}
+
+/// Each set of peers appears once. A group without endpoints stands for those that no peer has named.
+pub(crate) type RelayGroups = Arc<[RelayGroup]>;
 
 /// A ready peer that has an endpoint in lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,15 +38,20 @@ pub(crate) type RedirectTargets = Arc<BTreeMap<EndpointId, Vec<RedirectTarget>>>
 pub(super) struct RelayHints {
     /// By data address, with the time of its expiry.
     reports: BTreeMap<SocketAddr, (Instant, Vec<EndpointId>)>,
+    /// The endpoints that this gateway's last report has named.
+    reported_ids: BTreeSet<EndpointId>,
     pub groups: RelayGroups,
     pub redirect_targets: RedirectTargets,
 }
 
 impl Controller {
-    /// Names the endpoints in lease that at most half of the gateways answer, the fewest first.
     pub(super) fn send_rare_leases(&mut self, now: Instant) {
-        let peers = Vec::from_iter(self.peers.iter());
-        let rare_counts = 1..=peers.len().div_ceil(2);
+        self.report_rare_leases(self.list_rare_leases(now));
+    }
+
+    /// The endpoints in lease that at most half of the gateways answer, the fewest first.
+    fn list_rare_leases(&self, now: Instant) -> Vec<EndpointId> {
+        let rare_counts = 1..=self.peers.iter().count().div_ceil(2);
         let mut leases = Vec::from_iter(
             (self.registry.entries.iter())
                 .filter(|(_, entry)| entry.endpoint.is_leased(now))
@@ -48,13 +60,18 @@ impl Controller {
         );
         leases.sort_unstable();
         leases.truncate(MAX_ENDPOINT_COUNT);
+        leases.into_iter().map(|(_, id)| id).collect()
+    }
+
+    fn report_rare_leases(&mut self, ids: Vec<EndpointId>) {
         let frame = Frame::RareLeases {
             data_address: self.config.data_address,
-            endpoint_ids: &Vec::from_iter(leases.iter().flat_map(|(_, id)| encode(id))),
+            endpoint_ids: &Vec::from_iter(ids.iter().flat_map(encode)),
         };
-        for peer in peers.iter().filter(|_| !leases.is_empty()) {
+        for peer in Vec::from_iter(self.peers.iter().filter(|_| !ids.is_empty())) {
             self.send_to_peer(peer.control_address, &frame);
         }
+        self.relay_hints.reported_ids = ids.into_iter().collect();
     }
 
     pub(super) fn handle_rare_leases(
@@ -71,6 +88,11 @@ impl Controller {
     }
 
     pub(super) fn update_relay_groups(&mut self, now: Instant) {
+        // The periodic report could reach the peers after that endpoint's lease has lapsed there.
+        let ids = self.list_rare_leases(now);
+        if (ids.iter()).any(|id| !self.relay_hints.reported_ids.contains(id)) {
+            self.report_rare_leases(ids);
+        }
         let hints = &mut self.relay_hints;
         hints.reports.retain(|_, (expires_at, _)| now < *expires_at);
         let mut peers_by_id = BTreeMap::<_, [Vec<_>; 2]>::new();
@@ -97,10 +119,32 @@ impl Controller {
         );
         self.is_snapshot_stale |= targets != *hints.redirect_targets;
         hints.redirect_targets = Arc::new(targets);
-        let groups = RelayGroups::from_iter(BTreeSet::from_iter(
-            peers_by_id
-                .into_values()
-                .map(|[ready, unready]| if ready.is_empty() { unready } else { ready }),
+        let mut ids_by_peers = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, [ready, unready]) in peers_by_id {
+            let peer_addresses = if ready.is_empty() { unready } else { ready };
+            ids_by_peers.entry(peer_addresses).or_default().insert(id);
+        }
+        // A plain segment names no holder, and may be for a lapsed endpoint that most peers reach.
+        let is_named = |id| ids_by_peers.values().any(|ids| ids.contains(id));
+        if !ids_by_peers.is_empty()
+            && (self.registry.entries.iter())
+                .any(|(id, entry)| entry.get_state(now) == EndpointState::Lapsed && !is_named(id))
+        {
+            let other_addresses = Vec::from_iter(
+                (self.peers.iter())
+                    .filter(|peer| peer.state == GatewayState::Ready)
+                    .map(|peer| peer.data_address)
+                    .filter(|address| !ids_by_peers.keys().any(|peers| peers.contains(address))),
+            );
+            if !other_addresses.is_empty() {
+                ids_by_peers.insert(other_addresses, BTreeSet::new());
+            }
+        }
+        let groups = RelayGroups::from_iter(ids_by_peers.into_iter().map(
+            |(peer_addresses, endpoint_ids)| RelayGroup {
+                peer_addresses,
+                endpoint_ids,
+            },
         ));
         self.is_snapshot_stale |= groups != hints.groups;
         hints.groups = groups;

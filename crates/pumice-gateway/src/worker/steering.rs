@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
     Datagram, DatagramFlags, DatagramHeader, EndpointId, FRAME_HEADER_LENGTH, Frame, GatewayState,
-    HEADER_LENGTH, Heartbeat, Route, SessionFlags, get_datagram_limit, hash_underlay_address,
+    HEADER_LENGTH, Heartbeat, Packet, Route, SessionFlags, get_datagram_limit,
+    hash_underlay_address,
 };
 
 use super::Turn;
@@ -132,17 +133,35 @@ impl<'a> Turn<'a> {
 
     /// The route to a ready peer, if `source` cannot choose another gateway itself.
     pub(super) fn find_relay(&self, source: &Source) -> Option<Route<'a>> {
+        self.find_relay_to_holder(source, None)
+    }
+
+    fn find_relay_to_holder(
+        &self,
+        source: &Source,
+        holder_id: Option<EndpointId>,
+    ) -> Option<Route<'a>> {
         // Under congestion the holder's lease has lapsed at the peers too.
         if !source.is_relayable || self.is_congested() {
             return None;
         }
-        self.select_peer_route(source.address, source.lane)
+        self.select_route_to_holder(source.address, source.lane, holder_id)
     }
 
     /// The route to a ready peer for the packets of `source`. The choice changes with time, so that
     /// a retransmission may avoid a peer that cannot help either. Seven times in eight, it is one that reaches an
     /// endpoint that this gateway and most others do not, if there is such a peer.
     pub(super) fn select_peer_route(&self, source: SocketAddr, lane: u8) -> Option<Route<'a>> {
+        self.select_route_to_holder(source, lane, None)
+    }
+
+    /// The same, but if the packets name `holder_id`, no other endpoint affects the choice.
+    fn select_route_to_holder(
+        &self,
+        source: SocketAddr,
+        lane: u8,
+        holder_id: Option<EndpointId>,
+    ) -> Option<Route<'a>> {
         let (snapshot, own_address) = (self.snapshot, self.state.config.data_address);
         let mut peers = (snapshot.gateway_list.gateways.iter())
             .filter(|peer| peer.state == GatewayState::Ready && peer.data_address != own_address);
@@ -151,10 +170,15 @@ impl<'a> Turn<'a> {
             .placement_hasher
             .hash(&(source, self.now.as_millis() / 64));
         let groups = &snapshot.relay_groups;
-        if let Some(index) = usize::from((hash >> 32) as u16).checked_rem(groups.len())
+        let group = match holder_id {
+            Some(id) => groups.iter().find(|group| group.endpoint_ids.contains(&id)),
+            None => (usize::from((hash >> 32) as u16).checked_rem(groups.len()))
+                .map(|index| &groups[index]),
+        };
+        if let Some(group) = group
             && hash >> 61 != 0
         {
-            let address = groups[index][hash as usize % groups[index].len()];
+            let address = group.peer_addresses[hash as usize % group.peer_addresses.len()];
             if (snapshot.gateway_list.gateways.iter()).any(|peer| peer.data_address == address) {
                 return Some(self.get_peer_route(address, lane));
             }
@@ -224,7 +248,13 @@ impl<'a> Turn<'a> {
 
     /// Passes `datagram` to a peer if [`Self::find_relay`] finds one. Returns whether it did.
     pub(super) fn relay_datagram(&mut self, source: &Source, datagram: &[u8]) -> bool {
-        self.send_relay(self.find_relay(source), source, datagram)
+        // An inside sender may itself be the endpoint that this gateway cannot reach.
+        let holder_id = find_named_holder(datagram).filter(|_| !source.requires_tag);
+        self.send_relay(
+            self.find_relay_to_holder(source, holder_id),
+            source,
+            datagram,
+        )
     }
 
     /// Like [`Self::relay_datagram`], for a `datagram` that is otherwise dropped. The membership may lag behind
@@ -258,4 +288,15 @@ impl<'a> Turn<'a> {
         self.count_event(Event::DatagramRelayed);
         true
     }
+}
+
+/// The inside endpoint that the first packet of an unsigned `datagram` is for.
+fn find_named_holder(datagram: &[u8]) -> Option<EndpointId> {
+    let datagram =
+        (Datagram::parse(datagram).ok()).filter(|datagram| datagram.trailer.is_none())?;
+    let Frame::Packet { packet } = datagram.iter_frames().next()?.ok()? else {
+        return None;
+    };
+    let session = Packet::parse(packet).ok()?.get_session_option().ok()?;
+    Some(session.endpoint_id).filter(|id| id.is_inside())
 }

@@ -44,6 +44,48 @@ fn relays_find_the_only_gateway_of_forty_that_reaches_the_backend() {
     }
 }
 
+/// The routers' gateway reaches neither of two backends. One of six peers reaches only the first, and the
+/// other five only the second. Returns how many of 40 requests to the second take over 2 s.
+fn count_late_unrelated_requests(is_plain: bool) -> usize {
+    let mut site = Site::new();
+    let others: [_; 5] = site.cluster.add_gateways();
+    let backend = site.cluster.add_backend(1);
+    site.cluster.add_client(2);
+    let (_, Connection { opener, acceptor }) =
+        open_flows(&mut site, backend)[usize::from(!is_plain)];
+    site.cluster.agent_config.anycast = None;
+    let rare_backend = site.cluster.add_backend(3);
+    site.cluster.run_for(5 * SECOND);
+    let rare_links =
+        (others.into_iter().chain([site.gateways[0]])).map(|gateway| (gateway, rare_backend));
+    for (gateway, host) in rare_links.chain(site.gateways.map(|gateway| (gateway, backend))) {
+        site.cluster.cut_link(gateway, host);
+        site.cluster.cut_link(host, gateway);
+    }
+    site.cluster.run_for(8 * SECOND);
+    let is_late = |_: &usize| {
+        let length = site.cluster.get_flow(acceptor).received.len();
+        site.cluster.send(opener, b"request");
+        let wait =
+            (site.cluster).wait_until(|cluster| cluster.get_flow(acceptor).received.len() > length);
+        site.cluster.run_for(SECOND);
+        wait > 2 * SECOND
+    };
+    (0..40).filter(is_late).count()
+}
+
+#[test]
+fn relays_of_a_device_ignore_the_few_gateways_of_another_backend() {
+    assert_eq!(count_late_unrelated_requests(false), 0);
+}
+
+#[test]
+fn relays_of_a_plain_peer_also_go_to_the_gateways_of_another_backend() {
+    // About half of the relays succeed, and a plain peer makes four attempts within 2 s.
+    let late_count = count_late_unrelated_requests(true);
+    assert!(late_count <= 6, "late_count = {late_count}");
+}
+
 #[test]
 fn anycast_backend_leaves_a_gateway_that_cannot_send_to_its_peers() {
     for is_upload in [true, false] {

@@ -96,9 +96,8 @@ fn redirect_finds_the_only_gateway_that_reaches_a_backend_within_two_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "the sweep took")]
-fn known_issue_request_just_after_a_partition_precedes_the_redirects() {
-    for delay_seconds in 1..5 {
+fn request_just_after_a_partition_gets_a_redirect() {
+    for delay_seconds in 0..6 {
         check_sweep((true, 0, 2), true, delay_seconds);
     }
 }
@@ -146,6 +145,28 @@ fn check_sweep(case: (bool, u64, u64), has_hints: bool, delay_seconds: u64) {
     assert!(
         wait < max_wait_seconds * SECOND,
         "the sweep took {wait} µs: {case:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a request waited for a heartbeat")]
+fn known_issue_request_after_a_restart_of_all_gateways_does_not_wait_for_a_long_heartbeat_period() {
+    let mut cluster = TestCluster::new();
+    // The period of a cluster with 12,000 inside endpoints.
+    cluster.gateway_config.heartbeat_period = std::time::Duration::from_secs(6);
+    let mut gateways = cluster.add_gateways::<2>();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.run_for(30 * SECOND);
+    let connections = open_flows(&mut cluster, device, SERVICE, 1);
+    let waits = [(); 6].map(|()| {
+        cluster.run_for(31 * SECOND);
+        gateways = gateways.map(|gateway| cluster.restart_gateway(gateway));
+        exchange_all(&mut cluster, &connections)
+    });
+    assert!(
+        waits.iter().all(|&wait| wait < 2 * SECOND),
+        "a request waited for a heartbeat: {waits:?}"
     );
 }
 
