@@ -80,6 +80,20 @@ fn known_issue_burst_beyond_the_gateways_capacity_takes_over_twice_its_cpu_time(
     );
 }
 
+#[test]
+#[should_panic(expected = "flows have timed out")]
+fn known_issue_burst_that_needs_a_quarter_of_a_short_user_timeout_breaks_no_flow() {
+    let storm = Storm {
+        user_timeout: 10 * SECOND,
+        ..create_burst(true, 0)
+    };
+    let outcome = storm.run_to_end();
+    assert!(
+        outcome.broken_count == 0,
+        "flows have timed out: {outcome:?}"
+    );
+}
+
 /// The dead gateway's flows send within 10 s, so the overload is the only cause of a queue.
 fn create_spread_storm(is_routed: bool) -> Storm {
     Storm {

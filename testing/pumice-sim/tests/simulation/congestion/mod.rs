@@ -32,6 +32,7 @@ const SINGLE_LOSS: Storm = Storm {
     is_routed: false,
     has_shared_hosts: false,
     shedding_divisor: 1,
+    user_timeout: 120 * SECOND,
 };
 /// 14 gateways die. The exchanges alone need several times `burst_time` on the remaining links.
 const ZONE_LOSS: Storm = Storm {

@@ -80,6 +80,7 @@ pub struct Storm {
     pub has_shared_hosts: bool,
     /// Scales the gateways' `shedding_syn_count` down. With 1, no queue of the model reaches it.
     pub shedding_divisor: u32,
+    pub user_timeout: Micros,
 }
 
 /// What the applications saw.
@@ -138,6 +139,7 @@ impl Model {
         cluster.is_emulating_devices = !storm.has_shared_hosts;
         cluster.gateway_config.min_horizon =
             Horizon::from_duration(Duration::from_micros(storm.min_horizon));
+        cluster.agent_config.user_timeout = Duration::from_micros(storm.user_timeout);
         cluster.gateway_config.initial_query_window /= 16;
         cluster.gateway_config.shedding_syn_count /= storm.shedding_divisor;
         let gateways =

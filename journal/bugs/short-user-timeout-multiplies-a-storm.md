@@ -1,0 +1,23 @@
+# A short `user_timeout` multiplies a storm
+
+**Found by** an independent model tester. With a `user_timeout` of 10 s on three starved cores, the replacement of 3,000 backends timed out up to 3,856 flows. None timed out with 120 s.
+
+In the model, a burst that needs under 3 s of the gateways' CPUs broke 236 flows behind routers with that `user_timeout`, and 213 with steering endpoints.
+
+**Cause.** Such a burst [lasts three to four times its work](overload-delays-recoveries.md#open-the-burst-itself), which is nearly this `user_timeout`. No interval between resends exceeds a twelfth of it, here 0.83 s, so the flows cannot back off to the horizon either.
+
+**Failed attempts.** Each raises that bound to the horizon, up to the default's 10 s. Each row is one run.
+
+| the longer bound applies | broken flows behind routers | regression seeds that fail |
+|---|---|---|
+| never | 236 | 0 |
+| always | 0 | 1 |
+| after `Queued` | 123 | 0 |
+| after a silence of 2 s | 37 | 0 |
+| to openers | 53 | 1 |
+
+In that seed, 1030088718, a lost flow was reset 1.7 s after its deadline. Another failed in all four runs for [an unrelated cause](denied-session-waits-behind-a-lossy-path.md), and is not counted. Only the second row saves the burst, and it makes every cluster with a short `user_timeout` and a long horizon later, overloaded or not. A flow cannot tell a datagram that a full socket drops from one that is lost.
+
+**The replacement itself** is also beyond its cores. In two more runs, 373 and 4,020 flows broke. In the first, the gateways and endpoints used 89 CPU-s, which is all that three cores have in 30 s, and only 26,164 of 60,000 long flows were opened. That is the [limit beyond capacity](../../docs/guarantees.md#beyond-capacity).
+
+**Test.** `known_issue_burst_that_needs_a_quarter_of_a_short_user_timeout_breaks_no_flow`.
