@@ -16,7 +16,7 @@ use crate::{DropReason, Event};
 
 /// How long a holder in lease may answer nothing. `Unreachable` moves flows and so causes more
 /// misses, which must not happen to a holder that merely waits for a core.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// Behind routers the sender cannot leave a gateway that has lost its path to the holder. So that
 /// gateway relays after this much silence at most, which leaves a peer the rest of P4's 2 s.
 const MAX_RELAY_DELAY: Duration = Duration::from_secs(1);
@@ -106,6 +106,12 @@ impl<'a> Turn<'a> {
     ) -> bool {
         source.is_relayable
             && (self.state.scheduler).is_silent(self.now, holder_id, DIRECT_RELAY_DURATION)
+            && self.relay_miss(source, packet)
+    }
+
+    /// Passes a missed `packet` to a peer. Returns whether there is one for it.
+    pub(super) fn relay_miss(&mut self, source: &Source, packet: &Packet<'_>) -> bool {
+        source.is_relayable
             && self.relay_packet(
                 source,
                 &mut [&[0; PACKET_OFFSET], packet.as_bytes()].concat(),

@@ -11,7 +11,7 @@ use pumice_wire::{
 use super::Turn;
 use super::offer::Offer;
 use super::placement::Failure;
-use super::queries::{can_send_notice, get_reply_credit};
+use super::queries::{SILENCE_TIMEOUT, can_send_notice, get_reply_credit};
 use crate::directory::Endpoint;
 use crate::record::{PacketKey, Side};
 use crate::recovery::{ParkedPacket, Purpose, Source};
@@ -82,10 +82,16 @@ impl Turn<'_> {
         }
         // A flood can replay the ids of ended sessions, so a denied session is never queued. It gets a
         // query only while the window has a free slot. If a silent holder frees none, the recovery fails
-        // at once, as for a holder without a lease.
+        // at once, as for a holder without a lease. If queries are being repeated, a peer may
+        // have a better path to the holder.
         if state.recoveries.was_denied(holder_id, session_id) {
-            return match state.scheduler.is_stalled(now, holder_id) {
-                true => Ok(false),
+            if state.scheduler.is_stalled(now, holder_id) {
+                return Ok(false);
+            }
+            let timing = state.scheduler.get_timing(holder_id);
+            let is_retrying = now - timing.last_probe_at < SILENCE_TIMEOUT;
+            return match is_retrying && self.relay_miss(source, packet) {
+                true => Ok(true),
                 false => Err(DropReason::RecoveryFull),
             };
         }
