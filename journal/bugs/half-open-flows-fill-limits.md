@@ -17,14 +17,6 @@
 | Limit unvalidated handshakes to half of `max_flows` | They would still take that half. |
 
 **Cost.** A lasting flood of plain SYNs holds up to eight times 1,024 handshakes, and makes agents answer a cookie too. A client that withholds its final ACKs can exceed `connections` by the pending handshakes, and reach twice `max_flows`.
-Under a lasting flood, the first client of a server that has just stopped is still reset: its cookie has established it with that backend before the server is asked. `known_issue_syn_flood_exposes_a_server_that_has_just_stopped` shows it.
+Under a lasting flood, the first client of a server that has just stopped needs a [handover](cookie-binds-a-client-to-a-stopped-server.md).
 
 **Tests.** `forged_syns_take_none_of_a_limit_on_connections`, `overdue_plain_handshakes_force_no_cookies` and `refusing_server_is_asked_before_a_cookie_is_sent`.
-
-**Options for that first client,** none of them built:
-
-| option | verdict |
-|---|---|
-| Ask the server before every cookie | It passes the flood to the server, which is what cookies prevent. Nothing else separates a server that stopped just before the SYN from one that runs. |
-| Ask it for a sample of the SYNs | It only shortens the time, as `--health-check tcp` does. |
-| Hand the established client to another backend | It could work, since no byte was delivered. It needs a frame that carries the cookie's SYN-ACK through a gateway, and both backends must agree on who claims the next segments and has spent the cookie. |

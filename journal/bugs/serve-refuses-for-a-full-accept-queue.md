@@ -10,7 +10,8 @@ The gateway tries other backends as before, but sends no refusal for a backend t
 No client failed in seven runs, of up to 100 clients, 5 gateways and a pause of 60 s.
 
 **Cost.** The client of an only server that never answers gets its own timeout instead of a refusal after 10 s. Gateways and backends both need the upgrade.
-A `serve` without a credential still refuses, and a plain client that has returned a SYN cookie is still reset, since it repeats no SYN.
-`known_issue_client_of_an_outside_server_waits_for_a_full_accept_queue` and `known_issue_plain_client_with_a_cookie_waits_for_a_full_accept_queue` show both in the simulator, by making `serve`'s calls to the stack.
 
-**Test.** `full_accept_queue_of_the_only_server_delays_clients_and_resets_none`. `late_final_ack_waits_for_a_full_accept_queue` had relied on the reset of a later client, and now kills that client's proxy.
+A `serve` without a credential has no other backend to ask, and still refused. It now forgets the SYN, which the opener repeats: `client_of_an_outside_server_waits_for_a_full_accept_queue`.
+A plain client that has returned a SYN cookie repeats no SYN, and is [handed over](cookie-binds-a-client-to-a-stopped-server.md).
+
+**Test.** `full_accept_queue_of_the_only_server_delays_clients_and_resets_none` and `client_reaches_another_backend_after_the_connect_timeout_of_a_full_accept_queue`. `late_final_ack_waits_for_a_full_accept_queue` had relied on the reset of a later client, and now kills that client's proxy.

@@ -132,6 +132,8 @@ local read_session_id = define_hex("session_id", 8)
 local read_service_id = define_hex("service_id", 8)
 local read_nonce = define_hex("nonce", 8)
 local read_cookie = define_hex("cookie", 8)
+local read_syn_cookie = define_hex("syn_cookie", 4)
+local read_plain_reject_reason = define_integer("plain_reject_reason", 1)
 local read_token = define_hex("token", 8)
 local read_key_id = define_integer("key_id", 2)
 local read_list_version = define_hex("list_version", 8)
@@ -349,7 +351,9 @@ local frames = {
     [41] = { "SynReceipt", { read_session_id, define_integer("is_dropped", 1) } },
     [45] = { "Plain", { read_link_token, read_packet } },
     [46] = { "PlainSyn", { read_attempt, read_port, read_threshold, read_quota, read_packet } },
-    [47] = { "PlainReject", { define_integer("plain_reject_reason", 1), read_attempt, read_packet } },
+    [47] = { "PlainReject", { read_plain_reject_reason, read_attempt, read_packet } },
+    [80] = { "CookieReject", { read_plain_reject_reason, read_attempt, read_syn_cookie, read_packet } },
+    [81] = { "CookieSyn", { read_attempt, read_port, read_threshold, read_quota, read_syn_cookie, read_packet } },
     [48] = { "PlainQuery", {
         read_lookup_id, define_address("peer"), define_address("destination"), read_tcp_sequence,
         define_list(define_integer("tcp_acknowledgment", 4)),

@@ -373,6 +373,11 @@ frames! {
     PlainSyn = 46 { offer: PlainOffer, packet: &'a [u8] }
     /// Backend to gateway: the echo of a [`Frame::PlainSyn`] that it did not take.
     PlainReject = 47 { reason: RejectReason, attempt: u8, packet: &'a [u8] }
+    /// Backend to gateway: it gives up the plain client whose SYN it has answered with `cookie`. `packet` is
+    /// that SYN, with the window and the timestamp of the final ACK.
+    CookieReject = 80 { reason: RejectReason, attempt: u8, cookie: u32, packet: &'a [u8] }
+    /// Gateway to backend: take over the client of a [`Frame::CookieReject`].
+    CookieSyn = 81 { offer: PlainOffer, cookie: u32, packet: &'a [u8] }
     /// Gateway to inside endpoint: does this segment belong to one of your connections?
     PlainQuery = 48 { lookup_id: u64, segment: SegmentSummary }
     /// The answer to a [`Frame::PlainQuery`].

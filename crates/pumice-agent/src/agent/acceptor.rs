@@ -253,10 +253,13 @@ impl Agent {
         let Some(session_id) = self.flows.get_by_id(id).map(|flow| flow.session_id) else {
             return;
         };
+        // No other server could take the SYN, which the opener repeats.
+        if !self.endpoint_id.is_inside() {
+            return self.remove_flow(id);
+        }
         // A plain client that has returned a cookie is established, and repeats no SYN.
-        let handshake = (self.plain.get(id.index)).and_then(|flow| flow.handshake.as_ref());
-        if !self.endpoint_id.is_inside() || handshake.is_some_and(|state| state.syn_ack.is_some()) {
-            return self.reject_flow(now, id, syn, RejectReason::NotListening);
+        if self.try_hand_over(now, id, RejectReason::Overloaded) {
+            return;
         }
         if let Some(target) = self.route_rejection(now, id.index) {
             let receipt = Frame::SynReceipt {
@@ -277,6 +280,12 @@ impl Agent {
         syn: &SegmentHeader,
         reason: RejectReason,
     ) {
+        if self.flows.get_by_id(id).is_some()
+            && (reason == RejectReason::NotListening || !self.has_own_cookie(now, id.index))
+            && self.try_hand_over(now, id, reason)
+        {
+            return;
+        }
         if let Some(&Phase::Accepting {
             is_validated,
             attempt,

@@ -161,6 +161,13 @@ impl Agent {
             Frame::PlainSyn { offer, packet } => {
                 self.handle_plain_syn(arrival, offer, packet, deliver)
             }
+            Frame::CookieSyn {
+                offer,
+                cookie,
+                packet,
+            } if self.endpoint_id.is_inside() => {
+                self.handle_cookie_syn(arrival, (offer, cookie), packet, deliver)
+            }
             Frame::PlainQuery { lookup_id, segment } if self.endpoint_id.is_inside() => {
                 self.handle_plain_query(arrival, lookup_id, &segment, deliver);
                 Ok(())

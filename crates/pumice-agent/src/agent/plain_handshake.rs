@@ -1,5 +1,6 @@
 //! Handshakes with plain TCP peers, as acceptor, and the SYNs of both roles.
 
+mod handover;
 mod opening;
 
 use std::time::Duration;
@@ -244,12 +245,20 @@ impl Agent {
         Ok(())
     }
 
-    /// A cookie is accepted once, so that a replayed request is not delivered twice.
+    /// What `segment` proves, if it has this backend's cookie or that of a flow that was handed over.
     pub(super) fn check_cookie(
         &self,
         now: Instant,
         segment: &SegmentSummary,
     ) -> Option<CookieMatch> {
+        (self.check_own_cookie(now, segment)).or_else(|| {
+            self.has_pending_cookie(segment)
+                .then_some(CookieMatch::Later)
+        })
+    }
+
+    /// A cookie is accepted once, so that a replayed request is not delivered twice.
+    fn check_own_cookie(&self, now: Instant, segment: &SegmentSummary) -> Option<CookieMatch> {
         let cookie_match = self.plain.cookies.check_cookie(
             now,
             segment,
@@ -398,8 +407,8 @@ impl Agent {
         self.push_plain_segment(index, target, &window_update, [&[], &[]]);
     }
 
-    /// Sends the `syn` that the transport has refused on to another backend. A client that had a
-    /// cookie is established, so it can only be reset, or retransmit until there is room.
+    /// Sends the `syn` that the transport has refused on to another backend. An established
+    /// client that was not handed over can only be reset, or retransmit until there is room.
     pub(super) fn reject_plain_flow(
         &mut self,
         index: u32,

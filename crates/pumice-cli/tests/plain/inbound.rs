@@ -271,6 +271,29 @@ fn clients_connect_by_cookie_during_a_syn_flood() {
     }
 }
 
+/// The echo server sends first, so no retransmission of the client helps.
+#[test]
+fn client_with_a_cookie_moves_from_a_server_that_has_just_stopped() {
+    for kind in HOST_KINDS {
+        let Some(mut site) = Site::start(&["nft"]) else {
+            return;
+        };
+        let backends = [1, 2].map(|id| site.add_echo_backend(id, kind));
+        flood_with_syns(&site);
+        for command in [
+            "add table inet stop",
+            "add chain inet stop input { type filter hook input priority 0 ; }",
+            "add rule inet stop input tcp flags == syn reject with tcp reset",
+        ] {
+            backends[0].namespace.run(&format!("nft {command}"));
+        }
+        let connections = open_connections(&site, 20);
+        assert!(connections.iter().all(|open| open.server_id == 2));
+        site.replace_gateways();
+        assert_echoes(&connections);
+    }
+}
+
 #[test]
 fn client_works_if_a_middlebox_removes_the_timestamps_of_the_syn_ack() {
     let Some(site) = Site::start(&["nft"]) else {

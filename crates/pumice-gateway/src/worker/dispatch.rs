@@ -143,7 +143,13 @@ impl<'a> Turn<'a> {
                 reason,
                 attempt,
                 packet,
-            } => self.handle_plain_reject(input, reason, attempt, packet),
+            } => self.handle_plain_reject(input, reason, attempt, None, packet),
+            Frame::CookieReject {
+                reason,
+                attempt,
+                cookie,
+                packet,
+            } => self.handle_plain_reject(input, reason, attempt, Some(cookie), packet),
             Frame::PlainAnswer { lookup_id, claim } => {
                 self.handle_plain_answer(input, lookup_id, claim)
             }

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use pumice_wire::{
     EndpointId, FlowHashKind, Frame, PacketBuilder, PlainOffer, RefuseReason, RejectReason,
-    TcpFlags, Threshold, Tuple, compute_draw,
+    SegmentHeader, SequenceNumber, ServiceId, TcpFlags, Threshold, Tuple, compute_draw,
 };
 
 use super::Turn;
@@ -17,6 +17,9 @@ use crate::plain::{FlowHashes, is_routable};
 use crate::snapshot::BalancerKey;
 use crate::{Algorithm, DropReason, Event, Locator, PortBlock};
 
+/// With `serve`'s timeout of 10 s, a client with a cookie waits 5 min for a full accept queue.
+const MAX_BUSY_HANDOVER_COUNT: u8 = 30;
+
 /// The backend that has rejected a SYN, with the fields of its `PlainReject`.
 type Rejection = (EndpointId, RejectReason, u8);
 
@@ -26,6 +29,7 @@ impl<'a> Turn<'a> {
         input: &Input<'a>,
         reason: RejectReason,
         attempt: u8,
+        cookie: Option<u32>,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let service = self
@@ -40,10 +44,71 @@ impl<'a> Turn<'a> {
                     .services
                     .contains(&service.service_id) =>
             {
-                self.offer_plain_syn(bytes, Some((backend.get_id(), reason, attempt)), false)
+                let rejection = (backend.get_id(), reason, attempt);
+                match cookie {
+                    None => self.offer_plain_syn(bytes, Some(rejection), false),
+                    // The relaying gateway may have chosen another backend for it.
+                    Some(_) if input.source.is_relayed => Err(DropReason::UnexpectedFrame),
+                    Some(cookie) => {
+                        self.hand_over_client(bytes, service.service_id, cookie, rejection)
+                    }
+                }
             }
             _ => Err(DropReason::Unauthenticated),
         }
+    }
+
+    /// Sends the SYN of a client that `cookie` has established to the next backend, or resets the client.
+    fn hand_over_client(
+        &mut self,
+        bytes: &[u8],
+        service_id: ServiceId,
+        cookie: u32,
+        rejection @ (rejecter_id, reason, attempt): Rejection,
+    ) -> Result<(), DropReason> {
+        let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
+        let tuple = packet.tuple;
+        // A copy of the frame must not give the client a second holder.
+        if (self.find_cached_holder(&tuple, service_id)).is_some_and(|id| id != rejecter_id) {
+            return Err(DropReason::UnexpectedFrame);
+        }
+        let placement = match reason {
+            // The client repeats no SYN, so it visits busy backends in turn.
+            RejectReason::Overloaded if attempt < MAX_BUSY_HANDOVER_COUNT => (self
+                .place_plain_flow(&tuple, Some(rejecter_id)))
+            .or_else(|| self.place_plain_flow(&tuple, None))
+            .map(|(backend, offer)| {
+                (
+                    backend,
+                    PlainOffer {
+                        attempt: attempt + 1,
+                        ..offer
+                    },
+                )
+            }),
+            _ => self.admit_plain_syn(&tuple, Some(rejection)).ok(),
+        };
+        if let Some((backend, offer)) = placement {
+            self.state.plain.holders.insert(&tuple, backend.get_id());
+            let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
+            self.send_frame(
+                &self.get_inside_route(backend),
+                &Frame::CookieSyn {
+                    offer,
+                    cookie,
+                    packet,
+                },
+            );
+            self.count_event(Event::SynForwarded);
+        } else {
+            let reset = SegmentHeader {
+                sequence: SequenceNumber(cookie) + 1,
+                flags: TcpFlags::RST,
+                ..SegmentHeader::default()
+            };
+            self.send_to_peer(tuple.reverse(), &reset);
+        }
+        Ok(())
     }
 
     /// Sends a SYN to its backend. A lasting refusal draws an RST. Otherwise the client retransmits.

@@ -250,6 +250,8 @@ fn every_frame_type_has_its_bytes() {
         Frame::MigrationRecord { session_id, record: &[1, 2, 3] },
         Frame::IdleTimeQuery { session_id },
         Frame::IdleTime { session_id, idle_millis: 0x0102 },
+        Frame::CookieReject { reason: RejectReason::NotListening, attempt: 1, cookie: 0x0102_0304, packet },
+        Frame::CookieSyn { offer: PlainOffer { attempt: 2, port: 8080, threshold, quota: None }, cookie: 0x0102_0304, packet },
     ];
     let mut text = String::new();
     for frame in &frames {

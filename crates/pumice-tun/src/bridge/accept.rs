@@ -10,7 +10,9 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use pumice_agent::FlowId;
-use pumice_wire::{Instant, Origin, RejectReason, SegmentHeader, TcpFlags, Timestamps, Tuple};
+use pumice_wire::{
+    Instant, Origin, RejectReason, SegmentHeader, SessionId, TcpFlags, Timestamps, Tuple,
+};
 use rand::Rng;
 
 use super::Bridge;
@@ -110,9 +112,7 @@ impl Bridge {
     ) {
         if !self.inner_addresses.contains(&tuple.source.ip) {
             // The kernel would answer for its other addresses, or forward, outside the device.
-            return self
-                .agent
-                .reject_flow(now, id, syn, RejectReason::NotListening);
+            return self.reject_flow(now, id, syn, RejectReason::NotListening);
         }
         if self.host_addresses.contains(&tuple.destination.ip) {
             self.counters.local_source_rejections += 1;
@@ -123,7 +123,7 @@ impl Bridge {
                 );
             }
             // The gateway then tries its other public addresses.
-            return self.agent.reject_flow(now, id, syn, RejectReason::Conflict);
+            return self.reject_flow(now, id, syn, RejectReason::Conflict);
         }
         let handshake = Handshake {
             syn: SynFields::from_header(syn),
@@ -261,7 +261,7 @@ impl Bridge {
                 match self.write_flow(id) {
                     true => {
                         self.agent.send_segment(now, id, &syn_ack, [&[], &[]]);
-                        self.save_spent_cookie(now, id);
+                        self.save_spent_cookie(now, self.agent.get_spent_cookie(id));
                     }
                     false => self.reject_connection(now, id, RejectReason::Overloaded, output),
                 }
@@ -341,9 +341,17 @@ impl Bridge {
         self.write_syn(id, output);
     }
 
-    /// Records the cookie that has opened the flow `id`, if one has.
-    fn save_spent_cookie(&mut self, now: Instant, id: FlowId) {
-        if let Some(cookie) = self.agent.get_spent_cookie(id)
+    /// Rejects the flow `id`. A successor must not accept the cookie of a client that has moved on.
+    fn reject_flow(&mut self, now: Instant, id: FlowId, syn: &SegmentHeader, reason: RejectReason) {
+        if reason == RejectReason::NotListening {
+            self.save_spent_cookie(now, self.agent.get_pending_cookie(id));
+        }
+        self.agent.reject_flow(now, id, syn, reason);
+    }
+
+    /// Records `cookie` in the state file.
+    fn save_spent_cookie(&mut self, now: Instant, cookie: Option<SessionId>) {
+        if let Some(cookie) = cookie
             && let Err(error) = (self.saved_cookies).save_spent_cookie(
                 now,
                 &mut self.state_file,
@@ -490,8 +498,8 @@ impl Bridge {
             if connection.stage == Stage::Accepting {
                 connection.reset_kernel(output);
             }
-            self.agent
-                .reject_flow(now, id, &connection.handshake.build_syn(), reason);
+            let syn = connection.handshake.build_syn();
+            self.reject_flow(now, id, &syn, reason);
         }
         self.release_connection(now, id);
         self.remove_connection(id);

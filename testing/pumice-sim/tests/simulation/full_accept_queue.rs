@@ -40,8 +40,7 @@ fn is_plain_request_delivered(is_cookie_required: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the client with a cookie has failed")]
-fn known_issue_plain_client_with_a_cookie_waits_for_a_full_accept_queue() {
+fn plain_client_with_a_cookie_waits_for_a_full_accept_queue() {
     assert!(is_plain_request_delivered(false), "no cookie was required");
     assert!(
         is_plain_request_delivered(true),
@@ -50,8 +49,7 @@ fn known_issue_plain_client_with_a_cookie_waits_for_a_full_accept_queue() {
 }
 
 #[test]
-#[should_panic(expected = "the outside server's client has failed")]
-fn known_issue_client_of_an_outside_server_waits_for_a_full_accept_queue() {
+fn client_of_an_outside_server_waits_for_a_full_accept_queue() {
     let mut cluster = TestCluster::new();
     cluster.add_gateways::<2>();
     let (backend, server) = (cluster.add_backend(1), cluster.add_server());

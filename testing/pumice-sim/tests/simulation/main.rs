@@ -7,6 +7,7 @@ mod bundling;
 mod changed_restart;
 mod closed_window;
 mod congestion;
+mod cookie_handover;
 mod devices;
 mod failure_cases;
 mod fixtures;

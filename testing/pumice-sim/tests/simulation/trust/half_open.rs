@@ -163,12 +163,17 @@ fn is_reset_by_a_refusal(forged_count: usize) -> bool {
     (site.cluster).update_stack(backends[index], |stack, now| stack.abort(now, flow));
     site.cluster.send(opener, b"request");
     site.cluster.run_for(5 * SECOND);
-    site.cluster.get_flow(opener).error.is_some()
+    let flows = &site
+        .cluster
+        .get_endpoint(backends[1 - index])
+        .unwrap()
+        .flows;
+    let is_delivered = flows.iter().any(|flow| flow.received == b"request");
+    site.cluster.get_flow(opener).error.is_some() || !is_delivered
 }
 
 #[test]
-#[should_panic(expected = "a refusal has reset a client with a cookie")]
-fn known_issue_syn_flood_exposes_a_server_that_has_just_stopped() {
+fn syn_flood_exposes_no_server_that_has_just_stopped() {
     assert!(
         !is_reset_by_a_refusal(0),
         "another backend takes the client"
