@@ -44,6 +44,16 @@ impl Controller {
         }
     }
 
+    /// Whether each backend that reports the address of `service` has plain flows of its name, if only closed ones.
+    fn is_reported_only_under(&self, now: Instant, service: &Service) -> bool {
+        (self.iter_possible_holders(now, &self.policy))
+            .map(|entry| (&entry.report.plain_addresses, &entry.report.thresholds))
+            .filter(|(filter, _)| filter.is_known() && filter.may_contain(service.address))
+            .all(|(_, thresholds)| {
+                (thresholds.iter()).any(|threshold| threshold.service_id == service.service_id)
+            })
+    }
+
     /// Call it after each pass over the directory.
     pub(super) fn restore_used_addresses(&mut self, now: Instant) {
         let (retired, policy) = (&mut self.retired_addresses, &self.policy);
@@ -62,7 +72,7 @@ impl Controller {
         let is_taken = |old: &Service| {
             policy.find_service(old.address).is_some_and(|new| {
                 let new = Service::new_public(new.service_id, old.address);
-                holders.find_holder(&new).is_some()
+                holders.find_holder(&new).is_some() || self.is_reported_only_under(now, &new)
             })
         };
         let mut former = Settings::new(policy.settings.keys.clone());

@@ -1,7 +1,7 @@
 //! A service address or an endpoint that passes to another service, with plain clients.
 
 use pumice_agent::Listener;
-use pumice_gateway::{SettingsError, issue_credential};
+use pumice_gateway::{Service, SettingsError, issue_credential};
 use pumice_sim::{Connection, End, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{Claims, Frame, InnerAddress, ServiceId};
 
@@ -9,26 +9,40 @@ use crate::fixtures::count_frames;
 use crate::plain_site::Site;
 
 const CLIENT_PORT: u16 = 5000;
+const API_PORT: u16 = 8080;
+
+fn create_listener(port: u16, service_id: ServiceId) -> Listener {
+    Listener {
+        address: InnerAddress {
+            ip: [0; 4].into(),
+            port,
+        },
+        service: Some(service_id),
+        weight: 1,
+    }
+}
 
 impl Site {
     /// Starts a backend whose credential names only the service `api`.
     fn add_api_backend(&mut self, endpoint_id: u32) -> ProcessId {
+        self.add_api_backend_with_claims(endpoint_id, &["api"])
+    }
+
+    /// Starts a backend that listens for `api`, and whose credential has `service_names`.
+    fn add_api_backend_with_claims(
+        &mut self,
+        endpoint_id: u32,
+        service_names: &[&str],
+    ) -> ProcessId {
         let (cluster, service_id) = (&mut self.cluster, ServiceId::from_name("api"));
         let claims = Claims {
-            services: [service_id].into_iter().collect(),
+            services: (service_names.iter().map(|name| ServiceId::from_name(name))).collect(),
             ..TestCluster::create_claims(endpoint_id)
         };
         let credential = issue_credential(&cluster.settings.keys.cluster_secret, claims);
         let address = cluster.create_address(4, endpoint_id as usize);
         let backend = cluster.start_with_credential(credential, address);
-        let listener = Listener {
-            address: InnerAddress {
-                ip: [0; 4].into(),
-                port: 8080,
-            },
-            service: Some(service_id),
-            weight: 1,
-        };
+        let listener = create_listener(API_PORT, service_id);
         (cluster.update_stack(backend, |stack, now| stack.listen(now, listener))).unwrap();
         cluster.run_for(5 * SECOND);
         backend
@@ -153,4 +167,44 @@ fn address_keeps_its_name_while_a_backend_has_flows_on_its_former_port() {
     assert!(site.rename_service().is_err());
     site.close_flow(connection);
     site.rename_service().unwrap();
+}
+
+/// A site whose only backend serves `web` and `api`, and has a flow of `web` at another address than [`SERVICE`].
+fn create_shared_backend_site() -> (Site, ProcessId) {
+    let other_address = InnerAddress {
+        port: SERVICE.port + 1,
+        ..SERVICE
+    };
+    let web_id = ServiceId::from_name("web");
+    let mut site = Site::with_config(|cluster| {
+        (cluster.settings.services).push(Service::new_public(web_id, other_address));
+    });
+    let backend = site.add_api_backend_with_claims(1, &["web", "api"]);
+    let listener = create_listener(API_PORT + 1, web_id);
+    (site
+        .cluster
+        .update_stack(backend, |stack, now| stack.listen(now, listener)))
+    .unwrap();
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.start_connect(site.peer, 0, other_address);
+    site.cluster.run_for(3 * SECOND);
+    assert_eq!(site.cluster.get_endpoint(backend).unwrap().flows.len(), 1);
+    (site, backend)
+}
+
+#[test]
+fn closed_flow_of_the_new_name_does_not_undo_a_rename() {
+    let (mut site, backend) = create_shared_backend_site();
+    site.rename_service().unwrap();
+    let opener = site.cluster.start_connect(site.peer, CLIENT_PORT, SERVICE);
+    site.cluster.run_for(SECOND);
+    let acceptor = End {
+        process: backend,
+        index: 1,
+    };
+    site.close_flow(Connection { opener, acceptor });
+    for gateway in site.cluster.iter_gateways() {
+        let service_id = gateway.controller.get_settings().services[0].service_id;
+        assert_eq!(service_id, ServiceId::from_name("api"));
+    }
 }
