@@ -4,9 +4,10 @@
 
 **Cause.** The agent builds its probes itself, so connection tracking saw only the answers: identical ACKs in one direction. It counted three retransmissions, and cut the entry's timeout from five days to 300 s.
 
-**Fix.** When an empty segment repeats the previous one and the socket has sent nothing between them, the bridge makes the socket send an ACK. That resets the count. Two agents cannot loop, since each such ACK needs two received ones.
+**Fix.** When an empty segment repeats the previous one and the socket has sent nothing between them, the bridge first writes a copy with another window. That resets the count.
+The first fix made the socket send an ACK instead, which [started ACK storms](duplicated-acks-start-an-ack-storm.md).
 Hiding the answers from the kernel would have let the entry expire after five days.
 
-**Cost.** One more datagram for every second keepalive.
+**Cost.** One more packet on the device for each repeated answer.
 
 **Test.** `answers_to_keepalives_do_not_expire_the_hosts_nat_entries`.

@@ -1,5 +1,6 @@
 //! Joins the kernel's TCP to the [`Agent`]. After the start, its only I/O is the state file.
 
+mod aborts;
 mod accept;
 mod ack_prompts;
 mod inbound;
@@ -200,7 +201,7 @@ impl Bridge {
             handshake: connection.handshake,
             is_confirmed: matches!(
                 connection.stage,
-                Stage::Established | Stage::Closed | Stage::Failed
+                Stage::Established | Stage::Aborting | Stage::Closed | Stage::Failed
             ),
             origin: connection.origin.as_deref().copied(),
         };

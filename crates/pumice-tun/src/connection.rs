@@ -36,6 +36,9 @@ pub(super) enum Stage {
     /// The kernel had forgotten the SYN, and has been given it again.
     Replaying,
     Established,
+    /// The socket has been aborted, and its reset waits for the ACK of the data before it. Nothing reaches
+    /// the kernel.
+    Aborting,
     /// Both FINs are acknowledged. The kernel may be in TIME_WAIT.
     Closed,
     /// The kernel gets resets until its socket is gone.
@@ -173,12 +176,15 @@ pub(super) struct Connection {
     pub has_delivered_data: bool,
     /// Whether the bridge has answered the opener with a zero window, while the kernel has no socket.
     pub is_window_closed: bool,
-    /// The sequence number of a reset that the kernel sent without a socket, until the next check.
+    /// The sequence number of a reset that the kernel sent without a socket, until the next check, or of
+    /// the one that waits in [`Stage::Aborting`].
     pub pending_reset: Option<SequenceNumber>,
     /// Whether the flow was restored without a socket on its tuple, as behind the host's NAT.
     pub is_socket_unlisted: bool,
     /// Whether such a socket has sent no content since, so that its timer may have backed off.
     pub may_have_backoff: bool,
+    /// Whether a check has found a socket on its tuple, so that the host's NAT does not translate it.
+    pub has_listed_socket: bool,
     /// Whether the flow was restored, and its socket's last timeout may be close.
     pub needs_early_check: bool,
     /// Present if the peer uses timestamps and the kernel does not.
@@ -242,6 +248,7 @@ impl Connection {
             pending_reset: None,
             is_socket_unlisted: false,
             may_have_backoff: false,
+            has_listed_socket: false,
             needs_early_check: false,
             added_timestamps: None,
             replayed_window_scale: None,
@@ -296,6 +303,22 @@ impl Connection {
     pub fn has_final_segment(&self) -> bool {
         (self.unacknowledged_segment.as_ref())
             .is_some_and(|segment| segment.flags.contains(TcpFlags::FIN))
+    }
+
+    /// Whether resends have content for the peer, and its window is open.
+    pub fn has_deliverable_content(&self) -> bool {
+        (self.unacknowledged_segment.is_some() || !self.earlier_segments.is_empty())
+            && self.peer_position.is_none_or(|peer| peer.window > 0)
+    }
+
+    /// Whether the socket may exist although no check finds it. The host's NAT can lose the entry of an idle
+    /// connection, which the socket's next segment recreates. Without content, no timeout ends it silently.
+    pub fn may_have_untracked_socket(&self) -> bool {
+        !self.has_listed_socket
+            && self.is_stream_incomplete()
+            && self.position.is_some()
+            && self.pending_reset.is_none()
+            && self.unacknowledged_segment.is_none()
     }
 
     /// Takes the state of a restored connection from its socket, and returns `SND.UNA` if that shows it.
@@ -613,16 +636,46 @@ impl Connection {
                 self.earlier_segments = Vec::new();
             }
         }
-        self.write_to_kernel(header, payload, output);
-        // Connection tracking takes the answers to the agent's probes, which it has not seen, for
-        // retransmissions. After three it keeps the entry for only 300 s, unless the socket has sent.
-        if is_repeated
+        if self.stage == Stage::Aborting {
+            return;
+        }
+        // An earlier process may have delivered the same segment.
+        if (is_repeated || self.last_send_time == Instant::MAX)
             && peer.send_next == header.sequence
             && self.stage == Stage::Established
             && self.unacknowledged_segment.is_none()
-            && let Some(own) = self.position
         {
-            self.repeat_byte(own.receive_next - 1, peer.receive_next, peer.window, output);
+            self.precede_repeated_ack(header, is_repeated, output);
+        }
+        self.write_to_kernel(header, payload, output);
+    }
+
+    /// Connection tracking takes the answers to the agent's probes, which it has not seen, for
+    /// retransmissions, and after three keeps its entry for only 300 s. A copy of `header` with another
+    /// window restarts that count. It draws no ACK, which the peer's agent could answer in turn.
+    #[cold]
+    fn precede_repeated_ack(
+        &mut self,
+        header: &SegmentHeader,
+        is_repeated: bool,
+        output: &mut Coalescer,
+    ) {
+        if self.get_receive_next() == Some(header.sequence + 1) {
+            // The kernel's rate limit has left the peer's previous probe unanswered.
+            if is_repeated {
+                self.repeat_byte(
+                    header.sequence,
+                    header.acknowledgment,
+                    header.window,
+                    output,
+                );
+            }
+        } else if header.window > 1 {
+            let copy = SegmentHeader {
+                window: 1,
+                ..header.clone()
+            };
+            self.write_to_kernel(&copy, &[], output);
         }
     }
 

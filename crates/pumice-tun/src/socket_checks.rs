@@ -56,9 +56,11 @@ pub(super) fn check_sockets(
         let tuples: Vec<_> = checks.iter().map(|check| check.tuple).collect();
         let mut states = (diagnostics.find_sockets(&tuples))
             .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
-        let mut translated_ids = Vec::new();
+        let (mut listed_ids, mut translated_ids) = (Vec::new(), Vec::new());
         for (check, state) in checks.iter().zip(&mut states) {
-            if *state == SocketState::Absent && check.needs_nat_lookup {
+            if *state != SocketState::Absent {
+                listed_ids.push(check.id);
+            } else if check.needs_nat_lookup {
                 *state = match check.has_failed {
                     true => diagnostics.find_translated_connection(&check.tuple),
                     false => diagnostics.find_open_translated_connection(&check.tuple),
@@ -75,6 +77,9 @@ pub(super) fn check_sockets(
         let sockets = (diagnostics.describe_sockets(&tuples))
             .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
         path.update_bridge(output, |bridge, now, packets| {
+            for id in listed_ids {
+                bridge.record_listed_socket(id);
+            }
             for (check, state) in checks.iter().zip(states) {
                 bridge.handle_check_result(now, check.id, state, packets);
                 bridge.send_restored_bytes(now, check.id, packets);

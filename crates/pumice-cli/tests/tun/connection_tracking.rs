@@ -1,9 +1,15 @@
 //! The agent's own segments on hosts with a stateful firewall or a NAT.
 
-use std::io::{ErrorKind, Write};
-use std::net::TcpStream;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
-use crate::fixture::{CLIENT_IP, Network, PROGRAM, SERVICE_IPV4, format_instance_options};
+use pumice_io::Signal;
+use pumice_testbed::{expect_failure, wait_for_value, wait_until};
+
+use crate::fixture::{
+    Agent, CLIENT_IP, Network, PROGRAM, SERVICE_IPV4, accept_stream, format_instance_options,
+};
 use crate::host::open_translated_flows;
 use crate::restart::{add_stateful_firewalls, restart_and_keep_idle};
 use crate::streams::{assert_reset, exchange_messages};
@@ -27,6 +33,83 @@ fn answers_to_keepalives_do_not_expire_the_hosts_nat_entries() {
     // An entry that has seen three retransmissions then expires before the next keepalive.
     (network.client).set_sysctl("net/netfilter/nf_conntrack_tcp_timeout_max_retrans", "1");
     restart_and_keep_idle(&network, &mut agents, &[0], &pairs);
+}
+
+#[test]
+fn restarts_do_not_expire_the_firewall_entry_of_an_idle_flow() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    add_stateful_firewalls(&network);
+    let host = &network.client;
+    host.run("nft add rule inet filter input iifname client0 ct state new drop");
+    let [mut agent, _backend_agent] = network.start_agents();
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    exchange_messages(&client, &server);
+    host.set_sysctl("net/netfilter/nf_conntrack_tcp_timeout_max_retrans", "1");
+    for _ in 0..5 {
+        // The server answers one probe in 500 ms.
+        std::thread::sleep(Duration::from_millis(700));
+        agent.restart(host);
+    }
+    std::thread::sleep(Duration::from_secs(2));
+    exchange_messages(&server, &client);
+}
+
+/// Removes the entry of a container's idle flow, calls `check_sockets` with the host's agent, and returns
+/// whether the flow then carries a request.
+fn try_request_without_entry(network: &Network, check_sockets: impl FnOnce(&mut Agent)) -> bool {
+    let (container, [mut agent, _backend_agent], _pairs) = open_translated_flows(network);
+    // A new entry has the same port only if no other flow has displaced it.
+    container.set_sysctl("net/ipv4/ip_local_port_range", "20000 20100");
+    // A process that another test is spawning can still hold the former listener.
+    let listener = wait_for_value("the port is free", || {
+        (network.backend.call(|| TcpListener::bind("0.0.0.0:9000"))).ok()
+    });
+    let mut client = container.call(|| TcpStream::connect(SERVICE_IPV4)).unwrap();
+    let mut server = accept_stream(&listener);
+    // After a full segment, the agent would probe the flow for a stall.
+    client.write_all(b"1").unwrap();
+    server.read_exact(&mut [0]).unwrap();
+    wait_until("the server has acknowledged the byte", || {
+        pumice_io::get_send_queue_length(&client).unwrap() == 0
+    });
+    std::thread::sleep(Duration::from_secs(1));
+    // Linux removes the entries that are masqueraded to the device.
+    network.client.run("ip link set client0 down");
+    wait_until("the device is repaired", || {
+        agent.get_status().counters.host_repairs > 0
+    });
+    std::thread::sleep(Duration::from_secs(1));
+    check_sockets(&mut agent);
+    std::thread::sleep(Duration::from_secs(1));
+    client.write_all(b"request").is_ok() && server.read_exact(&mut [0; 7]).is_ok()
+}
+
+#[test]
+fn idle_flow_outlives_its_nat_entry() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    // A drain checks every socket at once, and a running agent once a minute.
+    let start_drain = |agent: &mut Agent| agent.process.send_signal(Signal::TERM);
+    assert!(try_request_without_entry(&network, start_drain));
+}
+
+#[test]
+fn known_issue_idle_flow_without_its_nat_entry_outlives_a_restart() {
+    const MESSAGE: &str = "the flow was reset";
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let is_alive = try_request_without_entry(&network, |agent| {
+        agent.restart(&network.client);
+        let _ = (0..100).any(|_| {
+            std::thread::sleep(Duration::from_millis(100));
+            agent.get_status().active_flows == 0
+        });
+    });
+    expect_failure(MESSAGE, || assert!(is_alive, "{MESSAGE}"));
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! `pumice agent` with Linux's TCP and real programs, in network namespaces. These tests need root.
 
+mod aborts;
 mod added_timestamps;
 mod closed_sockets;
 mod connection_tracking;
 mod cookies;
 mod differential;
 mod dns;
+mod duplicates;
 mod enrollment;
 mod fixture;
 mod handshake;

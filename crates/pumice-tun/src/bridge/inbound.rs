@@ -103,6 +103,9 @@ impl Bridge {
             Some(stage) if stage.is_accepting() => {
                 self.handle_opener_segment(now, id, (header, payload), output)
             }
+            Some(Stage::Aborting) => {
+                self.handle_segment_after_abort(now, id, (&header, &payload), output)
+            }
             Some(Stage::Opening) if header.flags.contains(TcpFlags::SYN) => {
                 self.handle_syn_ack(now, id, &header, output)
             }

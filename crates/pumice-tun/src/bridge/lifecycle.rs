@@ -151,6 +151,13 @@ impl Bridge {
             .any(|connection| connection.stage == Stage::Failed)
     }
 
+    /// Records that a check has found a socket on the tuple of `id`.
+    pub fn record_listed_socket(&mut self, id: FlowId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.has_listed_socket = true;
+        }
+    }
+
     /// Takes the result of a check that [`Self::take_due_checks`] has returned.
     pub fn handle_check_result(
         &mut self,
@@ -177,10 +184,15 @@ impl Bridge {
             }
             _ => Instant::MAX,
         };
+        let state = match state {
+            SocketState::Absent if connection.may_have_untracked_socket() => SocketState::Open,
+            _ => state,
+        };
         let stage = connection.stage;
         let interval = match stage {
             // The connection has changed since the lookup, and has another check.
             _ if connection.check_time != Instant::MAX => return,
+            Stage::Aborting => return self.abort_connection(now, id),
             Stage::Completing | Stage::Replaying => return self.retry_handshake(now, id, output),
             // Resends complete the stream without a socket, or end at `user_timeout`.
             Stage::Unconfirmed | Stage::Established
@@ -270,8 +282,10 @@ impl Bridge {
     /// Makes every check due, so that a drain does not wait for a flow whose socket has
     /// timed out silently.
     pub fn expedite_checks(&mut self, now: Instant) {
-        for (_, id) in std::mem::take(&mut self.checks) {
-            self.schedule_check(id, now);
+        for (time, id) in std::mem::take(&mut self.checks) {
+            let connection = self.connections.get_mut(id);
+            let is_aborting = connection.is_some_and(|open| open.stage == Stage::Aborting);
+            self.schedule_check(id, if is_aborting { time } else { now });
         }
     }
 

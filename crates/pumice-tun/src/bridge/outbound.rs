@@ -81,7 +81,7 @@ impl Bridge {
             _ if is_new => self.open_connection(now, packet.tuple, header.clone(), id, queue_index),
             // A packet from another address is misrouted or untranslated, and its socket may be healthy.
             None => !self.device_addresses.contains(&packet.tuple.source.ip),
-            Some((_, Stage::Released)) => false,
+            Some((_, Stage::Aborting | Stage::Released)) => false,
             Some((id, Stage::Failed)) => {
                 self.correct_reset(now, id, &header);
                 false
@@ -124,8 +124,7 @@ impl Bridge {
             if connection.stage == Stage::Closed {
                 // After a complete close, a reset only answers a duplicate.
             } else if header.flags.contains(TcpFlags::ACK) {
-                self.agent.send_segment(now, id, &header, EMPTY);
-                self.fail_connection(now, id);
+                self.handle_socket_reset(now, id, &header);
             } else {
                 // No socket has sent this. The flow may still have one behind the host's NAT, which
                 // leaves a segment outside the window untranslated.
@@ -211,7 +210,9 @@ impl Bridge {
         queue_index: u8,
     ) -> bool {
         if let Some(old_id) = old_id {
-            if (self.connections.get_mut(old_id)).is_some_and(|old| old.is_stream_incomplete()) {
+            if (self.connections.get_mut(old_id))
+                .is_some_and(|old| old.is_stream_incomplete() || old.stage == Stage::Aborting)
+            {
                 self.abort_connection(now, old_id);
             }
             self.release_connection(now, old_id);

@@ -1,0 +1,17 @@
+# A lost connection tracking entry reset a container's live connection
+
+**Found by** an independent model tester. A masqueraded connection was idle when its entry went: by a flush, by the device going down, or by the timeout of 60 s after the server's half-close. The agent reset it within a minute.
+A connection of plain Linux beside it survived, because its next segment recreated the entry.
+
+**Cause.** The periodic check found neither a socket nor an entry, and took that for [a socket that had vanished](vanished-socket-resets-no-peer.md).
+
+**Fix.** A socket without unacknowledged content ends only with a FIN or an RST, which the bridge sees. So the check keeps such a flow, unless an earlier check has found its socket under the flow's own tuple.
+
+**Cost.** If the device drops the RST of an idle socket in its first minute, the peer is reset at its next segment or keepalive, not within a minute.
+
+**What remains.** Without the entry, the host answers any segment from the peer with an RST, as it does for plain TCP. The agent's own probes draw such a segment, after `keepalive_interval` at the latest.
+A restarted agent also resets the flow: it finds the same slot, and neither socket nor entry, as after an abort while no agent ran.
+Saving each flow's untranslated tuple would let the agent recreate the entry. That needs a lookup in the tracking table for every new connection, and was not tried.
+`known_issue_idle_flow_without_its_nat_entry_outlives_a_restart` shows it.
+
+**Test.** `idle_flow_outlives_its_nat_entry`.
