@@ -133,6 +133,8 @@ pub struct Agent {
     pub(crate) plain: PlainTable,
     /// By flow index: the gateways that replace the anycast address.
     detours: std::collections::BTreeMap<u32, detour::Detour>,
+    /// By flow index, for the flows that have had a loss through the gateway of an outside peer with `anycast`.
+    return_routes: std::collections::BTreeMap<u32, crate::failover::ReturnRoute>,
     /// Until then, accepted flows start with a detour.
     admission_detours_end: Instant,
     quotas: SourceQuotas,
@@ -246,6 +248,7 @@ impl Agent {
                 plain_key,
             ),
             detours: Default::default(),
+            return_routes: Default::default(),
             admission_detours_end: Instant::ZERO,
             quotas: SourceQuotas::default(),
             listeners: Listeners::default(),

@@ -103,6 +103,8 @@ pub(crate) enum ReturnPath {
     Holder([u8; 8]),
     /// Likewise, but the device uses the anycast address, so every gateway passes its NAT.
     AnycastHolder([u8; 8]),
+    /// The peer is outside, uses the anycast address without a NAT, and was last heard through this gateway.
+    AnycastPeer([u8; 8]),
     /// The peer may be a device whose NAT admits one unknown gateway. Every gateway gets a resend once
     /// the flow has had this many timeouts.
     Unknown(u8),
@@ -117,12 +119,23 @@ impl ReturnPath {
         match mark {
             NatMark::Steered => Self::Holder(key.0.to_ne_bytes()),
             NatMark::Anycast => Self::AnycastHolder(key.0.to_ne_bytes()),
+            NatMark::AnycastWithoutNat => Self::AnycastPeer(key.0.to_ne_bytes()),
         }
     }
 
     pub fn get_nonce(self) -> Option<Nonce> {
         match self {
             Self::Device(bytes) => Some(Nonce(u64::from_ne_bytes(bytes))),
+            _ => None,
+        }
+    }
+
+    /// The gateway that routers have chosen for an outside peer with `anycast`.
+    pub fn get_anycast_gateway(self) -> Option<GatewayKey> {
+        match self {
+            Self::AnycastHolder(bytes) | Self::AnycastPeer(bytes) => {
+                Some(GatewayKey(u64::from_ne_bytes(bytes)))
+            }
             _ => None,
         }
     }

@@ -67,8 +67,8 @@ impl AddressCounter {
     }
 }
 
-/// The hop limit of an inner packet whose device may be behind a NAT. Any other inner packet has 64,
-/// and no gateway decrements it.
+/// The hop limit of an inner packet whose device may be behind a NAT, or whose outside sender uses the anycast
+/// address. Any other inner packet has 64, and no gateway decrements it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum NatMark {
@@ -76,6 +76,8 @@ pub enum NatMark {
     Steered = 63,
     /// The device sends to the anycast address, from which every gateway answers it.
     Anycast = 62,
+    /// The sender has no NAT, but routers choose its gateway.
+    AnycastWithoutNat = 61,
 }
 
 impl NatMark {
@@ -100,7 +102,7 @@ impl NatMark {
         } else {
             IPV6_HOP_LIMIT
         };
-        [Self::Steered, Self::Anycast]
+        [Self::Steered, Self::Anycast, Self::AnycastWithoutNat]
             .into_iter()
             .find(|&mark| mark as u8 == packet[position])
     }
@@ -156,7 +158,11 @@ mod tests {
             assert_eq!(read_counter(&packet), AddressCounter::INITIAL);
             for counter in [1, 0xffff, 0x1234, 0].map(AddressCounter) {
                 counter.write_to_packet(&mut packet, address.is_ipv4());
-                for mark in [NatMark::Steered, NatMark::Anycast] {
+                for mark in [
+                    NatMark::Steered,
+                    NatMark::Anycast,
+                    NatMark::AnycastWithoutNat,
+                ] {
                     mark.write_to_packet(&mut packet, address.is_ipv4());
                     assert_eq!(
                         NatMark::read_from_packet(&packet, address.is_ipv4()),

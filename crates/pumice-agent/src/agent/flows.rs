@@ -111,6 +111,7 @@ impl Agent {
             self.schedule_flow(id.index);
             self.flows.remove(id.index);
             self.detours.remove(&id.index);
+            self.return_routes.remove(&id.index);
             if host_index != LOCAL_HOST {
                 let mut host = self.hosts.remove(host_index as usize);
                 self.host_timers

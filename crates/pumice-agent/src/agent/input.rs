@@ -336,14 +336,16 @@ impl Agent {
             sampler.handle_received_payload(arrival.now, index, flow.session_id);
         }
         counts.received_reset_count += u64::from(segment.header.flags.contains(TcpFlags::RST));
-        if !flow.is_opener {
+        if !flow.is_opener || self.endpoint_id.is_inside() {
             let mark = NatMark::read_from_packet(
                 segment.packet.as_bytes(),
                 flow.tuple.source.ip.is_ipv4(),
             );
             flow.return_path = match mark.filter(|_| self.plain.get(index).is_none()) {
-                Some(mark) => ReturnPath::from_gateway(arrival.key, mark),
-                None => ReturnPath::Fixed,
+                Some(mark) if !flow.is_opener || mark == NatMark::AnycastWithoutNat => {
+                    ReturnPath::from_gateway(arrival.key, mark)
+                }
+                _ => ReturnPath::Fixed,
             };
         }
         let observation = flow.handle_received(arrival.now, &segment.header, payload.len());

@@ -188,8 +188,13 @@ impl Agent {
             None => link.allocate_packet(target, length),
         };
         packet.write(bytes);
-        if may_have_nat {
-            let mark = (self.config.anycast).map_or(NatMark::Steered, |_| NatMark::Anycast);
+        let mark = match (may_have_nat, self.config.anycast) {
+            (true, None) => Some(NatMark::Steered),
+            (true, Some(_)) => Some(NatMark::Anycast),
+            (false, Some(_)) if !self.endpoint_id.is_inside() => Some(NatMark::AnycastWithoutNat),
+            (false, _) => None,
+        };
+        if let Some(mark) = mark {
             mark.write_to_packet(bytes, flow.tuple.source.ip.is_ipv4());
         }
         if flow.address_counter != AddressCounter::INITIAL {

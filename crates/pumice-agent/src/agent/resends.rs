@@ -11,8 +11,8 @@ use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
 use crate::discovery::GatewayKey;
 use crate::failover::{
-    BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, Silence, TimeoutAction,
-    WaitReason,
+    BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, ReturnRoute, Silence,
+    TimeoutAction, WaitReason,
 };
 use crate::host::LOCAL_HOST;
 
@@ -177,6 +177,12 @@ impl Agent {
     pub(super) fn move_after_loss(&mut self, now: Instant, index: u32) {
         if let Some(plain) = self.plain.get_mut(index) {
             (plain.return_route).record_loss(now, self.flows[index].gateway);
+        } else if let flow = &self.flows[index]
+            && flow.return_path.get_anycast_gateway() == Some(flow.gateway)
+        {
+            let route = (self.return_routes.entry(index)).or_insert(ReturnRoute::UNKNOWN);
+            route.record_arrival(flow.gateway);
+            route.record_loss(now, flow.gateway);
         }
         self.move_flow(index);
     }

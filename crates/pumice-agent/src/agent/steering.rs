@@ -252,8 +252,8 @@ impl Agent {
         }
     }
 
-    /// Moves a plain flow whose ACKs are lost. Returns whether the flow at `index` is a plain one that
-    /// keeps its gateway, because the one of `arrival` has recently lost its segments.
+    /// Moves a flow whose ACKs are lost and whose peer cannot choose a gateway. Returns whether the flow at
+    /// `index` keeps its gateway, because the one of `arrival` has recently lost its segments.
     #[inline]
     fn update_return_route(
         &mut self,
@@ -261,29 +261,38 @@ impl Agent {
         index: u32,
         observation: Observation,
     ) -> bool {
-        let Some(plain) = (self.plain.get_mut(index)).filter(|_| self.config.anycast.is_none())
-        else {
-            return false;
+        let min_count = match self.plain.get(index) {
+            _ if self.config.anycast.is_some() => return false,
+            Some(_) => MIN_PLAIN_LOST_ANSWER_COUNT,
+            None if (self.flows[index].return_path.get_anycast_gateway()).is_some() => {
+                MIN_LOST_ANSWER_COUNT
+            }
+            None => return false,
         };
-        plain.return_route.record_arrival(arrival.key);
+        let is_avoided = |agent: &mut Self| {
+            let plain_route = (agent.plain.get_mut(index)).map(|plain| &mut plain.return_route);
+            (plain_route.or_else(|| agent.return_routes.get_mut(&index))).is_some_and(|route| {
+                route.record_arrival(arrival.key);
+                route.is_arrival_avoided(arrival.now)
+            })
+        };
+        let was_avoided = is_avoided(self);
         let flow = &self.flows[index];
         // The resend timer moves a flow that awaits an answer itself.
         if observation.has_content
             && observation.is_duplicate
             && observation.idle_time >= DUPLICATE_BURST_GAP
-            && flow.sequences.duplicate_count >= MIN_PLAIN_LOST_ANSWER_COUNT
+            && flow.sequences.duplicate_count >= min_count
             && flow.resend_timer.timeout_count == 0
-            && (flow.gateway == arrival.key || plain.return_route.is_arrival_avoided(arrival.now))
+            && (flow.gateway == arrival.key || was_avoided)
         {
             self.move_after_loss(arrival.now, index);
         }
         let flow = &self.flows[index];
-        (self.plain.get(index))
-            .is_some_and(|plain| plain.return_route.is_arrival_avoided(arrival.now))
-            && flow.gateway != arrival.key
-            && self.hosts[flow.host_index as usize]
-                .gateways
-                .is_usable(flow.gateway)
+        let (gateway, host_index) = (flow.gateway, flow.host_index);
+        gateway != arrival.key
+            && is_avoided(self)
+            && self.hosts[host_index as usize].gateways.is_usable(gateway)
     }
 
     fn select_reply_gateway(

@@ -1,4 +1,4 @@
-//! Whether a plain flow may answer through the gateway that routers have chosen for its peer.
+//! Whether a flow may answer through the gateway that routers have chosen for its plain or anycast peer.
 //!
 //! That gateway may receive from the peer and be unable to send to it. The peer cannot move, and
 //! any gateway forwards the other direction.

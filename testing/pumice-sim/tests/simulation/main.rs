@@ -2,6 +2,7 @@
 
 mod anycast_paths;
 mod anycast_resends;
+mod anycast_return_routes;
 mod attached_backup;
 mod bundling;
 mod changed_restart;
