@@ -23,6 +23,8 @@ pub(super) const FILE_DURATION: Duration = Duration::from_secs(3600);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A worker that waits for 2 s discards its turn, so with such writes in every turn it would forward nothing.
 const MAX_WRITE_DURATION: Duration = Duration::from_millis(1750);
+/// Writes stay in the background for this long after a slow one, since a disk's stalls often recur.
+const SLOW_PERIOD: Duration = Duration::from_secs(60);
 /// A background write that lasts this long blocks the log, which bounds the buffer.
 const BACKGROUND_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -40,8 +42,10 @@ pub(crate) struct FlowLogWriter {
     migration_gap: Option<MigrationGap>,
     /// Present while the log is blocked.
     retry_time: Option<Instant>,
-    /// Whether the latest write took [`MAX_WRITE_DURATION`]. The next one then runs in the background.
+    /// Whether a recent write took [`MAX_WRITE_DURATION`]. The next one then runs in the background.
     is_slow: bool,
+    /// [`SLOW_PERIOD`] after the latest such write.
+    slow_until: Instant,
     /// Whether the process is about to exit, which would lose the records of a background write.
     is_stopping: bool,
     background_write: Option<BackgroundWrite>,
@@ -96,6 +100,7 @@ impl FlowLogWriter {
             migration_gap: None,
             retry_time: None,
             is_slow: false,
+            slow_until: Instant::ZERO,
             is_stopping: false,
             background_write: None,
             record_count: 0,
@@ -257,7 +262,12 @@ impl FlowLogWriter {
         (result, duration): (io::Result<OpenFile>, Duration),
         length: usize,
     ) {
-        let was_slow = std::mem::replace(&mut self.is_slow, duration >= MAX_WRITE_DURATION);
+        if duration >= MAX_WRITE_DURATION {
+            self.slow_until = now + SLOW_PERIOD;
+        } else if self.is_stopping {
+            self.slow_until = Instant::ZERO;
+        }
+        let was_slow = std::mem::replace(&mut self.is_slow, now < self.slow_until);
         match result {
             Ok(file) => self.file = Some(file),
             Err(error) => return self.block_log(worker, now, &error),
@@ -519,6 +529,27 @@ mod tests {
         }
         let path = &writer.file.as_ref().unwrap().path;
         assert_eq!(std::fs::read(path).unwrap(), b"1\n2\n3\n");
+    }
+
+    /// A write that starts before its turn's `now` is a fast one.
+    #[test]
+    fn one_fast_write_does_not_end_background_writes() {
+        let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
+        let (mut writer, mut worker) = create_writer(directory.path(), now);
+        let late_time = now + Duration::from_secs(600);
+        std::thread::sleep(MAX_WRITE_DURATION);
+        writer.buffer.extend(b"1\n");
+        assert!(writer.write_events(&mut worker, now));
+        for time in [now + SLOW_PERIOD - RETRY_INTERVAL, late_time] {
+            writer.buffer.extend(b"2\n");
+            assert!(writer.write_events(&mut worker, time));
+            assert!(writer.background_write.is_some());
+            while writer.get_deadline().is_some() {
+                std::thread::sleep(BACKGROUND_POLL_INTERVAL);
+                assert!(writer.write_events(&mut worker, time));
+            }
+        }
+        assert_eq!(worker.get_flow_log_mode(), FlowLogMode::Enabled);
     }
 
     #[test]
