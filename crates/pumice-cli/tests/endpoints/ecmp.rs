@@ -426,3 +426,39 @@ fn announcer_withdraws_the_address_at_each_signal_that_stops_it() {
         );
     }
 }
+
+#[test]
+fn announcer_presents_the_admin_token_at_a_tcp_address() {
+    use std::io::{BufRead, BufReader, Write};
+
+    if !pumice_testbed::check_requirements(&["curl"]) {
+        return;
+    }
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, token_file) = (
+        listener.local_addr().unwrap(),
+        tempfile::NamedTempFile::new().unwrap(),
+    );
+    std::fs::write(&token_file, "0123456789abcdef\r\n").unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let lines = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            if lines.contains(&"Authorization: Bearer 0123456789abcdef".into()) {
+                let _ = stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n");
+            }
+        }
+    });
+    // The shell replaces `birdc`, and exits after the first round.
+    let script = format!(
+        r#"birdc() {{ echo "$3 $4" >&2; }}
+        sleep() {{ exit; }}
+        set -- http://{address} unused.ctl {}
+        . {EXAMPLE_DIRECTORY}/announce-when-ready"#,
+        token_file.path().display()
+    );
+    pumice_testbed::wait_until("the address is announced", || {
+        let output = Command::new("sh").args(["-c", &script]).output().unwrap();
+        output.stderr.starts_with(b"enable anycast\n")
+    });
+}
