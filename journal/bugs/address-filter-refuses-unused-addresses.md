@@ -1,11 +1,15 @@
 # An address that never had a flow cannot be removed
 
-**Open. Found by** an independent model tester. One backend had a plain flow on each of 40 addresses of a service, and reloads removed 10 other addresses one by one. One was refused, in each of two runs. Beside 80 used addresses 8 were, and beside 2 or 20 none. The previous release refused none, but [stalled the flows of a used address](removed-service-stalls-plain-flows.md), which is worse.
+**Found by** an independent model tester. One backend had a plain flow on each of 40 addresses of a service, and reloads removed 10 other addresses one by one. One was refused, in each of two runs. Beside 80 used addresses 8 were, and beside 2 or 20 none. The previous release refused none, but [stalled the flows of a used address](removed-service-stalls-plain-flows.md), which is worse.
 
 **Cause.** The heartbeat's Bloom filter has 128 bits and sets four for each address. Its hash is fixed, so a false positive lasts until other addresses lose their flows.
 
-**Not attempted.** A trailing list of address hashes would fix it. It must fit the datagram: with 16 services and 32 thresholds a heartbeat had 1,128 of the 1,232 bytes that the smallest `path_mtu` allows.
+A false positive also kept a removed or renamed address at a start, undid an accepted reload, or withheld the RST of a lost flow while gateways had different plans.
 
-Meanwhile `access = "inside"` closes such an address to outside clients.
+**Fix.** With two or more addresses, the heartbeat ends with a second filter of one 64-bit word for each, as far as the smallest datagram has room, and eight bits an address. Every decision needs a match in both. By the usual formula, false positives are then 4 in 100 million up to about 120 addresses, and 2% at 1,000. A list of 32-bit hashes would end at 250.
 
-**Test.** `known_issue_unused_address_can_be_removed_beside_many_used_ones`.
+**Cost.** Eight bytes an address in each heartbeat, up to a datagram of 1,232 bytes.
+
+**What remains.** Beside many hundreds of used addresses of one backend, false positives return. With 16 services and 32 thresholds there is room for only about ten words. `access = "inside"` closes such an address to outside clients.
+
+**Tests.** `unused_address_can_be_removed_beside_many_used_ones`, `heartbeat_with_full_lists_fits_the_smallest_path_mtu` and `known_issue_unused_address_can_be_removed_beside_a_thousand_used_ones`.

@@ -351,6 +351,7 @@ impl Controller {
             self.check_leases(now);
             self.update_visibility(now, interval);
             self.restore_used_addresses(now);
+            self.omit_capturing_prefixes(now);
             self.update_plain_snapshot(now);
             self.update_relay_groups(now);
             self.check_silent_sockets();

@@ -10,7 +10,7 @@ mod holder_index;
 mod lookups;
 mod miss_queue;
 
-use pumice_wire::{AddressFilter, InnerAddress, ServiceId};
+use pumice_wire::{InnerAddress, PlainAddresses, ServiceId};
 
 pub(crate) use accepted_draws::AcceptedDraws;
 pub(crate) use census::{CONTACT_PERIOD_COUNT, Census, CensusMember};
@@ -28,7 +28,7 @@ pub(crate) struct PlainSnapshot {
     pub holders: HolderIndex,
     pub conflicts: EgressConflicts,
     /// Each backend's services and addresses, if a peer may have given an address another name.
-    pub backend_addresses: Vec<(Vec<ServiceId>, AddressFilter)>,
+    pub backend_addresses: Vec<(Vec<ServiceId>, PlainAddresses)>,
 }
 
 impl PlainSnapshot {

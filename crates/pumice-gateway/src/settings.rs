@@ -160,6 +160,10 @@ pub enum SettingsError {
         "{0} is the underlay address of endpoint {1}, which a gateway with `[plain]` would no longer reach; use an address that no host has"
     )]
     CapturedEndpoint(IpAddr, EndpointId),
+    #[error(
+        "a removed or renamed service address or egress rule may have plain flows at an endpoint that this gateway does not hear; reload once it hears the endpoints and peers that the others do"
+    )]
+    PartialDirectory,
     #[error("cannot allocate 13 bytes for each of {0} flows, as `[plain]` needs at the start")]
     HolderTableTooLarge(usize),
     #[error("no gateway counts outbound connections; use `connections_per_source`")]

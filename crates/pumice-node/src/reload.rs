@@ -196,6 +196,7 @@ fn replace_settings(
         | SettingsError::CapturedEndpoint(..)
         | SettingsError::ChangedRoute(_)
         | SettingsError::MovedService(_)
+        | SettingsError::PartialDirectory
         | SettingsError::RemovedService(_)
         | SettingsError::RenamedService(..) => convert_settings_error(path, error),
         _ => create_key_error(error.to_string()),

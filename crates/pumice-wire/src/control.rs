@@ -17,6 +17,8 @@ use crate::{
 pub const MAX_SERVICES: usize = 16;
 /// The most sealing keys that a heartbeat reports. A rotation needs two.
 pub const MAX_KEY_USAGES: usize = 8;
+/// The most [`PlanUsageSuffix::filter_words`].
+pub const MAX_FILTER_WORDS: usize = 128;
 /// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
 /// replayed from a spoofed address is not amplified.
 pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 124;
@@ -187,7 +189,7 @@ wire_struct! {
 
 wire_struct! {
     /// The last fields of a [`Heartbeat`]. In each, 0 means that the sender does not report it.
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
     pub struct HeartbeatSuffix {
         /// Equal for two processes only if the later one has bound the earlier one's socket address on
         /// the same host, which proves that the earlier one has ended.
@@ -201,7 +203,7 @@ wire_struct! {
 
 wire_struct! {
     /// The last fields of a [`HeartbeatSuffix`].
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
     pub struct HeartbeatExtension {
         /// The highest `leased_count` in the answers that `answering_gateway_count` counts.
         pub max_leased_count: u32,
@@ -215,16 +217,27 @@ pub const EMPTY_PLAN_DIGEST: u64 = 1;
 
 wire_struct! {
     /// The last fields of a [`HeartbeatExtension`].
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
     pub struct PlanUsage {
         /// The service addresses of the sender's inbound plain flows, and with port 0 the public addresses
         /// of its outbound ones.
         pub plain_addresses: AddressFilter,
         /// That of the sender's [`PlanBackup`](crate::Frame::PlanBackup), or [`EMPTY_PLAN_DIGEST`].
         pub plan_digest: Suffix<u64>,
+        /// It needs a `plan_digest` that is not 0.
+        pub suffix: Suffix<PlanUsageSuffix>,
+    }
+}
+
+wire_struct! {
+    /// The last fields of a [`PlanUsage`].
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
+    pub struct PlanUsageSuffix {
         /// The `uptime_millis` before which no successor can have started unnoticed. It is 0 unless the
-        /// gateways' clocks show that the sender has never been suspended. It needs a `plan_digest` that is not 0.
-        pub uncontested_millis: Suffix<u64>,
+        /// gateways' clocks show that the sender has never been suspended.
+        pub uncontested_millis: u64,
+        /// A second Bloom filter of the addresses of `plain_addresses`, which grows with their number.
+        pub filter_words: Suffix<ArrayVec<u64, MAX_FILTER_WORDS>>,
     }
 }
 

@@ -24,6 +24,8 @@ mod key_report;
 mod outbox;
 mod packet;
 mod plain;
+#[cfg(feature = "std")]
+mod plain_addresses;
 mod seal;
 mod segment;
 mod tcp_options;
@@ -40,9 +42,9 @@ pub use backup::{
 pub use control::{
     AddressFilter, Claims, DirectoryEntry, EMPTY_PLAN_DIGEST, EndpointHint, GatewayInfo,
     GatewayState, Heartbeat, HeartbeatAck, HeartbeatAckSuffix, HeartbeatExtension, HeartbeatSuffix,
-    KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES,
-    MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, PlanUsage, Precedence, ResponseTimes, ServiceOffer,
-    Verdict, compute_max_drift_millis, is_heartbeat_datagram,
+    KeyUsage, LeaseNonce, MAX_FILTER_WORDS, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH,
+    MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, PlanUsage, PlanUsageSuffix, Precedence,
+    ResponseTimes, ServiceOffer, Verdict, compute_max_drift_millis, is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,
@@ -79,6 +81,8 @@ pub use plain::{
     MAX_THRESHOLDS, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, PlainOffer, SegmentSummary, SequenceTag,
     Threshold, compute_draw, get_max_plain_packet_length, hash_tuple, mix_bits,
 };
+#[cfg(feature = "std")]
+pub use plain_addresses::PlainAddresses;
 pub use seal::{SEAL_OVERHEAD, SealError, SealingKey};
 pub use segment::{
     MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,

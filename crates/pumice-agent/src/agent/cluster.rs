@@ -218,16 +218,19 @@ impl Agent {
             }
         }
         let plan_usage = pumice_wire::PlanUsage {
-            plain_addresses: self.plain.build_address_filter(),
+            plain_addresses: Default::default(),
             plan_digest: Suffix(
                 (self.plan_backup.as_ref())
                     .map_or(pumice_wire::EMPTY_PLAN_DIGEST, |(digest, _)| {
                         (*digest).max(1)
                     }),
             ),
-            uncontested_millis: Suffix(registration.get_uncontested_millis()),
+            suffix: Suffix(pumice_wire::PlanUsageSuffix {
+                uncontested_millis: registration.get_uncontested_millis(),
+                ..Default::default()
+            }),
         };
-        let heartbeat = Heartbeat {
+        let mut heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
             offers,
@@ -243,6 +246,7 @@ impl Agent {
             }),
             ..registration.build_heartbeat(now)
         };
+        heartbeat.set_plain_addresses(self.plain.iter_addresses());
         let horizon = self.hosts[LOCAL_HOST as usize].get_horizon();
         registration.send_heartbeats(
             now,

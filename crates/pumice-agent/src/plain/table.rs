@@ -8,8 +8,8 @@ use arrayvec::ArrayVec;
 use hashbrown::HashTable;
 use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::{
-    AddressFilter, InnerAddress, Instant, LinkToken, MacKey, PlainOffer, SessionId, SourceQuota,
-    Tuple, hash_tuple, mix_bits,
+    InnerAddress, Instant, LinkToken, MacKey, PlainOffer, SessionId, SourceQuota, Tuple,
+    hash_tuple, mix_bits,
 };
 
 use super::cookies::MAX_COOKIE_AGE;
@@ -145,8 +145,8 @@ impl PlainTable {
     }
 
     /// The service and public addresses of the flows.
-    pub fn build_address_filter(&self) -> AddressFilter {
-        AddressFilter::from_addresses(self.address_counts.keys().copied())
+    pub fn iter_addresses(&self) -> impl ExactSizeIterator<Item = InnerAddress> + Clone {
+        self.address_counts.keys().copied()
     }
 
     pub fn finish_handshake(&mut self, index: u32) {

@@ -8,7 +8,7 @@ use pumice::EndpointConfig;
 use pumice_check::Scenario;
 use pumice_config::{ConfigError, CredentialFile};
 use pumice_gateway::{ClusterKeyReports, Secret};
-use pumice_node::admin::ClusterStatus;
+use pumice_node::admin::{ClusterStatus, Problem, ProblemKind};
 use pumice_node::config::{AdminAddress, NodeConfig, SharedSettings};
 use pumice_node::keys::load_keys;
 use pumice_wire::MAX_REPORTED_KEYS;
@@ -127,6 +127,11 @@ fn compare_with_cluster(path: &Path, address: Option<AdminAddress>) -> anyhow::R
             "{} differs from {}; see `pumice status`",
             entry.info.data_address, cluster.reporter
         ));
+    }
+    // `/settings` has the values of the gateway's file, which are then not all in force.
+    let is_unapplied = |problem: &&Problem| problem.kind == ProblemKind::SettingsNotApplied;
+    for problem in cluster.problems.iter().filter(is_unapplied) {
+        lines.push(format!("{}: {}", problem.subject, problem.detail));
     }
     let mut stdout = std::io::stdout();
     let verb = if lines.is_empty() {

@@ -46,6 +46,41 @@ fn gateway_restores_the_routes_of_its_device_and_is_unready_without_forwarding()
     }
 }
 
+/// All gateways' hosts usually have the same settings, so routers must keep a route to them.
+#[test]
+fn gateway_with_a_host_failure_remains_the_last_resort() {
+    let Some(site) = Site::start(&["curl"]) else {
+        return;
+    };
+    let _backend = site.add_echo_backend(1, HostKind::Proxy);
+    let host = &site.gateway_hosts[0];
+    host.set_sysctl("net/ipv6/conf/all/disable_ipv6", "1");
+    let output = pumice_testbed::wait_for_value("/ready reports the failure", || {
+        let command_line = "curl --silent --include --unix-socket 0.sock http://localhost/ready";
+        Some(site.start_program(host, command_line).wait_for_success())
+            .filter(|output| output.contains("plain peers cannot be served"))
+    });
+    assert!(output.contains("pumice-last-resort: true"), "{output}");
+}
+
+#[test]
+fn reload_adds_no_ipv6_service_to_a_device_without_ipv6() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    site.start_edited_gateway(2, |config| {
+        let is_ipv4 = |line: &&str| !line.contains("{ ") || !line.contains("2001:db8");
+        Vec::from_iter(config.lines().filter(is_ipv4)).join("\n")
+    });
+    site.gateway_hosts[2].set_sysctl("net/ipv6/conf/pumice-plain/disable_ipv6", "1");
+    let services = "services = [{ name = 'web', address = '[2001:db8:2::1]:80' },";
+    let (is_reloaded, output) = site.reload_gateway(2, "services = [", services);
+    assert!(
+        !is_reloaded && output.contains("disable_ipv6=0"),
+        "{output}"
+    );
+}
+
 #[test]
 fn gateway_is_unready_while_its_host_lacks_the_anycast_address() {
     let Some(mut site) = Site::start(&["curl"]) else {
@@ -192,4 +227,32 @@ fn new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
         "{routes}"
     );
     assert_eq!(list_routing("rule").matches("iif pumice-plain").count(), 2);
+}
+
+#[test]
+fn start_routes_no_service_at_a_backends_underlay_address_and_config_check_reports_it() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let _backend = site.add_echo_backend(1, HostKind::Proxy);
+    let connections = [site.connect(SERVICES[0])];
+    site.start_edited_gateway(2, |config| {
+        config.replace(
+            "services = [",
+            "services = [{ name = 'db', address = '10.9.21.2:5432' },",
+        )
+    });
+    wait_until("`config check` reports the unapplied service", || {
+        let command_line = format!("{PROGRAM} config check --config 2.toml --cluster");
+        let mut process = site.start_program(&site.router, &command_line);
+        !process.wait_for_exit().success()
+            && process
+                .read_output()
+                .contains("10.9.21.2 is the underlay address")
+    });
+    wait_until("the gateway has a route to the backend", || {
+        (site.gateway_hosts[2].run("ip route get 10.9.21.2")).contains("eth0")
+    });
+    site.route_through(&[2]);
+    assert_echoes(&connections);
 }

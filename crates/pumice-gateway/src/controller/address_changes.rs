@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use ipnet::IpNet;
-use pumice_wire::{AddressFilter, EndpointId, Instant, ServiceId, ServiceOffer};
+use pumice_wire::{EndpointId, Instant, PlainAddresses, ServiceId, ServiceOffer};
 
 use super::Controller;
 use super::registry::Entry;
@@ -21,7 +21,7 @@ use crate::prefix_map::PrefixMap;
 use crate::{Access, EgressError, EgressRule, OutsideRoute, Service, Settings, SettingsError};
 
 /// For each service that may have plain flows, their backends and those backends' service addresses.
-pub(super) struct PlainHolders(BTreeMap<ServiceId, Vec<(EndpointId, AddressFilter)>>);
+pub(super) struct PlainHolders(BTreeMap<ServiceId, Vec<(EndpointId, PlainAddresses)>>);
 
 impl PlainHolders {
     /// Whether a backend that reports its addresses has that of `service`.
@@ -33,7 +33,7 @@ impl PlainHolders {
     /// A backend that may hold plain flows of the address of `service`.
     pub fn find_holder(&self, service: &Service) -> Option<EndpointId> {
         (self.0.get(&service.service_id)?.iter())
-            .find_map(|&(id, filter)| filter.may_contain(service.address).then_some(id))
+            .find_map(|(id, filter)| filter.may_contain(service.address).then_some(*id))
     }
 }
 
@@ -46,6 +46,14 @@ impl Controller {
     /// How long to wait before [`Self::replace_settings`] with `settings`, so that the backends have
     /// reported the flows that exist now.
     pub fn get_reload_delay(&self, settings: &Settings) -> Duration {
+        match self.has_removed_plain_address(settings) {
+            true => self.heartbeat_period * 5 / 4,
+            false => Duration::ZERO,
+        }
+    }
+
+    /// Whether `settings` removes or renames a service address or egress rule that plain flows can have.
+    fn has_removed_plain_address(&self, settings: &Settings) -> bool {
         let ids = HashMap::<_, _>::from_iter(
             (settings.services.iter()).map(|service| (service.address, service.service_id)),
         );
@@ -53,10 +61,7 @@ impl Controller {
             .any(|old| ids.get(&old.address) != Some(&old.service_id))
             || (self.policy.settings.egress_rules.iter())
                 .any(|old| old.is_absent_from(&settings.egress_rules));
-        match is_changed && self.config.holder_timeout.is_some() {
-            true => self.heartbeat_period * 5 / 4,
-            false => Duration::ZERO,
-        }
+        is_changed && self.config.holder_timeout.is_some()
     }
 
     pub(super) fn check_address_changes(
@@ -66,7 +71,7 @@ impl Controller {
     ) -> Result<(), SettingsError> {
         check_egress_change(&self.policy.settings, &policy.settings)?;
         check_route_change(&self.policy.settings, &policy.settings)?;
-        self.check_underlay_addresses(now, policy)?;
+        self.check_underlay_addresses(now, &self.policy.settings, policy)?;
         let holders = self.find_plain_holders(now, policy);
         for old in &self.policy.settings.services {
             let new_id = policy.find_service(old.address).map(|new| new.service_id);
@@ -83,6 +88,13 @@ impl Controller {
                 });
             }
         }
+        // A gateway that hears nobody may be a new cluster's first, and has no evidence of other endpoints.
+        if self.visibility.has_partial_directory
+            && !self.is_cut_off(now)
+            && self.has_removed_plain_address(&policy.settings)
+        {
+            return Err(SettingsError::PartialDirectory);
+        }
         (self.policy.settings.egress_rules.iter())
             .filter(|old| old.is_absent_from(&policy.settings.egress_rules))
             .find(|old| self.may_have_egress_flows(now, policy, old))
@@ -92,27 +104,28 @@ impl Controller {
     }
 
     /// The gateway's host routes each plain prefix to itself, and would no longer reach an endpoint in a new one.
-    fn check_underlay_addresses(&self, now: Instant, policy: &Policy) -> Result<(), SettingsError> {
-        let old_prefixes = HashSet::<_>::from_iter(self.policy.settings.iter_plain_prefixes());
+    pub(super) fn check_underlay_addresses(
+        &self,
+        now: Instant,
+        old: &Settings,
+        policy: &Policy,
+    ) -> Result<(), SettingsError> {
+        let old_prefixes = HashSet::<_>::from_iter(old.iter_plain_prefixes());
         let added_prefixes: PrefixMap<()> = (policy.settings.iter_plain_prefixes())
             .filter(|prefix| self.config.holder_timeout.is_some() && !old_prefixes.contains(prefix))
             .map(|prefix| (prefix, ()))
             .collect();
-        (self
-            .iter_possible_holders(now, policy)
-            .map(|entry| &entry.endpoint))
-        .filter(|endpoint| !endpoint.is_departed)
-        .find(|endpoint| {
-            added_prefixes
-                .find_longest_match(endpoint.address.ip())
-                .is_some()
-        })
-        .map_or(Ok(()), |endpoint| {
-            Err(SettingsError::CapturedEndpoint(
-                endpoint.address.ip(),
-                endpoint.get_id(),
-            ))
-        })
+        let hinted_addresses = (self.start_check.hinted_addresses.iter())
+            .filter(|(id, _)| !self.registry.entries.contains_key(*id))
+            .map(|(&id, &ip)| (id, ip));
+        (self.iter_possible_holders(now, policy))
+            .filter(|entry| !entry.endpoint.is_departed)
+            .map(|entry| (entry.endpoint.get_id(), entry.endpoint.address.ip()))
+            .chain(hinted_addresses)
+            .find(|&(_, ip)| added_prefixes.find_longest_match(ip).is_some())
+            .map_or(Ok(()), |(id, ip)| {
+                Err(SettingsError::CapturedEndpoint(ip, id))
+            })
     }
 
     /// The endpoints that may still run, and that `policy` has not revoked.
@@ -136,7 +149,7 @@ impl Controller {
         rule: &EgressRule,
     ) -> bool {
         self.iter_possible_holders(now, policy).any(|entry| {
-            let (report, filter) = (&entry.report, entry.report.plain_addresses);
+            let (report, filter) = (&entry.report, &entry.report.plain_addresses);
             rule.may_be_used(&entry.endpoint.credential.claims, filter)
                 && (filter.is_known()
                     || !rule.is_draining && has_unoffered_flows(report.flow_count, &report.offers))
@@ -148,7 +161,10 @@ impl Controller {
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for entry in self.iter_possible_holders(now, policy) {
             for service_id in iter_plain_services(entry) {
-                let holder = (entry.endpoint.get_id(), entry.report.plain_addresses);
+                let holder = (
+                    entry.endpoint.get_id(),
+                    entry.report.plain_addresses.clone(),
+                );
                 holders.entry(service_id).or_default().push(holder);
             }
         }

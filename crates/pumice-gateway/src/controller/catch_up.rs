@@ -340,6 +340,7 @@ impl Controller {
         if self.policy.is_credential_revoked(&credential) {
             self.record_revoked_host(endpoint_id, hint.incarnation);
         }
+        (self.start_check.hinted_addresses).insert(endpoint_id, hint.address.ip());
         let receiver = Receiver {
             address: hint.address,
             signer: create_signer(&credential, hint.incarnation),

@@ -90,6 +90,7 @@ impl Controller {
         {
             precedence.rank.get_or_insert(heartbeat.counter);
         }
+        let plan_usage = &heartbeat.suffix.0.extension.0.plan_usage.0;
         let mut claimant = Claimant {
             heartbeat: &heartbeat,
             credential: &credential,
@@ -107,10 +108,8 @@ impl Controller {
                 socket_identity: heartbeat.suffix.0.socket_identity,
                 answering_gateway_count: heartbeat.suffix.0.answering_gateway_count,
                 max_leased_count: heartbeat.suffix.0.extension.0.max_leased_count,
-                plain_addresses: heartbeat.suffix.0.extension.0.plan_usage.0.plain_addresses,
-                uncontested_millis: (heartbeat.suffix.0.extension.0.plan_usage.0)
-                    .uncontested_millis
-                    .0,
+                plain_addresses: pumice_wire::PlainAddresses::from_usage(plan_usage),
+                uncontested_millis: plan_usage.suffix.0.uncontested_millis,
                 cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
                 offers: heartbeat.offers.to_vec(),

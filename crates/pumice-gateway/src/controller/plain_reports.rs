@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{AddressFilter, Frame, Instant, ServiceId};
+use pumice_wire::{Frame, Instant, PlainAddresses, ServiceId};
 
 use super::Controller;
 use super::peers::Peers;
@@ -39,7 +39,7 @@ impl Controller {
     }
 
     /// The services and addresses of each backend's plain flows, if some may be of another plan.
-    fn list_backend_addresses(&self, now: Instant) -> Vec<(Vec<ServiceId>, AddressFilter)> {
+    fn list_backend_addresses(&self, now: Instant) -> Vec<(Vec<ServiceId>, PlainAddresses)> {
         let holder_timeout = self.config.holder_timeout;
         if !holder_timeout.is_some_and(|timeout| self.start_check.has_other_plan(now, timeout)) {
             return Vec::new();
@@ -53,7 +53,7 @@ impl Controller {
                     .thresholds
                     .iter()
                     .map(|threshold| threshold.service_id);
-                (ids.collect(), report.plain_addresses)
+                (ids.collect(), report.plain_addresses.clone())
             })
             .collect()
     }

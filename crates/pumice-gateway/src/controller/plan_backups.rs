@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    AddressFilter, Claims, EMPTY_PLAN_DIGEST, EndpointId, Frame, GatewayState, Heartbeat, Instant,
+    Claims, EMPTY_PLAN_DIGEST, EndpointId, Frame, GatewayState, Heartbeat, Instant, PlainAddresses,
     Route,
 };
 
@@ -46,7 +46,7 @@ impl FormerPlan {
 pub(super) struct PlanBackups {
     /// The endpoints that were heard during the start check. While its backup is awaited, each has its plain
     /// addresses, and whether it may have flows to routed addresses.
-    requests: BTreeMap<EndpointId, Option<(AddressFilter, bool)>>,
+    requests: BTreeMap<EndpointId, Option<(PlainAddresses, bool)>>,
     /// The encodings of the plans that have been compared.
     compared_plans: BTreeSet<Vec<u8>>,
     /// Those that the settings would have broken.
@@ -72,7 +72,7 @@ impl Controller {
         heartbeat: &Heartbeat,
         is_accepted: bool,
     ) {
-        let usage = heartbeat.suffix.0.extension.0.plan_usage.0;
+        let usage = &heartbeat.suffix.0.extension.0.plan_usage.0;
         let (stored_digest, digest) = (usage.plan_digest.0, self.start_check.get_digest());
         let is_empty = stored_digest == EMPTY_PLAN_DIGEST;
         let is_different = stored_digest != 0 && stored_digest != digest;
@@ -83,7 +83,7 @@ impl Controller {
                 let may_be_routed = !heartbeat.key_usages.is_empty()
                     && has_unoffered_flows(heartbeat.flow_count, &heartbeat.offers);
                 (is_different && !is_empty && heartbeat.flow_count > 0)
-                    .then_some((usage.plain_addresses, may_be_routed))
+                    .then(|| (PlainAddresses::from_usage(usage), may_be_routed))
             });
             // A successor of the endpoint has no backup.
             flows.take_if(|_| is_empty);
@@ -177,7 +177,7 @@ impl Controller {
             decode_plan(&mut backup, &Settings::new(policy.settings.keys.clone()))?;
         (settings.services)
             .retain(|old| filter.may_contain(old.address) && !policy.has_service(old));
-        (settings.egress_rules).retain(|old| old.may_be_used(claims, filter));
+        (settings.egress_rules).retain(|old| old.may_be_used(claims, &filter));
         let has_routes = !backup.is_empty() && (may_be_routed || !settings.egress_rules.is_empty());
         if has_routes {
             let (plan, _) = decode_plan(&mut backup, &settings)?;

@@ -42,7 +42,7 @@ pub(super) struct Report {
     pub socket_identity: u64,
     pub answering_gateway_count: u8,
     pub max_leased_count: u32,
-    pub plain_addresses: pumice_wire::AddressFilter,
+    pub plain_addresses: pumice_wire::PlainAddresses,
     /// The uptime before which it had no successor, or 0 if its uptime is unreliable.
     pub uncontested_millis: u64,
     pub cluster_keys: Option<KeySummary>,

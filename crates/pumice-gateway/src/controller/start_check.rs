@@ -4,10 +4,10 @@
 //! through a rolling restart. Only a reload then applies the gateway's own.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use pumice_wire::{Frame, GatewayState, Instant};
+use pumice_wire::{EndpointId, Frame, GatewayInfo, GatewayState, Instant};
 
 use super::Controller;
 use super::address_changes::{revert_address_changes, revert_moved_services, revert_route_changes};
@@ -45,6 +45,10 @@ pub(super) struct StartCheck {
     first_digests: BTreeMap<SocketAddr, u64>,
     /// The peer that the settings have been compared with.
     reference: Option<(SocketAddr, Rank)>,
+    /// That peer's settings, if they had another plan.
+    reference_settings: Option<Settings>,
+    /// The underlay addresses in a peer's directory. An endpoint in a plain prefix cannot register here.
+    pub hinted_addresses: BTreeMap<EndpointId, IpAddr>,
     transfer: Option<PlanTransfer>,
     refusal: Option<SettingsError>,
     /// The digest and the encoding of the plan, as of the latest request for a first page.
@@ -66,6 +70,8 @@ impl StartCheck {
             own: Some((settings.clone(), digest)),
             first_digests: BTreeMap::new(),
             reference: None,
+            reference_settings: None,
+            hinted_addresses: BTreeMap::new(),
             transfer: None,
             refusal: None,
             served_plan: None,
@@ -247,6 +253,12 @@ impl Controller {
     }
 
     fn encode_own_plan(&self, now: Instant) -> Vec<u8> {
+        let settings = &self.policy.settings;
+        encode_plan(settings, &self.find_used_addresses(now, settings))
+    }
+
+    /// The service addresses and egress rules of `settings` that may have plain flows.
+    fn find_used_addresses(&self, now: Instant, settings: &Settings) -> UsedAddresses {
         // What the gateway has kept may be for an endpoint that has been silent since before its start.
         let uptime = now - self.start_check.started_at;
         let is_directory_partial = self.state == GatewayState::Starting
@@ -254,8 +266,7 @@ impl Controller {
             || now < self.first_lease_end
             || self.visibility.has_partial_directory;
         let holders = self.find_plain_holders(now, &self.policy);
-        let (settings, has_plain_peers) =
-            (&self.policy.settings, self.config.holder_timeout.is_some());
+        let has_plain_peers = self.config.holder_timeout.is_some();
         let services = (settings.services.iter()).filter(|service| {
             has_plain_peers && (is_directory_partial || holders.find_holder(service).is_some())
         });
@@ -263,11 +274,10 @@ impl Controller {
             has_plain_peers
                 && (is_directory_partial || self.may_have_egress_flows(now, &self.policy, rule))
         });
-        let used = UsedAddresses {
+        UsedAddresses {
             services: services.map(|service| service.address).collect(),
             rules: rules.map(|rule| rule.public).collect(),
-        };
-        encode_plan(settings, &used)
+        }
     }
 
     fn send_plan_page(&mut self, now: Instant, token: u64, requester: SocketAddr, offset: u32) {
@@ -291,15 +301,72 @@ impl Controller {
         let check = &mut self.start_check;
         if let (Some(transfer), Some((own_settings, _))) = (check.transfer.take(), &check.own) {
             let (running, used) = decode_plan(&mut transfer.bytes.as_slice(), own_settings)?;
-            let mut settings = own_settings.clone();
-            let refusal = revert_moved_services(&running, &used, &mut settings);
-            let refusal = revert_address_changes(&running, &used, &mut settings).or(refusal);
-            let refusal = revert_route_changes(&running, &mut settings).or(refusal);
-            check.reference = Some((transfer.peer_address, transfer.rank));
-            self.apply_checked_settings(now, settings, refusal);
-            self.retire_addresses(now, &running);
+            self.compare_with_reference(
+                now,
+                (transfer.peer_address, transfer.rank),
+                running,
+                &used,
+            );
         }
         Ok(())
+    }
+
+    /// The peers that announce no plan, as those of version 0.3.0 do, while this gateway's plan is not final.
+    pub fn list_peers_without_plan(&self) -> Vec<GatewayInfo> {
+        let check = &self.start_check;
+        (self.peers.iter())
+            .filter(|peer| {
+                !check.is_final() && !check.last_digests.contains_key(&peer.control_address)
+            })
+            .collect()
+    }
+
+    /// Checks the start against `running`, the settings of `peer`, which is one of [`Self::list_peers_without_plan`].
+    pub fn check_start_against(&mut self, now: Instant, peer: GatewayInfo, running: Settings) {
+        if !self.start_check.is_final() {
+            self.start_check.transfer = None;
+            let used = self.find_used_addresses(now, &running);
+            let reference = (peer.control_address, (true, Duration::ZERO));
+            self.compare_with_reference(now, reference, running, &used);
+        }
+    }
+
+    fn compare_with_reference(
+        &mut self,
+        now: Instant,
+        reference: (SocketAddr, Rank),
+        running: Settings,
+        used: &UsedAddresses,
+    ) {
+        let Some((mut settings, _)) = self.start_check.own.clone() else {
+            return;
+        };
+        let refusal = revert_moved_services(&running, used, &mut settings);
+        let refusal = revert_address_changes(&running, used, &mut settings).or(refusal);
+        let refusal = revert_route_changes(&running, &mut settings).or(refusal);
+        self.start_check.reference = Some(reference);
+        self.apply_checked_settings(now, settings, refusal);
+        self.retire_addresses(now, &running);
+        self.start_check.reference_settings = Some(running);
+    }
+
+    /// Omits the services and egress rules that the reference lacks, and that have an endpoint's underlay
+    /// address. Call it after each pass over the directory, which may arrive after the reference's plan.
+    pub(super) fn omit_capturing_prefixes(&mut self, now: Instant) {
+        let check = &mut self.start_check;
+        if check.own.is_none() {
+            check.reference_settings = None;
+            check.hinted_addresses.clear();
+        }
+        if let Some(running) = &self.start_check.reference_settings
+            && let Err(refusal @ SettingsError::CapturedEndpoint(ip, _)) =
+                self.check_underlay_addresses(now, running, &self.policy)
+        {
+            let mut settings = self.policy.settings.clone();
+            (settings.services).retain(|service| service.address.ip != ip);
+            (settings.egress_rules).retain(|rule| !rule.public.contains(&ip));
+            self.apply_kept_settings(now, settings, Some(refusal));
+        }
     }
 
     /// Applies the result of a comparison with a peer. One that is not final knows no more than the endpoints.

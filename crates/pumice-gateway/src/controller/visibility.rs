@@ -318,7 +318,7 @@ impl Controller {
 
     /// Whether neither this gateway nor a peer that it hears has an endpoint, while other gateways may.
     /// If they are all dead instead, this one can serve nothing either.
-    fn is_cut_off(&self, now: Instant) -> bool {
+    pub(super) fn is_cut_off(&self, now: Instant) -> bool {
         self.leased_count == 0
             && now >= self.visibility.start_grace_end
             && now >= self.visibility.last_round_trip.1 + self.get_lease_duration()

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
-use pumice_wire::{AddressFilter, Claims, InnerAddress, Instant, Tuple, hash_tuple};
+use pumice_wire::{Claims, InnerAddress, Instant, PlainAddresses, Tuple, hash_tuple};
 
 use crate::Settings;
 
@@ -102,7 +102,7 @@ impl EgressRule {
     }
 
     /// Whether `filter`, of the host with `claims`, may have the public address of that host's block.
-    pub(crate) fn may_be_used(&self, claims: &Claims, filter: AddressFilter) -> bool {
+    pub(crate) fn may_be_used(&self, claims: &Claims, filter: &PlainAddresses) -> bool {
         (claims.iter_addresses().filter_map(|ip| self.find_block(ip)))
             .any(|PortBlock { ip, .. }| filter.may_contain(InnerAddress { ip, port: 0 }))
     }

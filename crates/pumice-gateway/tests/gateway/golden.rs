@@ -355,8 +355,10 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
     heartbeat.suffix.0.extension.0.plan_usage.0 = PlanUsage {
         plain_addresses: AddressFilter::from_addresses([].into_iter()),
         plan_digest: Suffix(EMPTY_PLAN_DIGEST),
-        uncontested_millis: Suffix(1),
+        suffix: Suffix::default(),
     };
+    let ip = [192, 0, 2, 1].into();
+    heartbeat.set_plain_addresses((0..1000).map(|port| InnerAddress { ip, port }));
     // An IPv6 header and a UDP header take 48 bytes.
     assert!(48 + overhead + encode(&heartbeat).len() <= 1280);
 }

@@ -58,16 +58,16 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
     };
     let (state, cause, is_last_resort) = node.control.call(read_state).await?;
     if state == GatewayState::Ready {
+        // Either failure may be common to all gateways, and each may still carry most flows.
+        let headers = Some([(LAST_RESORT_HEADER, "true")]);
         if let Some(failure) = node.find_host_failure() {
             let text = format!("starting\n{failure}\n");
-            return Ok((StatusCode::SERVICE_UNAVAILABLE, None, text));
+            return Ok((StatusCode::SERVICE_UNAVAILABLE, headers, text));
         }
         match timeout(WORKER_TIMEOUT, node.call_workers(|_| ())).await {
             Ok(results) => drop(results?),
             Err(_) => {
                 let text = format!("starting\na worker has not answered for {WORKER_TIMEOUT:?}\n");
-                // It may only be slow, and so may those of all other gateways.
-                let headers = Some([(LAST_RESORT_HEADER, "true")]);
                 return Ok((StatusCode::SERVICE_UNAVAILABLE, headers, text));
             }
         }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use pumice_gateway::{Access, Algorithm};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use super::NodeConfig;
 
@@ -101,6 +102,54 @@ impl SharedSettings {
         }
     }
 
+    /// Returns `base` with the `public`, `services`, `routes` and `egress` of these settings, without limits.
+    pub(crate) fn build_config(&self, base: &NodeConfig) -> serde_json::Result<NodeConfig> {
+        let mut config = NodeConfig {
+            public: serde_json::from_value(self.collect_tables("public.")?.remove("").into())?,
+            services: self.read_list("services[", Some("address"))?,
+            routes: self.read_list("routes[", Some("prefix"))?,
+            egress: self.read_list("egress[", None)?,
+            ..base.clone()
+        };
+        for service in &mut config.services {
+            service.access.get_or_insert_default();
+        }
+        Ok(config)
+    }
+
+    /// The list whose keys start with `prefix`. Each table gets its name as `name_key`, or else is named by its index.
+    fn read_list<T: DeserializeOwned>(
+        &self,
+        prefix: &str,
+        name_key: Option<&str>,
+    ) -> serde_json::Result<Vec<T>> {
+        let mut tables = Vec::from_iter(self.collect_tables(prefix)?);
+        tables.sort_by_key(|(name, _)| name.parse::<usize>().ok());
+        let read_table = |(name, mut table): (&str, Map<_, _>)| {
+            table.extend(name_key.map(|key| (key.into(), name.into())));
+            serde_json::from_value(table.into())
+        };
+        tables.into_iter().map(read_table).collect()
+    }
+
+    /// The values of the keys that start with `prefix`, by the name of their table. Nested tables are omitted.
+    fn collect_tables(
+        &self,
+        prefix: &str,
+    ) -> serde_json::Result<BTreeMap<&str, Map<String, Value>>> {
+        let mut tables = BTreeMap::<_, Map<_, _>>::new();
+        for (key, value) in &self.0 {
+            if let Some(rest) = key.strip_prefix(prefix)
+                && let (name, field) = rest.rsplit_once("].").unwrap_or(("", rest))
+                && !field.contains('.')
+            {
+                (tables.entry(name).or_default())
+                    .insert(field.into(), serde_json::from_str(value)?);
+            }
+        }
+        Ok(tables)
+    }
+
     /// The JSON encoding.
     pub(crate) fn encode(&self) -> String {
         json!(self).to_string()
@@ -156,6 +205,23 @@ mod tests {
 
     fn parse_settings(text: &str) -> SharedSettings {
         SharedSettings::new(&toml::from_str(text).unwrap())
+    }
+
+    #[test]
+    fn address_plan_is_rebuilt_from_the_shared_keys() {
+        let rules = String::from_iter((0..12).map(|index| {
+            format!("{{inner = '10.0.0.{index}', public = '198.51.100.{index}', ports = '2000-2999', destinations = ['100.64.0.0/10']}},")
+        }));
+        let settings = parse_settings(&format!(
+            "public = {{addresses = ['203.0.113.0/30'], ports = '3000-3999'}}
+            services = [{{name = 'a', address = '[2001:db8::1]:80', access = 'public', allowed_sources = ['10.0.0.0/8']}}, {{name = 'b', address = '192.0.2.1:80'}}]
+            routes = [{{prefix = '198.18.0.0/15', via = '10.1.0.1:7400'}}]
+            egress = [{rules}]"
+        ));
+        for settings in [settings, parse_settings("")] {
+            let config = settings.build_config(&NodeConfig::default()).unwrap();
+            assert_eq!(SharedSettings::new(&config), settings);
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ mod memory;
 mod status;
 mod storm;
 mod summary;
+mod upgrade_check;
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use self::diagnosis::Diagnosis;
 use self::memory::ShrinkDetector;
 use self::storm::StormDetector;
 use self::summary::Reporter;
+use self::upgrade_check::UpgradeCheck;
 use crate::reports::{Problem, ProblemKind};
 use crate::runtime::{Node, RequestError};
 
@@ -37,11 +39,13 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     let mut diagnosis = Diagnosis::default();
     let mut storm = StormDetector::default();
     let mut cache_size = ShrinkDetector::default();
+    let mut upgrade_check = UpgradeCheck::default();
     let mut previous = collect_status(node).await?;
     let mut reported = previous.clone();
     let mut sample_count = 0;
     loop {
         ticks.tick().await;
+        upgrade_check.compare_with_peers(node).await?;
         let status = collect_status(node).await?;
         let statistics = take_statistics(node).await?;
         (node.traffic.lock()).add_statistics(&statistics, &node.get_config());
@@ -103,7 +107,7 @@ async fn apply_start_refusal(node: &Node) -> Result<Option<Problem>, RequestErro
     });
     let (problem, prefixes) = refusal.await?.unzip();
     if let Some(routes) = &node.plain_routes {
-        routes.set_inherited_prefixes(prefixes.unwrap_or_default());
+        routes.set_inherited_prefixes(prefixes);
     }
     Ok(problem)
 }

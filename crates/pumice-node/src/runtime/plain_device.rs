@@ -6,6 +6,7 @@
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::path::Path;
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -28,9 +29,9 @@ pub(super) const MAX_PAUSE: Duration = Duration::from_secs(2);
 
 /// The prefixes that `config` routes to its device, after a check that the kernel would forward them.
 pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>> {
-    if config.plain.is_none() {
+    let Some(plain) = &config.plain else {
         return Ok(Vec::new());
-    }
+    };
     let service_prefixes = config
         .services
         .iter()
@@ -48,6 +49,15 @@ pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>>
                 address.prefix.addr()
             )));
         }
+        let directory = Path::new("/proc/sys/net/ipv6/conf").join(&plain.device);
+        if prefix.addr().is_ipv6()
+            && (std::fs::read(directory.join("disable_ipv6"))).is_ok_and(|value| value != b"0\n")
+        {
+            return Err(io::Error::other(format!(
+                "{prefix} needs `sysctl net/ipv6/conf/{}/disable_ipv6=0`",
+                plain.device
+            )));
+        }
         let key = if prefix.addr().is_ipv4() {
             "net.ipv4.ip_forward"
         } else {
@@ -62,15 +72,15 @@ pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>>
     Ok(prefixes)
 }
 
-/// Routes the addresses of `config` and `inherited_prefixes` to its device, and no others.
+/// Routes the addresses of `inherited_prefixes`, or else those of `config`, to its device, and no others.
 pub(super) fn update_plain_routes(
     config: &NodeConfig,
-    inherited_prefixes: &[IpNet],
+    inherited_prefixes: Option<Vec<IpNet>>,
 ) -> io::Result<()> {
-    let (Some(plain), mut prefixes) = (&config.plain, list_plain_prefixes(config)?) else {
+    let (Some(plain), prefixes) = (&config.plain, list_plain_prefixes(config)?) else {
         return Ok(());
     };
-    prefixes.extend_from_slice(inherited_prefixes);
+    let prefixes = inherited_prefixes.unwrap_or(prefixes);
     let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
     device.set_transit_routes(
         &prefixes,

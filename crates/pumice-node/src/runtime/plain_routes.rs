@@ -23,7 +23,7 @@ const CHECK_TIME_DIVISOR: u32 = 20;
 pub(crate) struct PlainRoutes {
     thread: LoopHandle<RouteLoop>,
     failure: watch::Receiver<Option<String>>,
-    inherited_prefixes: watch::Sender<Vec<IpNet>>,
+    inherited_prefixes: watch::Sender<Option<Vec<IpNet>>>,
 }
 
 impl PlainRoutes {
@@ -48,8 +48,8 @@ impl PlainRoutes {
         })
     }
 
-    /// Also routes `prefixes`, which the gateway has taken from its peers at its start.
-    pub(crate) fn set_inherited_prefixes(&self, prefixes: Vec<IpNet>) {
+    /// Routes `prefixes`, if present, instead of those of the file, since the gateway keeps former values.
+    pub(crate) fn set_inherited_prefixes(&self, prefixes: Option<Vec<IpNet>>) {
         if *self.inherited_prefixes.borrow() != prefixes {
             self.inherited_prefixes.send_replace(prefixes);
         }
@@ -62,6 +62,7 @@ impl PlainRoutes {
 
     /// Sets the routes of `config`. After a failure, the thread keeps trying.
     pub(crate) async fn set_config(&self, config: Arc<NodeConfig>) -> Result<(), RequestError> {
+        self.set_inherited_prefixes(None);
         let apply_config = |state: &mut RouteLoop| {
             state.config = config;
             let result = state.update_routes();
@@ -75,7 +76,7 @@ struct RouteLoop {
     config: Arc<NodeConfig>,
     monitor: RoutingMonitor,
     failure: watch::Sender<Option<String>>,
-    inherited_prefixes: watch::Receiver<Vec<IpNet>>,
+    inherited_prefixes: watch::Receiver<Option<Vec<IpNet>>>,
     /// As last logged.
     bypass_failure: Option<String>,
 }
@@ -84,13 +85,13 @@ impl RouteLoop {
     fn update_routes(&mut self) -> io::Result<()> {
         let inherited_prefixes = self.inherited_prefixes.borrow_and_update().clone();
         self.update_bypass();
-        update_plain_routes(&self.config, &inherited_prefixes)
+        update_plain_routes(&self.config, inherited_prefixes)
     }
 
     /// A failure affects few flows, and would be the same at every gateway, so the gateway stays ready.
     fn update_bypass(&mut self) {
         let inherited_prefixes = self.inherited_prefixes.borrow().clone();
-        let result = update_bypass_routes(&self.config, &inherited_prefixes);
+        let result = update_bypass_routes(&self.config, &inherited_prefixes.unwrap_or_default());
         let failure = result.err().map(|error| error.to_string());
         if let Some(error) = failure.as_ref().filter(|_| failure != self.bypass_failure) {
             tracing::warn!(%error, "cannot route egress flows to the IP addresses of services");
@@ -102,8 +103,8 @@ impl RouteLoop {
         if self.inherited_prefixes.has_changed().unwrap_or(false) {
             return self.update_routes();
         }
-        let mut prefixes = list_plain_prefixes(&self.config)?;
-        prefixes.extend_from_slice(&self.inherited_prefixes.borrow());
+        let own_prefixes = list_plain_prefixes(&self.config)?;
+        let prefixes = (self.inherited_prefixes.borrow().clone()).unwrap_or(own_prefixes);
         let (config, has_failed) = (Arc::clone(&self.config), self.failure.borrow().is_some());
         let Some(plain) =
             (config.plain.as_ref()).filter(|_| self.monitor.take_changes() || has_failed)

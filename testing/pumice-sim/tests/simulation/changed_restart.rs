@@ -423,6 +423,55 @@ fn reload_adds_no_service_at_the_underlay_address_of_an_endpoint() {
     assert!(!reload_gateway(&mut site, 0));
 }
 
+/// Adds a service at the backend's underlay address, calls `restart_gateways`, and checks that none applies it.
+fn assert_underlay_service_is_omitted(restart_gateways: fn(&mut Site)) {
+    let (mut site, connection) = create_inbound_site();
+    let expected_settings = site.cluster.settings.clone();
+    let address = site.cluster.get_address(connection.acceptor.process);
+    let service = Service::new_public(ServiceId::from_name("db"), address.into());
+    site.cluster.settings.services.push(service);
+    restart_gateways(&mut site);
+    site.cluster.run_for(2 * SECOND);
+    assert!(
+        (site.cluster.iter_gateways())
+            .all(|gateway| *gateway.controller.get_settings() == expected_settings),
+        "a gateway routes the backend's address to itself"
+    );
+    assert_eq!(count_refusals(&site), 2);
+}
+
+#[test]
+fn rolling_restart_adds_no_service_at_the_underlay_address_of_an_endpoint() {
+    assert_underlay_service_is_omitted(|site| {
+        for index in [0, 1, 0] {
+            restart_gateway(site, index);
+            site.cluster.run_for(SECOND);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "a gateway routes the backend's address to itself")]
+fn known_issue_restart_of_all_at_once_adds_no_service_at_an_underlay_address() {
+    assert_underlay_service_is_omitted(|site| {
+        site.gateways = site.gateways.map(|id| site.cluster.restart_gateway(id));
+        site.cluster.wait_until_ready();
+    });
+}
+
+#[test]
+fn gateway_that_has_never_heard_a_backend_refuses_to_remove_its_address() {
+    let (mut site, connection) = create_inbound_site();
+    site.cluster.add_backend(2);
+    site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+    site.cluster
+        .cut_link(connection.acceptor.process, site.gateways[0]);
+    site.cluster.run_for(FINAL_UPTIME);
+    site.cluster.settings.services.clear();
+    assert!(!reload_gateway(&mut site, 1));
+    assert!(!reload_gateway(&mut site, 0));
+}
+
 #[test]
 fn egress_rule_is_removed_once_its_flows_have_ended() {
     let (mut site, connection) = create_outbound_site();

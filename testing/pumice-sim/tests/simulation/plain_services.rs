@@ -277,10 +277,20 @@ fn prediction_names_the_backend_of_a_plain_client() {
 }
 
 #[test]
+fn unused_address_can_be_removed_beside_many_used_ones() {
+    remove_unused_addresses(150);
+}
+
+#[test]
 #[should_panic(expected = "an address without flows cannot be removed")]
-fn known_issue_unused_address_can_be_removed_beside_many_used_ones() {
-    const USED_COUNT: usize = 80;
-    let addresses = Vec::from_iter((1000..1090).map(|port| InnerAddress { port, ..SERVICE }));
+fn known_issue_unused_address_can_be_removed_beside_a_thousand_used_ones() {
+    remove_unused_addresses(1000);
+}
+
+/// Removes 200 addresses, while one backend has a plain flow on each of `used_count` others.
+fn remove_unused_addresses(used_count: usize) {
+    let ports = (1000..).take(used_count + 200);
+    let addresses = Vec::from_iter(ports.map(|port| InnerAddress { port, ..SERVICE }));
     let mut site = Site::with_config(|cluster| {
         let service_id = cluster.settings.services[0].service_id;
         let create_service = |&address| Service::new_public(service_id, address);
@@ -288,14 +298,14 @@ fn known_issue_unused_address_can_be_removed_beside_many_used_ones() {
     });
     let backend = site.cluster.add_backend(1);
     site.cluster.wait_until_ready();
-    for &address in &addresses[..USED_COUNT] {
+    for &address in &addresses[..used_count] {
         site.cluster.start_connect(site.peer, 0, address);
     }
     site.cluster.run_for(5 * SECOND);
     let flows = &site.cluster.get_endpoint(backend).unwrap().flows;
-    assert_eq!(flows.len(), USED_COUNT);
+    assert_eq!(flows.len(), used_count);
     let mut settings = site.cluster.settings.clone();
-    (settings.services).retain(|service| !addresses[USED_COUNT..].contains(&service.address));
+    (settings.services).retain(|service| !addresses[used_count..].contains(&service.address));
     let result = (site.cluster).update_gateway(site.gateways[0], |gateway, now| {
         gateway.controller.replace_settings(now, settings)
     });

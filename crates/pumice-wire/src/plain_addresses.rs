@@ -1,0 +1,83 @@
+//! The addresses of an endpoint's plain flows, as its heartbeat reports them.
+
+use std::sync::Arc;
+
+use crate::codec::Field;
+use crate::{
+    AddressFilter, DEFAULT_PATH_MTU, FRAME_HEADER_LENGTH, HEADER_LENGTH, Heartbeat, InnerAddress,
+    MAX_FILTER_WORDS, PlanUsage, TRAILER_LENGTH, get_datagram_limit, hash_underlay_address,
+};
+
+/// The longest heartbeat that fits the smallest datagram.
+const MAX_HEARTBEAT_LENGTH: usize =
+    get_datagram_limit(DEFAULT_PATH_MTU) - HEADER_LENGTH - FRAME_HEADER_LENGTH - TRAILER_LENGTH;
+/// With one word for each address, false positives are 4 in 100 million.
+const BITS_PER_ADDRESS: u32 = 8;
+
+/// Both Bloom filters of a heartbeat. The default is unknown, and may contain every address.
+#[derive(Clone, Debug, Default)]
+pub struct PlainAddresses {
+    filter: AddressFilter,
+    words: Option<Arc<[u64]>>,
+}
+
+impl PlainAddresses {
+    /// Takes the filters of `usage`.
+    pub fn from_usage(usage: &PlanUsage) -> Self {
+        let words = &usage.suffix.0.filter_words.0;
+        Self {
+            filter: usage.plain_addresses,
+            words: (!words.is_empty()).then(|| words.as_slice().into()),
+        }
+    }
+
+    /// Whether the sender has reported its addresses.
+    pub fn is_known(&self) -> bool {
+        self.filter.is_known()
+    }
+
+    /// False only if the sender has no plain flow of `address`.
+    pub fn may_contain(&self, address: InnerAddress) -> bool {
+        self.filter.may_contain(address)
+            && self.words.as_ref().is_none_or(|words| {
+                iter_bits(address, words.len()).all(|(index, mask)| words[index] & mask != 0)
+            })
+    }
+}
+
+impl Heartbeat {
+    /// Sets both filters to `addresses`. Call it last, since the second takes the room that other fields leave.
+    pub fn set_plain_addresses(
+        &mut self,
+        addresses: impl ExactSizeIterator<Item = InnerAddress> + Clone,
+    ) {
+        self.get_plan_usage_mut().plain_addresses =
+            AddressFilter::from_addresses(addresses.clone());
+        // The first filter confuses one address with 2 in a million.
+        if addresses.len() < 2 {
+            return;
+        }
+        // The count of words takes a byte, and `uncontested_millis` may have been omitted so far.
+        let room = MAX_HEARTBEAT_LENGTH.saturating_sub(self.get_length() + 1 + size_of::<u64>());
+        let word_count = (addresses.len().min(room / size_of::<u64>())).clamp(1, MAX_FILTER_WORDS);
+        let words = &mut self.get_plan_usage_mut().suffix.0.filter_words.0;
+        *words = std::iter::repeat_n(0, word_count).collect();
+        for (index, mask) in addresses.flat_map(|address| iter_bits(address, word_count)) {
+            words[index] |= mask;
+        }
+    }
+
+    fn get_plan_usage_mut(&mut self) -> &mut PlanUsage {
+        &mut self.suffix.0.extension.0.plan_usage.0
+    }
+}
+
+/// The word index and the mask of each bit of `address`, in a filter of `word_count` words.
+fn iter_bits(address: InnerAddress, word_count: usize) -> impl Iterator<Item = (usize, u64)> {
+    let hash = hash_underlay_address(address.into());
+    (0..BITS_PER_ADDRESS).map(move |round| {
+        let hasher = siphasher::sip::SipHasher24::new_with_keys(round.into(), 0);
+        let bit = hasher.hash(&hash.to_be_bytes()) % (word_count as u64 * 64);
+        ((bit / 64) as usize, 1 << (bit % 64))
+    })
+}
