@@ -222,9 +222,7 @@ wire_struct! {
         /// The service addresses of the sender's inbound plain flows, and with port 0 the public addresses
         /// of its outbound ones.
         pub plain_addresses: AddressFilter,
-        /// That of the sender's [`PlanBackup`](crate::Frame::PlanBackup), or [`EMPTY_PLAN_DIGEST`].
-        pub plan_digest: Suffix<u64>,
-        /// It needs a `plan_digest` that is not 0.
+        /// The fields that may be omitted too.
         pub suffix: Suffix<PlanUsageSuffix>,
     }
 }
@@ -233,6 +231,8 @@ wire_struct! {
     /// The last fields of a [`PlanUsage`].
     #[derive(Clone, Debug, Default, PartialEq, Eq)]
     pub struct PlanUsageSuffix {
+        /// That of the sender's [`PlanBackup`](crate::Frame::PlanBackup), or [`EMPTY_PLAN_DIGEST`].
+        pub plan_digest: u64,
         /// The `uptime_millis` before which no successor can have started unnoticed. It is 0 unless the
         /// gateways' clocks show that the sender has never been suspended.
         pub uncontested_millis: u64,

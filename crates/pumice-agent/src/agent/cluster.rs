@@ -219,13 +219,9 @@ impl Agent {
         }
         let plan_usage = pumice_wire::PlanUsage {
             plain_addresses: Default::default(),
-            plan_digest: Suffix(
-                (self.plan_backup.as_ref())
-                    .map_or(pumice_wire::EMPTY_PLAN_DIGEST, |(digest, _)| {
-                        (*digest).max(1)
-                    }),
-            ),
             suffix: Suffix(pumice_wire::PlanUsageSuffix {
+                plan_digest: (self.plan_backup.as_ref())
+                    .map_or(pumice_wire::EMPTY_PLAN_DIGEST, |(digest, _)| *digest),
                 uncontested_millis: registration.get_uncontested_millis(),
                 ..Default::default()
             }),

@@ -73,7 +73,7 @@ impl Controller {
         is_accepted: bool,
     ) {
         let usage = &heartbeat.suffix.0.extension.0.plan_usage.0;
-        let (stored_digest, digest) = (usage.plan_digest.0, self.start_check.get_digest());
+        let (stored_digest, digest) = (usage.suffix.0.plan_digest, self.start_check.get_digest());
         let is_empty = stored_digest == EMPTY_PLAN_DIGEST;
         let is_different = stored_digest != 0 && stored_digest != digest;
         if !self.start_check.is_final() {

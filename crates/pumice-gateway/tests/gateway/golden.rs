@@ -354,8 +354,10 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
     heartbeat.suffix.0.extension.0.max_leased_count = 1;
     heartbeat.suffix.0.extension.0.plan_usage.0 = PlanUsage {
         plain_addresses: AddressFilter::from_addresses([].into_iter()),
-        plan_digest: Suffix(EMPTY_PLAN_DIGEST),
-        suffix: Suffix::default(),
+        suffix: Suffix(PlanUsageSuffix {
+            plan_digest: EMPTY_PLAN_DIGEST,
+            ..Default::default()
+        }),
     };
     let ip = [192, 0, 2, 1].into();
     heartbeat.set_plain_addresses((0..1000).map(|port| InnerAddress { ip, port }));
