@@ -204,6 +204,12 @@ impl Agent {
         } else {
             flow.window.is_restored = true;
         }
+        // A server that uses SYN cookies may lack the connection, and would reset the flow for a probe.
+        if let SavedPhase::Unconfirmed(final_ack) = saved.phase {
+            self.flows[id.index].sequences.cancel_confirmation();
+            flow.final_ack_sequence = Some(flow.translate_sent(final_ack, 0).sequence);
+            self.plain.schedule_resend(now + FIRST_RESEND_INTERVAL, id);
+        }
         self.plain.insert(id.index, flow);
         self.store_plain_record(id.index);
     }

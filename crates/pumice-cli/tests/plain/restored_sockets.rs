@@ -182,6 +182,11 @@ fn check_deferred_accept_after_restart(tcp_timestamps: &str) {
     let count_answers = || site.peer.run("nstat -asz TcpOutSegs");
     let answer_count = count_answers();
     site.restart_endpoint(&mut host);
+    // The agent sends no probe of its own before it has heard the server.
+    let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(1));
+    SockRef::from(&client)
+        .set_tcp_keepalive(&keepalive)
+        .unwrap();
     wait_until("the server has answered", || {
         count_answers() != answer_count
     });

@@ -24,6 +24,7 @@ mod plain_reassignment;
 mod plain_relays;
 mod plain_resets;
 mod plain_services;
+mod plain_silent_flows;
 mod plain_site;
 mod prompt_recovery;
 mod prompt_reset;

@@ -83,7 +83,7 @@ impl Agent {
             return;
         };
         // Every resend of a waiting flow comes with the final ACK.
-        let Some(final_ack) = plain
+        let Some(mut final_ack) = plain
             .build_final_ack()
             .filter(|_| flow.is_active() && !flow.sequences.is_waiting())
         else {
@@ -95,6 +95,12 @@ impl Agent {
             let max_interval = FIRST_RESEND_INTERVAL * (1 << MAX_DOUBLING_COUNT);
             let interval = idle_time.clamp(FIRST_RESEND_INTERVAL, max_interval);
             self.plain.schedule_resend(now + interval, id);
+        }
+        // A firewall takes unanswered ACKs with one window for retransmissions, and expires its entry early.
+        // No interval is a multiple of 3 s, so consecutive repeats differ.
+        let reduction = (idle_time.as_secs() % 3) as u16;
+        if final_ack.window > reduction {
+            final_ack.window -= reduction;
         }
         self.move_flow(id.index);
         if let Some(target) = self.route_segment(now, id.index, false) {
