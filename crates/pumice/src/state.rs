@@ -279,15 +279,14 @@ impl FlowSlot {
 /// The handles' reference to the state. When the last one is dropped, the endpoint closes.
 pub(crate) struct SharedState {
     pub state: Arc<Mutex<State>>,
-    /// How long that close waits for the flows of dropped streams.
-    pub close_timeout: Duration,
     pub runtime: tokio::runtime::Handle,
 }
 
 impl Drop for SharedState {
     fn drop(&mut self) {
         let mut state = self.state.lock();
-        state.begin_close(self.close_timeout);
+        // The flow of each dropped stream has its own timeouts, for silence and for a zero window.
+        state.begin_close(Duration::MAX);
         state.wake_driver();
     }
 }

@@ -15,6 +15,7 @@ mod greedy_senders;
 mod https;
 mod incidents;
 mod key_metrics;
+mod late_readers;
 mod library;
 mod monitoring;
 mod operations;

@@ -128,7 +128,7 @@ fn closed_connection_leaves_its_data_to_the_kernel_at_the_drain_timeout() {
 
 /// Returns once `server` has accepted a connection. Its opener sends the final ACK when the returned
 /// runtime next runs.
-fn start_late_handshake(
+pub fn start_late_handshake(
     fixture: &Fixture,
     serve: &mut Process,
     server: &Server,
@@ -255,7 +255,7 @@ fn late_final_ack_gets_the_message_of_a_server_that_closed_at_once() {
 }
 
 /// Sends 50 SYNs whose SYN-ACKs get no answer, and returns their connections at `server`.
-fn start_unanswered_handshakes(fixture: &Fixture, server: &Server) -> Vec<TcpStream> {
+pub fn start_unanswered_handshakes(fixture: &Fixture, server: &Server) -> Vec<TcpStream> {
     let gateway = fixture.cluster.get_data_addresses()[0];
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let send_syn = |port: u16| {

@@ -1,5 +1,6 @@
 //! Peers without an agent, on Linux's TCP, behind a router with ECMP. Each test needs root.
 
+mod cookie_servers;
 mod cookie_timestamps;
 mod device;
 mod fixture;

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind, IoSlice};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use pumice_io::{get_send_queue_length, has_received_fin};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::connections::{ConnectionError, describe_error};
 use crate::{FlowError, ResetCause, Stream, get_flow_error};
@@ -71,12 +72,17 @@ pub(super) async fn relay_connection(
 ) -> Result<(), ConnectionError> {
     stream.set_reset_on_drop(true);
     let header_result = socket.write_all(&header).await;
+    // A server that uses SYN cookies resets a second segment while its accept queue is full.
+    if header_result.is_ok() && !header.is_empty() {
+        Box::pin(wait_for_acknowledgment(&socket)).await;
+    }
     drop(header);
     let relay = Relay {
         socket,
         stream,
         copied_length: AtomicUsize::new(0),
         read_length: AtomicU64::new(0),
+        shutdown: OnceLock::new(),
         record_response,
     };
     let result = match header_result {
@@ -103,6 +109,15 @@ pub(super) async fn wait_for_error(socket: &TcpStream) {
     let _ = socket.ready(Interest::ERROR).await;
 }
 
+/// Returns `true` once all that was written to `socket` is acknowledged, or `false` if it fails first.
+async fn wait_for_acknowledgment(socket: &TcpStream) -> bool {
+    tokio::select! {
+        biased;
+        () = wait_until_empty(|| get_send_queue_length(socket).unwrap_or(0)) => true,
+        () = wait_for_error(socket) => false,
+    }
+}
+
 struct Relay<F> {
     socket: TcpStream,
     stream: Stream,
@@ -110,6 +125,8 @@ struct Relay<F> {
     copied_length: AtomicUsize,
     /// The bytes read from `socket`.
     read_length: AtomicU64,
+    /// When `socket` was given the end of the stream, and the value of `read_length` then.
+    shutdown: OnceLock<(Instant, u64)>,
     record_response: F,
 }
 
@@ -140,10 +157,9 @@ impl<F: Fn()> Relay<F> {
     /// discard the send queue of a closed socket after a few minutes behind a zero window.
     async fn finish_socket(&self) -> io::Result<()> {
         SockRef::from(&self.socket).set_linger(None)?;
-        tokio::select! {
-            biased;
-            () = wait_until_empty(|| self.get_socket_queue_length()) => Ok(()),
-            () = wait_for_error(&self.socket) => self.socket.take_error()?.map_or(Ok(()), Err),
+        match wait_for_acknowledgment(&self.socket).await {
+            true => Ok(()),
+            false => self.socket.take_error()?.map_or(Ok(()), Err),
         }
     }
 
@@ -192,6 +208,10 @@ impl<F: Fn()> Relay<F> {
             get_flow_error(error),
             Some(FlowError::ResetByPeer | FlowError::Reset(ResetCause::Denied))
         );
+        let failure_read_length = self.read_length.load(Relaxed);
+        // No keepalive follows a FIN this soon.
+        let is_abort =
+            (self.shutdown.get()).is_some_and(|(time, _)| time.elapsed() < KEEPALIVE_INTERVAL / 2);
         let deliver = async {
             let result = self
                 .copy_to_socket()
@@ -199,6 +219,16 @@ impl<F: Fn()> Relay<F> {
                 .and_then(|()| self.shut_down_socket());
             if !matches!(result, Err(Failure::Socket(_))) {
                 wait_until_empty(get_queue_length).await;
+            }
+            // The peer's proxy also resets a flow when its keepalive finds a closed socket gone. A program
+            // that has written nothing since the end of the stream gets its reset at its next write, as on Linux.
+            let read_length = self.read_length.load(Relaxed);
+            if is_reset_by_peer
+                && !is_abort
+                && read_length == failure_read_length
+                && (self.shutdown.get()).is_some_and(|(_, length)| *length == read_length)
+            {
+                let _ = SockRef::from(&self.socket).set_linger(None);
             }
         };
         let stall = async {
@@ -259,7 +289,9 @@ impl<F: Fn()> Relay<F> {
     fn shut_down_socket(&self) -> Result<(), Failure> {
         SockRef::from(&self.socket)
             .shutdown(std::net::Shutdown::Write)
-            .map_err(Failure::Socket)
+            .map_err(Failure::Socket)?;
+        (self.shutdown).get_or_init(|| (Instant::now(), self.read_length.load(Relaxed)));
+        Ok(())
     }
 
     /// Returns at the end of the stream.

@@ -310,7 +310,8 @@ async fn reconnect_server(
         if error.cause.kind() == io::ErrorKind::TimedOut {
             busy_time = Instant::now();
         }
-        if stream.has_failed()
+        // A complete stream is delivered although it was reset after its end.
+        if stream.has_failed() && !stream.has_received_fin()
             || busy_time.elapsed() >= CONNECT_TIMEOUT
             || start_time.elapsed() >= ORPHAN_STALL_TIMEOUT
         {
