@@ -49,8 +49,8 @@ impl TunAgent {
     pub async fn start(config: TunConfig) -> Result<Self, TunError> {
         let instance = &config.instance;
         let addresses = config.get_inner_addresses()?;
-        let (state_file, old_device) = setup::claim_instance(instance).await?;
-        check_conflicts(&addresses, &config.routes, old_device.as_ref())?;
+        let (state_file, mut old_device) = setup::claim_instance(instance).await?;
+        check_conflicts(&addresses, &config.routes, old_device.as_mut())?;
         let saved = setup::read_current_identity(&state_file)?;
         let saved_gateways = state_file.read_cluster().unwrap_or_default().gateways;
         let Underlay {
@@ -59,7 +59,7 @@ impl TunAgent {
             resolver,
             credential_watcher,
         } = setup::open_underlay(&config.endpoint, saved, &saved_gateways).await?;
-        config.validate_settings(&agent_config, &addresses)?;
+        config.validate_settings(&agent_config, &addresses, old_device.is_some())?;
         let underlay = socket.local_address();
         if let Some(mut table) = socket.lock_source_table()
             && let Some(server_ip) = table.get_server_ip_mut()
@@ -258,12 +258,7 @@ impl TunAgent {
                 .map_err(TunError::describe("forward packets"))?;
         }
         (self.host).exclude_gateways(
-            self.path
-                .bridge
-                .lock()
-                .agent
-                .iter_gateways()
-                .map(|gateway| gateway.ip()),
+            (self.path.bridge.lock().agent.iter_known_gateways()).map(|gateway| gateway.ip()),
         );
         if self.host.is_repair_due(read_clock()) {
             self.repair_host();

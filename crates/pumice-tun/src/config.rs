@@ -99,10 +99,12 @@ impl TunConfig {
         Ok(addresses)
     }
 
+    /// A seed within a route is allowed if `is_restart`: it may be a gateway that was added since the first start.
     pub(super) fn validate_settings(
         &self,
         agent: &AgentConfig,
         addresses: &[IpAddr],
+        is_restart: bool,
     ) -> Result<(), TunError> {
         let fail = |cause: String| Err(TunError::InvalidSetting(cause));
         if !(1..=64).contains(&self.queue_count) {
@@ -131,7 +133,8 @@ impl TunConfig {
             }
         }
         for route in &self.routes {
-            let mut gateways = agent.seeds.iter().chain(&agent.anycast);
+            let seeds = agent.seeds.iter().filter(|_| !is_restart);
+            let mut gateways = seeds.chain(&agent.anycast);
             // A default route takes only TCP, and so none of the agent's datagrams.
             if route.prefix_len() > 0
                 && let Some(gateway) = gateways.find(|gateway| route.contains(&gateway.ip()))

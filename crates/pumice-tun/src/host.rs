@@ -191,17 +191,26 @@ fn split_prefix(prefix: IpNet, excluded_ips: &[IpAddr], parts: &mut Vec<IpNet>) 
     }
 }
 
+/// Whether the disjoint prefixes of `parts` cover most of `route`, as they do if they only leave out gateways.
+fn is_mostly_covered(route: &IpNet, parts: &[IpNet]) -> bool {
+    let shares = (parts.iter().filter(|part| route.contains(*part)))
+        .map(|part| 0.5_f64.powi((part.prefix_len() - route.prefix_len()).into()));
+    shares.sum::<f64>() > 0.5
+}
+
 /// Fails if the agent would take traffic from another device than `own_device`: if that has one of
 /// `addresses`, a subnet that contains one of `routes`, or one of `routes` itself. A route to one
-/// neighbour is allowed.
+/// neighbour is allowed, and so is one that `own_device` has already.
 pub(super) fn check_conflicts(
     addresses: &[IpAddr],
     routes: &[IpNet],
-    own_device: Option<&Device>,
+    own_device: Option<&mut Device>,
 ) -> Result<(), TunError> {
     let assigned =
         list_host_addresses().map_err(TunError::describe("list the host's addresses"))?;
-    let own_index = own_device.map(Device::get_index);
+    let own_index = own_device.as_deref().map(Device::get_index);
+    let own_routes = (own_device.map_or(Ok(Vec::new()), Device::list_routes))
+        .map_err(TunError::describe("list the device's routes"))?;
     for other in assigned
         .iter()
         .filter(|address| Some(address.device_index) != own_index)
@@ -210,6 +219,7 @@ pub(super) fn check_conflicts(
         let is_overlapping = |route: &&IpNet| {
             subnet.contains(*route)
                 && (route.prefix_len() < route.max_prefix_len() || route.addr() == ip)
+                && !is_mostly_covered(route, &own_routes)
         };
         let cause = if addresses.contains(&ip) {
             format!(
@@ -227,7 +237,7 @@ pub(super) fn check_conflicts(
         return Err(TunError::AddressConflict(cause));
     }
     // A restart must continue its flows, so it restores a replaced route as a repair would.
-    if own_device.is_none()
+    if own_index.is_none()
         && let Some(route) =
             find_routed_prefix(routes).map_err(TunError::describe("list the host's routes"))?
     {

@@ -50,6 +50,14 @@ impl Agent {
         }
     }
 
+    /// The data addresses of the gateways that this endpoint may contact, with repeats. Unlike
+    /// [`Self::iter_gateways`], it has those that have not answered an inside endpoint yet.
+    pub fn iter_known_gateways(&self) -> impl Iterator<Item = SocketAddr> {
+        (self.last_fetched_list.iter().map(|gateway| gateway.address))
+            .chain(self.config.seeds.iter().copied())
+            .chain(self.iter_gateways())
+    }
+
     /// Whether a DNS lookup of the seeds may be useful. An outside endpoint whose gateways answer
     /// learns of every change from their list.
     pub fn may_need_new_seeds(&self) -> bool {
@@ -355,6 +363,8 @@ impl Agent {
             if self.final_state.is_none() {
                 registration.set_listed_gateways(now, &gateways);
             }
+            let addresses = Vec::from_iter(gateways.iter().map(|info| info.data_address));
+            self.last_fetched_list = build_seed_list(&addresses);
             return Ok(());
         }
         let is_newly_alone = host.list_fetch.record_gateway_count(gateways.len());

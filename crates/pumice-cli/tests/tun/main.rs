@@ -2,6 +2,7 @@
 
 mod aborts;
 mod added_timestamps;
+mod changed_hosts;
 mod closed_sockets;
 mod connection_tracking;
 mod cookies;

@@ -287,7 +287,8 @@ impl Device {
         FIRST_TABLE + self.get_index()
     }
 
-    fn list_routes(&mut self) -> io::Result<Vec<IpNet>> {
+    /// The prefixes that are routed to the device. It reads all of the host's routes.
+    pub fn list_routes(&mut self) -> io::Result<Vec<IpNet>> {
         let output_device = RouteAttribute::Oif(self.get_index());
         let routes = filter_routes(&mut self.netlink, |route| {
             route.attributes.contains(&output_device)

@@ -222,7 +222,12 @@ impl Bridge {
                 self.remove_connection(old_id);
             }
         }
-        if !self.inner_addresses.contains(&tuple.source.ip) {
+        // Masquerade may choose a former inner address, which gateways forbid only to an inside endpoint.
+        let sources = match self.agent.get_config().credential {
+            Some(_) => &self.inner_addresses,
+            None => &self.device_addresses,
+        };
+        if !sources.contains(&tuple.source.ip) {
             return false;
         }
         let id = match self.agent.open_flow(now, tuple, 0) {
