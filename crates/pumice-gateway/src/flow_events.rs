@@ -9,6 +9,8 @@ use crate::record::{Record, Side};
 
 /// An older SYN-ACK is dropped, as after a pause of the process.
 const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(20);
+/// The initial retransmission timeout (RFC 6298). A plain client has repeated its SYN by then.
+const MAX_SAMPLED_DELAY: Duration = Duration::from_secs(1);
 /// Further SYN-ACKs of one batch are dropped.
 const MAX_DEFERRAL_COUNT: usize = 1 << 16;
 
@@ -113,9 +115,19 @@ impl FlowEvents {
         &mut self,
         now: Instant,
     ) -> impl Iterator<Item = DeferredSegment> + use<> {
-        (std::mem::take(&mut self.closed_batch).into_iter()).filter_map(move |(time, segment)| {
-            (now - time < MAX_DEFERRAL_DURATION).then_some(segment)
-        })
+        (std::mem::take(&mut self.closed_batch).into_iter()).filter_map(
+            move |(time, mut segment)| {
+                // With the echo, a plain client would take the delay for the round trip, and wait three times
+                // as long before a retransmission. An echo of 0 gives no sample.
+                if let DeferredSegment::Plain(_, header) = &mut segment
+                    && let Some(timestamps) = &mut header.timestamps
+                    && now - time >= MAX_SAMPLED_DELAY
+                {
+                    timestamps.echo = 0;
+                }
+                (now - time < MAX_DEFERRAL_DURATION).then_some(segment)
+            },
+        )
     }
 
     /// Whether every kind of event is reported.
@@ -131,6 +143,40 @@ impl FlowEvents {
                 kind,
                 session: *session,
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pumice_wire::{InnerAddress, Timestamps};
+
+    use super::*;
+
+    #[test]
+    fn long_deferred_syn_ack_gives_a_plain_client_no_round_trip_sample() {
+        let address = InnerAddress {
+            ip: [192, 0, 2, 1].into(),
+            port: 80,
+        };
+        let tuple = Tuple {
+            source: address,
+            destination: address,
+        };
+        let header = SegmentHeader {
+            flags: TcpFlags::SYN | TcpFlags::ACK,
+            timestamps: Some(Timestamps { value: 5, echo: 7 }),
+            ..SegmentHeader::default()
+        };
+        for (delay_millis, echo) in [(10, 7), (2500, 0)] {
+            let mut events = FlowEvents::default();
+            events.defer_segment(Instant::ZERO, DeferredSegment::Plain(tuple, header.clone()));
+            events.close_batch();
+            let now = Instant::ZERO + Duration::from_millis(delay_millis);
+            let Some(DeferredSegment::Plain(_, sent)) = events.take_closed_batch(now).next() else {
+                panic!("the SYN-ACK is lost");
+            };
+            assert_eq!(sent.timestamps, Some(Timestamps { value: 5, echo }));
         }
     }
 }
