@@ -15,7 +15,7 @@ Each had been argued impossible from the inputs of the gateway and the denying p
 
 1. The time in a lease nonce starts at the gateway's wall clock. A process whose uptime has kept pace with every nonce was never suspended, and says so. Two such uptimes decide alone.
    A wrong gateway clock looks like a suspension, which restores the former rules. It hides one only if it cancels it to within a second.
-2. Such a process reports when it first lost a gateway. A gateway asks the sender of a denied segment for how long it has not heard its peer. A peer from before that time was a predecessor, and its flow is reset whatever the counters say.
+2. Such a process reports when it first lost a gateway. A gateway asks the sender of a denied segment for how long it has not heard its peer. A peer from before that time was a predecessor, and its flow is reset whatever the counters say, [unless a peer reports a successor](idle-time-resets-a-successors-flow.md).
    The sender answers with a duration, so a delay or its own suspension only makes the flow look younger. Every flow already had that time.
 3. Since predecessors' flows no longer need a raise, the process defers to every higher counter of unknown order.
 
@@ -30,7 +30,7 @@ Each had been argued impossible from the inputs of the gateway and the denying p
 
 - A heartbeat has 8 more bytes. Endpoints of earlier releases count `IdleTimeQuery` as malformed.
 - While a gateway is missing or new, a lost flow whose incarnation no gateway remembers may be reset a round trip later, or 600 ms later if its sender is of an earlier release.
-  It waits until the membership has settled, or for `user_timeout`, if its sender understates the idle time by a suspension or a TUN agent's restart.
+  It [waits](understated-idle-time-delays-a-reset.md) if its sender understates the idle time.
 - After a clock step in that state, an earlier release's flow waits too, and so does one that has been idle for too long (below). They used to only if the predecessor's counter lay after the backend's first absence.
   Seeds 881035881 and 881055889 newly have such a late reset, after a step of 5 s and over 12 days of silence. Of the 100,000 seeds from 881000000, 4 fail, against 2 before.
 

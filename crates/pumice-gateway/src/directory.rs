@@ -59,6 +59,8 @@ pub(crate) struct Endpoint {
     pub uncontested_until_micros: AtomicI64,
     /// Whether it has been out of contact, and a successor from then may be hidden from this gateway.
     pub may_have_successor: AtomicBool,
+    /// Whether the peers have been asked about `required_counter`, and none has reported another process.
+    pub is_unopposed: AtomicBool,
     /// Indexed by `FlowHashKind`, and shared by the successive entries of one identifier.
     pub accepted_draws: Arc<[AcceptedDraws; 2]>,
 }
@@ -87,6 +89,7 @@ impl Endpoint {
             required_counter: AtomicU64::new(0),
             uncontested_until_micros: AtomicI64::new(i64::MIN),
             may_have_successor: AtomicBool::new(false),
+            is_unopposed: AtomicBool::new(false),
             accepted_draws: Arc::default(),
         }
     }

@@ -202,6 +202,7 @@ impl RecoveryTable {
             phase_started_at: started_at,
             blocked_at: Instant::MAX,
             is_peer_recent: None,
+            is_peer_earlier: false,
             query_count: 0,
             queried_at: started_at,
             deadline: Instant::MAX,

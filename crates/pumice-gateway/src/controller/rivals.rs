@@ -111,6 +111,11 @@ impl Controller {
         };
         check.is_blocking = status == RivalStatus::Possible;
         self.rivals.checks.insert(endpoint_id, check);
+        if let Some(holder) = self.registry.directory.get(endpoint_id)
+            && holder.get_incarnation() == incarnation
+        {
+            (holder.is_unopposed).store(status != RivalStatus::Possible, Ordering::Relaxed);
+        }
         status
     }
 
@@ -192,9 +197,12 @@ impl Controller {
         };
         let (endpoint, report) = (&entry.endpoint, &entry.report);
         let micros = report.start_bounds.start() + i128::from(report.uncontested_millis) * 1000;
-        if let (1.., Ok(micros)) = (report.uncontested_millis, i64::try_from(micros)) {
-            (endpoint.uncontested_until_micros).fetch_max(micros, Ordering::Relaxed);
-        }
+        // No earlier value is kept, since the clock that has stopped may be this gateway's.
+        let micros = match (report.uncontested_millis, i64::try_from(micros)) {
+            (1.., Ok(micros)) => micros,
+            _ => i64::MIN,
+        };
+        (endpoint.uncontested_until_micros).store(micros, Ordering::Relaxed);
         // A predecessor too may have been heard in this process's first period.
         let may_have_successor = Duration::from_millis(report.uncontested_millis) > report.period
             && !self.is_membership_settled(now);

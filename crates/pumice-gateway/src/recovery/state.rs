@@ -113,6 +113,8 @@ pub(crate) struct Recovery {
     pub sender_copy: Option<SenderCopy>,
     /// Whether the sender has heard its peer since the denying holder may have had a successor.
     pub is_peer_recent: Option<bool>,
+    /// Whether it last heard its peer before then, by more than the clocks can drift.
+    pub is_peer_earlier: bool,
     pub is_key_unknown: bool,
     /// False while the source has sent only RSTs, which are never answered.
     pub expects_answer: bool,

@@ -251,7 +251,7 @@ impl<'a> Turn<'a> {
         }
     }
 
-    /// Resets the sender's flow if its holder has denied it, and its peer was that process's predecessor.
+    /// Records whether the sender's peer was a predecessor of the process that has denied the flow.
     /// The counters do not show that after a step of a wall clock. A delay only understates `idle_millis`.
     pub(super) fn handle_idle_time(
         &mut self,
@@ -270,14 +270,11 @@ impl<'a> Turn<'a> {
                 && let Some(contested_millis) = holder.get_contested_millis(self.now)
             {
                 let drift_millis = compute_max_drift_millis(contested_millis);
-                if idle_millis > contested_millis + drift_millis {
-                    self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted);
-                } else {
-                    let is_recent = idle_millis < contested_millis - drift_millis;
-                    self.update_recovery(id, |recovery| {
-                        recovery.is_peer_recent.replace(is_recent).is_none()
-                    });
-                }
+                let is_recent = idle_millis < contested_millis - drift_millis;
+                self.update_recovery(id, |recovery| {
+                    recovery.is_peer_earlier = idle_millis > contested_millis + drift_millis;
+                    recovery.is_peer_recent.replace(is_recent).is_none()
+                });
             }
         }
         Ok(())

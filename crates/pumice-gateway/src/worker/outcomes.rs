@@ -184,6 +184,14 @@ impl<'a> Turn<'a> {
                         // The denial preceded the raise, so the holder is asked again.
                         return self.repeat_recovery(id);
                     }
+                    // The holder does not miss a gateway that it has never heard of, where a successor may run.
+                    if recovery.is_peer_earlier && holder.is_unopposed.load(Ordering::Relaxed) {
+                        return self.reset_sender(
+                            id,
+                            Event::PeerDeparted,
+                            ResetCause::PeerDeparted,
+                        );
+                    }
                     holder
                         .required_counter
                         .fetch_max(named.counter.saturating_add(1), Ordering::Relaxed);

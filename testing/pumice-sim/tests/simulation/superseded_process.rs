@@ -343,6 +343,66 @@ fn known_issue_old_process_resets_no_flow_of_its_successor_if_the_gateways_clock
     check_flow_of_successor(split, false);
 }
 
+/// A gateway and a successor start behind a partition, so the old process misses that gateway only once the
+/// gateways have met. The successor's flow has been idle since before then.
+#[test]
+fn idle_flow_of_a_successor_that_a_peer_reports_is_not_reset() {
+    let mut cluster = TestCluster::new();
+    cluster.has_membership = false;
+    let [old_gateway] = cluster.add_gateways();
+    let old_process = cluster.add_backend(1);
+    cluster.run_for(10 * SECOND);
+    let [new_gateway] = cluster.add_gateways();
+    cluster.agent_config.seeds = vec![cluster.get_address(new_gateway)];
+    let successor = cluster.add_backend(1);
+    let backend_pairs = [(old_process, new_gateway), (successor, old_gateway)];
+    cut_pairs(&mut cluster, &backend_pairs);
+    let seed = cluster.get_address(old_gateway);
+    cluster.agent_config.seeds.push(seed);
+    let device = cluster.add_device();
+    let device_cuts = cut_pairs(&mut cluster, &[(device, old_gateway)]);
+    cluster.run_for(10 * SECOND);
+    let flow = cluster.connect(device, SERVICE);
+    assert_eq!(flow.acceptor.process, successor);
+    cluster.run_for(5 * SECOND);
+    remove_rules(&mut cluster, &device_cuts);
+    cluster.has_membership = true;
+    cluster.update_membership();
+    cluster.run_for(60 * SECOND);
+    let device_cuts = cut_pairs(&mut cluster, &[(device, new_gateway)]);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(5 * SECOND);
+    let is_idle_time = |_: &_, frame: &Frame<'_>| matches!(frame, Frame::IdleTime { .. });
+    assert!(count_frames(&cluster, is_idle_time) > 0);
+    assert_eq!(cluster.get_flow(flow.opener).error, None);
+    remove_rules(&mut cluster, &device_cuts);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_flow(flow.acceptor).received, b"request");
+}
+
+/// The old process's gateway is suspended, so its clock understates the time since that process started.
+#[test]
+fn suspended_gateway_resets_no_idle_flow_of_a_successor() {
+    let mut split = SplitIdentity::new(false, 0);
+    let (cluster, flow) = (&mut split.cluster, split.new_flows[0]);
+    let new_gateway = cluster.find_gateway(flow.opener).unwrap();
+    remove_rules(cluster, &split.device_cuts);
+    cut_pairs(cluster, &[(split.old_gateway, new_gateway)]);
+    cluster.set_paused(split.old_gateway, true);
+    cluster.run_for(20 * SECOND);
+    cluster.set_clock_back(split.old_gateway, 20 * SECOND);
+    cluster.set_paused(split.old_gateway, false);
+    cluster.run_for(10 * SECOND);
+    let device_cuts = cut_pairs(cluster, &[(split.new_device, new_gateway)]);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_flow(flow.opener).error, None);
+    remove_rules(cluster, &device_cuts);
+    cluster.run_for(20 * SECOND);
+    let received = &cluster.get_flow(flow.acceptor).received;
+    assert!(received.ends_with(b"request"));
+}
+
 /// Starts a backend whose wall clock is 300 s behind its predecessor's at cold gateways, and later sends on
 /// a flow of the predecessor. Meanwhile, one gateway is down for a while or for good. The cold gateways'
 /// wall clocks differ by `skew_millis`.
@@ -462,6 +522,32 @@ fn process_that_was_out_of_contact_resets_its_predecessors_flows() {
         assert!(is_reset(&cluster.get_flow(flow.opener).error));
         assert!(count_frames(&cluster, |_, frame| is_query(frame)) > 0);
     }
+}
+
+/// The device sleeps while its backend and then the gateway restart, so it understates the flow's idle time.
+#[test]
+#[should_panic(expected = "the lost flow has no reset after 2 s")]
+fn known_issue_sleeping_device_is_reset_at_a_gateway_that_forgot_its_backend() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.run_for(SECOND);
+    cluster.set_paused(flow.opener.process, true);
+    cluster.kill(flow.acceptor.process);
+    cluster.add_backend(1);
+    cluster.run_for(10 * SECOND);
+    cluster.kill(gateway);
+    cluster.run_for(10 * SECOND);
+    cluster.restart_gateway(gateway);
+    cluster.run_for(10 * SECOND);
+    cluster.set_clock_back(flow.opener.process, 30 * SECOND);
+    cluster.set_paused(flow.opener.process, false);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    assert!(
+        is_reset(&cluster.get_flow(flow.opener).error),
+        "the lost flow has no reset after 2 s"
+    );
 }
 
 /// The only gateway restarts long after a backend started with its wall clock set back, just before a
