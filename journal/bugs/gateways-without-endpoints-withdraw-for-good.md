@@ -12,7 +12,8 @@ Both survivors had withdrawn the route, and the backend was still not registered
 **The last gateway.** That fix needed a surviving peer. A lone gateway now applies the same evidence: it stays ready if every endpoint that it has lost had reported no other gateway.
 It still refuses and resets nothing, because a peer may have returned behind a partition.
 
-**An earlier death.** Both fixes counted every lapsed endpoint, so a backend that had crashed long before the peer still made the gateways withdraw. An endpoint is now left out once all its gateways have been heard after its lapse, without it.
+**An earlier death.** Both fixes counted every lapsed endpoint, so a backend that had crashed long before the peer still made the gateways withdraw. An endpoint is now left out once all its gateways have been heard after its lapse, without it,
+and another endpoint has been in lease since. [Without that last condition](outage-hides-a-later-partition.md), live flows stalled.
 
 **What no gateway can decide.** These two executions give it the same inputs. In the first, its peer and its last backend die together, or it restarts after their death. In the second, it loses the inside network at that moment.
 It must announce the address in the first, and must not attract flows in the second.

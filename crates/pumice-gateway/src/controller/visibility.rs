@@ -47,10 +47,12 @@ pub(super) struct Visibility {
     /// For each lapsed endpoint, the time after which no peer's report counts it if it is dead. Sorted.
     lapse_deadlines: Vec<Instant>,
     /// The highest `answering_gateway_count` in a lapsed endpoint's last report, or `u8::MAX` if one omits it.
-    /// It leaves out the endpoints whose lapse the peers have confirmed.
+    /// It leaves out the endpoints whose lapse the peers have confirmed, and that another one has outlived.
     lapsed_answering_count: u8,
     /// The highest one of the endpoints in lease, at the latest pass that found any.
     last_answering_count: u8,
+    /// The time of that pass.
+    last_leased_at: Instant,
     /// While there is an unheard gateway, the count that at least half of the endpoints in lease reach. A
     /// single endpoint among many thus cannot make the gateway withdraw.
     median_relayed_count: RelayedCount,
@@ -176,7 +178,8 @@ impl Controller {
                     let peer_count = report_times.partition_point(|&time| time >= deadline);
                     entry.is_lapse_confirmed |=
                         !entry.has_stale_heartbeat && usize::from(count) <= 1 + peer_count;
-                    if !entry.is_lapse_confirmed {
+                    // All endpoints lapse in an outage of the inside network, and may return behind a partition.
+                    if !entry.is_lapse_confirmed || visibility.last_leased_at < deadline {
                         visibility.lapsed_answering_count =
                             visibility.lapsed_answering_count.max(count);
                     }
@@ -197,7 +200,7 @@ impl Controller {
         visibility.endpoint_counts.rotate_right(1);
         visibility.endpoint_counts[0] = (self.leased_count, self.leased_count + self.lapsed_count);
         if self.leased_count > 0 {
-            visibility.last_answering_count = answering_count;
+            (visibility.last_answering_count, visibility.last_leased_at) = (answering_count, now);
         }
         relayed_counts.sort_unstable_by(|left, right| right.cmp(left));
         let median_index = self.leased_count.saturating_sub(1) as usize / 2;

@@ -342,6 +342,25 @@ fn backend_that_died_before_a_peer_withdraws_no_route() {
     check_backend_restart_through_anycast::<3>(true);
 }
 
+/// Every gateway loses the only backend, which then returns behind a partition with one of them.
+#[test]
+fn gateways_withdraw_if_an_outage_of_all_backends_ends_in_a_partition() {
+    let mut cluster = TestCluster::new();
+    let [first, second, peer] = cluster.add_gateways();
+    let backend = cluster.add_backend(1);
+    cluster.wait_until_ready();
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(backend, true);
+    cluster.run_for(8 * SECOND);
+    partition_cluster(&mut cluster, &[first, second], &[peer, backend]);
+    cluster.set_paused(backend, false);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(
+        [first, second, peer].map(|gateway| get_state(&cluster, gateway) == GatewayState::Ready),
+        [false, false, true]
+    );
+}
+
 /// Routers that ignore `pumice-last-resort` follow the state alone.
 #[test]
 #[should_panic(expected = "the backend has no route to its seed")]
