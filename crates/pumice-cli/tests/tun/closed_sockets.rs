@@ -71,6 +71,30 @@ fn closed_socket_keeps_its_data_for_longer_than_linux_would() {
 }
 
 #[test]
+fn closed_socket_behind_a_zero_window_keeps_its_data() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    let _agents = network.start_agents();
+    let (client, mut server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    exchange_messages(&client, &server);
+    let message = build_payload(16 << 20);
+    server.set_nonblocking(true).unwrap();
+    let mut length = 0;
+    wait_until("the client's window is closed", || {
+        length += server.write(&message[length..]).unwrap_or(0);
+        let text = network.backend.run("ss -Htnoi");
+        text.contains("persist") && !text.contains("snd_wnd:")
+    });
+    network.router.set_sysctl("net/ipv4/ip_forward", "0");
+    drop(server);
+    std::thread::sleep(OUTAGE_DURATION);
+    network.router.enable_forwarding();
+    let result = read_message(&client).map(|received| received == message[..length]);
+    assert_eq!(result, Ok(true));
+}
+
+#[test]
 fn agent_delivers_the_last_segment_of_a_socket_that_has_timed_out() {
     let Some(network) = start_network_with("1") else {
         return;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use pumice_agent::{Agent, FlowId};
 use pumice_io::tun::SocketInfo;
-use pumice_wire::Instant;
+use pumice_wire::{Instant, SegmentHeader};
 
 use super::Bridge;
 use crate::backoff::Backoff;
@@ -88,6 +88,25 @@ impl Bridge {
             quarter_duration / 2
         };
         self.advance_check(id, now + delay);
+    }
+
+    /// Repeats the peer's zero window, if the kernel's empty segment `header` probes it while an answer is
+    /// outstanding. Linux ends an orphan after `tcp_orphan_retries` unanswered probes.
+    #[inline]
+    pub(super) fn answer_window_probe(
+        &mut self,
+        id: FlowId,
+        header: &SegmentHeader,
+        output: &mut Coalescer,
+    ) {
+        if let Some(connection) = self.connections.get_mut(id)
+            && let Some((acknowledgment, 0)) = connection.get_peer_acknowledgment()
+            && header.sequence + connection.handshake.sequence_offset + 1 == acknowledgment
+            && connection.is_stream_incomplete()
+            && self.agent.is_awaiting_answer(id)
+        {
+            connection.write_ack(acknowledgment, output);
+        }
     }
 
     /// Like [`Self::keep_orphan`], for a socket that the host's NAT translates.

@@ -92,6 +92,9 @@ impl Bridge {
             Some((id, Stage::Unconfirmed | Stage::Established | Stage::Closed))
                 if !header.flags.contains(TcpFlags::SYN) =>
             {
+                if packet.payload.is_empty() {
+                    self.answer_window_probe(id, &header, output);
+                }
                 self.send_segments(now, id, header, packet.payload);
                 return;
             }
