@@ -189,8 +189,11 @@ fn gateway_reset_reaches_an_idle_socket_after_a_restart() {
     std::fs::remove_file(agent.instance.get_state_path()).unwrap();
     agent.restart(&network.backend);
     assert_reset(&server);
-    (&client).write_all(b"late").unwrap();
-    assert_reset(&client);
+    // A denial of the restarted agent's probe may have reset it already.
+    match (&client).write_all(b"late") {
+        Ok(()) => assert_reset(&client),
+        Err(error) => assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset),
+    }
     wait_until("both tuples are free", || {
         agent.get_status().flows + client_agent.get_status().flows == 0
     });
