@@ -34,7 +34,9 @@ pub(crate) struct PlainSnapshot {
 impl PlainSnapshot {
     /// Whether a backend may hold flows of `address` under another name than that of `service_id`.
     pub fn has_foreign_holder(&self, address: InnerAddress, service_id: ServiceId) -> bool {
-        (self.backend_addresses.iter())
-            .any(|(ids, filter)| filter.may_contain(address) && !ids.contains(&service_id))
+        (self.backend_addresses.iter()).any(|(ids, filter)| {
+            !ids.contains(&service_id)
+                && ids.iter().any(|&id| filter.may_contain(address, Some(id)))
+        })
     }
 }

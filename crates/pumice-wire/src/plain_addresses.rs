@@ -5,7 +5,8 @@ use std::sync::Arc;
 use crate::codec::Field;
 use crate::{
     AddressFilter, DEFAULT_PATH_MTU, FRAME_HEADER_LENGTH, HEADER_LENGTH, Heartbeat, InnerAddress,
-    MAX_FILTER_WORDS, PlanUsage, TRAILER_LENGTH, get_datagram_limit, hash_underlay_address,
+    MAX_FILTER_WORDS, PlanUsage, ServiceId, TRAILER_LENGTH, get_datagram_limit,
+    hash_underlay_address,
 };
 
 /// The longest heartbeat that fits the smallest datagram.
@@ -36,23 +37,24 @@ impl PlainAddresses {
         self.filter.is_known()
     }
 
-    /// False only if the sender has no plain flow of `address`.
-    pub fn may_contain(&self, address: InnerAddress) -> bool {
+    /// False only if the sender has no plain flow of `address` and `service_id`. An outbound flow has no service.
+    pub fn may_contain(&self, address: InnerAddress, service_id: Option<ServiceId>) -> bool {
         self.filter.may_contain(address)
             && self.words.as_ref().is_none_or(|words| {
-                iter_bits(address, words.len()).all(|(index, mask)| words[index] & mask != 0)
+                iter_bits((address, service_id), words.len())
+                    .all(|(index, mask)| words[index] & mask != 0)
             })
     }
 }
 
 impl Heartbeat {
-    /// Sets both filters to `addresses`. Call it last, since the second takes the room that other fields leave.
+    /// Sets both filters to `addresses`, of which the second includes the services. Call it last, since the second takes the room that other fields leave.
     pub fn set_plain_addresses(
         &mut self,
-        addresses: impl ExactSizeIterator<Item = InnerAddress> + Clone,
+        addresses: impl ExactSizeIterator<Item = (InnerAddress, Option<ServiceId>)> + Clone,
     ) {
         self.get_plan_usage_mut().plain_addresses =
-            AddressFilter::from_addresses(addresses.clone());
+            AddressFilter::from_addresses(addresses.clone().map(|(address, _)| address));
         // The first filter confuses one address with 2 in a million.
         if addresses.len() < 2 {
             return;
@@ -72,11 +74,15 @@ impl Heartbeat {
     }
 }
 
-/// The word index and the mask of each bit of `address`, in a filter of `word_count` words.
-fn iter_bits(address: InnerAddress, word_count: usize) -> impl Iterator<Item = (usize, u64)> {
+/// The word index and the mask of each bit of `address` and `service_id`, in a filter of `word_count` words.
+fn iter_bits(
+    (address, service_id): (InnerAddress, Option<ServiceId>),
+    word_count: usize,
+) -> impl Iterator<Item = (usize, u64)> {
     let hash = hash_underlay_address(address.into());
+    let service_key = service_id.map_or(0, |id| id.0);
     (0..BITS_PER_ADDRESS).map(move |round| {
-        let hasher = siphasher::sip::SipHasher24::new_with_keys(round.into(), 0);
+        let hasher = siphasher::sip::SipHasher24::new_with_keys(round.into(), service_key);
         let bit = hasher.hash(&hash.to_be_bytes()) % (word_count as u64 * 64);
         ((bit / 64) as usize, 1 << (bit % 64))
     })

@@ -5,7 +5,7 @@ use std::ops::Range;
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
     AddressCounter, Backup, BackupContents, InnerAddress, KeyId, MAX_BACKUP_LENGTH, SegmentHeader,
-    SequenceNumber, SessionId, TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
+    SequenceNumber, ServiceId, SessionId, TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
 };
 
 use super::claim_window::ClaimWindow;
@@ -41,12 +41,12 @@ wire_struct! {
 }
 
 impl PlainRecord {
-    /// The service address of an inbound flow, or the public address of an outbound one with port 0.
-    pub fn get_own_address(&self) -> InnerAddress {
+    /// The address and service of an inbound flow, or the public address of an outbound one with port 0.
+    pub fn get_own_address(&self) -> (InnerAddress, Option<ServiceId>) {
         let source = self.outer_tuple.source;
-        InnerAddress {
-            port: self.threshold.map_or(0, |_| source.port),
-            ..source
+        match self.threshold {
+            Some(threshold) => (source, Some(threshold.service_id)),
+            None => (InnerAddress { port: 0, ..source }, None),
         }
     }
 

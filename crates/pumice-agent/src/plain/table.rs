@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use hashbrown::HashTable;
 use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::{
-    InnerAddress, Instant, LinkToken, MacKey, PlainOffer, SessionId, SourceQuota, Tuple,
+    InnerAddress, Instant, LinkToken, MacKey, PlainOffer, ServiceId, SessionId, SourceQuota, Tuple,
     hash_tuple, mix_bits,
 };
 
@@ -27,7 +27,7 @@ pub(crate) struct PlainTable {
     pub token: Option<LinkToken>,
     pub thresholds: Thresholds,
     /// The number of flows of each [own address](super::PlainRecord::get_own_address) that has any.
-    address_counts: BTreeMap<InnerAddress, usize>,
+    address_counts: BTreeMap<(InnerAddress, Option<ServiceId>), usize>,
     pub cookies: CookieJar,
     /// The cookies that have opened a flow, for at least as long as they are valid.
     pub spent_cookies: Tombstones,
@@ -145,7 +145,9 @@ impl PlainTable {
     }
 
     /// The service and public addresses of the flows.
-    pub fn iter_addresses(&self) -> impl ExactSizeIterator<Item = InnerAddress> + Clone {
+    pub fn iter_addresses(
+        &self,
+    ) -> impl ExactSizeIterator<Item = (InnerAddress, Option<ServiceId>)> + Clone {
         self.address_counts.keys().copied()
     }
 

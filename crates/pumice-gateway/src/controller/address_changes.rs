@@ -26,14 +26,18 @@ pub(super) struct PlainHolders(BTreeMap<ServiceId, Vec<(EndpointId, PlainAddress
 impl PlainHolders {
     /// Whether a backend that reports its addresses has that of `service`.
     pub fn has_reported_holder(&self, service: &Service) -> bool {
-        (self.0.get(&service.service_id).into_iter().flatten())
-            .any(|(_, filter)| filter.is_known() && filter.may_contain(service.address))
+        (self.0.get(&service.service_id).into_iter().flatten()).any(|(_, filter)| {
+            filter.is_known() && filter.may_contain(service.address, Some(service.service_id))
+        })
     }
 
     /// A backend that may hold plain flows of the address of `service`.
     pub fn find_holder(&self, service: &Service) -> Option<EndpointId> {
-        (self.0.get(&service.service_id)?.iter())
-            .find_map(|(id, filter)| filter.may_contain(service.address).then_some(*id))
+        (self.0.get(&service.service_id)?.iter()).find_map(|(id, filter)| {
+            filter
+                .may_contain(service.address, Some(service.service_id))
+                .then_some(*id)
+        })
     }
 }
 

@@ -175,8 +175,9 @@ impl Controller {
         let policy = &self.policy;
         let (mut settings, _) =
             decode_plan(&mut backup, &Settings::new(policy.settings.keys.clone()))?;
-        (settings.services)
-            .retain(|old| filter.may_contain(old.address) && !policy.has_service(old));
+        (settings.services).retain(|old| {
+            filter.may_contain(old.address, Some(old.service_id)) && !policy.has_service(old)
+        });
         (settings.egress_rules).retain(|old| old.may_be_used(claims, &filter));
         let has_routes = !backup.is_empty() && (may_be_routed || !settings.egress_rules.is_empty());
         if has_routes {

@@ -3,7 +3,7 @@
 //! Such a flow has opened since its endpoint's last heartbeat, or through a gateway that reloads later, or
 //! its endpoint has been silent.
 
-use pumice_wire::Instant;
+use pumice_wire::{Instant, ServiceId};
 
 use super::Controller;
 use super::address_changes::{list_first_public_addresses, revert_address_changes};
@@ -44,13 +44,17 @@ impl Controller {
         }
     }
 
-    /// Whether each backend that reports the address of `service` has plain flows of its name, if only closed ones.
-    fn is_reported_only_under(&self, now: Instant, service: &Service) -> bool {
+    /// Whether each backend that may report `old` has plain flows of `new_id`, if only closed ones. A report
+    /// with one filter does not say which of its services uses an address.
+    fn is_reported_only_under(&self, now: Instant, old: &Service, new_id: ServiceId) -> bool {
         (self.iter_possible_holders(now, &self.policy))
             .map(|entry| (&entry.report.plain_addresses, &entry.report.thresholds))
-            .filter(|(filter, _)| filter.is_known() && filter.may_contain(service.address))
-            .all(|(_, thresholds)| {
-                (thresholds.iter()).any(|threshold| threshold.service_id == service.service_id)
+            .filter(|(filter, _)| {
+                filter.is_known() && filter.may_contain(old.address, Some(old.service_id))
+            })
+            .all(|(filter, thresholds)| {
+                filter.may_contain(old.address, Some(new_id))
+                    && (thresholds.iter()).any(|threshold| threshold.service_id == new_id)
             })
     }
 
@@ -72,7 +76,8 @@ impl Controller {
         let is_taken = |old: &Service| {
             policy.find_service(old.address).is_some_and(|new| {
                 let new = Service::new_public(new.service_id, old.address);
-                holders.find_holder(&new).is_some() || self.is_reported_only_under(now, &new)
+                holders.find_holder(&new).is_some()
+                    || self.is_reported_only_under(now, old, new.service_id)
             })
         };
         let mut former = Settings::new(policy.settings.keys.clone());

@@ -104,7 +104,7 @@ impl EgressRule {
     /// Whether `filter`, of the host with `claims`, may have the public address of that host's block.
     pub(crate) fn may_be_used(&self, claims: &Claims, filter: &PlainAddresses) -> bool {
         (claims.iter_addresses().filter_map(|ip| self.find_block(ip)))
-            .any(|PortBlock { ip, .. }| filter.may_contain(InnerAddress { ip, port: 0 }))
+            .any(|PortBlock { ip, .. }| filter.may_contain(InnerAddress { ip, port: 0 }, None))
     }
 
     /// Whether none of `rules` has a public address of this one.

@@ -360,7 +360,7 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         }),
     };
     let ip = [192, 0, 2, 1].into();
-    heartbeat.set_plain_addresses((0..1000).map(|port| InnerAddress { ip, port }));
+    heartbeat.set_plain_addresses((0..1000).map(|port| (InnerAddress { ip, port }, None)));
     // An IPv6 header and a UDP header take 48 bytes.
     assert!(48 + overhead + encode(&heartbeat).len() <= 1280);
 }

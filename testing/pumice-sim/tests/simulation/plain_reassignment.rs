@@ -50,14 +50,16 @@ impl Site {
 
     /// Gives the address [`SERVICE`] to the service `api` at every gateway.
     fn rename_service(&mut self) -> Result<(), SettingsError> {
+        (self.gateways.into_iter()).try_for_each(|id| self.rename_service_at(id))
+    }
+
+    fn rename_service_at(&mut self, gateway_id: ProcessId) -> Result<(), SettingsError> {
         let mut settings = self.cluster.settings.clone();
         settings.services[0].service_id = ServiceId::from_name("api");
-        self.gateways.into_iter().try_for_each(|id| {
-            let result = self.cluster.update_gateway(id, |gateway, now| {
-                gateway.controller.replace_settings(now, settings.clone())
-            });
-            result.unwrap()
-        })
+        let result = self.cluster.update_gateway(gateway_id, |gateway, now| {
+            gateway.controller.replace_settings(now, settings)
+        });
+        result.unwrap()
     }
 
     /// Connects from [`CLIENT_PORT`] to `backend`, which has had no flow, and exchanges data.
@@ -207,4 +209,29 @@ fn closed_flow_of_the_new_name_does_not_undo_a_rename() {
         let service_id = gateway.controller.get_settings().services[0].service_id;
         assert_eq!(service_id, ServiceId::from_name("api"));
     }
+}
+
+#[test]
+fn flow_of_the_new_name_does_not_stop_a_rolling_rename() {
+    let (mut site, backend) = create_shared_backend_site();
+    site.rename_service_at(site.gateways[0]).unwrap();
+    site.route_through(0);
+    let opener = site.cluster.start_connect(site.peer, CLIENT_PORT, SERVICE);
+    site.cluster.run_for(3 * SECOND);
+    let acceptor = End {
+        process: backend,
+        index: 1,
+    };
+    assert_eq!(site.rename_service_at(site.gateways[1]), Ok(()));
+    site.route_through(1);
+    site.cluster.exchange(opener, acceptor);
+}
+
+#[test]
+fn flow_of_the_former_name_stops_a_rename_at_a_shared_backend() {
+    let (mut site, _) = create_shared_backend_site();
+    site.cluster.start_connect(site.peer, CLIENT_PORT, SERVICE);
+    site.cluster.run_for(3 * SECOND);
+    let result = site.rename_service();
+    assert!(matches!(result, Err(SettingsError::RenamedService(..))));
 }
