@@ -45,6 +45,11 @@ pub(super) struct StateFile {
     free_slots: Vec<u32>,
     /// Those that [`Self::read_flows`] has passed, with their slots.
     cookie_records: Vec<(u32, CookieRecord)>,
+    /// A plan backup exceeds a slot, so it has a file of its own: `CRC-32 (4) | digest (8) | backup`. As the
+    /// query socket, it is beside the configured path, not beside a symbolic link's target.
+    plan_path: PathBuf,
+    /// That of the latest [`Self::write_plan_backup`].
+    plan_digest: Option<u64>,
 }
 
 impl StateFile {
@@ -85,6 +90,8 @@ impl StateFile {
             slot_count: FIRST_FLOW_SLOT,
             free_slots: Vec::new(),
             cookie_records: Vec::new(),
+            plan_path: path.with_added_extension("plan"),
+            plan_digest: None,
         })
     }
 
@@ -198,8 +205,36 @@ impl StateFile {
         self.file.write_all_at(&[0; SLOT_LENGTH], get_offset(slot))
     }
 
+    /// The digest and the bytes of the saved plan backup, if it is intact.
+    pub fn read_plan_backup(&self) -> Option<(u64, Vec<u8>)> {
+        let opened = open_trusted_file(&self.plan_path, File::options().read(true).clone());
+        let mut bytes = Vec::new();
+        (opened.ok()?.0.take(u16::MAX.into()).read_to_end(&mut bytes)).ok()?;
+        let input = &mut bytes.as_slice();
+        let is_intact = u32::read(input).ok()? == crc32fast::hash(input);
+        is_intact.then_some((u64::read(input).ok()?, input.to_vec()))
+    }
+
+    /// Saves `backup`, unless the previous call had the same `digest`.
+    pub fn write_plan_backup(&mut self, digest: u64, backup: &[u8]) -> io::Result<()> {
+        if self.plan_digest.replace(digest) == Some(digest) {
+            return Ok(());
+        }
+        let mut options = File::options();
+        options.write(true).create(true).mode(FILE_MODE);
+        let (file, _) = open_trusted_file(&self.plan_path, options)?;
+        let body = [&digest.to_be_bytes(), backup].concat();
+        file.set_len(0)?;
+        file.write_all_at(
+            &[&crc32fast::hash(&body).to_be_bytes()[..], &body].concat(),
+            0,
+        )
+    }
+
     /// Deletes the file, so that the next agent starts a new incarnation.
     pub fn delete(&self) -> io::Result<()> {
+        // It may not exist, and no agent reads it without restored flows.
+        let _ = fs::remove_file(&self.plan_path);
         fs::remove_file(&self.path)
     }
 

@@ -254,6 +254,16 @@ impl Agent {
         self.update_inside_list(now);
     }
 
+    /// The digest and the bytes of the latest `PlanBackup`, which a successor with this agent's flows needs.
+    pub fn get_plan_backup(&self) -> Option<(u64, &[u8])> {
+        (self.plan_backup.as_ref()).map(|(digest, backup)| (*digest, &**backup))
+    }
+
+    /// Takes over a predecessor's [`Self::get_plan_backup`].
+    pub fn restore_plan_backup(&mut self, digest: u64, backup: &[u8]) {
+        self.plan_backup = Some((digest, backup.into()));
+    }
+
     /// Returns the stored `PlanBackup` to a starting `gateway`.
     pub(super) fn send_plan_backup(
         &mut self,

@@ -241,6 +241,27 @@ fn rolling_restart_with_changes_that_a_reload_refuses_keeps_the_flows_and_is_rep
 }
 
 #[test]
+fn restart_of_all_gateways_and_a_tun_agent_keeps_the_egress_rule_of_its_flow() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let mut host = add_tun_client(&site, 2);
+    let connection = EchoConnection::open(&host.namespace, SERVERS[0]).unwrap();
+    wait_until("the plan backup is saved", || {
+        std::fs::metadata(site.get_path("2.state.plan")).is_ok_and(|file| file.len() > 0)
+    });
+    (0..2).for_each(|index| site.kill_gateway(index));
+    site.restart_endpoint(&mut host);
+    let rule = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
+    site.start_edited_gateway(0, |config| config.replace(rule, ""));
+    wait_until("the gateway keeps the rule", || {
+        site.fetch_status(0).gauges["config.reload_failed"] == 1
+    });
+    assert_echoes(&[connection]);
+}
+
+#[test]
 fn status_reports_a_host_without_forwarding() {
     let Some(site) = Site::start(&[]) else {
         return;

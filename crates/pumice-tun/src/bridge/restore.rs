@@ -102,10 +102,24 @@ impl Bridge {
             })?;
         self.counters.lost_slots = lost_count as u64;
         self.counters.restored_flows = restored_ids.len() as u64;
+        if !(restored_ids.is_empty() && self.conflicting_slots.is_empty())
+            && let Some((digest, backup)) = self.state_file.read_plan_backup()
+        {
+            self.agent.restore_plan_backup(digest, &backup);
+        }
         for id in restored_ids {
             self.schedule_check(id, now);
         }
         Ok(())
+    }
+
+    /// Saves a new plan backup. A failure affects no flow, and any ready gateway sends a successor another.
+    pub(super) fn save_plan_backup(&mut self) {
+        if let Some((digest, backup)) = self.agent.get_plan_backup()
+            && let Err(error) = self.state_file.write_plan_backup(digest, backup)
+        {
+            tracing::warn!(%error, "cannot save the plan backup beside the state file");
+        }
     }
 
     /// Takes the restored flows' sequence numbers from their sockets. Resets each socket on an inner
