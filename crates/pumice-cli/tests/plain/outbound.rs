@@ -308,14 +308,18 @@ fn host_cannot_use_a_public_address_after_the_removal_of_its_rule() {
     host.process.send_signal(Signal::CONT);
     client.write_all(b"?").unwrap();
     server.set_nonblocking(true).unwrap();
-    wait_until("a worker refuses the segment", || {
-        let is_refused = site.sum_counter("drop.forbidden_source") > 0;
-        assert!(
-            server.peek(&mut [0]).is_err(),
-            "the server has received the segment"
-        );
-        is_refused
-    });
+    // The first transmissions can precede the host's new lease, without which the XDP program forwards none.
+    wait_until(
+        "a worker refuses the segment and its retransmissions",
+        || {
+            let is_refused = site.sum_counter("drop.forbidden_source") > 3;
+            assert!(
+                server.peek(&mut [0]).is_err(),
+                "the server has received the segment"
+            );
+            is_refused
+        },
+    );
 }
 
 #[test]
