@@ -75,3 +75,9 @@ With a pause of 1.5 to 2.6 s before the kill, 1 of 8 runs failed so. The test no
 Earlier damaged datagrams name unknown sessions, and the scripted backend answers no `Query`, so the worker resends those on a timer. A print of each signed datagram's frame types showed `Packet, Packet, Query` before all three failures: a resend fell into the same turn as the packet.
 
 The gateway is right, since the flag belongs to the `Query`. The fixture now hides that flag from an unsigned frame only if a signed frame shares its datagram, so a packet that is signed for no reason still fails the comparison. 48 of 48 runs then passed at the same load.
+
+## A stop signal that had not taken effect
+
+`copies_of_a_syn_need_no_replay_on_a_host_without_timestamps` failed once in a full run at a load average of about 90: its connect completed before three SYNs were sent, although the test had stopped the agent that answers them.
+`kill` only queues SIGSTOP for one thread, and the others run until that one has been scheduled. One test already polled `/proc` for that reason, and over twenty other stops had the same race. `send_signal` now waits with `waitid` until the whole process has stopped.
+`child_has_stopped_when_its_stop_signal_returns` shows the race. That it caused this failure is inferred, since a stopped agent cannot answer.

@@ -6,7 +6,7 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 pub use rustix::process::Signal;
-use rustix::process::{self, Pid, Resource};
+use rustix::process::{self, Pid, Resource, WaitId, WaitIdOptions};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::socket::check_result;
@@ -29,9 +29,15 @@ pub fn kill_on_parent_exit(command: &mut Command) -> &mut Command {
 }
 
 /// Sends `signal` to `child`. Does nothing if `child` has exited, as its id may be in use again.
+/// After SIGSTOP, waits until every thread has stopped: the others run until one has taken the signal.
 pub fn send_signal(child: &mut Child, signal: Signal) -> io::Result<()> {
     if child.try_wait()?.is_none() {
-        process::kill_process(Pid::from_child(child), signal)?;
+        let pid = Pid::from_child(child);
+        process::kill_process(pid, signal)?;
+        if signal == Signal::STOP {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(pid), options))?;
+        }
     }
     Ok(())
 }

@@ -297,6 +297,24 @@ fn child_ends_by_signal_or_with_its_parent_thread() {
 }
 
 #[test]
+fn child_has_stopped_when_its_stop_signal_returns() {
+    let mut child = (kill_on_parent_exit(Command::new("sleep").arg("20")).spawn()).unwrap();
+    let status_path = format!("/proc/{}/status", child.id());
+    for _ in 0..100 {
+        // The second signal finds the child stopped.
+        for _ in 0..2 {
+            send_signal(&mut child, Signal::STOP).unwrap();
+            let status = std::fs::read_to_string(&status_path).unwrap();
+            assert!(status.contains("State:\tT"), "{status}");
+        }
+        send_signal(&mut child, Signal::CONT).unwrap();
+    }
+    send_signal(&mut child, Signal::KILL).unwrap();
+    send_signal(&mut child, Signal::STOP).unwrap();
+    assert_eq!(child.wait().unwrap().signal(), Some(libc::SIGKILL));
+}
+
+#[test]
 fn resource_usage_covers_touched_memory() {
     const BUFFER_BYTES: usize = 32 << 20;
     let before = get_resource_usage();

@@ -140,13 +140,6 @@ pub fn start_late_handshake(
     drop(server.accept());
     // No SYN-ACK can arrive while the runtime sends the SYN.
     serve.send_signal(Signal::STOP);
-    wait_until("every thread of the proxy has stopped", || {
-        let mut tasks = std::fs::read_dir(format!("/proc/{}/task", serve.get_id())).unwrap();
-        tasks.all(|task| {
-            std::fs::read_to_string(task.unwrap().path().join("status"))
-                .is_ok_and(|status| status.contains("State:\tT"))
-        })
-    });
     let opening = runtime.spawn(async move { client.connect(SERVICE_ADDRESS).await });
     run(&runtime, async {
         for _ in 0..10 {
