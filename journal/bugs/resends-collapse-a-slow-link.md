@@ -76,6 +76,8 @@ Timeouts among 12 simulated cases: both directions, with queues of 20, 100, 300 
 | 20, 10, 50,000 | 9 | 8 | 1.2 to 1.5 |
 | 256, 150, 50,000 | 12 | 8 | 1.3 to 1.5 |
 
+The third and the last row each have one more timeout since the corrections for [a lost flight](slow-path-outlasts-a-lost-flight.md) and for [heavy loss](heavy-loss-looks-like-a-slow-path.md).
+
 **What failed.**
 
 - TCP's longer timeout and smaller window without the new evidence: the load stayed at four times the rate.
@@ -86,4 +88,4 @@ Timeouts among 12 simulated cases: both directions, with queues of 20, 100, 300 
 
 **Open.** The remaining failures have first flights that need about half of `user_timeout` of the link, or more. Those are sent before any evidence, and the round trip then leaves time for one or two attempts. A window of two segments from the first evidence on, with or without a loss, saved none of the forty behind 1,000 packets.
 
-Tests: `forty_transfers_complete_on_a_slow_link_whose_queue_overflows`, `transfer_regains_its_window_once_its_overflowing_link_is_fast_again` and `known_issue_forty_downloads_complete_behind_a_queue_of_over_two_minutes`.
+Tests: `forty_transfers_complete_on_a_slow_link_whose_queue_overflows`, `transfer_regains_its_window_once_its_overflowing_link_is_fast_again`, the TCP's `timely_delivery_of_an_original_ends_a_slow_path_and_its_flight_limit` and `timely_deliveries_of_64_retransmissions_end_a_slow_path`, and `known_issue_forty_downloads_complete_behind_a_queue_of_over_two_minutes`.

@@ -16,7 +16,7 @@ const DUPLICATE_THRESHOLD: u32 = 3;
 /// A throttled sender keeps this many segments in flight, which draws ACKs without delay.
 const THROTTLED_WINDOW: u32 = 2;
 /// A delivery is timely if it follows the segment's last transmission within this time.
-const MAX_TIMELY_RTT: Duration = Duration::from_secs(1);
+const MAX_TIMELY_RTT: Duration = Duration::from_secs(2);
 /// One timely delivery of an original ends a slow path, or this many consecutive ones of retransmissions.
 /// Fewer may be the ACKs of an earlier flight.
 const MIN_TIMELY_DELIVERY_COUNT: u8 = 64;
@@ -84,7 +84,7 @@ pub(crate) struct Sender {
     pub is_throttled: bool,
     /// See [`Connection::set_slow_path_timeout`](crate::Connection::set_slow_path_timeout). 0 on other paths.
     slow_timeout_millis: u16,
-    /// The consecutive timely deliveries on a slow path.
+    /// The consecutive timely deliveries. Those before a slow path count too, since heavy loss resembles one.
     timely_delivery_count: u8,
     /// Whether the slow path has lost a segment, which limits the flight to [`THROTTLED_WINDOW`].
     has_slow_path_loss: bool,
@@ -112,8 +112,7 @@ impl Sender {
         if is_slow {
             self.slow_timeout_millis = timeout.as_millis().try_into().unwrap_or(u16::MAX);
         } else {
-            (self.slow_timeout_millis, self.timely_delivery_count) = (0, 0);
-            self.has_slow_path_loss = false;
+            (self.slow_timeout_millis, self.has_slow_path_loss) = (0, false);
         }
         is_slow
     }
@@ -324,13 +323,11 @@ impl Sender {
                 self.declare_lost(path, index, &missing);
             }
         }
-        if self.is_path_slow() {
-            self.timely_delivery_count = match segment.transmission {
-                _ if rtt >= MAX_TIMELY_RTT => 0,
-                Transmission::Original => MIN_TIMELY_DELIVERY_COUNT,
-                _ => self.timely_delivery_count.saturating_add(1),
-            };
-        }
+        self.timely_delivery_count = match segment.transmission {
+            _ if rtt >= MAX_TIMELY_RTT => 0,
+            Transmission::Original => MIN_TIMELY_DELIVERY_COUNT,
+            _ => self.timely_delivery_count.saturating_add(1),
+        };
         let is_sample =
             segment.transmission == Transmission::Original && segment.serial >= self.sample_serial;
         is_sample

@@ -273,8 +273,8 @@ impl Agent {
     #[cold]
     pub(super) fn resend_lost_content(&mut self, now: Instant, index: u32) {
         let timer = &mut self.flows[index].resend_timer;
-        // The built-in TCP tells when its path is fast again. A full queue loses segments too.
-        if !self.is_flight_repeated {
+        // A full queue loses segments too, so the built-in TCP's slow path ends only if the proof is prompt.
+        if !self.is_flight_repeated || now - timer.wait_start < MIN_RESEND_INTERVAL {
             timer.end_slow_path(now);
         }
         timer.handle_proven_loss(now);

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use pumice_tcp::{Config, Events};
 
 use crate::script::*;
@@ -82,6 +84,61 @@ fn throttled_sender_keeps_two_segments_in_flight_and_polls_again() {
     assert_eq!(script.expire_timer(), 1);
     script.connection.set_throttled(false);
     script.expect_data(2..5);
+}
+
+const SLOW_PATH_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[test]
+fn timely_delivery_of_an_original_ends_a_slow_path_and_its_flight_limit() {
+    for (rtt_millis, is_slow) in [(1999, false), (2000, true)] {
+        let mut script = Script::in_established();
+        script.write(30_000);
+        assert!(script.connection.set_slow_path_timeout(SLOW_PATH_TIMEOUT));
+        script.expect_data(0..10);
+        script.advance(rtt_millis);
+        script.receive_sack(1, &[(1001, 10_001)]);
+        assert_eq!(
+            script.connection.set_slow_path_timeout(SLOW_PATH_TIMEOUT),
+            is_slow
+        );
+        let mut segment_count = 0;
+        for _ in 0..200 {
+            segment_count += script.poll_headers().len();
+            script.advance(1);
+        }
+        assert_eq!(segment_count == 2, is_slow, "{segment_count} segments");
+    }
+}
+
+#[test]
+fn path_is_not_slow_until_a_delivery_is_late() {
+    let mut script = Script::with_flight(4);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(1001, &[]);
+    assert!(!script.connection.set_slow_path_timeout(Duration::ZERO));
+    assert!(!script.connection.set_slow_path_timeout(SLOW_PATH_TIMEOUT));
+    script.advance(2000);
+    script.receive_sack(2001, &[]);
+    assert!(script.connection.set_slow_path_timeout(SLOW_PATH_TIMEOUT));
+}
+
+#[test]
+fn timely_deliveries_of_64_retransmissions_end_a_slow_path() {
+    let mut script = Script::in_established();
+    for index in 0..64 {
+        // The next segment keeps the flight from becoming empty, which would reset the count.
+        script.write(if index == 0 { 2000 } else { 1000 });
+        assert!(script.connection.set_slow_path_timeout(SLOW_PATH_TIMEOUT));
+        let sequence = LOCAL_START + (1 + 1000 * index);
+        script.poll_headers();
+        script.expire_timer();
+        while !(script.poll_headers().iter()).any(|(header, _)| header.sequence == sequence) {
+            script.expire_timer();
+        }
+        script.advance(RTT_MILLIS);
+        script.receive_sack(1001 + 1000 * index, &[]);
+    }
+    assert!(!script.connection.set_slow_path_timeout(SLOW_PATH_TIMEOUT));
 }
 
 #[test]

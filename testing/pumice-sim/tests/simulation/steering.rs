@@ -140,6 +140,20 @@ fn flow_uses_a_different_gateway_for_each_direction_if_it_must() {
     cluster.close(connection);
 }
 
+#[test]
+#[should_panic(expected = "the transfers took")]
+fn known_issue_flow_with_a_different_gateway_for_each_direction_keeps_its_rate() {
+    let (mut cluster, [first, second], connection) = create_flow::<2>();
+    let device = connection.opener.process;
+    cluster.cut_link(device, first);
+    cluster.cut_link(second, device);
+    let start = cluster.now();
+    cluster.transfer(connection.opener, connection.acceptor, &[1; 20_000]);
+    cluster.transfer(connection.acceptor, connection.opener, &[2; 20_000]);
+    let duration = cluster.now() - start;
+    assert!(duration < 15 * SECOND, "the transfers took {duration} µs");
+}
+
 /// Returns how many datagrams the opener of `connection` sends in `duration` after one request.
 fn count_request_datagrams(
     cluster: &mut TestCluster,

@@ -254,7 +254,7 @@ fn transfer_regains_its_window_once_its_overflowing_link_is_fast_again() {
 
 #[test]
 fn flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again() {
-    for slow_seconds in [20, 30, 40, 50] {
+    for slow_seconds in [20, 30, 40, 50, 54, 58] {
         let mut cluster = TestCluster::new();
         cluster.network.is_recording = false;
         cluster.add_gateways::<2>();
@@ -276,4 +276,49 @@ fn flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again() {
         // Resends are at most a twelfth of `user_timeout` apart.
         assert!(wait < 12 * SECOND, "the lost flight waited {wait} µs");
     }
+}
+
+/// For each of 120 streams, the time from the end of 30 s with 60% loss until it receives more.
+fn measure_waits_after_heavy_loss(get_latency: impl Fn(u64) -> Micros) -> Vec<Micros> {
+    Vec::from_iter((0..120).map(|seed| {
+        let mut cluster = TestCluster::new();
+        cluster.network.is_recording = false;
+        cluster.network.latency = get_latency(seed);
+        cluster.add_gateways::<4>();
+        let flow = open_inbound_flow(&mut cluster);
+        let write_stream = |cluster: &mut TestCluster, duration: Micros| {
+            for _ in 0..duration / (SECOND / 20) {
+                cluster.send(flow.opener, &[7; 1500]);
+                cluster.run_for(SECOND / 20);
+            }
+        };
+        write_stream(&mut cluster, 2 * SECOND);
+        let ip = cluster.get_address(flow.opener.process).ip();
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let rule = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            [datagram.source.ip(), datagram.destination.ip()].contains(&ip)
+                && random.random_bool(0.6)
+        });
+        write_stream(&mut cluster, 30 * SECOND);
+        cluster.network.remove_rule(rule);
+        cluster.send(flow.opener, b"last");
+        let old_length = cluster.get_flow(flow.acceptor).received.len();
+        cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received.len() > old_length)
+    }))
+}
+
+#[test]
+#[should_panic(expected = "streams waited over 3 s")]
+fn known_issue_every_stream_resumes_within_3_s_of_heavy_loss_on_a_fast_link() {
+    let mut waits = measure_waits_after_heavy_loss(|_| 100);
+    waits.retain(|&wait| wait > 3 * SECOND);
+    assert!(waits.is_empty(), "streams waited over 3 s: {waits:?} µs");
+}
+
+#[test]
+fn streams_resume_promptly_after_heavy_loss_on_a_fast_link() {
+    let waits = measure_waits_after_heavy_loss(|seed| 2000 + 150 * seed);
+    // About 7 flows have lost so many resends in a row that they back off without any slow path.
+    let late_count = waits.iter().filter(|&&wait| wait > 2 * SECOND).count();
+    assert!(late_count <= 14, "waits = {waits:?} µs");
 }

@@ -264,3 +264,28 @@ fn device_with_a_round_trip_of_several_seconds_learns_the_other_gateways() {
         exchange_all(&mut cluster, &[connection]);
     }
 }
+
+#[test]
+#[should_panic(expected = "probes in 50 s")]
+fn known_issue_unanswered_refresh_sends_few_probes_to_overloaded_gateways() {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_config.min_horizon = get_full_size_horizon();
+    cluster.add_gateways::<40>();
+    let device = cluster.add_device();
+    cluster.add_backend(1);
+    cluster.wait_until_ready();
+    cluster.connect(device, SERVICE);
+    cluster.run_for(10 * SECOND);
+    let address = cluster.get_address(device);
+    // The full sockets of overloaded gateways drop the probes.
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source == address
+    });
+    cluster.network.sent.clear();
+    cluster.update_stack(device, |stack, now| stack.refresh_gateways(now));
+    cluster.run_for(50 * SECOND);
+    let probe_count = count_frames(&cluster, |datagram, frame| {
+        datagram.source == address && matches!(frame, Frame::Probe { .. })
+    });
+    assert!(probe_count <= 40, "{probe_count} probes in 50 s");
+}
