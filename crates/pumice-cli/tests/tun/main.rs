@@ -26,3 +26,4 @@ mod slow_uplink;
 mod stale_segments;
 mod streams;
 mod time_wait;
+mod translated_closed_sockets;

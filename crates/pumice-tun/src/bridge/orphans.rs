@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use pumice_agent::{Agent, FlowId};
 use pumice_io::tun::SocketInfo;
-use pumice_wire::{Instant, SegmentHeader};
+use pumice_wire::{Instant, SegmentHeader, SequenceNumber};
 
 use super::Bridge;
 use crate::backoff::Backoff;
 use crate::coalescer::Coalescer;
-use crate::connection::Connection;
+use crate::connection::{Connection, Stage};
 use crate::records::build_old_ack;
 use crate::socket_checks::TICK_INTERVAL;
 
@@ -52,13 +52,38 @@ pub(super) fn end_unlisted_backoff(
         && window > 0
         && !connection.has_discarded_bytes()
     {
-        let backoff = Backoff {
-            tuple: connection.tuple,
-            sequence: acknowledgment - connection.handshake.sequence_offset,
-            doubling_count: MAX_DOUBLING_COUNT,
-        };
-        backoff.revert(|packet| output.push_packet(connection.queue_index.into(), packet));
+        revert_backoff(connection, acknowledgment, output);
     }
+}
+
+/// Like [`end_unlisted_backoff`] while the peer is silent, if the socket's first content since the restart,
+/// with the kernel's `header`, is a retransmission. That may be its last, and only a second one shows `SND.UNA`
+/// for a blind ACK. Linux ignores the ICMP errors unless the segment starts at `SND.UNA`.
+#[cold]
+pub(super) fn end_backoff_at_retransmission(
+    connection: &Connection,
+    header: &SegmentHeader,
+    output: &mut Coalescer,
+) {
+    let sequence = header.sequence + connection.handshake.sequence_offset;
+    if connection.stage == Stage::Established
+        && connection.get_peer_acknowledgment().is_none()
+        && !connection.has_pinned_bytes
+        && connection.get_receive_next().is_some()
+        && sequence.is_before(connection.get_sequences().0)
+    {
+        revert_backoff(connection, sequence, output);
+    }
+}
+
+/// Sends the ICMP errors that end the backoff of a socket whose `SND.UNA` is `sequence`.
+fn revert_backoff(connection: &Connection, sequence: SequenceNumber, output: &mut Coalescer) {
+    let backoff = Backoff {
+        tuple: connection.tuple,
+        sequence: sequence - connection.handshake.sequence_offset,
+        doubling_count: MAX_DOUBLING_COUNT,
+    };
+    backoff.revert(|packet| output.push_packet(connection.queue_index.into(), packet));
 }
 
 impl Bridge {

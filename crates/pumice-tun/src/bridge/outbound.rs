@@ -6,6 +6,7 @@ use pumice_memory::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Timestamps, Tuple};
 
 use super::Bridge;
+use super::orphans::end_backoff_at_retransmission;
 use crate::added_timestamps::AddedTimestamps;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
@@ -76,6 +77,9 @@ impl Bridge {
             });
         if let Some(connection) = connection.as_ref().filter(|_| !is_new) {
             connection.convert_options(&mut header);
+            if connection.may_have_backoff && !packet.payload.is_empty() {
+                end_backoff_at_retransmission(connection, &header, output);
+            }
         }
         let is_handled = match connection.map(|connection| (connection.id, connection.stage)) {
             _ if is_new => self.open_connection(now, packet.tuple, header.clone(), id, queue_index),

@@ -1,0 +1,46 @@
+//! The data of a closed socket behind the host's NAT, whose agent is down for a part of a long outage.
+
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::time::{Duration, Instant};
+
+use pumice_io::Signal;
+use pumice_testbed::wait_until;
+
+use crate::fixture::Network;
+use crate::host::open_translated_flows;
+use crate::streams::build_payload;
+
+/// Linux retransmits after 0.2, 0.6, 1.4, 3.0, 6.2 and 12.6 s, and ends a closed socket after 25.4 s.
+const ORPHAN_RETRY_COUNT: &str = "6";
+const OUTAGE_DURATION: Duration = Duration::from_secs(27);
+
+/// The first agent saves no bytes, and the second sees only the retransmission after 12.6 s.
+#[test]
+fn closed_socket_behind_the_hosts_nat_keeps_its_data_if_a_new_agent_sees_one_retransmission() {
+    let Some(network) = Network::start(&["nft", "ss"]) else {
+        return;
+    };
+    let backend = &network.backend;
+    backend.set_sysctl("net/ipv4/tcp_orphan_retries", ORPHAN_RETRY_COUNT);
+    let (_container, [_client_agent, mut agent], mut pairs) = open_translated_flows(&network);
+    let (mut client, mut server) = pairs.remove(0);
+    network.router.set_sysctl("net/ipv4/ip_forward", "0");
+    // Without a process on the device, Linux may take the drops for local ones and not back off.
+    agent.process.send_signal(Signal::STOP);
+    let (message, start_time) = (build_payload(20_000), Instant::now());
+    server.write_all(&message).unwrap();
+    server.shutdown(Shutdown::Write).unwrap();
+    drop(server);
+    wait_until("the socket has timed out five times", || {
+        let text = backend.run("ss -Htno state fin-wait-1");
+        text.contains(",5)") || text.contains(",6)")
+    });
+    agent.restart(backend);
+    std::thread::sleep(OUTAGE_DURATION.saturating_sub(start_time.elapsed()));
+    network.router.enable_forwarding();
+    let mut received = Vec::new();
+    let result = client.read_to_end(&mut received);
+    assert_eq!(result.map_err(|error| error.kind()), Ok(message.len()));
+    assert!(received == message);
+}
