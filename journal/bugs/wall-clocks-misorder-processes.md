@@ -41,6 +41,8 @@ That process has the inputs of a resumed VM, so the pairs of executions in the t
 
 Two hosts' clocks drift apart, and the gateway allows 200 parts per million for that. Of 13 seeds with a late reset, 200008047 now passes. The other 12 still fail, among them 941007634, 230003181 and 512002709. In the seven that were traced, the flow had been idle
 for 4 to 30 days, since the first seconds of the run, where the restarts were too. A successor's flow and a fast clock give the same two durations, so the reset waits.
+Seeds 614000182, 731002331 and 732009006 are such cases: a wall clock a day back, a new gateway, and flows that had been idle for 22, 12 and 25 days. The allowance of 200 to 440 s exceeds the few seconds between their last segments and the restarts.
+`known_issue_process_whose_clock_was_set_back_resets_a_flow_that_was_idle_for_a_day` shows that without a seed.
 Seed 513000497 still fails. Some of its gateway processes now have an unset clock, as one in eight has in the simulator.
 
 Tests: the module `superseded_process`. Its three `known_issue_..._if_the_gateways_clocks_differ_too` show what remains.

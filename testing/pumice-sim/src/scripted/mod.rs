@@ -377,7 +377,8 @@ impl TestCluster {
         id
     }
 
-    fn listen(&mut self, id: ProcessId, port: u16, service: Option<ServiceId>) {
+    /// Makes the endpoint `id` accept on `port`, and offer `service` if there is one.
+    pub fn listen(&mut self, id: ProcessId, port: u16, service: Option<ServiceId>) {
         let address = InnerAddress {
             ip: Ipv4Addr::UNSPECIFIED.into(),
             port,

@@ -327,6 +327,43 @@ fn known_issue_gateways_that_all_restart_at_once_keep_the_via_of_a_long_route_ta
     check_restart_with_another_via(255);
 }
 
+/// Restarts all gateways with another `via` for a live flow's server, and opens a second host's flow to
+/// it. The pool has one port. If `is_host_paused`, the live flow's host has not registered by then.
+fn check_new_flow_after_restart_with_another_via(is_host_paused: bool) {
+    let mut site = Site::with_config(|cluster| cluster.settings.public_ports = 2000..=2000);
+    let ends = [site.cluster.add_client(1), site.cluster.add_server()];
+    let other_client = site.cluster.add_client(2);
+    let connection = open_flow(&mut site, ends, SERVER);
+    let other_via = site.cluster.create_address(9, 2);
+    let other_server = site.cluster.start_endpoint(0, other_via);
+    site.cluster.listen(other_server, SERVER.port, None);
+    site.cluster.settings.routes[0].underlay = other_via;
+    site.cluster.set_paused(ends[0], is_host_paused);
+    restart_all_gateways(&mut site);
+    let opener = site.cluster.start_connect(other_client, 0, SERVER);
+    site.cluster.run_for(2 * SECOND);
+    site.cluster.set_paused(ends[0], false);
+    site.cluster.run_for(2 * SECOND);
+    assert_request_arrives(&mut site, connection);
+    let get_tuple = |end| site.cluster.get_flow(end).tuple;
+    assert_ne!(
+        site.cluster.find_acceptor(opener).and_then(get_tuple),
+        get_tuple(connection.acceptor),
+        "two flows share a public tuple"
+    );
+}
+
+#[test]
+fn new_flow_gets_no_tuple_of_a_registered_host_after_a_restart_with_another_via() {
+    check_new_flow_after_restart_with_another_via(false);
+}
+
+#[test]
+#[should_panic(expected = "two flows share a public tuple")]
+fn known_issue_new_flow_gets_no_tuple_of_an_unregistered_host_after_a_restart_with_another_via() {
+    check_new_flow_after_restart_with_another_via(true);
+}
+
 #[test]
 fn kept_service_name_keeps_its_restrictions() {
     let edits: [fn(&mut Service); 2] = [

@@ -573,3 +573,41 @@ fn process_whose_clock_was_set_back_resets_its_predecessors_flows_at_a_new_gatew
     let error = cluster.get_flow(flow.opener).error;
     assert!(is_reset(&error), "the lost flow has no reset after 2 s");
 }
+
+/// Restarts a backend with its wall clock a day back, 10 s before it loses its gateway. A flow of its
+/// predecessor sends after `idle_seconds`, at a gateway that has just restarted.
+fn check_reset_of_idle_flow_after_clock_step(idle_seconds: u64) {
+    let mut cluster = TestCluster::new();
+    cluster.network.is_recording = false;
+    cluster.agent_config.keepalive_interval = std::time::Duration::from_secs(2 * idle_seconds);
+    let [mut gateway] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.kill(flow.acceptor.process);
+    gateway = cluster.restart_gateway(gateway);
+    cluster.wall_clock_millis -= 86_400_000;
+    cluster.add_backend(1);
+    for seconds in [10, idle_seconds] {
+        cluster.run_for(seconds * SECOND);
+        cluster.kill(gateway);
+        cluster.run_for(10 * SECOND);
+        gateway = cluster.restart_gateway(gateway);
+    }
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_flow(flow.opener).error, None);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    let error = cluster.get_flow(flow.opener).error;
+    assert!(is_reset(&error), "the lost flow has no reset after 2 s");
+}
+
+#[test]
+fn process_whose_clock_was_set_back_resets_a_flow_that_was_idle_for_minutes() {
+    check_reset_of_idle_flow_after_clock_step(400);
+}
+
+/// The gateway allows for a clock drift of 20 s in that time, which exceeds the 10 s that show the order.
+#[test]
+#[should_panic(expected = "the lost flow has no reset after 2 s")]
+fn known_issue_process_whose_clock_was_set_back_resets_a_flow_that_was_idle_for_a_day() {
+    check_reset_of_idle_flow_after_clock_step(100_000);
+}
