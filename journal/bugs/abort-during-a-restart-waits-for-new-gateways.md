@@ -8,5 +8,5 @@ The first guess, that the agent answers the lookup as uncertain, was wrong: with
 
 **No change.** This is the known wait after a restart of all gateways. The agent cannot send the RST itself: the peer's numbers may be those of another backend's connection on the same tuple. The documentation now names the condition.
 
-**Test.** The wait itself has the test of that known issue. A test of this case with a `holder_timeout` of 5 s passed 29 of 30 runs on an overloaded machine, and was left out.
-In the other run the idle peer got no RST before its read timed out. That cause is unknown.
+**Test.** The wait itself has the test of that known issue. `peer_of_a_socket_that_was_aborted_during_a_restart_is_reset` checks this case with a `holder_timeout` of 5 s.
+It once got no RST, in 1 of 30 runs. That led to [another bug](abort-during-a-start-repeats-a-wrong-reset.md).

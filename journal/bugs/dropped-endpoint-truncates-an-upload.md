@@ -4,8 +4,8 @@
 
 **Cause.** The last drop closed the endpoint with `user_timeout` as its deadline.
 
-**Fix.** That close has no deadline. Each dropped stream already ends after `user_timeout` of silence or of a zero window.
+**Fix.** That close extends its deadline while a flow has data to deliver. Each dropped stream already ends after `user_timeout` of silence or of a zero window.
 
-**Cost.** The endpoint's task and socket live for as long as a peer keeps reading, or keeps probing a flow that it has not closed.
+**Cost.** The endpoint's task and socket live for as long as a peer keeps reading. The first fix had no deadline at all, which [caused a leak](dropped-endpoint-never-ends.md).
 
 **Test.** `upload_continues_beyond_user_timeout_after_the_last_handle_is_dropped`. Its first version passed without the fix, because the receiver's buffer took the rest of the upload.

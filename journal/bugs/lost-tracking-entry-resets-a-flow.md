@@ -5,9 +5,11 @@ A connection of plain Linux beside it survived, because its next segment recreat
 
 **Cause.** The periodic check found neither a socket nor an entry, and took that for [a socket that had vanished](vanished-socket-resets-no-peer.md).
 
-**Fix.** A socket without unacknowledged content ends only with a FIN or an RST, which the bridge sees. So the check keeps such a flow, unless an earlier check has found its socket under the flow's own tuple.
+**Fix.** A socket without unacknowledged content normally ends with a FIN or an RST. So the check keeps such a flow, unless an earlier check has found its socket under the flow's own tuple.
 
 **Cost.** If the device drops the RST of an idle socket in its first minute, the peer is reset at its next segment or keepalive, not within a minute.
+An independent model tester measured two more such cases. A container's socket closes or aborts after its entry has gone, so that the NAT does not translate the FIN or RST. Or a socket times out behind a zero window, in a container or in its first minute.
+Their peers were still open after 170 s, and had been reset within 30 s before the fix. With a `keepalive_interval` of 90 s, every peer was reset and no flow was left.
 
 **What remains.** Without the entry, the host answers any segment from the peer with an RST, as it does for plain TCP. The agent's own probes draw such a segment, after `keepalive_interval` at the latest.
 A restarted agent also resets the flow: it finds the same slot, and neither socket nor entry, as after an abort while no agent ran.

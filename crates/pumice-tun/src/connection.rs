@@ -312,7 +312,7 @@ impl Connection {
     }
 
     /// Whether the socket may exist although no check finds it. The host's NAT can lose the entry of an idle
-    /// connection, which the socket's next segment recreates. Without content, no timeout ends it silently.
+    /// connection, which the socket's next segment recreates. If it is gone, the peer's next segment draws an RST.
     pub fn may_have_untracked_socket(&self) -> bool {
         !self.has_listed_socket
             && self.is_stream_incomplete()

@@ -269,9 +269,16 @@ impl Driver {
         if state.stop_cause.is_some() {
             return None;
         }
-        let Some(close_deadline) = state.close_deadline else {
+        let Some(mut close_deadline) = state.close_deadline else {
             return Some(Instant::MAX);
         };
+        if let Some(extension) = state.close_extension
+            && close_deadline <= now
+            && status.active_flow_count
+                > status.handshake_count + state.stack.count_delivered_orphans()
+        {
+            close_deadline = *state.close_deadline.insert(now + extension);
+        }
         loop {
             self.close_phase = match self.close_phase {
                 ClosePhase::Open

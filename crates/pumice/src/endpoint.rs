@@ -71,6 +71,7 @@ impl Endpoint {
         Ok(Self {
             shared: Arc::new(SharedState {
                 state,
+                close_timeout: config.user_timeout.0,
                 runtime: tokio::runtime::Handle::current(),
             }),
             is_ready,

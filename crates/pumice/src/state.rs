@@ -30,6 +30,8 @@ pub(crate) struct State {
     pub driver_waker: Option<Waker>,
     /// When a close that has begun resets the remaining flows.
     pub close_deadline: Option<Instant>,
+    /// What is added to an expired `close_deadline` while a flow has data to deliver.
+    pub close_extension: Option<Duration>,
     /// Why the endpoint no longer carries flows.
     pub stop_cause: Option<FlowError>,
 }
@@ -82,6 +84,7 @@ impl State {
             port_services: BTreeMap::new(),
             driver_waker: None,
             close_deadline: None,
+            close_extension: None,
             stop_cause: None,
         }
     }
@@ -279,14 +282,19 @@ impl FlowSlot {
 /// The handles' reference to the state. When the last one is dropped, the endpoint closes.
 pub(crate) struct SharedState {
     pub state: Arc<Mutex<State>>,
+    /// How long that close waits for flows that have delivered their data.
+    pub close_timeout: Duration,
     pub runtime: tokio::runtime::Handle,
 }
 
 impl Drop for SharedState {
     fn drop(&mut self) {
         let mut state = self.state.lock();
-        // The flow of each dropped stream has its own timeouts, for silence and for a zero window.
-        state.begin_close(Duration::MAX);
+        if state.close_deadline.is_none() {
+            // A flow with data to deliver has its own timeouts, for silence and for a zero window.
+            state.close_extension = Some(self.close_timeout);
+            state.begin_close(self.close_timeout);
+        }
         state.wake_driver();
     }
 }

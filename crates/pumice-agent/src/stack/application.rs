@@ -266,6 +266,11 @@ impl Stack {
         self.sockets.count_undelivered()
     }
 
+    /// The closed flows that wait only for the peer's FIN. It visits every flow.
+    pub fn count_delivered_orphans(&self) -> usize {
+        self.sockets.list_delivered_orphans().len()
+    }
+
     /// Drops the flow with its tuple and backup, and sends nothing.
     pub fn forget(&mut self, id: FlowId) {
         self.sockets.remove(id);

@@ -40,6 +40,28 @@ fn upload_continues_beyond_user_timeout_after_the_last_handle_is_dropped() {
     });
 }
 
+#[test]
+fn dropped_endpoint_ends_although_the_peer_of_a_delivered_stream_keeps_probing() {
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    run(&runtime, async {
+        let mut endpoints = Endpoints::start(&mut fixture, |config| {
+            config.user_timeout = Duration::from_secs(5).into();
+        })
+        .await;
+        let (mut stream, mut accepted) = endpoints.open_streams(SERVICE_ADDRESS).await;
+        accepted
+            .set_keepalive(Some(Duration::from_secs(1)))
+            .unwrap();
+        stream.write_all(b"message").await.unwrap();
+        let underlay_address = endpoints.client.underlay_address();
+        drop((stream, endpoints.client));
+        assert_eq!(read_all(&mut accepted).await, (b"message".into(), Ok(())));
+        while std::net::UdpSocket::bind(underlay_address).is_err() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+}
+
 /// The reset stands for the one that a proxy's keepalive draws from a closed socket after 90 s.
 #[test]
 fn program_can_write_before_it_reads_a_complete_message_of_a_vanished_peer() {

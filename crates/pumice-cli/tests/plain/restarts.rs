@@ -271,3 +271,58 @@ fn restored_time_wait_claims_only_its_own_sequence_numbers() {
         find_segment(TcpFlags::RST).is_some_and(|reset| reset.sequence == header.acknowledgment)
     });
 }
+
+/// The reset also is the socket's first segment if it is aborted while the agent starts.
+#[test]
+fn reset_is_repeated_if_it_is_the_first_segment_of_a_restored_socket() {
+    let Some(site) = Site::start(&["nft"]) else {
+        return;
+    };
+    let mut backend = add_first_backend(&site, true);
+    let [client, server] = connect_pair(&site, &backend);
+    (&client).write_all(b"request").unwrap();
+    (&server).read_exact(&mut [0; 7]).unwrap();
+    wait_until("the client has the ACK", || {
+        pumice_io::get_send_queue_length(&client).unwrap() == 0
+    });
+    // The socket answers none of the agent's requests for its sequence numbers.
+    for (namespace, rule) in [
+        (&backend.namespace, "iifname pumice0 drop"),
+        (&site.peer, "tcp flags & rst == rst counter drop"),
+    ] {
+        namespace.run("nft add table ip loss");
+        namespace.run("nft add chain ip loss input { type filter hook input priority 0 ; }");
+        namespace.run(&format!("nft add rule ip loss input {rule}"));
+    }
+    site.restart_endpoint(&mut backend);
+    backend.process.wait_for_output("the agent is ready");
+    (socket2::SockRef::from(&server).set_linger(Some(std::time::Duration::ZERO))).unwrap();
+    drop(server);
+    wait_until("the first reset is lost", || {
+        !site
+            .peer
+            .run("nft list table ip loss")
+            .contains("packets 0")
+    });
+    site.peer.run("nft delete table ip loss");
+    crate::streams::assert_reset(&client);
+}
+
+/// The restored flow has only the handshake's numbers, so a gateway must send the exact RST.
+#[test]
+fn peer_of_a_socket_that_was_aborted_during_a_restart_is_reset() {
+    let Some(site) = Site::start_with(&[], "holder_timeout = '5s'") else {
+        return;
+    };
+    let mut backend = add_first_backend(&site, false);
+    let [client, server] = connect_pair(&site, &backend);
+    for (mut sender, mut receiver) in [(&client, &server), (&server, &client)] {
+        sender.write_all(&[7; 100]).unwrap();
+        receiver.read_exact(&mut [0; 100]).unwrap();
+    }
+    backend.process.kill();
+    (socket2::SockRef::from(&server).set_linger(Some(std::time::Duration::ZERO))).unwrap();
+    drop(server);
+    site.restart_endpoint(&mut backend);
+    crate::streams::assert_reset(&client);
+}

@@ -23,6 +23,8 @@ impl Bridge {
                 self.schedule_check(id, now + RESET_STALL_TIMEOUT);
             }
             _ => {
+                // A restored flow may have no other sequence numbers for the repeats of the reset.
+                (self.agent).restore_sequences(id, reset.sequence, reset.acknowledgment);
                 self.agent.send_segment(now, id, reset, [&[], &[]]);
                 self.fail_connection(now, id);
             }
