@@ -64,6 +64,28 @@ fn gateway_with_a_host_failure_remains_the_last_resort() {
 }
 
 #[test]
+fn gateway_restores_its_ipv4_routes_while_ipv6_is_disabled() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let _backend = site.add_echo_backend(1, HostKind::Proxy);
+    site.start_edited_gateway(2, |config| {
+        // The IPv6 route comes first.
+        let services = "services = [{ name = 'web', address = '[2001:db8:2::1]:81' },";
+        config.replace("services = [", services)
+    });
+    let host = &site.gateway_hosts[2];
+    let list_routes = || host.run("ip -4 route show dev pumice-plain");
+    let expected_routes = list_routes();
+    assert!(!expected_routes.is_empty());
+    host.set_sysctl("net/ipv6/conf/all/disable_ipv6", "1");
+    host.run("ip link set pumice-plain down");
+    wait_until("the IPv4 routes are restored", || {
+        list_routes() == expected_routes
+    });
+}
+
+#[test]
 fn reload_adds_no_ipv6_service_to_a_device_without_ipv6() {
     let Some(mut site) = Site::start(&[]) else {
         return;

@@ -227,12 +227,14 @@ impl Device {
                 .retain(|attribute| !matches!(attribute, RouteAttribute::Metrics(_)));
             self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
         }
+        // A host without IPv6 must still get the IPv4 routes.
+        let mut result = Ok(());
         for &prefix in prefixes {
             let route = NewRoute(self.build_route(&settings, prefix, MAIN_TABLE));
-            self.netlink
-                .apply_change(route, NLM_F_CREATE | NLM_F_REPLACE, libc::EEXIST)?;
+            let flags = NLM_F_CREATE | NLM_F_REPLACE;
+            result = result.and((self.netlink.apply_change(route, flags, libc::EEXIST)).map(drop));
         }
-        Ok(())
+        result
     }
 
     /// Whether the device is up, and each of `prefixes` is routed to it or to the device of another

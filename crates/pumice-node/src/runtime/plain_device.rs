@@ -27,17 +27,21 @@ const MAX_TURN_INTERVAL: Duration = Duration::from_millis(500);
 /// reuses a sequence number after 3.4 s.
 pub(super) const MAX_PAUSE: Duration = Duration::from_secs(2);
 
+/// The service addresses and egress prefixes of `config`.
+pub(super) fn list_unchecked_prefixes(config: &NodeConfig) -> Vec<IpNet> {
+    let service_prefixes = config
+        .services
+        .iter()
+        .map(|service| IpNet::from(service.address.ip()));
+    Vec::from_iter(service_prefixes.chain(config.egress.iter().map(|rule| rule.public.0)))
+}
+
 /// The prefixes that `config` routes to its device, after a check that the kernel would forward them.
 pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>> {
     let Some(plain) = &config.plain else {
         return Ok(Vec::new());
     };
-    let service_prefixes = config
-        .services
-        .iter()
-        .map(|service| IpNet::from(service.address.ip()));
-    let prefixes =
-        Vec::from_iter(service_prefixes.chain(config.egress.iter().map(|rule| rule.public.0)));
+    let prefixes = list_unchecked_prefixes(config);
     let host_addresses = list_host_addresses()?;
     for prefix in &prefixes {
         if let Some(address) = host_addresses
@@ -77,10 +81,10 @@ pub(super) fn update_plain_routes(
     config: &NodeConfig,
     inherited_prefixes: Option<Vec<IpNet>>,
 ) -> io::Result<()> {
-    let (Some(plain), prefixes) = (&config.plain, list_plain_prefixes(config)?) else {
+    let Some(plain) = &config.plain else {
         return Ok(());
     };
-    let prefixes = inherited_prefixes.unwrap_or(prefixes);
+    let prefixes = inherited_prefixes.unwrap_or_else(|| list_unchecked_prefixes(config));
     let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
     device.set_transit_routes(
         &prefixes,

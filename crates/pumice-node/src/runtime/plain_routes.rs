@@ -11,7 +11,9 @@ use pumice_io::{Waker, read_clock, wait_readable};
 use tokio::sync::watch;
 
 use super::event_loop::{EventLoop, ExitSender, LoopHandle, RequestError};
-use super::plain_device::{list_plain_prefixes, update_bypass_routes, update_plain_routes};
+use super::plain_device::{
+    list_plain_prefixes, list_unchecked_prefixes, update_bypass_routes, update_plain_routes,
+};
 use crate::config::NodeConfig;
 
 /// The least time between two checks. The forwarding settings are polled, and routes are read after a change.
@@ -29,6 +31,7 @@ pub(crate) struct PlainRoutes {
 impl PlainRoutes {
     /// Sets the routes of `config`, which has a `[plain]` table, and starts the thread.
     pub(super) fn start(config: Arc<NodeConfig>, exit_sender: &ExitSender) -> io::Result<Self> {
+        list_plain_prefixes(&config)?;
         let monitor = RoutingMonitor::open()?;
         let inherited_prefixes = watch::Sender::default();
         let (sender, failure) = watch::channel(None);
@@ -103,7 +106,7 @@ impl RouteLoop {
         if self.inherited_prefixes.has_changed().unwrap_or(false) {
             return self.update_routes();
         }
-        let own_prefixes = list_plain_prefixes(&self.config)?;
+        let own_prefixes = list_unchecked_prefixes(&self.config);
         let prefixes = (self.inherited_prefixes.borrow().clone()).unwrap_or(own_prefixes);
         let (config, has_failed) = (Arc::clone(&self.config), self.failure.borrow().is_some());
         let Some(plain) =
@@ -136,8 +139,9 @@ impl RouteLoop {
 impl EventLoop for RouteLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let start = read_clock();
+        // A host setting that fails one prefix must not stop the repair of the others' routes.
         let result = self.repair_routes();
-        self.record_result(result);
+        self.record_result(list_plain_prefixes(&self.config).and(result));
         let interval = ((read_clock() - start) * CHECK_TIME_DIVISOR).max(MIN_CHECK_INTERVAL);
         wait_readable([waker.as_fd()], Some(interval))?;
         waker.reset();
