@@ -6,6 +6,6 @@
 
 **Fix.** A reload that removes or renames a service address or an egress rule is refused while a peer has more endpoints, or endpoints have answers from a gateway that this one does not hear.
 
-**Cost.** Such a reload is refused during that time even if the address is unused.
+**Cost.** Such a reload is refused during that time even if the address is unused, [until a peer has applied it](removal-of-a-capturing-service-is-refused.md).
 
 **Test.** `gateway_that_has_never_heard_a_backend_refuses_to_remove_its_address`.

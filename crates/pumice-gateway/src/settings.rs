@@ -161,6 +161,10 @@ pub enum SettingsError {
     )]
     CapturedEndpoint(IpAddr, EndpointId),
     #[error(
+        "{0} is the address of another gateway or a route's `via`, which a gateway with `[plain]` would no longer reach; use an address that no host has"
+    )]
+    CapturedHost(IpAddr),
+    #[error(
         "a removed or renamed service address or egress rule may have plain flows at an endpoint that this gateway does not hear; reload once it hears the endpoints and peers that the others do"
     )]
     PartialDirectory,

@@ -194,6 +194,7 @@ fn replace_settings(
     (controller.replace_settings(read_clock(), settings)).map_err(|error| match error {
         SettingsError::Egress(_)
         | SettingsError::CapturedEndpoint(..)
+        | SettingsError::CapturedHost(_)
         | SettingsError::ChangedRoute(_)
         | SettingsError::MovedService(_)
         | SettingsError::PartialDirectory

@@ -96,6 +96,8 @@ impl Controller {
         if self.visibility.has_partial_directory
             && !self.is_cut_off(now)
             && self.has_removed_plain_address(&policy.settings)
+            // That peer has made the check. A removed address may be what hides an endpoint from this gateway.
+            && !self.has_ready_peer_with_plan(&policy.settings)
         {
             return Err(SettingsError::PartialDirectory);
         }
@@ -107,7 +109,7 @@ impl Controller {
             })
     }
 
-    /// The gateway's host routes each plain prefix to itself, and would no longer reach an endpoint in a new one.
+    /// The gateway's host routes each plain prefix to itself, and would no longer reach a host in a new one.
     pub(super) fn check_underlay_addresses(
         &self,
         now: Instant,
@@ -119,6 +121,18 @@ impl Controller {
             .filter(|prefix| self.config.holder_timeout.is_some() && !old_prefixes.contains(prefix))
             .map(|prefix| (prefix, ()))
             .collect();
+        let peer_ips = (self.peers.iter())
+            .flat_map(|peer| [peer.data_address.ip(), peer.control_address.ip()]);
+        if let Some(ip) = (policy
+            .settings
+            .routes
+            .iter()
+            .map(|route| route.underlay.ip()))
+        .chain(peer_ips)
+        .find(|&ip| added_prefixes.find_longest_match(ip).is_some())
+        {
+            return Err(SettingsError::CapturedHost(ip));
+        }
         let hinted_addresses = (self.start_check.hinted_addresses.iter())
             .filter(|(id, _)| !self.registry.entries.contains_key(*id))
             .map(|(&id, &ip)| (id, ip));

@@ -135,6 +135,16 @@ impl Controller {
         self.start_check.refusal
     }
 
+    /// Whether a ready peer has the plan of `settings` in force.
+    pub(super) fn has_ready_peer_with_plan(&self, settings: &Settings) -> bool {
+        let digest = compute_plan_digest(settings);
+        self.peers.iter_reports().any(|report| {
+            let peer = report.gateway;
+            peer.state == GatewayState::Ready
+                && self.start_check.last_digests.get(&peer.control_address) == Some(&digest)
+        })
+    }
+
     pub(super) fn send_plan_digest(&mut self, address: SocketAddr) {
         let frame = Frame::PlanDigest {
             sender: self.config.control_address,
@@ -350,7 +360,7 @@ impl Controller {
         self.start_check.reference_settings = Some(running);
     }
 
-    /// Omits the services and egress rules that the reference lacks, and that have an endpoint's underlay
+    /// Omits the services and egress rules that the reference lacks, and that have another host's underlay
     /// address. Call it after each pass over the directory, which may arrive after the reference's plan.
     pub(super) fn omit_capturing_prefixes(&mut self, now: Instant) {
         let check = &mut self.start_check;
@@ -359,8 +369,10 @@ impl Controller {
             check.hinted_addresses.clear();
         }
         if let Some(running) = &self.start_check.reference_settings
-            && let Err(refusal @ SettingsError::CapturedEndpoint(ip, _)) =
-                self.check_underlay_addresses(now, running, &self.policy)
+            && let Err(
+                refusal
+                @ (SettingsError::CapturedEndpoint(ip, _) | SettingsError::CapturedHost(ip)),
+            ) = self.check_underlay_addresses(now, running, &self.policy)
         {
             let mut settings = self.policy.settings.clone();
             (settings.services).retain(|service| service.address.ip != ip);

@@ -460,6 +460,43 @@ fn reload_adds_no_service_at_the_underlay_address_of_an_endpoint() {
     assert!(!reload_gateway(&mut site, 0));
 }
 
+#[test]
+fn neither_reload_nor_restart_adds_a_service_at_a_peers_address_or_a_routes_via() {
+    for is_peer in [true, false] {
+        let (mut site, _) = create_inbound_site();
+        let expected_settings = site.cluster.settings.clone();
+        let address = match is_peer {
+            true => site.cluster.get_address(site.gateways[1]),
+            false => expected_settings.routes[0].underlay,
+        };
+        let service = Service::new_public(ServiceId::from_name("db"), address.into());
+        site.cluster.settings.services.push(service);
+        assert!(!reload_gateway(&mut site, 0), "is_peer={is_peer}");
+        restart_gateway(&mut site, 0);
+        site.cluster.run_for(2 * SECOND);
+        assert!(
+            (site.cluster.iter_gateways())
+                .all(|gateway| *gateway.controller.get_settings() == expected_settings),
+            "is_peer={is_peer}"
+        );
+    }
+}
+
+/// The cut stands for a service at the second backend's underlay address, which only the reload can end.
+#[test]
+fn gateway_that_misses_a_backend_removes_an_address_after_its_peer() {
+    let mut site = Site::new();
+    site.cluster.add_backend(1);
+    let backend = site.cluster.add_backend(2);
+    site.cluster.cut_link(backend, site.gateways[0]);
+    site.cluster.run_for(FINAL_UPTIME);
+    site.cluster.settings.services.clear();
+    assert!(!reload_gateway(&mut site, 0));
+    assert!(reload_gateway(&mut site, 1));
+    site.cluster.run_for(2 * SECOND);
+    assert!(reload_gateway(&mut site, 0));
+}
+
 /// Adds a service at the backend's underlay address, calls `restart_gateways`, and checks that none applies it.
 fn assert_underlay_service_is_omitted(restart_gateways: fn(&mut Site)) {
     let (mut site, connection) = create_inbound_site();
