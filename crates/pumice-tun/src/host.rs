@@ -46,6 +46,8 @@ pub(super) struct HostSetup {
     monitor_readiness: ReadReadiness,
     /// The device that the queues are attached to, once a repair has found it.
     device_index: Option<u32>,
+    /// The device's alias, which names the raised sysctls. A new device gets it too.
+    pub device_alias: Option<String>,
     /// Whether moving the queues to a new device has failed.
     is_detached: bool,
     next_repair_time: Instant,
@@ -72,6 +74,7 @@ impl HostSetup {
             monitor_readiness: ReadReadiness::register(&monitor)?,
             monitor,
             device_index: None,
+            device_alias: None,
             is_detached: false,
             next_repair_time: Instant::ZERO,
             needs_repair: false,
@@ -150,6 +153,9 @@ impl HostSetup {
         };
         if self.device_index.replace(device.get_index()).is_none() {
             device.delete_stale_routes(&self.settings)?;
+        }
+        if let (None, Some(alias)) = (device.get_alias(), &self.device_alias) {
+            device.set_alias(alias)?;
         }
         let mut change_count = device.apply_settings(&self.settings)?;
         if self.is_exclusion_pending {

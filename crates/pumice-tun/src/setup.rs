@@ -219,6 +219,8 @@ pub(super) fn open_device(
         .repair(now, &queues)
         .map_err(TunError::describe(format!("configure {name}")))?;
     raise_sysctls(name, bridge.agent.get_config().user_timeout);
+    let device = Device::find(name).ok().flatten();
+    host.device_alias = device.and_then(|device| device.get_alias().map(str::to_owned));
     bridge.orphan_limit = OrphanLimit::read_setting();
     bridge.host_addresses = repair.host_addresses;
     bridge.device_addresses = repair.device_addresses;

@@ -1,7 +1,8 @@
 //! The kernel's settings that keep a closed socket's data while no agent runs.
 //!
 //! An agent raises each that has Linux's default, and names it in its device's alias, which outlives a
-//! kill. The deletion of the last such device restores the default.
+//! kill. The deletion of the last such device restores the default, unless the administrator has set
+//! another value since.
 
 use std::time::Duration;
 use std::{fs, io};
@@ -10,7 +11,7 @@ use pumice_io::tun::Device;
 
 use crate::orphan_limit::OrphanLimit;
 
-/// The start of a device's alias. The names of the raised settings follow.
+/// The start of a device's alias. Each raised setting follows, as ` name=value`.
 const ALIAS_PREFIX: &str = "pumice has raised";
 /// It exceeds the longest interval between two retransmissions.
 const RAISED_LAST_ACK_SECONDS: u8 = 150;
@@ -42,39 +43,53 @@ impl Sysctl {
         fs::write(format!("/proc/sys/{}", self.name), value.to_string())
     }
 
-    fn is_named_in(&self, alias: &str) -> bool {
-        alias.starts_with(ALIAS_PREFIX) && alias.contains(self.name)
+    /// The value that the device with `alias` needs, if its agent has raised the setting.
+    fn find_raised_value(&self, alias: &str) -> Option<u8> {
+        let mut entries = alias.strip_prefix(ALIAS_PREFIX)?.split(' ');
+        entries.find_map(|entry| {
+            entry
+                .strip_prefix(self.name)?
+                .strip_prefix('=')?
+                .parse()
+                .ok()
+        })
     }
 
-    /// Whether any agent's device needs the raised value.
-    fn is_raised(&self) -> io::Result<bool> {
-        Ok((Device::list_aliases()?.iter()).any(|alias| self.is_named_in(alias)))
+    /// The value that the agents' devices need, or the default. Any other is the administrator's.
+    fn compute_needed_value(&self) -> io::Result<u8> {
+        let aliases = Device::list_aliases()?;
+        let values = (aliases.iter()).filter_map(|alias| self.find_raised_value(alias));
+        Ok(values.max().unwrap_or(self.default_value))
     }
 
     /// Raises the setting to at least `value` for `device_name`, unless the administrator has changed it.
     fn raise_value(&self, device_name: &str, value: u8) -> io::Result<()> {
         let old_value: u32 = self.read_value()?;
-        if old_value != u32::from(self.default_value) && !self.is_raised()? {
+        if old_value != u32::from(self.default_value)
+            && old_value != u32::from(self.compute_needed_value()?)
+        {
             return Ok(());
         }
         if old_value < u32::from(value) {
-            self.write_value(value)?;
+            self.write_value(value.max(self.compute_needed_value()?))?;
         }
         let mut device = Device::find(device_name)?.ok_or(io::ErrorKind::NotFound)?;
-        match device
-            .get_alias()
+        let alias = (device.get_alias())
             .filter(|alias| alias.starts_with(ALIAS_PREFIX))
-        {
-            Some(alias) if self.is_named_in(alias) => Ok(()),
-            alias => device.set_alias(&format!("{} {}", alias.unwrap_or(ALIAS_PREFIX), self.name)),
-        }
+            .unwrap_or(ALIAS_PREFIX);
+        let format_entry = |value| format!(" {}={value}", self.name);
+        let alias = match self.find_raised_value(alias) {
+            Some(old) => alias.replace(&format_entry(old), &format_entry(old.max(value))),
+            None => alias.to_owned() + &format_entry(value),
+        };
+        device.set_alias(&alias)
     }
 
-    /// Restores the default, unless an agent's device needs the raised value.
-    fn restore_default(&self) -> io::Result<()> {
-        match self.is_raised()? {
-            true => Ok(()),
-            false => self.write_value(self.default_value),
+    /// Lowers the setting from `raised_value` to what the remaining devices need, unless it has another value.
+    fn restore_value(&self, raised_value: u8) -> io::Result<()> {
+        match self.read_value::<u32>()? == u32::from(raised_value) {
+            true => self.write_value(self.compute_needed_value()?),
+            false => Ok(()),
         }
     }
 }
@@ -104,8 +119,8 @@ pub(crate) fn delete_device_and_restore_sysctls(device: Device) -> io::Result<()
     let alias = device.get_alias().unwrap_or_default().to_owned();
     device.delete()?;
     for sysctl in [ORPHAN_RETRIES, LAST_ACK_TIMEOUT] {
-        if sysctl.is_named_in(&alias)
-            && let Err(error) = sysctl.restore_default()
+        if let Some(value) = sysctl.find_raised_value(&alias)
+            && let Err(error) = sysctl.restore_value(value)
         {
             tracing::warn!(%error, sysctl = sysctl.name, "cannot restore a setting's default");
         }

@@ -206,6 +206,40 @@ fn agents_raise_the_default_limits_of_closed_sockets_until_the_last_has_stopped(
     }
 }
 
+fn read_orphan_retries(host: &Namespace) -> String {
+    let text = host.call(|| std::fs::read_to_string("/proc/sys/net/ipv4/tcp_orphan_retries"));
+    text.unwrap().trim().to_owned()
+}
+
+#[test]
+fn agent_keeps_a_limit_that_the_administrator_sets_after_its_start() {
+    let Some(network) = start_network_with("0") else {
+        return;
+    };
+    let host = &network.client;
+    let mut agent = network.start_client_agent("");
+    host.set_sysctl("net/ipv4/tcp_orphan_retries", "2");
+    agent.restart(host);
+    assert_eq!(read_orphan_retries(host), "2");
+    agent.stop();
+    assert_eq!(read_orphan_retries(host), "2");
+}
+
+#[test]
+fn agent_restores_the_default_limit_after_it_has_recreated_its_device() {
+    let Some(network) = start_network_with("0") else {
+        return;
+    };
+    let host = &network.client;
+    let mut agent = network.start_agent(host, "deleted0", "--route 198.51.100.7");
+    host.run("ip link delete deleted0");
+    wait_until("the agent has recreated its device", || {
+        host.run("ip route").contains("deleted0")
+    });
+    agent.stop();
+    assert_eq!(read_orphan_retries(host), "0");
+}
+
 /// An agent leaves the administrator's limit unchanged.
 #[test]
 fn known_issue_closed_socket_keeps_its_data_while_no_agent_runs() {
