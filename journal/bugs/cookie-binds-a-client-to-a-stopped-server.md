@@ -17,7 +17,7 @@ The gateway passes both to the next backend, which proceeds as if it had verifie
 
 Two holders with the same sequence numbers would split a stream. So the first backend never accepts that cookie again, also after a restart of a TUN agent, and copies of the new frames are dropped at both hops.
 
-**Cost.** Two new frames. If the gateway or the next backend is older, or a frame is lost, the client is reset as before, but a round trip later, by the lookup that answers its next segment.
+**Cost.** Two new frames. If a gateway or the next backend is older, the client is [reset as before](handover-strands-a-cookie-client.md). If a frame is lost, the lookup that answers its next segment resets it, under the rules for plain flows.
 A client that has vanished visits busy servers for up to 5 min.
 
 **Tests.** `client_with_a_cookie_moves_from_a_server_that_has_just_stopped`, `syn_flood_exposes_no_server_that_has_just_stopped`, `plain_client_with_a_cookie_waits_for_a_full_accept_queue` and `client_with_a_cookie_is_reset_if_no_backend_takes_it`.

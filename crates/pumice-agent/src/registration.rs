@@ -187,6 +187,13 @@ impl Registration {
         counts.max().unwrap_or(0)
     }
 
+    /// Whether a ready gateway omits `leased_count`, as those of version 0.3.0 do.
+    pub fn has_outdated_gateway(&self) -> bool {
+        self.iter_answering_leases().any(|lease| {
+            lease.is_accepted && lease.info.state == GatewayState::Ready && lease.leased_count == 0
+        })
+    }
+
     /// The gateways that have accepted this endpoint within a lease.
     pub fn build_list(&mut self) -> GatewayList {
         self.is_list_stale = false;

@@ -42,6 +42,8 @@ pub(crate) struct Endpoint {
     pub counter: u64,
     pub address: SocketAddr,
     pub is_departed: bool,
+    /// Whether it knows `CookieSyn`, which version 0.3.0 skips.
+    pub supports_handover: bool,
     /// Zero once departed.
     pub lease_end: AtomicInstant,
     /// From then on, new flows prefer other backends.
@@ -81,6 +83,7 @@ impl Endpoint {
             counter,
             address,
             is_departed: false,
+            supports_handover: false,
             lease_end: AtomicInstant::default(),
             overdue_at: AtomicInstant::default(),
             saturated_until: AtomicInstant::default(),

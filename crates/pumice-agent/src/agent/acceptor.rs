@@ -258,7 +258,10 @@ impl Agent {
             return self.remove_flow(id);
         }
         // A plain client that has returned a cookie is established, and repeats no SYN.
-        if self.try_hand_over(now, id, RejectReason::Overloaded) {
+        if self.get_pending_cookie(id).is_some() {
+            if !self.try_hand_over(now, id, RejectReason::Overloaded) {
+                self.reject_flow(now, id, syn, RejectReason::NotListening);
+            }
             return;
         }
         if let Some(target) = self.route_rejection(now, id.index) {
@@ -278,13 +281,16 @@ impl Agent {
         now: Instant,
         id: FlowId,
         syn: &SegmentHeader,
-        reason: RejectReason,
+        mut reason: RejectReason,
     ) {
-        if self.flows.get_by_id(id).is_some()
+        if self.get_pending_cookie(id).is_some()
             && (reason == RejectReason::NotListening || !self.has_own_cookie(now, id.index))
-            && self.try_hand_over(now, id, reason)
         {
-            return;
+            if self.try_hand_over(now, id, reason) {
+                return;
+            }
+            // Only this reason resets the client, which no backend would hold.
+            reason = RejectReason::NotListening;
         }
         if let Some(&Phase::Accepting {
             is_validated,

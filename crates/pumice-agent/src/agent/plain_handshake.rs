@@ -314,6 +314,10 @@ impl Agent {
             };
             self.flows[index].resend_timer.restart(arrival.now);
             self.deliver_plain_segment(arrival, index, syn, None, deliver);
+            // A handover is not repeated. Another gateway may have died, or may know an earlier holder.
+            if let Phase::Accepting { reply_target, .. } = &mut self.flows[index].phase {
+                *reply_target = Some(Box::new(arrival.sender));
+            }
             return Ok(());
         }
         let CookieMatch::First(offer, mut syn) = cookie_match else {

@@ -234,6 +234,8 @@ impl Agent {
             },
             Match::Reordered | Match::Distant => Claim::Uncertain,
             Match::Foreign if self.has_tombstone(segment) => Claim::Held,
+            // A gateway that has missed the handover would drop this backend's `CookieReject`.
+            Match::Foreign if self.has_pending_cookie(segment) => Claim::Held,
             Match::Foreign => match self.check_cookie(arrival.now, segment) {
                 Some(CookieMatch::First(..)) => Claim::Held,
                 Some(CookieMatch::Later) => Claim::Uncertain,

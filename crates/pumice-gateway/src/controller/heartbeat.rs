@@ -508,6 +508,9 @@ impl Controller {
             heartbeat.counter,
             claimant.address,
         );
+        // The release that added the frame also added this field, which is never 0.
+        let plan_usage = &heartbeat.suffix.0.extension.0.plan_usage.0;
+        endpoint.supports_handover = plan_usage.suffix.0.plan_digest != 0;
         let has_unknown_service = |report: &Report| {
             (report.offers.iter()).any(|offer| !self.service_ids.contains(&offer.service_id))
         };

@@ -158,7 +158,10 @@ impl Entry {
     fn copy_endpoint(&self) -> Endpoint {
         let old = &self.endpoint;
         let credential = old.credential.clone();
-        Endpoint::new(credential, old.get_incarnation(), old.counter, old.address)
+        Endpoint {
+            supports_handover: old.supports_handover,
+            ..Endpoint::new(credential, old.get_incarnation(), old.counter, old.address)
+        }
     }
 
     pub fn get_group_id(&self) -> Option<EndpointId> {

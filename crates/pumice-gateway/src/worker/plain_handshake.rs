@@ -88,7 +88,7 @@ impl<'a> Turn<'a> {
             }),
             _ => self.admit_plain_syn(&tuple, Some(rejection)).ok(),
         };
-        if let Some((backend, offer)) = placement {
+        if let Some((backend, offer)) = placement.filter(|(backend, _)| backend.supports_handover) {
             self.state.plain.holders.insert(&tuple, backend.get_id());
             let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
             self.send_frame(

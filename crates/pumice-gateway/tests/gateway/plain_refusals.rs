@@ -38,3 +38,36 @@ fn client_on_the_host_of_every_backend_is_reset() {
         assert_eq!(reset_count, expected_count, "backend {id}");
     }
 }
+
+/// The fixture's heartbeats have only the fields of version 0.3.0, which skips a `CookieSyn`.
+#[test]
+fn client_with_a_cookie_is_reset_if_the_next_backend_is_of_an_earlier_release() {
+    let mut gateway = Gateway::new(10, |config| config.holder_timeout = Some(SECOND * 120));
+    gateway.advance(SECOND * 4);
+    let mut backends = [1, 2].map(Peer::create_inside);
+    for backend in &mut backends {
+        gateway.register(backend);
+    }
+    gateway.advance(SECOND / 2);
+    let tuple = Tuple {
+        source: parse_inner("198.51.100.1:5000"),
+        destination: parse_inner(SERVICE),
+    };
+    let header = SegmentHeader {
+        flags: TcpFlags::SYN,
+        ..SegmentHeader::default()
+    };
+    let rejection = Frame::CookieReject {
+        reason: RejectReason::Overloaded,
+        attempt: 0,
+        cookie: 70,
+        packet: &PacketBuilder::for_plain_header(tuple, &header).to_vec(),
+    };
+    gateway.send_frame(&backends[0], rejection);
+    let mut replies = Vec::new();
+    gateway.worker.drain_plain_packets(|bytes| {
+        let header = Packet::parse(bytes).unwrap().parse_header().unwrap();
+        replies.push((header.flags, header.sequence.0));
+    });
+    assert_eq!(replies, [(TcpFlags::RST, 71)]);
+}

@@ -1,7 +1,11 @@
 //! A plain client whose SYN cookie has established it with a backend whose server refuses it.
 
-use pumice_sim::{BACKEND_PORT, End, FilterAction, SECOND, SERVICE};
-use pumice_wire::Frame;
+use pumice_gateway::issue_credential;
+use pumice_sim::{
+    ANYCAST, BACKEND_PORT, Datagram, End, FilterAction, ProcessId, SECOND, SERVICE, TestCluster,
+};
+use pumice_wire::codec::{Field, encode};
+use pumice_wire::{Frame, HeartbeatAck, Signer};
 
 use crate::plain_site::Site;
 
@@ -57,4 +61,123 @@ fn client_with_a_cookie_is_reset_if_no_backend_takes_it() {
     assert_eq!(refuse_client(2, FilterAction::Pass), (true, 2));
     // An older gateway skips the frame.
     assert_eq!(refuse_client(1, FilterAction::Drop), (true, 1));
+}
+
+/// Lets the server that the client waits for leave it unanswered for 10 s, as `serve` reports that.
+fn time_out_server(cluster: &mut TestCluster, end: End) {
+    cluster.update_flow(end, |stack, flow, _| stack.set_server_busy(flow, true));
+    cluster.run_for(10 * SECOND);
+    cluster.update_flow(end, |stack, flow, now| stack.abort(now, flow));
+    cluster.run_for(SECOND / 4);
+}
+
+#[test]
+fn client_with_a_cookie_keeps_waiting_for_busy_servers_after_its_gateway_dies() {
+    for anycast in [None, Some(ANYCAST)] {
+        let mut site = Site::new();
+        site.cluster.agent_config.max_unvalidated_count = 0;
+        site.cluster.agent_config.anycast = anycast;
+        let mut backends = [1, 2].map(|id| site.cluster.add_backend(id));
+        site.cluster.wait_until_ready();
+        for backend in backends {
+            site.cluster.update_stack(backend, |stack, _| {
+                stack.set_deferred_port(BACKEND_PORT, true)
+            });
+        }
+        let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.run_for(SECOND / 4);
+        backends
+            .sort_by_key(|&process| site.cluster.get_endpoint(process).unwrap().flows.is_empty());
+        let [first, second] = backends.map(|process| End { process, index: 0 });
+        // Both gateways learn of the first backend.
+        site.route_through(1);
+        site.cluster.network.is_recording = true;
+        site.cluster.send(opener, b"request");
+        time_out_server(&mut site.cluster, first);
+        let (_, handover) = (site.cluster.network.sent.iter())
+            .find(|(_, sent)| {
+                (sent.iter_frames()).any(|frame| matches!(frame, Frame::CookieSyn { .. }))
+            })
+            .unwrap();
+        let index = usize::from(handover.source == site.cluster.get_address(site.gateways[1]));
+        // The other gateway has missed the handover, and still takes the first backend for the holder.
+        site.cluster.kill(site.gateways[index]);
+        site.route_through(1 - index);
+        time_out_server(&mut site.cluster, second);
+
+        let flows = &site.cluster.get_endpoint(first.process).unwrap().flows;
+        assert_eq!(
+            flows.len(),
+            2,
+            "no backend holds the client, with {anycast:?}"
+        );
+        let acceptor = End { index: 1, ..first };
+        (site.cluster).update_flow(acceptor, |stack, flow, _| stack.admit(flow));
+        site.cluster.run_for(5 * SECOND);
+        assert_eq!(site.cluster.get_flow(acceptor).received, b"request");
+    }
+}
+
+/// Delivers the next `HeartbeatAck`s to `backend` without the fields that version 0.3.0 lacks.
+fn deliver_outdated_acks(cluster: &mut TestCluster, backend: ProcessId) {
+    let address = cluster.get_address(backend);
+    let rule = (cluster.network).add_filter(FilterAction::Hold, move |sent| {
+        sent.destination == address && sent.is_lease_traffic()
+    });
+    cluster.wait_until(|cluster| !cluster.network.held.is_empty());
+    cluster.network.remove_rule(rule);
+    let endpoint = cluster.get_endpoint(backend).unwrap();
+    let secret = &cluster.settings.keys.cluster_secret;
+    let signer = Signer {
+        endpoint_id: endpoint.claims.endpoint_id,
+        incarnation: endpoint.stack.get_incarnation(),
+        key: issue_credential(secret, endpoint.claims.clone()).gateway_key,
+    };
+    for sent in std::mem::take(&mut cluster.network.held) {
+        let Some(Frame::HeartbeatAck { mut body }) = sent.iter_frames().next() else {
+            panic!("the held datagram has no HeartbeatAck");
+        };
+        let body = &encode(&HeartbeatAck {
+            suffix: Default::default(),
+            ..HeartbeatAck::read(&mut body).unwrap()
+        });
+        let header = pumice_wire::Datagram::parse(&sent.bytes).unwrap().header;
+        let frames = [Frame::HeartbeatAck { body }];
+        let addresses = (sent.source, sent.destination);
+        cluster.inject(
+            0,
+            Datagram::from_frames(addresses, header, Some(&signer), &frames),
+        );
+    }
+    cluster.run_for(SECOND / 1000);
+}
+
+/// Such a gateway skips `CookieReject`, and after its start no lookup resets the client.
+#[test]
+fn client_with_a_cookie_is_reset_at_once_behind_a_gateway_of_an_earlier_release() {
+    for is_server_busy in [false, true] {
+        let mut site = Site::new();
+        let cluster = &mut site.cluster;
+        cluster.agent_config.max_unvalidated_count = 0;
+        let process = cluster.add_backend(1);
+        cluster.wait_until_ready();
+        cluster.update_stack(process, |stack, _| {
+            stack.set_deferred_port(BACKEND_PORT, true)
+        });
+        cluster.network.add_filter(FilterAction::Drop, |sent| {
+            (sent.iter_frames()).any(|frame| matches!(frame, Frame::CookieReject { .. }))
+        });
+        let opener = cluster.start_connect(site.peer, 0, SERVICE);
+        cluster.run_for(SECOND / 4);
+        deliver_outdated_acks(cluster, process);
+        cluster.update_flow(End { process, index: 0 }, |stack, flow, now| {
+            stack.set_server_busy(flow, is_server_busy);
+            stack.abort(now, flow);
+        });
+        cluster.run_for(SECOND / 4);
+        assert!(
+            cluster.get_flow(opener).error.is_some(),
+            "the client hangs, with is_server_busy = {is_server_busy}"
+        );
+    }
 }

@@ -13,6 +13,7 @@ use crate::agent::{Agent, Arrival};
 use crate::flow::Phase;
 use crate::link::Target;
 use crate::plain::{CookieJar, Handshake};
+use crate::registration::Registration;
 
 impl Agent {
     /// The outer tuple, the handshake and the cookie of the flow at `index`, until its transport answers.
@@ -35,7 +36,7 @@ impl Agent {
     }
 
     /// Whether `segment` is from the client of a flow that waits for its transport, whoever issued its cookie.
-    pub(super) fn has_pending_cookie(&self, segment: &SegmentSummary) -> bool {
+    pub(in crate::agent) fn has_pending_cookie(&self, segment: &SegmentSummary) -> bool {
         (self.plain.find(&segment.tuple.reverse()))
             .filter(|(index, _)| self.flows[*index].is_active())
             .and_then(|(index, _)| self.find_pending_cookie(index))
@@ -83,6 +84,10 @@ impl Agent {
         else {
             return false;
         };
+        // Such a gateway skips `CookieReject`, and may never reset the client.
+        if (self.registration.as_ref()).is_some_and(Registration::has_outdated_gateway) {
+            return false;
+        }
         // With `anycast`, another gateway may still take an earlier backend for the holder.
         let Some(target) = (reply_target.as_deref().copied())
             .or_else(|| self.route_segment(now, id.index, false))
