@@ -375,3 +375,66 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [Widened waivers could hide late flows](bugs/waivers-hid-late-flows.md)
 - [A window update postponed the timeout of a blocked sender](bugs/window-update-postpones-a-timeout.md)
 - [A server that accepted and reset at once got the connection twice](bugs/reset-counts-as-a-failed-connect.md)
+- [The plain peer of a socket that was aborted during a restart stayed open for 2 minutes](bugs/abort-during-a-restart-waits-for-new-gateways.md)
+- [The peer of a socket that was aborted while its agent started was never reset](bugs/abort-during-a-start-repeats-a-wrong-reset.md)
+- [An address that never had a flow cannot be removed](bugs/address-filter-refuses-unused-addresses.md)
+- [A TUN agent overwrote a sysctl that the administrator had set after its start](bugs/agent-overwrites-a-later-sysctl.md)
+- [The BIRD announcer could not be used with an admin token](bugs/announcer-sends-no-admin-token.md)
+- [An anycast device's flows kept returning to a gateway that could not send to it](bugs/anycast-peer-pins-a-gateway-that-cannot-send.md)
+- [A gateway ran out of memory beside a peer with the earlier plan encoding](bugs/changed-plan-encoding-exhausts-memory.md)
+- [A closed flow of the new name undid a rename](bugs/closed-flow-undoes-a-rename.md)
+- [A closed socket behind a zero window lost its data in an outage](bugs/closed-socket-dies-behind-a-zero-window.md)
+- [A closed socket lost its data when its agent was down or restarted](bugs/closed-socket-loses-its-data-at-a-restart.md)
+- [`config check --cluster` said that an unapplied file matched](bugs/config-check-misses-unapplied-settings.md)
+- [A SYN cookie bound a plain client to a server that had stopped or was busy](bugs/cookie-binds-a-client-to-a-stopped-server.md)
+- [A denied session waited behind a lossy path to its holder](bugs/denied-session-waits-behind-a-lossy-path.md)
+- [A dropped endpoint never ended while a peer kept probing](bugs/dropped-endpoint-never-ends.md)
+- [Dropping the library's last handle reset an upload that made progress](bugs/dropped-endpoint-truncates-an-upload.md)
+- [Duplicated ACKs started an ACK storm between two TUN agents](bugs/duplicated-acks-start-an-ack-storm.md)
+- [`explain` named a port's owner by a rule that was not in force](bugs/explain-names-the-owner-of-an-unapplied-rule.md)
+- [One fast write ended the flow log's background writes](bugs/fast-write-ends-background-writes.md)
+- [A gateway with the former services reset the flows of the new ones](bugs/gateway-with-former-services-resets-new-flows.md)
+- [A handover left a client with a SYN cookie established at no backend](bugs/handover-strands-a-cookie-client.md)
+- [Heavy loss on a fast link looked like a slow path](bugs/heavy-loss-looks-like-a-slow-path.md)
+- [A SYN-ACK that waited for the flow log inflated a plain client's retransmission timeout](bugs/held-syn-ack-inflates-a-plain-clients-timeout.md)
+- [A sender's idle time reset a successor's live flow](bugs/idle-time-resets-a-successors-flow.md)
+- [A host without IPv6 did not get its IPv4 plain routes back](bugs/ipv6-failure-stops-the-repair-of-ipv4-routes.md)
+- [A kept service name lost its restrictions](bugs/kept-service-name-loses-its-restrictions.md)
+- [A start applied its whole file if a kept value contradicted it](bugs/kept-value-contradicts-the-new-file.md)
+- [A loss probe made a busy plain server reset the connection](bugs/loss-probe-resets-a-cookie-flow.md)
+- [A lost connection tracking entry reset a container's live connection](bugs/lost-tracking-entry-resets-a-flow.md)
+- [Masquerade picked a former inner address](bugs/masquerade-picks-a-former-inner-address.md)
+- [A flow of the new name stopped a rolling rename](bugs/new-names-flow-stops-a-rolling-rename.md)
+- [A new agent that saw only one retransmission lost a closed socket's data](bugs/one-retransmission-loses-a-closed-sockets-data.md)
+- [An outage of all backends hid a later partition](bugs/outage-hides-a-later-partition.md)
+- [The PROXY header made a busy server reset the connection](bugs/proxy-header-resets-a-cookie-servers-connection.md)
+- [The proxies reset a program about 105 s after its peer's orderly close](bugs/proxy-resets-the-reader-of-a-closed-peer.md)
+- [`serve` dropped a complete request while it reconnected to its server](bugs/reconnect-drops-a-complete-request.md)
+- [Retries of the list refresh multiply an overload](bugs/refresh-retries-multiply-an-overload.md)
+- [A gateway that had not heard a backend accepted the reload that its peers refused](bugs/reload-ignores-an-unheard-backend.md)
+- [A service that hid a host from a gateway could not be removed](bugs/removal-of-a-capturing-service-is-refused.md)
+- [Repeated final ACKs expired a plain server's firewall entry](bugs/repeated-final-acks-expire-a-firewall-entry.md)
+- [A TUN agent's repeated reset overtook the data before it](bugs/repeated-reset-overtakes-data.md)
+- [A TUN agent refused to restart with the arguments that it was running with](bugs/restart-refuses-its-running-routes.md)
+- [A TUN agent's restart broke a new flow to a server that uses SYN cookies](bugs/restart-resets-a-cookie-servers-flow.md)
+- [After a restart of all gateways, requests wait for a heartbeat](bugs/restart-waits-for-a-heartbeat.md)
+- [Three restarts of a TUN agent expired the host firewall's entry of an idle flow](bugs/restarts-expire-a-firewall-entry.md)
+- [A rolling restart forgot the address of a silent backend](bugs/rolling-restart-forgets-a-silent-backends-address.md)
+- [A service at a peer gateway's address or at a route's `via` was accepted](bugs/service-at-a-peers-address-or-a-routes-via.md)
+- [A service at an endpoint's underlay address stalled that endpoint's flows](bugs/service-at-an-endpoints-underlay-address.md)
+- [A short `user_timeout` multiplies a storm](bugs/short-user-timeout-multiplies-a-storm.md)
+- [A slow flow log withdrew every gateway](bugs/slow-flow-log-withdraws-every-gateway.md)
+- [A slow path outlasted the repair of a lost flight](bugs/slow-path-outlasts-a-lost-flight.md)
+- [A gateway that started slowly was ready with an empty directory](bugs/slow-start-skips-the-catch-up.md)
+- [A flow is slow if no gateway works in both directions](bugs/split-directions-slow-a-flow.md)
+- [`status` and the alerts missed gateways that their hosts made unready](bugs/status-misses-an-unready-host.md)
+- [`status` shows the released version for a corrected build](bugs/status-shows-the-released-version.md)
+- [A stop lost the waiting records of a slow flow log](bugs/stop-loses-the-records-of-a-slow-log.md)
+- [A stopped server got the clients of a busy one refused](bugs/stopped-server-refuses-the-clients-of-a-busy-one.md)
+- [A restarted TUN agent had lost its plan backup](bugs/tun-agent-loses-its-plan-backup.md)
+- [After an outage, a TUN flow waited for a quarter of its length](bugs/tun-flow-waits-for-a-quarter-of-an-outage.md)
+- [A TUN agent could not resend what its peer lacked](bugs/tun-resend-fills-no-gap.md)
+- [An understated idle time delays a lost flow's reset](bugs/understated-idle-time-delays-a-reset.md)
+- [A service that the hosts could not route withdrew every gateway](bugs/unroutable-service-withdraws-every-gateway.md)
+- [An upgrade applied a change that a reload refuses](bugs/upgrade-applies-a-refused-change.md)
+- [One wrong wall clock misordered two processes](bugs/wall-clocks-misorder-processes.md)
