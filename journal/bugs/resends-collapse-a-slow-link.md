@@ -28,7 +28,7 @@ Duration over the link's time for the payload alone, for downloads in the simula
 - The simulator's plain peers run the agent too. They dropped their own retransmissions and had no resends, until they were exempted.
 
 **Cost.** The evidence takes one round trip, in which each flow still resends about 20 segments: on real processes the ten downloads took 123 s against 68 s. A flow on a slow path leaves a dead gateway only after its longer timeout, unless the host suspects that gateway first.
-Without SACK a repeated ACK may mean a loss, so such flows behave as before. A queue longer than `user_timeout` still ends flows: 40 flows of 50 kB at 64 kbit/s do.
+Without SACK a repeated ACK may mean a loss, so such flows [got only a part of this, later](peer-without-sack-collapses-a-slow-link.md). A queue longer than `user_timeout` still ends flows: 40 flows of 50 kB at 64 kbit/s do.
 
 Tests: the module `congestion::slow_link`.
 

@@ -75,7 +75,7 @@ pub(crate) struct Observation {
     /// The peer repeats itself, so its last answer may have been lost.
     pub is_duplicate: bool,
     /// It only repeats the last acknowledgment and reports no gap, although content is in flight. So it
-    /// answers a needless resend of earlier content.
+    /// answers a needless resend of earlier content, or follows a gap if the peer has no SACK.
     pub is_redundant_ack: bool,
     /// Its SACK blocks show that content is missing.
     pub has_gap: bool,
@@ -288,6 +288,10 @@ impl SequenceTracker {
     /// Whether the peer's last segment has reported a gap, less than `max_age` before `now`.
     pub fn has_recent_gap(&self, now: Instant, max_age: Duration) -> bool {
         self.flags.contains(Flags::GAP_REPORTED) && self.get_idle_time(now) < max_age
+    }
+
+    pub fn is_sack_permitted(&self) -> bool {
+        self.flags.contains(Flags::SACK_PERMITTED)
     }
 
     pub fn is_downloading(&self) -> bool {
@@ -524,7 +528,6 @@ impl SequenceTracker {
         // A transport that has not repeated content yet may have sent an empty probe in its place.
         let is_redundant_ack = is_current
             && !self.flags.contains(Flags::RETRANSMISSION_REQUESTED)
-            && self.flags.contains(Flags::SACK_PERMITTED)
             && !has_progress
             && !is_old
             && end == header.sequence

@@ -217,7 +217,11 @@ impl Agent {
             if !self.resend_budget.is_full() && !was_deferred {
                 self.resume_deferred_flows(arrival.now, 1 + u8::from(was_late));
             }
-        } else if observation.is_redundant_ack && !self.config.is_plain_peer {
+        } else if observation.is_redundant_ack
+            && !self.config.is_plain_peer
+            // Without SACK the ACK may mean a loss. Only the built-in TCP reports when a path is not slow.
+            && (self.is_flight_repeated || flow.sequences.is_sack_permitted())
+        {
             (flow.resend_timer).handle_redundant_ack(arrival.now, self.config.user_timeout);
         } else if observation.has_gap {
             flow.resend_timer.handle_gap();

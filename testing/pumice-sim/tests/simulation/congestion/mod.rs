@@ -8,6 +8,7 @@ mod lasting_overload;
 mod model;
 mod one_gateway;
 mod slow_link;
+mod slow_link_without_sack;
 
 use pumice_check::Initiator;
 use pumice_sim::{Micros, SECOND};
