@@ -438,3 +438,4 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A service that the hosts could not route withdrew every gateway](bugs/unroutable-service-withdraws-every-gateway.md)
 - [An upgrade applied a change that a reload refuses](bugs/upgrade-applies-a-refused-change.md)
 - [One wrong wall clock misordered two processes](bugs/wall-clocks-misorder-processes.md)
+- [Resends filled a slow link if the peer had no SACK](bugs/peer-without-sack-collapses-a-slow-link.md)
