@@ -406,6 +406,9 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [Masquerade picked a former inner address](bugs/masquerade-picks-a-former-inner-address.md)
 - [A flow of the new name stopped a rolling rename](bugs/new-names-flow-stops-a-rolling-rename.md)
 - [A new agent that saw only one retransmission lost a closed socket's data](bugs/one-retransmission-loses-a-closed-sockets-data.md)
+- [A closed socket whose backoff is ended near its limit loses its data earlier (open)](bugs/ended-backoff-ends-a-closed-socket-early.md)
+- [A server that uses SYN cookies accepts a repeated final ACK again (open)](bugs/repeated-final-ack-is-accepted-twice.md)
+- [A paused gateway replays a request to a server that uses SYN cookies (open)](bugs/paused-gateway-replays-a-request-to-a-cookie-server.md)
 - [An outage of all backends hid a later partition](bugs/outage-hides-a-later-partition.md)
 - [The PROXY header made a busy server reset the connection](bugs/proxy-header-resets-a-cookie-servers-connection.md)
 - [The proxies reset a program about 105 s after its peer's orderly close](bugs/proxy-resets-the-reader-of-a-closed-peer.md)

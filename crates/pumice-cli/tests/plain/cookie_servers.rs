@@ -5,7 +5,8 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
-use pumice_testbed::{Namespace, set_timeouts, wait_for_value};
+use pumice_io::Signal;
+use pumice_testbed::{Namespace, expect_failure, set_timeouts, wait_for_value};
 use socket2::SockRef;
 
 use crate::fixture::*;
@@ -81,4 +82,75 @@ fn request_does_not_follow_an_unacknowledged_proxy_header() {
     let mut bytes = [0; 28 + 7];
     server.read_exact(&mut bytes).unwrap();
     assert!(bytes.ends_with(b"request"), "{bytes:?}");
+}
+
+/// A silent Linux client sends nothing after its final ACK, so the server accepts it once.
+#[test]
+fn known_issue_server_whose_reset_is_lost_accepts_a_silent_client_once() {
+    let Some(site) = Site::start(&["nft"]) else {
+        return;
+    };
+    let (host, peer) = (add_tun_client(&site, 1), &site.peer);
+    peer.set_sysctl("net/ipv4/tcp_syncookies", "2");
+    for command in [
+        "add table ip loss",
+        "add chain ip loss output { type filter hook output priority 0 ; }",
+        "add rule ip loss output tcp flags & rst != 0 drop",
+    ] {
+        peer.run(&format!("nft {command}"));
+    }
+    let listener = (peer.call(|| TcpListener::bind(("0.0.0.0", SERVER_PORT)))).unwrap();
+    // `SO_RCVTIMEO` limits `accept`. The repeats of the final ACK are at most 16 s apart.
+    let timeout = Some(Duration::from_secs(20));
+    SockRef::from(&listener).set_read_timeout(timeout).unwrap();
+    let connect = || TcpStream::connect((PEER_IPS[0], SERVER_PORT));
+    let _client = host.namespace.call(connect).unwrap();
+    let (server, _) = listener.accept().unwrap();
+    (SockRef::from(&server).set_linger(Some(Duration::ZERO))).unwrap();
+    drop(server);
+    expect_failure("a second accept", || {
+        assert!(listener.accept().is_err(), "a second accept");
+    });
+}
+
+/// Completes one connection during a pause of its gateway. Returns whether the server then reads its request again.
+fn check_request_replay(site: &mut Site, host: &InsideHost, port: u16) -> bool {
+    let listener = (site.peer.call(|| TcpListener::bind(("0.0.0.0", port)))).unwrap();
+    site.route_through(&[0]);
+    let connect = || TcpStream::connect((PEER_IPS[0], port));
+    let mut client = set_timeouts(host.namespace.call(connect).unwrap());
+    let mut server = set_timeouts(listener.accept().unwrap().0);
+    site.route_through(&[1]);
+    let gateway = site.gateways.get_mut(&0).unwrap();
+    gateway.send_signal(Signal::STOP);
+    client.write_all(b"request").unwrap();
+    server.read_exact(&mut [0; 7]).unwrap();
+    // The end that closes last has no TIME-WAIT.
+    drop(client);
+    assert_eq!(server.read(&mut [0]).unwrap(), 0);
+    drop(server);
+    std::thread::sleep(Duration::from_millis(500));
+    gateway.send_signal(Signal::CONT);
+    let timeout = Some(Duration::from_secs(2));
+    SockRef::from(&listener).set_read_timeout(timeout).unwrap();
+    // An accepted socket inherits that timeout.
+    (listener.accept()).is_ok_and(|(mut server, _)| server.read_exact(&mut [0; 7]).is_ok())
+}
+
+/// A gateway discards its queue after a pause of 2 s, which an attempt on a loaded machine can reach.
+#[test]
+fn known_issue_short_pause_of_a_gateway_replays_no_request() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    // An XDP program forwards the segments of cached flows during a pause.
+    site.kill_gateway(0);
+    site.start_edited_gateway(0, |config| config.replace(r#"["eth0"]"#, "[]"));
+    let host = add_tun_client(&site, 1);
+    site.peer.set_sysctl("net/ipv4/tcp_syncookies", "2");
+    let is_replayed =
+        (SERVER_PORT..SERVER_PORT + 20).any(|port| check_request_replay(&mut site, &host, port));
+    expect_failure("a request was read twice", || {
+        assert!(!is_replayed, "a request was read twice");
+    });
 }

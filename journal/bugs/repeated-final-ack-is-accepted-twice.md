@@ -1,0 +1,22 @@
+# A server that uses SYN cookies accepts a repeated final ACK again (open)
+
+**Found by** an independent model tester, in a load with aborts and gateway kills. Another compared it with Linux alone.
+
+**How it shows.** A plain server with `tcp_syncookies=2` aborts a connection while its packets are lost for 3 s. It closes any later connection, and the client then reads EOF.
+
+| the client | accepts with Linux alone | with 0.3.0 | now |
+|---|---|---|---|
+| has sent a request, which was acknowledged | 1 | 1 | 1 |
+| has sent a request, whose ACK was lost | 2, both with the request | the same | the same |
+| sends its request after the abort | 2, the second with the request | the same | the same |
+| is silent | 1, and it waits | 1, and it waits | 2, both empty |
+
+Without the loss, or without cookies, each case has one accept.
+
+**Cause.** Linux keeps no record of a used cookie, so any segment that directly follows the SYN opens the connection again. Only the last row is Pumice's: the host [repeats a silent flow's final ACK](cookie-server-lacks-the-final-ack.md).
+No byte is lost or repeated in that row, and the client's stream is that of the second connection.
+
+**Why the repeats stay.** In one execution the final ACK is lost after the gateway. In the other it arrives, the server aborts, and its RST is lost before a gateway.
+Every process of Pumice sees the same packets in both. The first needs the repeat, or a client that waits for a greeting hangs. In the second the repeat is accepted.
+
+**Test.** `known_issue_server_whose_reset_is_lost_accepts_a_silent_client_once`.
