@@ -428,6 +428,24 @@ fn announcer_withdraws_the_address_at_each_signal_that_stops_it() {
 }
 
 #[test]
+fn announcer_ignores_a_trailing_slash_of_the_admin_url() {
+    // The shell replaces both programs, and exits after the first round.
+    let script = format!(
+        r#"curl() {{ echo "$@" >&2; }}
+        birdc() {{ :; }}
+        sleep() {{ exit; }}
+        set -- http://127.0.0.1:7402/
+        . {EXAMPLE_DIRECTORY}/announce-when-ready"#
+    );
+    let output = Command::new("sh").args(["-c", &script]).output().unwrap();
+    let arguments = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        arguments.ends_with(" http://127.0.0.1:7402/ready\n"),
+        "{arguments}"
+    );
+}
+
+#[test]
 fn announcer_presents_the_admin_token_at_a_tcp_address() {
     use std::io::{BufRead, BufReader, Write};
 
