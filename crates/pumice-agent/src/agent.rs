@@ -147,6 +147,8 @@ pub struct Agent {
     key_usages: KeyUsages,
     /// The digest and the bytes of the latest `PlanBackup`.
     plan_backup: Option<(u64, Box<[u8]>)>,
+    /// Whether `plan_backup` is a predecessor's, which may have had other claims.
+    is_plan_backup_restored: bool,
     reseal: backups::Reseal,
     timers: TimerQueue,
     /// No flow times out earlier, because this process was paused.
@@ -256,6 +258,7 @@ impl Agent {
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
             plan_backup: None,
+            is_plan_backup_restored: false,
             local_address_hash: None,
             has_accepted_flow: false,
             reseal: backups::Reseal::default(),

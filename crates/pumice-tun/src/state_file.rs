@@ -48,8 +48,8 @@ pub(super) struct StateFile {
     /// A plan backup exceeds a slot, so it has a file of its own: `CRC-32 (4) | digest (8) | backup`. As the
     /// query socket, it is beside the configured path, not beside a symbolic link's target.
     plan_path: PathBuf,
-    /// That of the latest [`Self::write_plan_backup`].
-    plan_digest: Option<u64>,
+    /// The `backup` of the latest [`Self::write_plan_backup`]. Its tag covers the digest.
+    plan_backup: Vec<u8>,
 }
 
 impl StateFile {
@@ -91,7 +91,7 @@ impl StateFile {
             free_slots: Vec::new(),
             cookie_records: Vec::new(),
             plan_path: path.with_added_extension("plan"),
-            plan_digest: None,
+            plan_backup: Vec::new(),
         })
     }
 
@@ -215,11 +215,12 @@ impl StateFile {
         is_intact.then_some((u64::read(input).ok()?, input.to_vec()))
     }
 
-    /// Saves `backup`, unless the previous call had the same `digest`.
+    /// Saves `backup`, unless the previous call had the same one.
     pub fn write_plan_backup(&mut self, digest: u64, backup: &[u8]) -> io::Result<()> {
-        if self.plan_digest.replace(digest) == Some(digest) {
+        if self.plan_backup == backup {
             return Ok(());
         }
+        self.plan_backup = backup.to_vec();
         let mut options = File::options();
         options.write(true).create(true).mode(FILE_MODE);
         let (file, _) = open_trusted_file(&self.plan_path, options)?;

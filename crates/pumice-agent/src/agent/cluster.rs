@@ -220,8 +220,12 @@ impl Agent {
         let plan_usage = pumice_wire::PlanUsage {
             plain_addresses: Default::default(),
             suffix: Suffix(pumice_wire::PlanUsageSuffix {
-                plan_digest: (self.plan_backup.as_ref())
-                    .map_or(pumice_wire::EMPTY_PLAN_DIGEST, |(digest, _)| *digest),
+                plan_digest: match self.plan_backup {
+                    None => pumice_wire::EMPTY_PLAN_DIGEST,
+                    // No plan has this digest, so a starting gateway requests the backup, and a ready one replaces it.
+                    Some((digest, _)) if self.is_plan_backup_restored => !digest,
+                    Some((digest, _)) => digest,
+                },
                 uncontested_millis: registration.get_uncontested_millis(),
                 ..Default::default()
             }),
@@ -262,6 +266,7 @@ impl Agent {
     /// Takes over a predecessor's [`Self::get_plan_backup`].
     pub fn restore_plan_backup(&mut self, digest: u64, backup: &[u8]) {
         self.plan_backup = Some((digest, backup.into()));
+        self.is_plan_backup_restored = true;
     }
 
     /// Returns the stored `PlanBackup` to a starting `gateway`.

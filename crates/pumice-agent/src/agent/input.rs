@@ -196,6 +196,7 @@ impl Agent {
             Frame::Repair { backup } => self.handle_repair(arrival, backup),
             Frame::PlanBackup { digest, backup } if self.endpoint_id.is_inside() => {
                 self.plan_backup = Some((digest, backup.into()));
+                self.is_plan_backup_restored = false;
                 Ok(())
             }
             Frame::PlanBackupRequest { gateway } => self.send_plan_backup(gateway),

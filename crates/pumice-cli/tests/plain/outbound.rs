@@ -262,6 +262,32 @@ fn restart_of_all_gateways_and_a_tun_agent_keeps_the_egress_rule_of_its_flow() {
 }
 
 #[test]
+fn restored_plan_backup_is_replaced_after_a_change_of_the_credential() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let mut host = add_tun_client(&site, 2);
+    let connection = EchoConnection::open(&host.namespace, SERVERS[0]).unwrap();
+    let read_backup = || std::fs::read(site.get_path("2.state.plan")).unwrap_or_default();
+    let mut former_backup = Vec::new();
+    wait_until("the plan backup is saved", || {
+        former_backup = read_backup();
+        !former_backup.is_empty()
+    });
+    host.process.kill();
+    std::fs::remove_file(site.get_path("2.credential")).unwrap();
+    site.run_pumice(
+        "credential issue --id 2 --address 10.0.0.2 --address fd00::2 --output 2.credential",
+    );
+    site.restart_endpoint(&mut host);
+    wait_until("the plan backup lacks the service `web`", || {
+        (1..former_backup.len()).contains(&read_backup().len())
+    });
+    assert_echoes(&[connection]);
+}
+
+#[test]
 fn status_reports_a_host_without_forwarding() {
     let Some(site) = Site::start(&[]) else {
         return;
