@@ -442,3 +442,5 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [An upgrade applied a change that a reload refuses](bugs/upgrade-applies-a-refused-change.md)
 - [One wrong wall clock misordered two processes](bugs/wall-clocks-misorder-processes.md)
 - [Resends filled a slow link if the peer had no SACK](bugs/peer-without-sack-collapses-a-slow-link.md)
+- [The announcer failed with a trailing slash in its URL](bugs/announcer-fails-with-a-trailing-slash.md)
+- [A restored plan backup was never replaced](bugs/restored-plan-backup-is-never-replaced.md)
