@@ -56,3 +56,20 @@ The benchmarks `stream`, `programs` and `connections` ran alternately at `e52f8e
 
 One library stream is 19% slower in the median, and the two builds' ranges do not overlap. The proxy pair is 9% slower, and its round trip 17% longer. The other ranges overlap. No single fix was identified as the cause.
 `forwarding` was skipped, because nginx was not installed.
+
+## The last corrections
+
+The same method compared `cd7cb07` with `dd1e8f8`, with one round of each benchmark in a run, and at most 2 s of CPU steal. Every storm kept its promises.
+
+| figure | `cd7cb07` | `dd1e8f8` |
+|---|---|---|
+| storm: longest recovery, ms | 301, 233, 284 | 261, 291, 341 |
+| storm: gateways, CPU-s | 151, 149, 160 | 155, 150, 158 |
+| library: Gbit/s | 12.5, 11.4, 11.8 | 7.6, 10.6, 9.9 |
+| library: CPU-s a GiB | 1.79, 1.93, 1.75 | 2.67, 2.02, 2.12 |
+| proxy pair: Gbit/s | 8.7, 9.1, 8.3 | 6.1, 8.2, 8.5 |
+| proxy pair: round trip p50, µs | 172, 170, 164 | 227, 183, 175 |
+| TUN agent: Gbit/s | 8.6, 7.5, 7.5 | 5.7, 7.6, 7.5 |
+| TUN agent: requests a second, 50 clients | 91,324, 104,895, 73,082 | 77,922, 78,637, 101,351 |
+
+One library stream is another 16% slower in the median, with ranges that do not overlap, and the proxy pair's round trip is 8% longer. The newer build's first run was slow in all three benchmarks. The storm's medians are within the old ranges. XDP and plain peers were not timed.

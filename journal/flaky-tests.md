@@ -81,3 +81,13 @@ The gateway is right, since the flag belongs to the `Query`. The fixture now hid
 `copies_of_a_syn_need_no_replay_on_a_host_without_timestamps` failed once in a full run at a load average of about 90: its connect completed before three SYNs were sent, although the test had stopped the agent that answers them.
 `kill` only queues SIGSTOP for one thread, and the others run until that one has been scheduled. One test already polled `/proc` for that reason, and over twenty other stops had the same race. `send_signal` now waits with `waitid` until the whole process has stopped.
 `child_has_stopped_when_its_stop_signal_returns` shows the race. That it caused this failure is inferred, since a stopped agent cannot answer.
+
+## An echo that a gateway relayed
+
+`bird_announces_the_address_while_a_gateway_is_ready` failed once in a full run on a quiet machine: a flow had echoed, but the gateway of both its directions did not list it. It then passed over 400 times in a process of its own, also with that process stopped for up to 0.4 s at a time.
+The first guesses, a coarse idle time and a scan that skips entries, were refuted by reading. Beside other copies of the test program, the same check failed once in `flows_survive_a_full_rehash_and_a_withdrawn_next_hop`, with the gateway's counters printed: 215 queries had timed out, and it had relayed 369 datagrams.
+
+The backend runs in the test's process. While that is stalled it answers no query, so the gateway rightly relays to a peer that has the flow, and caches nothing. That stall is inferred for both failures, and no counters exist for the first.
+
+My first change repeated the echoes after any relay. A second reader found it weaker, since a gateway that relays for a fault of its own would pass. As that reader proposed, `check_flows` now repeats them, at most twice, only if a thread of its own has measured a stall of 300 ms.
+The assertions are the same, and their message has the gateway's status. Whether this ends the failures is not known.

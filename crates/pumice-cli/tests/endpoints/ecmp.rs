@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use pumice::{Endpoint, EndpointConfig, Stream};
@@ -21,6 +22,9 @@ const GATEWAY_COUNT: usize = 3;
 /// Routers hash the UDP addresses, so each endpoint takes one path.
 const CLIENT_COUNT: usize = 24;
 const FLOWS_PER_CLIENT: usize = 10;
+/// Half of the silence after which a gateway relays.
+const MIN_STALL: Duration = Duration::from_millis(300);
+const MAX_ROUND_COUNT: usize = 3;
 const EXAMPLE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/bird");
 
 struct Network {
@@ -58,6 +62,26 @@ fn parse_next_hops(route: &str) -> BTreeSet<usize> {
     (0..GATEWAY_COUNT)
         .filter(|&index| route.contains(&format!("via {}.2 ", get_subnet(index))))
         .collect()
+}
+
+/// Runs `action`, and returns the longest time that an otherwise idle thread needed for one iteration.
+fn measure_stall(action: impl FnOnce()) -> Duration {
+    let (sender, receiver) = mpsc::channel::<()>();
+    let monitor = std::thread::spawn(move || {
+        let (mut longest, mut is_running) = (Duration::ZERO, true);
+        while is_running {
+            let start = Instant::now();
+            // So large an allocation is a new mapping, which waits for the forks of other tests.
+            drop(std::hint::black_box(vec![0u8; 64 << 20]));
+            is_running =
+                receiver.recv_timeout(Duration::from_millis(10)) == Err(RecvTimeoutError::Timeout);
+            longest = longest.max(start.elapsed());
+        }
+        longest
+    });
+    action();
+    drop(sender);
+    monitor.join().unwrap()
 }
 
 impl Network {
@@ -169,11 +193,23 @@ impl Network {
             .unwrap();
     }
 
+    /// Echoes on every flow, and returns when that round began. It is repeated if this process was
+    /// stalled, since gateways rightly relay while its backend answers no query.
+    fn echo_without_stall(&mut self) -> Instant {
+        let mut start = Instant::now();
+        for _ in 0..MAX_ROUND_COUNT {
+            start = Instant::now();
+            if measure_stall(|| assert_echoes(&self.runtime, &mut self.streams)) < MIN_STALL {
+                break;
+            }
+        }
+        start
+    }
+
     /// Checks that every flow echoes, through the gateways that the router picks for its two
     /// directions, and that new flows open. Returns those gateways for each client.
     fn check_flows(&mut self) -> Vec<[usize; 2]> {
-        let start = Instant::now();
-        assert_echoes(&self.runtime, &mut self.streams);
+        let start = self.echo_without_stall();
         let return_hop = self.find_next_hop(self.backend.underlay_address(), "inside");
         let paths = Vec::from_iter((self.clients.iter()).map(|client| {
             [
@@ -192,7 +228,8 @@ impl Network {
                 let is_carried = |stream: &Stream| sources.contains(&stream.local_address());
                 assert!(
                     !path.contains(&index) || streams.iter().all(is_carried),
-                    "gateway {index}, path {path:?}"
+                    "gateway {index}, path {path:?}, {:?}",
+                    self.fixture.cluster.gateways()[index].fetch_status()
                 );
             }
         }

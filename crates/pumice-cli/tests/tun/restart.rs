@@ -185,6 +185,7 @@ fn gateway_reset_reaches_an_idle_socket_after_a_restart() {
     let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
     exchange_messages(&client, &server);
     client_agent.restart(&network.client);
+    assert!(client.take_error().unwrap().is_none());
     agent.process.kill();
     std::fs::remove_file(agent.instance.get_state_path()).unwrap();
     agent.restart(&network.backend);
