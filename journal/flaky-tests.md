@@ -90,4 +90,5 @@ The first guesses, a coarse idle time and a scan that skips entries, were refute
 The backend runs in the test's process. While that is stalled it answers no query, so the gateway rightly relays to a peer that has the flow, and caches nothing. That stall is inferred for both failures, and no counters exist for the first.
 
 My first change repeated the echoes after any relay. A second reader found it weaker, since a gateway that relays for a fault of its own would pass. As that reader proposed, `check_flows` now repeats them, at most twice, only if a thread of its own has measured a stall of 300 ms.
+The reader also noted that a gateway can go on relaying for 2 s after a stall, so the repeat waits that long first.
 The assertions are the same, and their message has the gateway's status. Whether this ends the failures is not known.

@@ -24,6 +24,8 @@ const CLIENT_COUNT: usize = 24;
 const FLOWS_PER_CLIENT: usize = 10;
 /// Half of the silence after which a gateway relays.
 const MIN_STALL: Duration = Duration::from_millis(300);
+/// Longer than a gateway goes on relaying after a holder's silence.
+const RELAY_DURATION: Duration = Duration::from_millis(2100);
 const MAX_ROUND_COUNT: usize = 3;
 const EXAMPLE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/bird");
 
@@ -202,6 +204,7 @@ impl Network {
             if measure_stall(|| assert_echoes(&self.runtime, &mut self.streams)) < MIN_STALL {
                 break;
             }
+            std::thread::sleep(RELAY_DURATION);
         }
         start
     }
