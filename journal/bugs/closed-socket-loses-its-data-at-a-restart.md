@@ -32,3 +32,8 @@ Behind the NAT the same holds if the agent is down from before the 13th second u
 `known_issue_closed_socket_keeps_its_data_while_no_agent_runs` shows it with a limit that the administrator has set.
 
 **Tests.** `agents_raise_the_default_limits_of_closed_sockets_until_the_last_has_stopped`, `closed_socket_behind_the_hosts_nat_keeps_its_data_through_a_late_restart` and `closed_socket_keeps_its_data_through_restarts_in_an_outage`.
+
+## Status
+
+No fix is possible with the agent's privileges while the limit stays. Two responses that differ only after the first congestion window make the socket send the same packets until Linux frees it, so even a device queue that outlived the agent could not restore both.
+Only an ACK or a higher limit keeps the socket. An ACK without a running process would discard bytes that nothing has stored, and the limit is the administrator's choice, or needs `CAP_SYS_ADMIN` in a container.

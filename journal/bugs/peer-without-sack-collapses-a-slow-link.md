@@ -21,6 +21,6 @@ The figures of this table and of the previous paragraph precede the built-in TCP
 | 20% | 1.3 s | 49 | 9.2 s | 19.7 s |
 
 **What remains.** A loss probe needs SACK, so every resend before the evidence repeats a whole segment. Forty downloads of 15 kB behind a queue of 1,000 packets still time out, with or without the fix.
-A TUN agent is unchanged: a restored flow does not know whether its peer has SACK, and the kernel's TCP does not report a wrong guess. With it, none of the ten downloads had finished after 270 s. That case has no test.
+A TUN agent is unchanged: a restored flow does not know whether its peer has SACK, and the kernel's TCP does not report a wrong guess. With it, none of the ten downloads had finished after 270 s. Ten downloads of 10 kB gave the link 275 kB, and 184 kB with SACK: `known_issue_agent_repeats_little_on_a_slow_link_without_sack`.
 
 **Tests.** `downloads_without_sack_complete_on_a_slow_link` and `known_issue_forty_short_downloads_without_sack_complete_on_a_slow_link`.

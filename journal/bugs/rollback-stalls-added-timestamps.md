@@ -11,3 +11,8 @@ Accepting more would reopen the delivery of stale bytes: a segment without times
 A peer of 0.3.0 cannot be changed. `known_issue_flow_of_over_2_gibibytes_outlives_a_rollback_that_ends_its_timestamps` shows the drop.
 
 **Test.** `peer_may_stop_sending_timestamps_before_a_wrap`.
+
+## Status
+
+No safe fix exists, since the sender is 0.3.0 and adds nothing that shows a segment's age. The receiver gets the same segment without timestamps from a sender that has just been rolled back, and from a paused gateway that has held it for 4 GiB, since an earlier rollback that was undone.
+A probe does not separate them, because the gateway can hold an answer too while the sender is cut off. Removing the check would accept both, and so turn a reset into wrong bytes; a peer of 0.3.0 would stall all the same.

@@ -158,16 +158,23 @@ fn restarted_agent_learns_of_a_window_that_opened_while_none_ran() {
 
 #[test]
 fn restarted_agent_delivers_a_request_to_a_server_that_defers_accept() {
-    check_deferred_accept_after_restart("1");
+    check_deferred_accept_after_restart("1", true);
 }
 
 #[test]
 fn added_timestamps_echo_the_syn_ack_of_a_server_that_defers_accept() {
-    check_deferred_accept_after_restart("0");
+    check_deferred_accept_after_restart("0", true);
 }
 
-/// `tcp_timestamps` is the setting of the client's host.
-fn check_deferred_accept_after_restart(tcp_timestamps: &str) {
+#[test]
+fn restarted_agent_delivers_a_request_without_a_keepalive_to_a_server_that_defers_accept() {
+    for tcp_timestamps in ["1", "0"] {
+        check_deferred_accept_after_restart(tcp_timestamps, false);
+    }
+}
+
+/// `tcp_timestamps` is the setting of the client's host. A keepalive draws an ACK from the server before the request.
+fn check_deferred_accept_after_restart(tcp_timestamps: &str, has_keepalive: bool) {
     let Some(site) = Site::start(&["nstat"]) else {
         return;
     };
@@ -182,15 +189,17 @@ fn check_deferred_accept_after_restart(tcp_timestamps: &str) {
     let count_answers = || site.peer.run("nstat -asz TcpOutSegs");
     let answer_count = count_answers();
     site.restart_endpoint(&mut host);
-    // The agent sends no probe of its own before it has heard the server.
-    let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(1));
-    SockRef::from(&client)
-        .set_tcp_keepalive(&keepalive)
-        .unwrap();
-    wait_until("the server has answered", || {
-        count_answers() != answer_count
-    });
-    // The answer reaches the socket.
+    if has_keepalive {
+        // The agent sends no probe of its own before it has heard the server.
+        let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(1));
+        SockRef::from(&client)
+            .set_tcp_keepalive(&keepalive)
+            .unwrap();
+        wait_until("the server has answered", || {
+            count_answers() != answer_count
+        });
+    }
+    // Any answer reaches the socket.
     std::thread::sleep(Duration::from_millis(300));
     client.write_all(b"request").unwrap();
     SockRef::from(&listener)

@@ -22,6 +22,7 @@ mod operation;
 mod programs;
 mod restart;
 mod routing;
+mod slow_downlink;
 mod slow_uplink;
 mod stale_segments;
 mod streams;

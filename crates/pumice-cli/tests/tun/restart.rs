@@ -184,17 +184,18 @@ fn gateway_reset_reaches_an_idle_socket_after_a_restart() {
     let listener = network.listen();
     let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
     exchange_messages(&client, &server);
+    // The next backend would deny a delayed ACK, or a probe of the restarted agent.
+    wait_until("both sockets are idle", || {
+        [&client, &server].map(|stream| pumice_io::get_send_queue_length(stream).unwrap()) == [0, 0]
+    });
     client_agent.restart(&network.client);
-    assert!(client.take_error().unwrap().is_none());
+    std::thread::sleep(Duration::from_secs(2));
     agent.process.kill();
     std::fs::remove_file(agent.instance.get_state_path()).unwrap();
     agent.restart(&network.backend);
     assert_reset(&server);
-    // A denial of the restarted agent's probe may have reset it already.
-    match (&client).write_all(b"late") {
-        Ok(()) => assert_reset(&client),
-        Err(error) => assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset),
-    }
+    (&client).write_all(b"late").unwrap();
+    assert_reset(&client);
     wait_until("both tuples are free", || {
         agent.get_status().flows + client_agent.get_status().flows == 0
     });
