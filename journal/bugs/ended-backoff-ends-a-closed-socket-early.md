@@ -1,13 +1,26 @@
-# A closed socket whose backoff is ended near its limit loses its data earlier (open)
+# A closed socket whose backoff was ended near its limit lost its data earlier (partly open)
 
-**Found by** the author of [the fix that causes it](one-retransmission-loses-a-closed-sockets-data.md), and reproduced by an independent model tester.
+**Found by** the author of [the fix that caused it](one-retransmission-loses-a-closed-sockets-data.md), and reproduced by an independent model tester.
 
-**How it shows.** A server behind a port redirect, with `tcp_orphan_retries=4` and a base timeout of 2.5 s, wrote 20 kB and closed in an outage of 12.5 s. Its new agent first saw the retransmission after 7.5 s.
+**How it showed.** A server behind a port redirect, with `tcp_orphan_retries=4` and a base timeout of 2.5 s, wrote 20 kB and closed in an outage of 12.5 s. Its new agent first saw the retransmission after 7.5 s.
 The client got 1,153 bytes and a reset. It got every byte with 0.3.0, and with a base timeout of 1.8 s.
 
-**Cause.** Linux compares the time since the first retransmission with its limit only at a timeout. The agent's ICMP errors move the next timeout from 17.5 s to 10 s. Both are past the limit, so the socket ends at the earlier one.
+**Cause.** Linux compares the time since the first retransmission with its limit only at a timeout. The agent's ICMP errors moved the next timeout from 17.5 s to 10 s. Both are past the limit, so the socket ended at the earlier one.
 
-**Why the fix stays.** This needs a retransmission within one base timeout of the limit: with Linux's minimum timeout and a container's limit, about 0.2 s of 102 s. The former bug needed only that the retransmission was the socket's last.
-No repair was attempted. The agent cannot query this socket, so it does not know how near the limit is.
+**Fix.** The errors only served to learn whether the segment starts at `SND.UNA`. The agent now infers that without them, by excluding the other causes of a retransmission:
 
-**Test.** `known_issue_closed_socket_keeps_its_data_if_a_new_agent_sees_a_retransmission_near_the_limit`.
+| cause | excluded because |
+|---|---|
+| a loss probe | it ends at `SND.NXT` |
+| an ACK, or RACK's timer after one | the kernel has had none for 2 s, since the restart |
+
+It saves the segment's first bytes at once. The first early ACK waits for a quarter of the limit, so that a peer behind a very slow link can still show another `SND.UNA`. No final timeout comes that soon.
+
+**Cost.** The inference is wrong if RACK's reordering window exceeds 2 s, and the peer then stays silent for 25 s. The early ACK would discard bytes that the peer lacks, and the flow would time out.
+
+**Tests.** `closed_socket_keeps_its_data_if_a_new_agent_sees_a_retransmission_near_the_limit` and `known_issue_closed_socket_with_one_segment_in_flight_keeps_its_data_near_the_limit`.
+
+## Status
+
+Fixed for a socket with several segments in flight whose retransmission comes at least 2 s after the restart. In the other cases the agent sees the same packet from a timeout at `SND.UNA` as from a loss probe or RACK above it, and an early ACK would discard a live socket's data.
+Only another timeout separates them, and the agent cannot tell whether that would be past the limit. Causing it loses the data if the retransmission was within one base timeout of the limit; not causing it loses the data whenever the retransmission was the last and the outage goes on, so the errors stay.

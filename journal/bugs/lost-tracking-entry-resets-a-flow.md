@@ -12,8 +12,5 @@ An independent model tester measured two more such cases. A container's socket c
 Their peers were still open after 170 s, and had been reset within 30 s before the fix. With a `keepalive_interval` of 90 s, every peer was reset and no flow was left.
 
 **What remains.** Without the entry, the host answers any segment from the peer with an RST, as it does for plain TCP. The agent's own probes draw such a segment, after `keepalive_interval` at the latest.
-A restarted agent also resets the flow: it finds the same slot, and neither socket nor entry, as after an abort while no agent ran.
-Saving each flow's untranslated tuple would let the agent recreate the entry. That needs a lookup in the tracking table for every new connection, and was not tried.
-`known_issue_idle_flow_without_its_nat_entry_outlives_a_restart` shows it.
 
-**Test.** `idle_flow_outlives_its_nat_entry`.
+**Test.** `idle_flow_outlives_its_nat_entry`. For restarts, see [the next bug](restart-forgets-a-lost-tracking-entry.md).

@@ -6,8 +6,15 @@
 
 **Fix, for outside agents.** They open flows from every address of the device. Their inner address means nothing to a gateway.
 
-**Open for inside agents,** whose credential must list the address. Linux cannot add an IPv4 address ahead of another. Deleting the former one and adding it again was tried: new connections worked,
-but Linux deleted that address's masquerade entries, and the container's open flow timed out. Doing so only after the last such flow has ended is untried, and would not help a host with a long-lived one.
-A rule with `snat to` the current address does not depend on the order.
+**Fix, for inside agents,** whose credential must list the address. Linux cannot add an IPv4 address ahead of another. So once no flow has a former address that precedes the current one, the agent deletes it, and adds an IPv4 one again.
+It looks for such flows once a second, and only while there is such an address. After a credential with another id, they end with their resets at the start.
 
-**Tests.** `container_connects_after_a_restart_with_another_inner_address`, and `known_issue_container_connects_after_a_restart_with_a_credential_for_another_address`.
+**Cost.** Connections within the host lose a former IPv6 address after a rollback.
+
+**Tests.** `container_connects_after_a_restart_with_another_inner_address`, `container_connects_after_a_restart_with_a_credential_for_another_address`, `masquerade_takes_the_current_ipv6_address_after_a_rollback`
+and `known_issue_container_connects_while_a_flow_has_the_former_inner_address`.
+
+## Status
+
+Open while a flow of the same id still has the former address. Changing the order at once was coded: new connections worked, but Linux deleted that address's masquerade entries, and the container's open flow timed out.
+The live flow is kept instead. A rule with `snat to` the current address does not depend on the order.

@@ -13,6 +13,6 @@ The next retransmission follows after the base timeout. The response then arrive
 Acknowledging a byte of the first retransmission was rejected. It may be a tail loss probe, and the ACK would then discard every earlier byte.
 
 **Cost.** Up to 17 ICMP errors to the local kernel for each such socket, and one flag test for each packet from the kernel.
-If that retransmission precedes the limit by less than the base timeout, the socket now ends at the limit. It used to last until its next long timeout, and survived an outage that ended before that: see [the open bug](ended-backoff-ends-a-closed-socket-early.md).
+If that retransmission precedes the limit by less than the base timeout, the socket now ends at the limit. It used to last until its next long timeout, and survived an outage that ended before that: see [the later fix](ended-backoff-ends-a-closed-socket-early.md), which avoids the errors in most cases.
 
 **Test.** `closed_socket_behind_the_hosts_nat_keeps_its_data_if_a_new_agent_sees_one_retransmission`.

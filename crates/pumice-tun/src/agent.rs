@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::data_path::{DataPath, Output, Threads};
+use crate::former_addresses::FormerAddresses;
 use crate::host::{HostSetup, check_conflicts};
 use crate::records::{ClusterRecord, MAX_SAVED_GATEWAYS};
 use crate::socket_checks::{TICK_INTERVAL, check_sockets, leave_cluster};
@@ -26,6 +27,7 @@ pub struct TunAgent {
     path: Arc<DataPath>,
     threads: Threads,
     host: HostSetup,
+    former_addresses: FormerAddresses,
     /// Aborted on drop.
     _tasks: JoinSet<()>,
     diagnostics: SocketDiagnostics,
@@ -98,6 +100,10 @@ impl TunAgent {
             "the agent has started"
         );
 
+        // An outside endpoint opens flows from any address.
+        let is_inside = bridge.agent.get_config().credential.is_some();
+        let required_addresses = if is_inside { &addresses[..] } else { &[] };
+        let former_addresses = FormerAddresses::new(&bridge.device_addresses, required_addresses);
         let was_healthy =
             (bridge.state_file.read_cluster()).is_some_and(|cluster| cluster.is_healthy);
         let path = DataPath::new(
@@ -144,6 +150,7 @@ impl TunAgent {
             config,
             path,
             host,
+            former_addresses,
             _tasks: tasks,
             diagnostics,
             output: Output::default(),
@@ -230,6 +237,7 @@ impl TunAgent {
                     .filter(|_| bridge.agent.may_need_new_seeds())
                     .map(|interval| now + interval),
                 self.address_monitor.get_deadline(),
+                self.former_addresses.get_deadline(),
                 self.has_save_failed.then_some(self.next_tick_time),
             ]
         };
@@ -278,6 +286,8 @@ impl TunAgent {
             self.lookup_trigger.request_lookup_if_needed(&bridge.agent);
         });
         check_sockets(&self.path, &mut self.diagnostics, &mut self.output)?;
+        let device_name = &self.config.instance.device;
+        (self.former_addresses).demote_unused(read_clock(), device_name, &self.path);
         self.next_tick_time = read_clock() + TICK_INTERVAL;
         Ok(())
     }
@@ -290,6 +300,9 @@ impl TunAgent {
                 self.diagnostics.device_index = repair.device_index;
                 (bridge.host_addresses, bridge.host_error) = (repair.host_addresses, None);
                 bridge.counters.host_repairs += u64::from(repair.change_count > 0);
+                if repair.change_count > 0 {
+                    bridge.check_tracking_entries(read_clock());
+                }
                 drop(bridge);
                 if repair.change_count > 0 {
                     tracing::warn!(

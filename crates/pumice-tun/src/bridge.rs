@@ -128,6 +128,8 @@ pub(super) struct Bridge {
     pub conflicting_slots: Vec<SavedSlot>,
     /// Each connection's `check_time`, if it has one.
     checks: BTreeSet<(Instant, FlowId)>,
+    /// When the flows were restored. No earlier process has given the kernel an ACK since.
+    restore_time: Instant,
     inherited_timeouts: inherited_timeouts::InheritedTimeouts,
     ack_timers: ack_prompts::AckTimers,
     /// When to see whether the kernel has answered each SYN, in order.
@@ -156,6 +158,7 @@ impl Bridge {
             connections: Connections::default(),
             conflicting_slots: Vec::new(),
             checks: BTreeSet::new(),
+            restore_time: Instant::ZERO,
             inherited_timeouts: Default::default(),
             ack_timers: ack_prompts::AckTimers::default(),
             syn_timers: VecDeque::new(),
@@ -211,6 +214,7 @@ impl Bridge {
             syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
             has_delivered_data: connection.has_delivered_data,
             is_window_closed: connection.is_window_closed,
+            is_untracked: connection.is_untracked,
             replayed_window_scale: connection.replayed_window_scale,
             added_timestamps: (connection.added_timestamps)
                 .map(|added| (added.option.value, added.option.echo)),

@@ -185,6 +185,8 @@ pub(super) struct Connection {
     pub may_have_backoff: bool,
     /// Whether a check has found a socket on its tuple, so that the host's NAT does not translate it.
     pub has_listed_socket: bool,
+    /// Whether the last check, of this process or an earlier one, relied on [`Self::may_have_untracked_socket`].
+    pub is_untracked: bool,
     /// Whether the flow was restored, and its socket's last timeout may be close.
     pub needs_early_check: bool,
     /// Present if the peer uses timestamps and the kernel does not.
@@ -249,6 +251,7 @@ impl Connection {
             is_socket_unlisted: false,
             may_have_backoff: false,
             has_listed_socket: false,
+            is_untracked: false,
             needs_early_check: false,
             added_timestamps: None,
             replayed_window_scale: None,
@@ -316,7 +319,7 @@ impl Connection {
     pub fn may_have_untracked_socket(&self) -> bool {
         !self.has_listed_socket
             && self.is_stream_incomplete()
-            && self.position.is_some()
+            && (self.position.is_some() || self.is_untracked)
             && self.pending_reset.is_none()
             && self.unacknowledged_segment.is_none()
     }
@@ -532,7 +535,8 @@ impl Connection {
             Some(peer) => (peer.window > 0).then_some(peer.receive_next),
             // Without an ACK, only a timeout repeats a retransmission, and it does so from `SND.UNA`.
             None if segment.is_pinned
-                || self.is_socket_unlisted && segment.repetition_count > 1 =>
+                || self.is_socket_unlisted && segment.repetition_count > 1
+                || (self.blind_ack_timer).is_some_and(|timer| timer.0 == segment.sequence) =>
             {
                 Some(segment.sequence)
             }

@@ -15,6 +15,7 @@ mod data_path;
 #[cfg(feature = "fuzzing")]
 mod dry_run;
 mod error;
+mod former_addresses;
 mod host;
 mod moderation;
 mod orphan_limit;

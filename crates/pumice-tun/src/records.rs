@@ -325,5 +325,7 @@ wire_struct! {
         pub undiscarded_length: u8,
         /// Whether the FIN follows `pinned_bytes`.
         pub has_pinned_fin: bool,
+        /// Whether the last check has kept the flow although it found neither a socket nor a tracking entry.
+        pub is_untracked: bool,
     }
 }

@@ -1,12 +1,15 @@
 //! Restarts after a change to the host, to the gateways or to the agent's inner addresses.
 
 use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
-use pumice_testbed::expect_failure;
+use pumice_testbed::{expect_failure, set_timeouts, wait_for_value};
 
-use crate::fixture::{Network, PROGRAM, SERVICE_IPV4, format_instance_options};
+use crate::fixture::{
+    Agent, Network, PROGRAM, SERVICE_IPV4, SERVICE_IPV6, accept_stream, format_instance_options,
+};
 use crate::host::open_translated_flows;
-use crate::streams::exchange_messages;
+use crate::streams::{assert_reset, exchange_messages};
 
 #[test]
 fn restart_keeps_a_route_that_has_come_to_contain_a_seed_and_to_lie_in_a_subnet() {
@@ -74,18 +77,85 @@ fn container_connects_after_a_restart_with_another_inner_address() {
 }
 
 #[test]
-fn known_issue_container_connects_after_a_restart_with_a_credential_for_another_address() {
+fn container_connects_after_a_restart_with_a_credential_for_another_address() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (container, [mut agent, _backend_agent], pairs) = open_translated_flows(&network);
+    agent.process.kill();
+    let _agent = network.start_client_agent(&network.get_credential_option("second"));
+    // The new incarnation needs the former address's tracking entries for these resets.
+    pairs.iter().for_each(|(client, _)| assert_reset(client));
+    let listener = listen_behind_the_redirect(&network);
+    let client = wait_for_value("the container connects", || {
+        container.call(|| TcpStream::connect(SERVICE_IPV4)).ok()
+    });
+    exchange_messages(&client, &accept_stream(&listener));
+}
+
+fn listen_behind_the_redirect(network: &Network) -> TcpListener {
+    // A process that another test is spawning can still hold the former listener.
+    wait_for_value("the port is free", || {
+        (network.backend.call(|| TcpListener::bind("0.0.0.0:9000"))).ok()
+    })
+}
+
+/// Starts the client's agent with a credential for one identifier, and the addresses that end in `number`.
+fn start_renumbered_agent(network: &Network, number: u8) -> Agent {
+    let path = network.get_path("renumbered.credential");
+    network.client.run(&format!(
+        "{PROGRAM} credential issue --keys {} --id 9 --address 10.0.9.{number} --address fd00::9:{number} \
+         --output {} --force",
+        (network.directory.path().join(&network.cluster.gateways()[0].config.key_file)).display(),
+        path.display()
+    ));
+    network.start_client_agent(&network.get_credential_option("renumbered"))
+}
+
+#[test]
+fn masquerade_takes_the_current_ipv6_address_after_a_rollback() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    for number in [1, 2] {
+        start_renumbered_agent(&network, number).process.kill();
+    }
+    let _agents = [
+        start_renumbered_agent(&network, 1),
+        network.start_backend_agent(""),
+    ];
+    for command in [
+        "add table ip6 nat",
+        "add chain ip6 nat postrouting { type nat hook postrouting priority 0 ; }",
+        "add rule ip6 nat postrouting oifname client0 masquerade",
+    ] {
+        network.client.run(&format!("nft {command}"));
+    }
+    let listener = network.listen();
+    let client = wait_for_value("a connection", || network.connect(SERVICE_IPV6).ok());
+    exchange_messages(&client, &accept_stream(&listener));
+}
+
+#[test]
+fn known_issue_container_connects_while_a_flow_has_the_former_inner_address() {
     const MESSAGE: &str = "the container connects";
     let Some(network) = Network::start(&["nft"]) else {
         return;
     };
-    let (container, [mut agent, _backend_agent], _) = open_translated_flows(&network);
-    agent.process.kill();
-    let _agent = network.start_client_agent(&network.get_credential_option("second"));
-    let _listener = (network.backend).call(|| TcpListener::bind("0.0.0.0:9000"));
+    let (container, [mut agent, _backend_agent], pairs) = open_translated_flows(&network);
+    drop(pairs);
+    agent.stop();
+    agent = start_renumbered_agent(&network, 1);
+    let listener = listen_behind_the_redirect(&network);
     let connect = || container.call(|| TcpStream::connect(SERVICE_IPV4));
+    let (client, server) = (set_timeouts(connect().unwrap()), accept_stream(&listener));
+    exchange_messages(&client, &server);
+    agent.process.kill();
+    let _agent = start_renumbered_agent(&network, 2);
+    std::thread::sleep(Duration::from_secs(2));
     let result = connect();
-    (network.client).run("nft insert rule ip nat postrouting oifname client0 snat to 10.0.0.2");
-    connect().unwrap();
+    exchange_messages(&server, &client);
+    drop((client, server));
+    wait_for_value("the container connects after that flow", || connect().ok());
     expect_failure(MESSAGE, || assert!(result.is_ok(), "{MESSAGE}"));
 }

@@ -56,9 +56,18 @@ fn restarts_do_not_expire_the_firewall_entry_of_an_idle_flow() {
     exchange_messages(&server, &client);
 }
 
-/// Removes the entry of a container's idle flow, calls `check_sockets` with the host's agent, and returns
-/// whether the flow then carries a request.
-fn try_request_without_entry(network: &Network, check_sockets: impl FnOnce(&mut Agent)) -> bool {
+/// Linux removes the entries that are masqueraded to a device that goes down.
+fn set_device_down(network: &Network, agent: &Agent) {
+    network.client.run("ip link set client0 down");
+    wait_until("the device is repaired", || {
+        agent.get_status().counters.host_repairs > 0
+    });
+    std::thread::sleep(Duration::from_secs(1));
+}
+
+/// Opens a container's idle flow, calls `remove_entry` with the host's agent, and returns whether the flow
+/// then carries a request.
+fn try_request_without_entry(network: &Network, remove_entry: impl FnOnce(&mut Agent)) -> bool {
     let (container, [mut agent, _backend_agent], _pairs) = open_translated_flows(network);
     // A new entry has the same port only if no other flow has displaced it.
     container.set_sysctl("net/ipv4/ip_local_port_range", "20000 20100");
@@ -75,13 +84,7 @@ fn try_request_without_entry(network: &Network, check_sockets: impl FnOnce(&mut 
         pumice_io::get_send_queue_length(&client).unwrap() == 0
     });
     std::thread::sleep(Duration::from_secs(1));
-    // Linux removes the entries that are masqueraded to the device.
-    network.client.run("ip link set client0 down");
-    wait_until("the device is repaired", || {
-        agent.get_status().counters.host_repairs > 0
-    });
-    std::thread::sleep(Duration::from_secs(1));
-    check_sockets(&mut agent);
+    remove_entry(&mut agent);
     std::thread::sleep(Duration::from_secs(1));
     client.write_all(b"request").is_ok() && server.read_exact(&mut [0; 7]).is_ok()
 }
@@ -92,17 +95,44 @@ fn idle_flow_outlives_its_nat_entry() {
         return;
     };
     // A drain checks every socket at once, and a running agent once a minute.
-    let start_drain = |agent: &mut Agent| agent.process.send_signal(Signal::TERM);
+    let start_drain = |agent: &mut Agent| {
+        set_device_down(&network, agent);
+        agent.process.send_signal(Signal::TERM);
+    };
     assert!(try_request_without_entry(&network, start_drain));
 }
 
 #[test]
-fn known_issue_idle_flow_without_its_nat_entry_outlives_a_restart() {
+fn idle_flow_without_its_nat_entry_outlives_a_restart() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    assert!(try_request_without_entry(&network, |agent| {
+        let path = agent.instance.get_state_path();
+        // The first two slots hold no flow.
+        let read_flow_slots = || std::fs::read(&path).unwrap().split_off(2 * 512);
+        let old_slots = read_flow_slots();
+        set_device_down(&network, agent);
+        wait_until("the agent has saved the loss of the entry", || {
+            read_flow_slots() != old_slots
+        });
+        for _ in 0..2 {
+            agent.restart(&network.client);
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    }));
+}
+
+#[test]
+fn known_issue_idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs() {
     const MESSAGE: &str = "the flow was reset";
     let Some(network) = Network::start(&["nft"]) else {
         return;
     };
     let is_alive = try_request_without_entry(&network, |agent| {
+        agent.process.kill();
+        network.client.run("ip link set client0 down");
+        std::thread::sleep(Duration::from_secs(1));
         agent.restart(&network.client);
         let _ = (0..100).any(|_| {
             std::thread::sleep(Duration::from_millis(100));

@@ -47,38 +47,49 @@ fn closed_socket_behind_the_hosts_nat_keeps_its_data_if_a_new_agent_sees_one_ret
 
 /// Linux retransmits after 2.5 and 7.5 s, and ends the socket at its first timeout after 8.7 s.
 /// That is after 17.5 s with the backoff, and after 10 s without.
-#[test]
-fn known_issue_closed_socket_keeps_its_data_if_a_new_agent_sees_a_retransmission_near_the_limit() {
-    let Some(network) = Network::start(&["nft", "ss"]) else {
-        return;
-    };
+///
+/// Writes `first_length` bytes of a response at the start of an outage, and the rest after the first timeout.
+/// Returns whether it arrives, or `None` if the test is skipped.
+fn try_response_near_the_limit(first_length: usize) -> Option<bool> {
+    let network = Network::start(&["nft", "ss"])?;
     let backend = &network.backend;
     // Linux 6.11 has added this setting.
     if !backend.call(|| std::path::Path::new("/proc/sys/net/ipv4/tcp_rto_min_us").exists()) {
-        return;
+        return None;
     }
     backend.set_sysctl("net/ipv4/tcp_rto_min_us", "2500000");
     backend.set_sysctl("net/ipv4/tcp_orphan_retries", "4");
     backend.set_sysctl("net/ipv4/tcp_early_retrans", "0");
     let (_container, [_client_agent, mut agent], mut pairs) = open_translated_flows(&network);
     let (mut client, mut server) = pairs.remove(0);
+    wait_until("the client has acknowledged everything", || {
+        pumice_io::get_send_queue_length(&server).unwrap() == 0
+    });
     network.router.set_sysctl("net/ipv4/ip_forward", "0");
     agent.process.send_signal(Signal::STOP);
     let (message, start_time) = (build_payload(20_000), Instant::now());
-    server.write_all(&message).unwrap();
-    server.shutdown(Shutdown::Write).unwrap();
-    drop(server);
+    server.write_all(&message[..first_length]).unwrap();
     // The new agent misses the first transmission, and has over 4 s to start before the one after 7.5 s.
     std::thread::sleep(Duration::from_secs(3));
+    server.write_all(&message[first_length..]).unwrap();
+    server.shutdown(Shutdown::Write).unwrap();
+    drop(server);
     agent.restart(backend);
     std::thread::sleep(Duration::from_secs(14).saturating_sub(start_time.elapsed()));
     network.router.enable_forwarding();
     let mut received = Vec::new();
-    let result = client.read_to_end(&mut received);
-    expect_failure("the response is incomplete", || {
-        assert!(
-            result.is_ok() && received == message,
-            "the response is incomplete: {result:?}"
-        );
-    });
+    Some(client.read_to_end(&mut received).is_ok() && received == message)
+}
+
+#[test]
+fn closed_socket_keeps_its_data_if_a_new_agent_sees_a_retransmission_near_the_limit() {
+    assert_ne!(try_response_near_the_limit(20_000), Some(false));
+}
+
+#[test]
+fn known_issue_closed_socket_with_one_segment_in_flight_keeps_its_data_near_the_limit() {
+    const MESSAGE: &str = "the response is incomplete";
+    if let Some(is_complete) = try_response_near_the_limit(100) {
+        expect_failure(MESSAGE, || assert!(is_complete, "{MESSAGE}"));
+    }
 }

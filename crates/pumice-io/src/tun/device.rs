@@ -10,7 +10,8 @@ use std::os::fd::AsRawFd;
 use ipnet::IpNet;
 use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
 use netlink_packet_route::RouteNetlinkMessage::{
-    self, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink, NewQdisc, NewRoute,
+    self, DelAddress, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink,
+    NewQdisc, NewRoute,
 };
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
@@ -178,6 +179,17 @@ impl Device {
         };
         for route in filter_routes(&mut self.netlink, is_stale)? {
             self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
+        }
+        Ok(())
+    }
+
+    /// Makes masquerade prefer every other address to `ip`, and removes the tracking entries that are
+    /// masqueraded to it. Linux takes the oldest IPv4 and the newest IPv6 address, so an IPv6 one is deleted.
+    pub fn demote_address(&mut self, ip: IpAddr) -> io::Result<()> {
+        let address = self.build_address(ip);
+        (self.netlink).apply_change(DelAddress(address.clone()), 0, libc::EADDRNOTAVAIL)?;
+        if ip.is_ipv4() {
+            (self.netlink).apply_change(NewAddress(address), NLM_F_CREATE, libc::EEXIST)?;
         }
         Ok(())
     }

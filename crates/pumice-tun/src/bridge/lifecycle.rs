@@ -1,5 +1,6 @@
 //! The agent's notices, and ending a flow once its socket is gone.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use pumice_agent::{Ending, FlowError, FlowId, NoticeKind, SavedFlow};
@@ -25,6 +26,8 @@ const MAX_BACKOFF_CHECK_COUNT: u8 = 24;
 const MIN_TIME_WAIT_CHECK_COUNT: u8 = 3;
 /// The interval between attempts to replace a flow's slot.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(2);
+/// Linux removes masqueraded entries in the background, normally within this time.
+const ENTRY_REMOVAL_DELAY: Duration = Duration::from_millis(200);
 
 /// A request to find the socket of a flow.
 pub(crate) struct SocketCheck {
@@ -184,9 +187,10 @@ impl Bridge {
             }
             _ => Instant::MAX,
         };
-        let state = match state {
-            SocketState::Absent if connection.may_have_untracked_socket() => SocketState::Open,
-            _ => state,
+        let is_untracked = state == SocketState::Absent && connection.may_have_untracked_socket();
+        let state = match is_untracked {
+            true => SocketState::Open,
+            false => state,
         };
         let stage = connection.stage;
         let interval = match stage {
@@ -227,6 +231,8 @@ impl Bridge {
                 connection.reset_kernel(output);
                 return self.abort_connection(now, id);
             }
+            // The host would answer a request for the sequence numbers with an RST.
+            Stage::Established if is_untracked => OPEN_CHECK_INTERVAL,
             Stage::Established if connection.get_receive_next().is_none() => {
                 // A reset makes a check due at once, so answering it with a request could loop.
                 if connection.pending_reset.take().is_none() {
@@ -272,7 +278,9 @@ impl Bridge {
             // The agent's own timeout ends a handshake.
             _ => return,
         };
-        let is_slot_stale = connection.is_slot_stale;
+        let was_untracked = std::mem::replace(&mut connection.is_untracked, is_untracked);
+        let is_slot_stale =
+            connection.is_slot_stale || was_untracked != is_untracked && connection.slot.is_some();
         self.schedule_check(id, deadline.min(now + interval));
         if is_slot_stale {
             self.rewrite_flow(now, id);
@@ -287,6 +295,27 @@ impl Bridge {
             let is_aborting = connection.is_some_and(|open| open.stage == Stage::Aborting);
             self.schedule_check(id, if is_aborting { time } else { now });
         }
+    }
+
+    /// Checks the idle flows whose tracking entries may have gone with the device or its address, so that
+    /// their slots record that before a restart.
+    pub fn check_tracking_entries(&mut self, now: Instant) {
+        let ids = Vec::from_iter(
+            (self.connections.0.iter().flatten())
+                .filter(|connection| connection.may_have_untracked_socket())
+                .map(|connection| connection.id),
+        );
+        for id in ids {
+            self.advance_check(id, now + ENTRY_REMOVAL_DELAY);
+        }
+    }
+
+    /// Whether a flow from `ip` may still have a socket that is not in TIME_WAIT.
+    pub fn is_address_in_use(&self, ip: IpAddr) -> bool {
+        self.connections.0.iter().flatten().any(|connection| {
+            connection.tuple.source.ip == ip
+                && !matches!(connection.stage, Stage::Closed | Stage::Released)
+        })
     }
 
     pub(super) fn schedule_check(&mut self, id: FlowId, time: Instant) {

@@ -29,6 +29,9 @@ const MAX_LEAD_DURATION: Duration = Duration::from_secs(5);
 const OLD_ACK_INTERVAL: Duration = Duration::from_millis(500);
 /// A timeout of 120 s has doubled at most this often, as long as `tcp_retries2` keeps its socket.
 const MAX_DOUBLING_COUNT: u8 = 16;
+/// An ACK causes retransmissions for at most this long: RACK's reordering window is normally a quarter of the
+/// minimum RTT (RFC 8985, 6.2).
+const MAX_LOSS_DETECTION_DELAY: Duration = Duration::from_secs(2);
 
 /// Ends the backoff of a restored socket behind the host's NAT, whose next timeout may be its last.
 /// The socket shows only `SND.NXT`, so the peer's ACK must show `SND.UNA`.
@@ -56,26 +59,6 @@ pub(super) fn end_unlisted_backoff(
     }
 }
 
-/// Like [`end_unlisted_backoff`] while the peer is silent, if the socket's first content since the restart,
-/// with the kernel's `header`, is a retransmission. That may be its last, and only a second one shows `SND.UNA`
-/// for a blind ACK. Linux ignores the ICMP errors unless the segment starts at `SND.UNA`.
-#[cold]
-pub(super) fn end_backoff_at_retransmission(
-    connection: &Connection,
-    header: &SegmentHeader,
-    output: &mut Coalescer,
-) {
-    let sequence = header.sequence + connection.handshake.sequence_offset;
-    if connection.stage == Stage::Established
-        && connection.get_peer_acknowledgment().is_none()
-        && !connection.has_pinned_bytes
-        && connection.get_receive_next().is_some()
-        && sequence.is_before(connection.get_sequences().0)
-    {
-        revert_backoff(connection, sequence, output);
-    }
-}
-
 /// Sends the ICMP errors that end the backoff of a socket whose `SND.UNA` is `sequence`.
 fn revert_backoff(connection: &Connection, sequence: SequenceNumber, output: &mut Coalescer) {
     let backoff = Backoff {
@@ -87,6 +70,43 @@ fn revert_backoff(connection: &Connection, sequence: SequenceNumber, output: &mu
 }
 
 impl Bridge {
+    /// Takes the first content of the restored socket of `id`, with the kernel's `header` and `payload_length`
+    /// bytes. A retransmission while the peer is silent may be the socket's last, and a blind ACK needs `SND.UNA`.
+    #[cold]
+    pub(super) fn handle_first_content(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        (header, payload_length): (&SegmentHeader, usize),
+        output: &mut Coalescer,
+    ) {
+        let Some(connection) = self.connections.get_mut(id).filter(|connection| {
+            connection.stage == Stage::Established
+                && connection.get_peer_acknowledgment().is_none()
+                && !connection.has_pinned_bytes
+                && connection.get_receive_next().is_some()
+        }) else {
+            return;
+        };
+        let (offset, send_next) = (
+            connection.handshake.sequence_offset,
+            connection.get_sequences().0,
+        );
+        let sequence = header.sequence + offset;
+        // A loss probe ends at `SND.NXT`.
+        let is_timeout = (header.get_end_sequence(payload_length) + offset).is_before(send_next)
+            && self.restore_time + MAX_LOSS_DETECTION_DELAY <= now;
+        if is_timeout {
+            // The delay lets a slow peer show another `SND.UNA` first.
+            let due_time = now + self.orphan_limit.get_quarter_duration();
+            connection.blind_ack_timer = Some((sequence, due_time));
+            self.advance_check(id, now);
+        } else if sequence.is_before(send_next) {
+            // Linux repeats the segment if it starts at `SND.UNA`, or ends a socket that is past its limit by then.
+            revert_backoff(connection, sequence, output);
+        }
+    }
+
     /// Makes a check of the unanswered flow `id` precede the last timeout of its socket.
     pub(super) fn schedule_orphan_check(&mut self, now: Instant, id: FlowId) {
         let quarter_duration = self.orphan_limit.get_quarter_duration();

@@ -6,7 +6,6 @@ use pumice_memory::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Timestamps, Tuple};
 
 use super::Bridge;
-use super::orphans::end_backoff_at_retransmission;
 use crate::added_timestamps::AddedTimestamps;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
@@ -75,13 +74,15 @@ impl Bridge {
                 let handshake = &connection.handshake;
                 !handshake.is_opener || handshake.syn.sequence != header.sequence.0
             });
-        if let Some(connection) = connection.as_ref().filter(|_| !is_new) {
+        let flow = (connection.as_ref()).map(|connection| (connection.id, connection.stage));
+        if let Some(connection) = connection.filter(|_| !is_new) {
             connection.convert_options(&mut header);
             if connection.may_have_backoff && !packet.payload.is_empty() {
-                end_backoff_at_retransmission(connection, &header, output);
+                let id = connection.id;
+                self.handle_first_content(now, id, (&header, packet.payload.len()), output);
             }
         }
-        let is_handled = match connection.map(|connection| (connection.id, connection.stage)) {
+        let is_handled = match flow {
             _ if is_new => self.open_connection(now, packet.tuple, header.clone(), id, queue_index),
             // A packet from another address is misrouted or untranslated, and its socket may be healthy.
             None => !self.device_addresses.contains(&packet.tuple.source.ip),

@@ -54,6 +54,7 @@ fn restore_connection(
     connection.added_timestamps = trailer.added_timestamps.map(AddedTimestamps::restore);
     connection.replayed_window_scale = trailer.replayed_window_scale;
     connection.is_window_closed = trailer.is_window_closed;
+    connection.is_untracked = trailer.is_untracked;
     connection.restore_pinned_bytes(now, &trailer);
     if stage == Stage::Completing {
         let (send_next, receive_next) = connection.get_sequences();
@@ -67,6 +68,7 @@ impl Bridge {
     /// Continues the flows of the state file. Slots that share a tuple wait for
     /// [`Self::reconcile_sockets`].
     pub fn restore_flows(&mut self, now: Instant) -> io::Result<()> {
+        self.restore_time = now;
         let list_tuples = |record: &FlowRecord, backup: Backup<'_>| {
             [record.tuple]
                 .into_iter()
