@@ -31,7 +31,7 @@ const OLD_ACK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_DOUBLING_COUNT: u8 = 16;
 /// An ACK causes retransmissions for at most this long: RACK's reordering window is normally a quarter of the
 /// minimum RTT (RFC 8985, 6.2).
-const MAX_LOSS_DETECTION_DELAY: Duration = Duration::from_secs(2);
+const MAX_LOSS_DETECTION_DELAY: Duration = Duration::from_secs(1);
 
 /// Ends the backoff of a restored socket behind the host's NAT, whose next timeout may be its last.
 /// The socket shows only `SND.NXT`, so the peer's ACK must show `SND.UNA`.
