@@ -12,5 +12,5 @@ mod thresholds;
 pub(crate) use claim_window::Match;
 pub use cookies::MAX_COOKIE_AGE;
 pub(crate) use cookies::{CookieJar, CookieMatch};
-pub(crate) use flow::{Handshake, PlainFlow, PlainRecord};
+pub(crate) use flow::{Handshake, PlainFlow, PlainRecord, ReplayGuard};
 pub(crate) use table::PlainTable;

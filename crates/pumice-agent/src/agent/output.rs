@@ -130,6 +130,9 @@ impl Agent {
         };
         let alternative = self.route_alternative(index).filter(|_| length == 0);
         if self.plain.get(index).is_some() {
+            if length > 0 {
+                self.guard_resent_bytes(now, index, header.sequence);
+            }
             for target in alternative.into_iter().chain([target]) {
                 self.push_plain_segment(index, target, header, payload);
             }

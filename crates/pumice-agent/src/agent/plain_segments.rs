@@ -99,20 +99,18 @@ impl Agent {
                     .get_mut(index)
                     .filter(|_| relation == Match::Current && !is_reset)
                 {
-                    plain.final_ack_sequence = None;
-                    plain
-                        .window
-                        .handle_received(&segment.header, segment.packet.payload.len());
+                    plain.handle_received(&segment.header, segment.packet.payload.len());
                 }
                 self.deliver_plain_segment(arrival, index, segment, None, deliver);
                 return Ok(());
             }
         };
-        self.push_plain_reply(
-            arrival.sender,
-            outer_tuple,
-            &reply.ok_or(DropReason::Unexpected)?,
-        );
+        let reply = reply.ok_or(DropReason::Unexpected)?;
+        if !(reply.flags.contains(TcpFlags::RST)
+            && self.try_delay_reset(index, arrival.sender, &reply))
+        {
+            self.push_plain_reply(arrival.sender, outer_tuple, &reply);
+        }
         Ok(())
     }
 
@@ -313,7 +311,15 @@ impl Agent {
             return;
         };
         let length = payload[0].len() + payload[1].len();
-        let (tuple, header) = (flow.record.outer_tuple, flow.translate_sent(header, length));
+        let (tuple, mut header) = (flow.record.outer_tuple, flow.translate_sent(header, length));
+        if flow.replay_guard.is_some() && header.flags.contains(TcpFlags::RST) {
+            self.try_delay_reset(index, target, &header);
+            return;
+        }
+        // A server that has closed first keeps its state in TIME-WAIT.
+        if self.flows[index].sequences.is_last_ack_sender() {
+            flow.delay_last_ack(target, &mut header);
+        }
         if let Some(final_ack) = flow.build_final_ack()
             && final_ack.sequence != header.sequence
             && self.flows[index].is_active()
@@ -357,6 +363,7 @@ impl Agent {
 
     /// Frees the outer tuple of the flow at `index`, if it is a plain one.
     pub(super) fn expire_plain_flow(&mut self, index: u32) {
+        self.end_replay_guard(index);
         if let Some(flow) = self.plain.remove(index)
             && let Phase::Ended {
                 ending: Ending::TimeWait,

@@ -48,6 +48,7 @@ impl Agent {
             self.keepalive.deadline,
             self.turnover_scan.deadline,
             self.plain.get_deadline(),
+            (self.plain.guard_deadlines.front()).map(|&(deadline, _)| deadline),
         ];
         cluster_deadlines
             .into_iter()
@@ -110,6 +111,7 @@ impl Agent {
             self.reseal_backups(now);
         }
         self.resend_plain_syn_acks(now);
+        self.expire_replay_guards(now);
         if is_due(self.keepalive.deadline) {
             self.send_keepalives(now);
         }

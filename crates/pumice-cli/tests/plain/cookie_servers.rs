@@ -11,6 +11,7 @@ use socket2::SockRef;
 
 use crate::fixture::*;
 use crate::outbound::add_tun_client;
+use crate::streams::assert_reset;
 
 /// Longer than the first resends of a segment take.
 const BUSY_DURATION: Duration = Duration::from_secs(2);
@@ -106,15 +107,20 @@ fn known_issue_server_whose_reset_is_lost_accepts_a_silent_client_once() {
     let connect = || TcpStream::connect((PEER_IPS[0], SERVER_PORT));
     let _client = host.namespace.call(connect).unwrap();
     let (server, _) = listener.accept().unwrap();
-    (SockRef::from(&server).set_linger(Some(Duration::ZERO))).unwrap();
-    drop(server);
+    abort_stream(server);
     expect_failure("a second accept", || {
         assert!(listener.accept().is_err(), "a second accept");
     });
 }
 
-/// Completes one connection during a pause of its gateway. Returns whether the server then reads its request again.
-fn check_request_replay(site: &mut Site, host: &InsideHost, port: u16) -> bool {
+/// Completes one connection during a pause of its gateway, and passes its client and server to `end_connection`.
+/// Returns whether the server then reads its request again.
+fn check_request_replay(
+    site: &mut Site,
+    host: &InsideHost,
+    port: u16,
+    end_connection: fn(TcpStream, TcpStream),
+) -> bool {
     let listener = (site.peer.call(|| TcpListener::bind(("0.0.0.0", port)))).unwrap();
     site.route_through(&[0]);
     let connect = || TcpStream::connect((PEER_IPS[0], port));
@@ -125,32 +131,86 @@ fn check_request_replay(site: &mut Site, host: &InsideHost, port: u16) -> bool {
     gateway.send_signal(Signal::STOP);
     client.write_all(b"request").unwrap();
     server.read_exact(&mut [0; 7]).unwrap();
-    // The end that closes last has no TIME-WAIT.
-    drop(client);
-    assert_eq!(server.read(&mut [0]).unwrap(), 0);
-    drop(server);
+    end_connection(client, server);
     std::thread::sleep(Duration::from_millis(500));
     gateway.send_signal(Signal::CONT);
-    let timeout = Some(Duration::from_secs(2));
+    let timeout = Some(Duration::from_secs(1));
     SockRef::from(&listener).set_read_timeout(timeout).unwrap();
     // An accepted socket inherits that timeout.
     (listener.accept()).is_ok_and(|(mut server, _)| server.read_exact(&mut [0; 7]).is_ok())
 }
 
-/// A gateway discards its queue after a pause of 2 s, which an attempt on a loaded machine can reach.
-#[test]
-fn known_issue_short_pause_of_a_gateway_replays_no_request() {
-    let Some(mut site) = Site::start(&[]) else {
-        return;
-    };
+/// Returns whether a server reads a request twice in up to `attempt_count` connections, or `None` if the test
+/// is skipped. A gateway discards its queue after a pause of 2 s, which an attempt on a loaded machine can reach.
+fn find_request_replay(
+    attempt_count: u16,
+    end_connection: fn(TcpStream, TcpStream),
+) -> Option<bool> {
+    let mut site = Site::start(&[])?;
     // An XDP program forwards the segments of cached flows during a pause.
     site.kill_gateway(0);
     site.start_edited_gateway(0, |config| config.replace(r#"["eth0"]"#, "[]"));
     let host = add_tun_client(&site, 1);
     site.peer.set_sysctl("net/ipv4/tcp_syncookies", "2");
-    let is_replayed =
-        (SERVER_PORT..SERVER_PORT + 20).any(|port| check_request_replay(&mut site, &host, port));
-    expect_failure("a request was read twice", || {
-        assert!(!is_replayed, "a request was read twice");
+    let mut ports = SERVER_PORT..SERVER_PORT + attempt_count;
+    Some(ports.any(|port| check_request_replay(&mut site, &host, port, end_connection)))
+}
+
+fn abort_stream(stream: TcpStream) {
+    (SockRef::from(&stream).set_linger(Some(Duration::ZERO))).unwrap();
+}
+
+/// The end that closes last has no TIME-WAIT.
+#[test]
+fn short_pause_of_a_gateway_replays_no_request() {
+    let is_replayed = find_request_replay(6, |client, mut server| {
+        drop(client);
+        assert_eq!(server.read(&mut [0]).unwrap(), 0);
     });
+    assert_ne!(is_replayed, Some(true), "a request was read twice");
+}
+
+#[test]
+fn short_pause_of_a_gateway_replays_no_request_of_a_client_that_aborts() {
+    let is_replayed = find_request_replay(6, |client, server| {
+        abort_stream(client);
+        // A close before the RST arrives could leave the server in TIME-WAIT.
+        std::thread::sleep(Duration::from_millis(300));
+        drop(server);
+    });
+    assert_ne!(is_replayed, Some(true), "a request was read twice");
+}
+
+#[test]
+fn delayed_reset_outlives_a_restart_of_the_tun_agent() {
+    let Some(site) = Site::start_with(&["nft"], "holder_timeout = '5s'") else {
+        return;
+    };
+    let mut host = add_tun_client(&site, 1);
+    // The busy server makes the agent resend the request.
+    let (listener, mut client) = connect_to_busy_server(&site.peer, || {
+        let connect = || TcpStream::connect((PEER_IPS[0], SERVER_PORT));
+        host.namespace.call(connect).unwrap()
+    });
+    client.write_all(b"request").unwrap();
+    let mut server = accept_late(&listener, &client);
+    server.read_exact(&mut [0; 7]).unwrap();
+    server.write_all(&[7]).unwrap();
+    client.read_exact(&mut [0]).unwrap();
+    // A server that retransmits would draw an RST by itself, so the client's delayed ACK leaves first.
+    std::thread::sleep(Duration::from_millis(300));
+    abort_stream(client);
+    // The agent's next check of the socket releases the flow.
+    std::thread::sleep(Duration::from_millis(500));
+    site.restart_endpoint(&mut host);
+    assert_reset(&server);
+}
+
+#[test]
+fn known_issue_short_pause_of_a_gateway_replays_no_request_that_the_server_aborts() {
+    if let Some(is_replayed) = find_request_replay(20, |_, server| abort_stream(server)) {
+        expect_failure("a request was read twice", || {
+            assert!(!is_replayed, "a request was read twice");
+        });
+    }
 }

@@ -301,3 +301,42 @@ fn restart_without_a_service_resets_its_plain_flows() {
     client.write_all(b"request").unwrap();
     assert_reset(&client);
 }
+
+#[test]
+fn peer_of_an_aborted_socket_is_reset_after_a_second_restart() {
+    let Some(site) = Site::start_with(&["nft", "ss"], "holder_timeout = '5s'") else {
+        return;
+    };
+    let mut backend = add_first_backend(&site, false);
+    let [client, server] = connect_pair(&site, &backend);
+    for (mut sender, mut receiver) in [(&client, &server), (&server, &client)] {
+        sender.write_all(&[7; 100]).unwrap();
+        receiver.read_exact(&mut [0; 100]).unwrap();
+    }
+    // A client with unacknowledged bytes would draw an RST by itself.
+    wait_until("the client is idle", || {
+        !site.peer.run("ss -Htno").contains("timer:")
+    });
+    backend.process.kill();
+    (SockRef::from(&server).set_linger(Some(Duration::ZERO))).unwrap();
+    drop(server);
+    // The loss stands for new gateways, which send no RST before `holder_timeout`.
+    for command in [
+        "add table ip loss",
+        "add chain ip loss input { type filter hook input priority 0 ; }",
+        "add rule ip loss input ip protocol tcp counter drop",
+    ] {
+        site.peer.run(&format!("nft {command}"));
+    }
+    site.restart_endpoint(&mut backend);
+    wait_until("the agent has sent its RST", || {
+        !site.peer.run("nft list ruleset").contains("packets 0")
+    });
+    // The agent's next check of the socket releases the flow.
+    std::thread::sleep(Duration::from_secs(1));
+    backend.process.kill();
+    site.peer.run("nft delete table ip loss");
+    site.restart_endpoint(&mut backend);
+    assert_reset(&client);
+    wait_until("the flow's slot is free", || read_slots(&site).is_empty());
+}

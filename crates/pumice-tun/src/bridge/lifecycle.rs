@@ -370,9 +370,16 @@ impl Bridge {
     }
 
     /// Ends a flow whose socket is gone. Its slot is cleared first, so that a restarted agent
-    /// cannot give its session to the next socket on the tuple.
+    /// cannot give its session to the next socket on the tuple. It stays until the flow expires if that
+    /// agent may have to reset a plain peer, whose flow has no session.
     pub(super) fn release_connection(&mut self, now: Instant, id: FlowId) {
+        let kept_slot = (self.connections.get_mut(id))
+            .filter(|_| self.agent.has_slow_plain_reset(id))
+            .and_then(|connection| connection.slot.take());
         self.free_resources(id);
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.slot = kept_slot;
+        }
         // `end_flow` does not replace the ending of a flow that has already closed.
         self.agent.end_flow(now, id, Ending::Aborted);
     }

@@ -22,6 +22,7 @@ mod plain_failure_cases;
 mod plain_final_ack;
 mod plain_reassignment;
 mod plain_relays;
+mod plain_replays;
 mod plain_resets;
 mod plain_services;
 mod plain_silent_flows;
