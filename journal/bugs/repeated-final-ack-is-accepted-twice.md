@@ -20,3 +20,19 @@ No byte is lost or repeated in that row, and the client's stream is that of the 
 Every process of Pumice sees the same packets in both. The first needs the repeat, or a client that waits for a greeting hangs. In the second the repeat is accepted.
 
 **Test.** `known_issue_server_whose_reset_is_lost_accepts_a_silent_client_once`.
+
+**Attempt.** The repeats end once the server has sent anything, so the host followed each final ACK with a probe. Its sequence number was 8 too low, which fails the cookie check.
+Its acknowledgment was 32,768 too low, so that the RST of a server without the connection would reset nothing. The test then passed, and the last row above had one accept. It was not kept:
+
+| trial | without the probe | with it |
+|---|---|---|
+| The server aborts, and all its packets after the SYN-ACK are lost. | 2 accepts | 2 accepts |
+| 20 healthy connections to a listener with `TCP_DEFER_ACCEPT`, without cookies | it sends no RST | it sends 20 |
+| the server's segments, in and out, for 100 short connections | 1,002 | 1,204 |
+
+Those connections survived. But a firewall or load balancer that does not check an RST's sequence number would end each of them; none was tried.
+
+## Status
+
+A probe after the final ACK was coded. It narrows the trigger, but draws RSTs from healthy servers in plain use, which is worse than an empty second connection.
+No complete fix exists: if the probe or its answer is lost too, both executions above leave the host with the same history and the server with no state, so any segment that connects the first reopens the second.
