@@ -24,11 +24,6 @@ of the part of the plan that concerns it. A starting gateway with another digest
 still applies its file. A final peer outranks the backups. This costs 24 bytes in each heartbeat, up to 908 bytes in each endpoint, and one datagram from each gateway to each endpoint after a change; it was not benchmarked.
 The first version asked at every differing digest, and so a young gateway followed a peer's later reload again. `gateway_that_restarts_with_another_egress_rule_relays_its_flows` showed it. Only an endpoint's first digest counts now.
 
-**What remains.** A backup is one datagram, so it omits a long route table. Pages would lift that, at the table's size for each pair of gateway and endpoint after every change; they were not built.
-A gateway also serves its own file until the host of a former flow registers. It cannot tell a paused host from none, and waiting for one would stop every new cluster.
-With another `via`, a second host's flow then gets the public tuple of the paused host's, at the new server. The inputs of the gateways and of that host are those of a cluster whose first host has no flow or has gone, where the new `via` must apply.
-A delay before the first new flow of a changed route would cover only hosts that return within it, and was not built.
+A [long route table](long-route-table-loses-its-via.md) and a [host that registers late](new-flow-precedes-the-former-flows-host.md) needed more.
 
-Tests: the module `changed_restart`, in which `known_issue_gateways_that_all_restart_at_once_keep_the_via_of_a_long_route_table` and
-`known_issue_new_flow_gets_no_tuple_of_an_unregistered_host_after_a_restart_with_another_via` are expected to fail, and
-`rolling_restart_with_changes_that_a_reload_refuses_keeps_the_flows_and_is_reported`.
+Tests: the module `changed_restart`, and `rolling_restart_with_changes_that_a_reload_refuses_keeps_the_flows_and_is_reported`.

@@ -8,6 +8,10 @@
 
 A start omits such a service or rule if its running peer lacks it, and reports `settings_not_applied`. It takes the addresses from that peer's directory. A first version used the gateway's own, and passed in the simulator, but on real processes the captured endpoint never registers.
 
-**What remains.** Gateways that all start at once have no peer's directory. The endpoint's heartbeats arrive, but without an answered challenge their source is unproven, so a replay could disable any service. Meanwhile `status` reports `no_backend`, and a reload without the service ends it.
+**Without a running peer.** Gateways that all start at once have no peer's directory. The endpoint's heartbeats arrive, but no challenge reaches it, so their source is unproven, and a replay with a forged source could disable any service.
+The gateway therefore omits the address on trial, and restores it unless the endpoint registers from there within 10 s. A trial needs a heartbeat with flows and the digest of another plan, whose sender has not registered within a period.
+So neither a restart with an unchanged file nor a new endpoint at a service's address causes one. No trial follows a failed one, so a replay costs one service 10 s, and only before the start check has ended.
 
-**Tests.** `reload_adds_no_service_at_the_underlay_address_of_an_endpoint`, `rolling_restart_adds_no_service_at_the_underlay_address_of_an_endpoint`, `start_routes_no_service_at_a_backends_underlay_address_and_config_check_reports_it` and `known_issue_restart_of_all_at_once_adds_no_service_at_an_underlay_address`.
+The simulator has no routing table, and the former expected-failure test let the endpoint register, which real processes do not. The test now drops a gateway's datagrams to its own service addresses.
+
+**Tests.** `reload_adds_no_service_at_the_underlay_address_of_an_endpoint`, `rolling_restart_adds_no_service_at_the_underlay_address_of_an_endpoint`, `start_routes_no_service_at_a_backends_underlay_address_and_config_check_reports_it`, `restart_of_all_at_once_adds_no_service_at_an_underlay_address`, `service_at_the_source_of_heartbeats_returns_if_no_challenge_is_answered` and `restart_of_all_gateways_routes_no_service_at_a_backends_underlay_address`.

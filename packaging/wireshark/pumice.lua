@@ -389,6 +389,8 @@ local frames = {
     [84] = { "MigrationRecord", { read_session_id, define_rest("migration_record", "bytes") } },
     [85] = { "IdleTimeQuery", { read_session_id } },
     [86] = { "IdleTime", { read_session_id, define_integer("idle_millis", 8) } },
+    [94] = { "RoutedFlowsRequest", { define_address("data address"), read_ip } },
+    [95] = { "RoutedFlows", { read_ip, define_list(read_ip), define_rest("flow_backups", "bytes") } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -18,6 +18,7 @@ mod prefetch;
 mod replay_guard;
 mod resends;
 mod restore;
+mod routed_flows;
 mod saved_cookies;
 mod steering;
 mod timers;
@@ -150,6 +151,9 @@ pub struct Agent {
     plan_backup: Option<(u64, Box<[u8]>)>,
     /// Whether `plan_backup` is a predecessor's, which may have had other claims.
     is_plan_backup_restored: bool,
+    /// Since then, only gateways that do not replace `plan_backup` have been ready and accepted this endpoint.
+    plan_unmaintained_since: Option<Instant>,
+    routed_flows: Option<routed_flows::RoutedFlowIndex>,
     reseal: backups::Reseal,
     timers: TimerQueue,
     /// No flow times out earlier, because this process was paused.
@@ -260,6 +264,8 @@ impl Agent {
             key_usages: KeyUsages::default(),
             plan_backup: None,
             is_plan_backup_restored: false,
+            plan_unmaintained_since: None,
+            routed_flows: None,
             local_address_hash: None,
             has_accepted_flow: false,
             reseal: backups::Reseal::default(),

@@ -3,7 +3,9 @@
 mod acks;
 mod address_changes;
 mod backend_pools;
+mod captured_hosts;
 mod catch_up;
+mod former_routes;
 mod heartbeat;
 mod key_conflict;
 mod key_reports;
@@ -35,6 +37,7 @@ use pumice_wire::{
 };
 
 use self::catch_up::CatchUp;
+pub(crate) use self::former_routes::DisputedRoutes;
 pub use self::key_conflict::KeyConflict;
 use self::key_reports::KeyReports;
 pub use self::leases::compute_min_lease;
@@ -81,6 +84,8 @@ pub struct Controller {
     catch_up: CatchUp,
     start_check: StartCheck,
     plan_backups: plan_backups::PlanBackups,
+    former_routes: former_routes::FormerRoutes,
+    captured_hosts: captured_hosts::CapturedHosts,
     retired_addresses: retired_addresses::RetiredAddresses,
     rivals: rivals::Rivals,
     silent_sockets: silent_sockets::SilentSockets,
@@ -156,6 +161,7 @@ impl Controller {
                 first_lease_end,
                 has_partial_directory: false,
                 late_backends: BTreeSet::new(),
+                disputed_routes: Vec::new(),
                 relay_groups: RelayGroups::default(),
                 redirect_targets: RedirectTargets::default(),
                 lapse_counter,
@@ -166,6 +172,8 @@ impl Controller {
             silent_sockets: Default::default(),
             start_check: StartCheck::new(now, &policy.settings),
             plan_backups: Default::default(),
+            former_routes: Default::default(),
+            captured_hosts: Default::default(),
             retired_addresses: Default::default(),
             key_reports,
             policy,
@@ -243,7 +251,7 @@ impl Controller {
                     self.handle_heartbeat(now, source, &datagram, body)
                 }
                 // It is handled with the heartbeat that precedes it.
-                Ok(Frame::PlanBackup { .. }) => Ok(()),
+                Ok(Frame::PlanBackup { .. } | Frame::RoutedFlows { .. }) => Ok(()),
                 Ok(Frame::SecretCheck { token }) if is_from_peer => {
                     self.reject_previous_secret(source, token, &datagram);
                     Ok(())
@@ -352,6 +360,8 @@ impl Controller {
             self.update_visibility(now, interval);
             self.restore_used_addresses(now);
             self.omit_capturing_prefixes(now);
+            self.omit_captured_hosts(now);
+            self.apply_former_routes(now);
             self.update_plain_snapshot(now);
             self.update_relay_groups(now);
             self.check_silent_sockets();
@@ -405,6 +415,7 @@ impl Controller {
                 first_lease_end: self.first_lease_end,
                 has_partial_directory: self.visibility.has_partial_directory,
                 late_backends: self.visibility.late_backends.clone(),
+                disputed_routes: self.former_routes.disputed.clone(),
                 relay_groups: Arc::clone(&self.relay_hints.groups),
                 redirect_targets: Arc::clone(&self.relay_hints.redirect_targets),
                 lapse_counter: self.lapse_counter,

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use pumice_wire::{
     Credential, Datagram, DatagramToken, EndpointId, Incarnation, InnerAddress, MacKey, ServiceId,
     Signer,
@@ -30,6 +30,7 @@ pub(crate) struct Policy {
     /// The limits on flows to outside servers.
     outbound_limiter: Limiter,
     services: HashMap<InnerAddress, ServicePolicy>,
+    service_ips: HashSet<IpAddr>,
     routes: PrefixMap<SocketAddr>,
     egress_rules: PrefixMap<EgressRule>,
     /// Sorted, so IPv4 addresses come first.
@@ -104,6 +105,7 @@ impl Policy {
                 key: secrets[0].peer_key,
             },
             secrets,
+            service_ips: services.clone().map(|service| service.address.ip).collect(),
             services: services
                 .map(|service| (service.address, ServicePolicy::new(service, source_hasher)))
                 .collect(),
@@ -190,6 +192,11 @@ impl Policy {
     /// The egress rule whose public prefix contains `ip`.
     pub fn find_egress_rule(&self, ip: IpAddr) -> Option<&EgressRule> {
         self.egress_rules.find_longest_match(ip)
+    }
+
+    /// Whether `ip` is in one of [`Settings::iter_plain_prefixes`].
+    pub fn has_plain_address(&self, ip: IpAddr) -> bool {
+        self.service_ips.contains(&ip) || self.find_egress_rule(ip).is_some()
     }
 
     /// The public addresses with the IP version of `ip`, sorted.

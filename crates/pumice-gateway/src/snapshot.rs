@@ -101,6 +101,7 @@ pub(crate) struct Snapshot {
     pub has_partial_directory: bool,
     /// The backends that may have just fallen silent here, and that a peer may still hear.
     pub late_backends: BTreeSet<(ServiceId, EndpointId)>,
+    pub disputed_routes: crate::controller::DisputedRoutes,
     pub relay_groups: crate::controller::RelayGroups,
     pub redirect_targets: crate::controller::RedirectTargets,
     /// Starts at a random value, and advances after any lease has lapsed.

@@ -7,6 +7,7 @@ use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use pumice_wire::Backup;
 use pumice_wire::codec::{Field, read_bytes};
@@ -32,6 +33,7 @@ const FIRST_FLOW_SLOT: u32 = 2;
 const FILE_MODE: u32 = 0o600;
 /// Linux's `MAXSYMLINKS`.
 const MAX_LINK_COUNT: usize = 40;
+const PLAN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 type SlotBytes = [u8; SLOT_LENGTH];
 
@@ -50,6 +52,8 @@ pub(super) struct StateFile {
     plan_path: PathBuf,
     /// The `backup` of the latest [`Self::write_plan_backup`]. Its tag covers the digest.
     plan_backup: Vec<u8>,
+    /// When that write is repeated, if it has failed.
+    plan_retry_at: Option<Instant>,
 }
 
 impl StateFile {
@@ -92,6 +96,7 @@ impl StateFile {
             cookie_records: Vec::new(),
             plan_path: path.with_added_extension("plan"),
             plan_backup: Vec::new(),
+            plan_retry_at: None,
         })
     }
 
@@ -215,12 +220,19 @@ impl StateFile {
         is_intact.then_some((u64::read(input).ok()?, input.to_vec()))
     }
 
-    /// Saves `backup`, unless the previous call had the same one.
+    /// Saves `backup`, unless it is saved already. Only its first failure is returned, and later calls retry.
     pub fn write_plan_backup(&mut self, digest: u64, backup: &[u8]) -> io::Result<()> {
-        if self.plan_backup == backup {
+        let is_new = self.plan_backup != backup;
+        if !is_new && self.plan_retry_at.is_none_or(|time| Instant::now() < time) {
             return Ok(());
         }
         self.plan_backup = backup.to_vec();
+        let result = self.write_plan_file(digest, backup);
+        self.plan_retry_at = (result.is_err()).then(|| Instant::now() + PLAN_RETRY_INTERVAL);
+        if is_new { result } else { Ok(()) }
+    }
+
+    fn write_plan_file(&self, digest: u64, backup: &[u8]) -> io::Result<()> {
         let mut options = File::options();
         options.write(true).create(true).mode(FILE_MODE);
         let (file, _) = open_trusted_file(&self.plan_path, options)?;
@@ -519,6 +531,18 @@ mod tests {
         drop(file);
         assert_eq!(fs::metadata(&path).unwrap().len(), 4 * SLOT_LENGTH as u64);
         assert_eq!(read_session_numbers(&path, build_trailer()), [0]);
+    }
+
+    #[test]
+    fn failed_write_of_the_plan_backup_is_retried() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = StateFile::open(&directory.path().join("state")).unwrap();
+        fs::create_dir(&file.plan_path).unwrap();
+        file.write_plan_backup(7, b"plan").unwrap_err();
+        fs::remove_dir(&file.plan_path).unwrap();
+        std::thread::sleep(PLAN_RETRY_INTERVAL);
+        file.write_plan_backup(7, b"plan").unwrap();
+        assert_eq!(file.read_plan_backup(), Some((7, b"plan".to_vec())));
     }
 
     #[test]

@@ -422,6 +422,11 @@ frames! {
     PlanBackup = 82 { digest: u64, backup: &'a [u8] }
     /// Gateway to inside endpoint: send `gateway` your [`Frame::PlanBackup`].
     PlanBackupRequest = 83 { gateway: SocketAddr }
+    /// Gateway to inside endpoint: send `gateway` the page of [`Frame::RoutedFlows`] that starts at `first_ip`.
+    RoutedFlowsRequest = 94 { gateway: SocketAddr, first_ip: core::net::IpAddr }
+    /// Behind a [`Frame::Heartbeat`] that only names the sender: for each destination from `first_ip` and below
+    /// `next_ip`, the [`Backup`] of one flow to an outside acceptor.
+    RoutedFlows = 95 { first_ip: core::net::IpAddr, next_ip: Option<core::net::IpAddr>, backups: &'a [u8] }
     /// Between data addresses: log that the session with the unsealed `record` has migrated, since the
     /// sender cannot.
     MigrationRecord = 84 { session_id: SessionId, record: &'a [u8] }

@@ -207,12 +207,14 @@ impl Agent {
                 ack.list_version,
             );
             self.start_reseal(now, &ack);
+            self.expire_plan_backup(now, &ack);
         }
         self.update_inside_list(now);
         Ok(())
     }
 
     pub(super) fn send_heartbeats(&mut self, now: Instant) {
+        self.routed_flows.take_if(|index| index.expires_at <= now);
         let Some(registration) = &mut self.registration else {
             return;
         };
@@ -269,6 +271,19 @@ impl Agent {
         (self.plan_backup.as_ref()).map(|(digest, backup)| (*digest, &**backup))
     }
 
+    /// Discards the plan backup while only gateways of version 0.3.0 run, since their plan may change unnoticed.
+    /// Those report no `leased_count`, and a later version omits it only until its next pass over the directory.
+    fn expire_plan_backup(&mut self, now: Instant, ack: &HeartbeatAck) {
+        if ack.suffix.0.leased_count.0 > 0 {
+            self.plan_unmaintained_since = None;
+        } else if ack.gateway.state == pumice_wire::GatewayState::Ready {
+            let duration = now - *self.plan_unmaintained_since.get_or_insert(now);
+            if duration.as_millis() >= 3 * u128::from(ack.period_millis) {
+                self.plan_backup = None;
+            }
+        }
+    }
+
     /// Takes over a predecessor's [`Self::get_plan_backup`].
     pub fn restore_plan_backup(&mut self, digest: u64, backup: &[u8]) {
         self.plan_backup = Some((digest, backup.into()));
@@ -280,18 +295,23 @@ impl Agent {
         &mut self,
         gateway: std::net::SocketAddr,
     ) -> Result<(), DropReason> {
-        let (credential, (digest, backup)) = (self.config.credential.as_ref())
-            .zip(self.plan_backup.as_ref())
-            .ok_or(DropReason::Unexpected)?;
+        let (digest, backup) = &self.plan_backup.clone().ok_or(DropReason::Unexpected)?;
+        let digest = *digest;
+        self.send_to_controller(gateway, Frame::PlanBackup { digest, backup })
+    }
+
+    /// Sends `frame` behind a heartbeat that only names this endpoint, so that no registration is needed.
+    pub(super) fn send_to_controller(
+        &mut self,
+        gateway: std::net::SocketAddr,
+        frame: Frame<'_>,
+    ) -> Result<(), DropReason> {
+        let credential = (self.config.credential.as_ref()).ok_or(DropReason::Unexpected)?;
         let body = &pumice_wire::codec::encode(&Heartbeat {
             member: credential.member,
             ..Heartbeat::new(credential.claims.clone(), 0, 0)
         });
-        let digest = *digest;
-        let frames = [
-            Frame::Heartbeat { body },
-            Frame::PlanBackup { digest, backup },
-        ];
+        let frames = [Frame::Heartbeat { body }, frame];
         self.io.link.push_heartbeat(gateway, &frames);
         Ok(())
     }

@@ -196,10 +196,13 @@ impl Agent {
             Frame::Repair { backup } => self.handle_repair(arrival, backup),
             Frame::PlanBackup { digest, backup } if self.endpoint_id.is_inside() => {
                 self.plan_backup = Some((digest, backup.into()));
-                self.is_plan_backup_restored = false;
+                (self.is_plan_backup_restored, self.plan_unmaintained_since) = (false, None);
                 Ok(())
             }
             Frame::PlanBackupRequest { gateway } => self.send_plan_backup(gateway),
+            Frame::RoutedFlowsRequest { gateway, first_ip } if self.endpoint_id.is_inside() => {
+                self.send_routed_flows(arrival.now, gateway, first_ip)
+            }
             Frame::ResealRequest {
                 gateway,
                 key_id,

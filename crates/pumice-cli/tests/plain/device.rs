@@ -278,3 +278,59 @@ fn start_routes_no_service_at_a_backends_underlay_address_and_config_check_repor
     site.route_through(&[2]);
     assert_echoes(&connections);
 }
+
+#[test]
+fn restart_of_all_gateways_routes_no_service_at_a_backends_underlay_address() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let _backend = site.add_echo_backend(1, HostKind::Proxy);
+    let connections = [site.connect(SERVICES[0])];
+    assert_echoes(&connections);
+    (0..2).for_each(|index| site.kill_gateway(index));
+    site.start_edited_gateway(0, |config| {
+        config.replace(
+            "services = [",
+            "services = [{ name = 'db', address = '10.9.21.2:5432' },",
+        )
+    });
+    wait_until("the gateway omits the service", || {
+        site.fetch_status(0).gauges["config.reload_failed"] == 1
+    });
+    site.route_through(&[0]);
+    assert_echoes(&connections);
+}
+
+#[test]
+fn kept_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let address = format!("{}:443", PEER_IPS[0]);
+    let service =
+        format!("services = [{{ name = 'web', address = '{address}', access = 'public' }},");
+    (0..2).for_each(|index| site.kill_gateway(index));
+    site.start_edited_gateway(0, |config| config.replace("services = [", &service));
+    site.router
+        .run("ip route add default via 10.9.10.2 table 5");
+    site.router.run("ip rule add ipproto tcp dport 443 table 5");
+    start_echo_server(&site.peer, 0);
+    let _backend = site.add_echo_backend(1, HostKind::Proxy);
+    let host = add_tun_client(&site, 2);
+    let inbound = [EchoConnection::open(&site.router, &address).unwrap()];
+    let server = format!("{}:{SERVER_PORT}", PEER_IPS[0]);
+    let mut outbound = EchoConnection::open(&host.namespace, &server)
+        .unwrap()
+        .stream;
+    assert_echoes(&inbound);
+    site.kill_gateway(0);
+    site.start_edited_gateway(0, |config| config);
+    assert_echoes(&inbound);
+    // The XDP program follows a new route within 2 s.
+    for _ in 0..30 {
+        outbound.write_all(b"?").unwrap();
+        let result = outbound.read_exact(&mut [0]);
+        assert!(result.is_ok(), "the egress flow has stalled");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}

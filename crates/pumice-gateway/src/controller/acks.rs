@@ -53,6 +53,21 @@ impl Controller {
             .fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
+    pub(super) fn get_ack_route<'a>(&self, receiver: &'a Receiver) -> Route<'a> {
+        Route {
+            address: receiver.address,
+            // An answer comes from the data address, so it has the header that a worker would send.
+            header: DatagramHeader {
+                flags: self.get_datagram_flags(),
+                lane: 0,
+                lane_count: self.config.worker_count,
+                token: self.policy.priority_tokens[0],
+            },
+            is_bundled: false,
+            signer: Some(&receiver.signer),
+        }
+    }
+
     /// Sends `verdict` with a new nonce, as the answer to `heartbeat` if there is one. It withholds
     /// [`Verdict::RaiseCounter`] while a peer may have the receiver's successor.
     pub(super) fn send_ack(
@@ -116,25 +131,14 @@ impl Controller {
         };
         let mut buffer = [0; MAX_HEARTBEAT_ACK_LENGTH];
         ack.write(&mut buffer.as_mut_slice());
-        let route = Route {
-            address: receiver.address,
-            // The answer comes from the data address, so it has the header that a worker would send.
-            header: DatagramHeader {
-                flags: self.get_datagram_flags(),
-                lane: 0,
-                lane_count: self.config.worker_count,
-                token: match verdict {
-                    Verdict::Revoked => DatagramToken::NONE,
-                    _ => self.policy.priority_tokens[0],
-                },
-            },
-            is_bundled: false,
-            signer: Some(&receiver.signer),
-        };
+        let mut route = self.get_ack_route(receiver);
+        if verdict == Verdict::Revoked {
+            route.header.token = DatagramToken::NONE;
+        }
         let body = &buffer[..ack.get_length()];
         // A request precedes the answer, so that the backup arrives before the heartbeat that registers.
         if let (Verdict::Accepted | Verdict::Challenge, Some(heartbeat)) = (verdict, heartbeat) {
-            self.exchange_plan_backup(&route, heartbeat, verdict == Verdict::Accepted);
+            self.exchange_plan_backup(now, &route, heartbeat, verdict == Verdict::Accepted);
         }
         (self.ack_outbox).push_frame(&route, &Frame::HeartbeatAck { body });
         if let (Verdict::Accepted, Some(heartbeat)) = (verdict, heartbeat) {

@@ -76,6 +76,7 @@ impl Controller {
         check_egress_change(&self.policy.settings, &policy.settings)?;
         check_route_change(&self.policy.settings, &policy.settings)?;
         self.check_underlay_addresses(now, &self.policy.settings, policy)?;
+        self.check_added_vias(policy)?;
         let holders = self.find_plain_holders(now, policy);
         for old in &self.policy.settings.services {
             let new_id = policy.find_service(old.address).map(|new| new.service_id);
@@ -144,6 +145,24 @@ impl Controller {
             .map_or(Ok(()), |(id, ip)| {
                 Err(SettingsError::CapturedEndpoint(ip, id))
             })
+    }
+
+    /// Checks that the gateway's host would not route a new `via` of `policy` to itself.
+    fn check_added_vias(&self, policy: &Policy) -> Result<(), SettingsError> {
+        let [old_ips, new_ips] = [&*self.policy, policy].map(|policy| {
+            BTreeSet::from_iter((policy.settings.routes.iter()).map(|route| route.underlay.ip()))
+        });
+        (new_ips.difference(&old_ips))
+            .find(|&&ip| self.is_captured(policy, ip))
+            .map_or(Ok(()), |&ip| Err(SettingsError::CapturedHost(ip)))
+    }
+
+    /// Whether `ip` is in a plain prefix of `policy`. The host's own addresses take precedence over those.
+    pub(super) fn is_captured(&self, policy: &Policy, ip: IpAddr) -> bool {
+        self.config.holder_timeout.is_some()
+            && !ip.is_loopback()
+            && ip != self.config.data_address.ip()
+            && policy.has_plain_address(ip)
     }
 
     /// The endpoints that may still run, and that `policy` has not revoked.
@@ -363,7 +382,7 @@ pub(super) fn revert_route_changes(
 
 /// Only an acceptor knows which tuples are in use, and flows stay at theirs. So a routed address gets
 /// another one only with a pool that shares no source with the previous pool.
-fn check_route_change(old: &Settings, new: &Settings) -> Result<(), SettingsError> {
+pub(super) fn check_route_change(old: &Settings, new: &Settings) -> Result<(), SettingsError> {
     let (old_ports, new_ports) = (&old.public_ports, &new.public_ports);
     if old_ports.start().max(new_ports.start()) > old_ports.end().min(new_ports.end()) {
         return Ok(());

@@ -71,10 +71,24 @@ impl Controller {
         let (credential, secret_fingerprint) = (self
             .authenticate_heartbeat(&heartbeat, address, datagram))
         .ok_or(DropReason::Unauthenticated)?;
-        if let Some(Ok(pumice_wire::Frame::PlanBackup { digest, backup })) =
-            datagram.iter_frames().nth(1)
-        {
-            return self.handle_plan_backup(now, &heartbeat.claims, digest, backup);
+        match datagram.iter_frames().nth(1) {
+            Some(Ok(pumice_wire::Frame::PlanBackup { digest, backup })) => {
+                return self.handle_plan_backup(now, &heartbeat.claims, digest, backup);
+            }
+            Some(Ok(pumice_wire::Frame::RoutedFlows {
+                first_ip,
+                next_ip,
+                backups,
+            })) => {
+                let receiver = Receiver {
+                    address,
+                    signer: create_signer(&credential, trailer.incarnation),
+                    is_successor: false,
+                };
+                let route = self.get_ack_route(&receiver);
+                return self.handle_routed_flows(&route, endpoint_id, (first_ip, next_ip), backups);
+            }
+            _ => {}
         }
         // The heartbeat was sent between the nonce's issue and now, and its uptime is rounded down.
         let issued_at = Instant::from_micros(

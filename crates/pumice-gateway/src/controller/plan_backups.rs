@@ -4,6 +4,7 @@
 //! not change. Only gateways can sign one, so an endpoint gains no address that it has not had.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
@@ -13,7 +14,8 @@ use pumice_wire::{
 
 use super::Controller;
 use super::address_changes::{
-    has_unoffered_flows, list_first_public_addresses, revert_address_changes, revert_route_changes,
+    check_route_change, has_unoffered_flows, list_first_public_addresses, revert_address_changes,
+    revert_route_changes,
 };
 use crate::address_plan::{UsedAddresses, decode_plan, encode_plan};
 use crate::{DropReason, Settings, SettingsError};
@@ -42,14 +44,23 @@ impl FormerPlan {
     }
 }
 
+/// What an endpoint's first heartbeat says of its flows.
+struct FlowSummary {
+    has_flows: bool,
+    plain_addresses: PlainAddresses,
+    /// Whether it may have flows to routed addresses.
+    may_be_routed: bool,
+}
+
 #[derive(Default)]
 pub(super) struct PlanBackups {
-    /// The endpoints that were heard during the start check. While its backup is awaited, each has its plain
-    /// addresses, and whether it may have flows to routed addresses.
-    requests: BTreeMap<EndpointId, Option<(PlainAddresses, bool)>>,
+    /// The endpoints that were heard during the start check. Each has a value while its backup is awaited.
+    requests: BTreeMap<EndpointId, Option<FlowSummary>>,
+    /// For each encoding of a pool and routes, whether this gateway's host would route one `via` to itself.
+    route_plans: BTreeMap<Vec<u8>, bool>,
     /// The encodings of the plans that have been compared.
     compared_plans: BTreeSet<Vec<u8>>,
-    /// Those that the settings would have broken.
+    /// Their values.
     kept_plans: Vec<FormerPlan>,
     /// The digest of a plan, and the encoding of only its pool and routes.
     route_plan: Option<(u64, Vec<u8>)>,
@@ -68,6 +79,7 @@ impl Controller {
     /// Requests or replaces the backup of the sender of `heartbeat`, if it is of another plan.
     pub(super) fn exchange_plan_backup(
         &mut self,
+        now: Instant,
         route: &Route<'_>,
         heartbeat: &Heartbeat,
         is_accepted: bool,
@@ -77,23 +89,34 @@ impl Controller {
         let is_empty = stored_digest == EMPTY_PLAN_DIGEST;
         let is_different = stored_digest != 0 && stored_digest != digest;
         if !self.start_check.is_final() {
+            let (endpoint_id, ip) = (heartbeat.claims.endpoint_id, route.address.ip());
+            self.request_routed_flows(route, endpoint_id);
             // Only an endpoint's first digest counts, since a later one may be of a peer's reload.
-            let request = (self.plan_backups.requests).entry(heartbeat.claims.endpoint_id);
+            let request = (self.plan_backups.requests).entry(endpoint_id);
             let flows = request.or_insert_with(|| {
                 let may_be_routed = !heartbeat.key_usages.is_empty()
                     && has_unoffered_flows(heartbeat.flow_count, &heartbeat.offers);
-                (is_different && !is_empty && heartbeat.flow_count > 0)
-                    .then(|| (PlainAddresses::from_usage(usage), may_be_routed))
+                (is_different && !is_empty).then(|| FlowSummary {
+                    has_flows: heartbeat.flow_count > 0,
+                    plain_addresses: PlainAddresses::from_usage(usage),
+                    may_be_routed,
+                })
             });
             // A successor of the endpoint has no backup.
             flows.take_if(|_| is_empty);
-            if flows.is_some() {
+            if let Some(has_flows) = flows.as_ref().map(|flows| flows.has_flows) {
+                if has_flows && self.is_captured(&self.policy, ip) {
+                    let deadline = now + self.heartbeat_period;
+                    self.captured_hosts.add_suspect(endpoint_id, ip, deadline);
+                }
                 let gateway = self.config.data_address;
                 return (self.ack_outbox).push_frame(route, &Frame::PlanBackupRequest { gateway });
             }
         }
         if is_different
             && is_accepted
+            // A gateway that starts later needs the former backup too.
+            && (is_empty || !(self.former_routes.is_undecided(heartbeat.claims.endpoint_id) || self.captured_hosts.has_unapplied_refusals))
             && self.state == GatewayState::Ready
             && (is_empty || heartbeat.sequence.is_multiple_of(REPLACEMENT_INTERVAL))
         {
@@ -157,6 +180,29 @@ impl Controller {
         hasher.hash_bytes(&[&encode(&(claims.endpoint_id, digest)), plans].concat())
     }
 
+    /// Disputes the routes that differ from those of the encoded `route_plan`. Returns whether this gateway's
+    /// host would route a `via` of that plan to itself.
+    fn compare_route_plan(
+        &mut self,
+        route_plan: &[u8],
+        base: &Settings,
+    ) -> Result<bool, DropReason> {
+        if let Some(&has_captured_via) = self.plan_backups.route_plans.get(route_plan) {
+            return Ok(has_captured_via);
+        }
+        let (former, _) = decode_plan(&mut &*route_plan, base)?;
+        let routes = former.routes.iter();
+        if check_route_change(&former, &self.policy.settings).is_err() {
+            let table = routes.clone().map(|route| (route.prefix, route.underlay));
+            self.former_routes.disputed.push(Arc::new(table.collect()));
+            self.is_snapshot_stale = true;
+        }
+        let has_captured_via =
+            (routes.clone()).any(|route| self.is_captured(&self.policy, route.underlay.ip()));
+        (self.plan_backups.route_plans).insert(route_plan.to_vec(), has_captured_via);
+        Ok(has_captured_via)
+    }
+
     /// Handles the answer of the endpoint with `claims` to a request.
     pub(super) fn handle_plan_backup(
         &mut self,
@@ -165,41 +211,53 @@ impl Controller {
         digest: u64,
         mut backup: &[u8],
     ) -> Result<(), DropReason> {
-        let (filter, may_be_routed) = (self.plan_backups.requests.get_mut(&claims.endpoint_id))
+        let flows = (self.plan_backups.requests.get_mut(&claims.endpoint_id))
             .and_then(Option::take)
             .filter(|_| !self.start_check.is_final())
             .ok_or(DropReason::StaleAnswer)?;
         if u64::read(&mut backup)? != self.compute_backup_tag(claims, digest, backup) {
             return Err(DropReason::InvalidBackup);
         }
-        let policy = &self.policy;
-        let (mut settings, _) =
-            decode_plan(&mut backup, &Settings::new(policy.settings.keys.clone()))?;
+        let base = Settings::new(self.policy.settings.keys.clone());
+        let (mut settings, _) = decode_plan(&mut backup, &base)?;
+        let needs_records = backup.is_empty() || self.compare_route_plan(backup, &base)?;
+        if needs_records && flows.may_be_routed {
+            self.former_routes.start_fetch(claims.endpoint_id);
+        }
+        if !flows.has_flows {
+            return Ok(());
+        }
+        let (policy, filter) = (&self.policy, flows.plain_addresses);
+        // A comparison with another peer starts from the configured settings again.
+        let is_configured = |old: &crate::Service| self.start_check.has_configured_service(old);
         (settings.services).retain(|old| {
-            filter.may_contain(old.address, Some(old.service_id)) && !policy.has_service(old)
+            filter.may_contain(old.address, Some(old.service_id))
+                && !(policy.has_service(old) && is_configured(old))
         });
         (settings.egress_rules).retain(|old| old.may_be_used(claims, &filter));
-        let has_routes = !backup.is_empty() && (may_be_routed || !settings.egress_rules.is_empty());
+        let has_routes =
+            !backup.is_empty() && (flows.may_be_routed || !settings.egress_rules.is_empty());
+        // Most endpoints have equal plans, and both decoding and comparing take time linear in the pool.
+        let mut key = encode_plan(&settings, &UsedAddresses::default());
+        key.extend_from_slice(if has_routes { backup } else { &[] });
+        if !self.plan_backups.compared_plans.insert(key) {
+            return Ok(());
+        }
         if has_routes {
             let (plan, _) = decode_plan(&mut backup, &settings)?;
             (settings.public_addresses, settings.public_ports) =
                 (plan.public_addresses, plan.public_ports);
             settings.routes = plan.routes;
         }
-        // Most endpoints have equal plans, and a comparison takes time linear in the settings.
-        let bytes = encode_plan(&settings, &UsedAddresses::default());
-        if self.plan_backups.compared_plans.insert(bytes) {
-            let (plan, mut settings) = (
-                FormerPlan {
-                    settings,
-                    has_routes,
-                },
-                policy.settings.clone(),
-            );
-            if let Some(refusal) = plan.revert_changes(&mut settings) {
-                self.plan_backups.kept_plans.push(plan);
-                self.apply_kept_settings(now, settings, Some(refusal));
-            }
+        let plan = FormerPlan {
+            settings,
+            has_routes,
+        };
+        let mut settings = policy.settings.clone();
+        let refusal = plan.revert_changes(&mut settings);
+        self.plan_backups.kept_plans.push(plan);
+        if refusal.is_some() {
+            self.apply_kept_settings(now, settings, refusal);
         }
         Ok(())
     }

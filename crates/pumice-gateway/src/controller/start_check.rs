@@ -11,11 +11,12 @@ use pumice_wire::{EndpointId, Frame, GatewayInfo, GatewayState, Instant};
 
 use super::Controller;
 use super::address_changes::{revert_address_changes, revert_moved_services, revert_route_changes};
+use super::captured_hosts::omit_plain_address;
 use crate::address_plan::{UsedAddresses, compute_plan_digest, decode_plan, encode_plan};
 use crate::policy::Policy;
-use crate::{DropReason, Settings, SettingsError};
+use crate::{DropReason, Service, Settings, SettingsError};
 
-/// A gateway that has run for this long has flows of its own settings, and keeps those.
+/// A gateway that has had endpoints for this long has flows of its own settings, and keeps those.
 const CHECK_DURATION: Duration = Duration::from_secs(30);
 /// Fits the smallest datagram.
 const PAGE_LENGTH: usize = 1100;
@@ -37,6 +38,8 @@ struct PlanTransfer {
 
 pub(super) struct StartCheck {
     started_at: Instant,
+    /// The last time at which no endpoint had registered yet.
+    unused_until: Instant,
     /// Of the plan in force.
     digest: u64,
     /// The configured settings and the digest of their plan, until the check ends.
@@ -66,6 +69,7 @@ impl StartCheck {
         let digest = compute_plan_digest(settings);
         Self {
             started_at: now,
+            unused_until: now,
             digest,
             own: Some((settings.clone(), digest)),
             first_digests: BTreeMap::new(),
@@ -119,13 +123,24 @@ impl StartCheck {
                 .is_some_and(|time| now - time < holder_timeout)
     }
 
+    /// Whether the configured settings give the address of `service` its name.
+    pub fn has_configured_service(&self, service: &Service) -> bool {
+        (self.own.iter().flat_map(|(settings, _)| &settings.services))
+            .any(|own| (own.address, own.service_id) == (service.address, service.service_id))
+    }
+
     pub fn get_digest(&self) -> u64 {
         self.digest
     }
 
     /// Whether no other plan can replace the one in force.
     pub fn is_final(&self) -> bool {
-        self.own.is_none() || self.reference.is_some_and(|(_, (is_final, _))| is_final)
+        self.own.is_none() || self.has_final_reference()
+    }
+
+    /// Whether the settings have been compared with a final peer's.
+    pub fn has_final_reference(&self) -> bool {
+        self.reference.is_some_and(|(_, (is_final, _))| is_final)
     }
 }
 
@@ -158,8 +173,12 @@ impl Controller {
 
     /// Repeats or abandons a transfer, and ends the check after [`CHECK_DURATION`].
     pub(super) fn advance_start_check(&mut self, now: Instant) {
+        let is_unused = self.has_empty_directory();
         let check = &mut self.start_check;
-        if now - check.started_at >= CHECK_DURATION {
+        if is_unused && check.own.is_some() {
+            check.unused_until = now;
+        }
+        if now - check.unused_until >= CHECK_DURATION {
             (check.own, check.transfer) = (None, None);
         }
         (check.transfer).take_if(|transfer| now - transfer.progress_at >= TRANSFER_TIMEOUT);
@@ -270,7 +289,7 @@ impl Controller {
     /// The service addresses and egress rules of `settings` that may have plain flows.
     fn find_used_addresses(&self, now: Instant, settings: &Settings) -> UsedAddresses {
         // What the gateway has kept may be for an endpoint that has been silent since before its start.
-        let uptime = now - self.start_check.started_at;
+        let uptime = now - self.start_check.unused_until;
         let is_directory_partial = self.state == GatewayState::Starting
             || self.start_check.refusal.is_some() && Some(uptime) < self.config.holder_timeout
             || now < self.first_lease_end
@@ -375,8 +394,7 @@ impl Controller {
             ) = self.check_underlay_addresses(now, running, &self.policy)
         {
             let mut settings = self.policy.settings.clone();
-            (settings.services).retain(|service| service.address.ip != ip);
-            (settings.egress_rules).retain(|rule| !rule.public.contains(&ip));
+            omit_plain_address(&mut settings, ip);
             self.apply_kept_settings(now, settings, Some(refusal));
         }
     }
@@ -390,6 +408,8 @@ impl Controller {
     ) {
         if !self.start_check.is_final() {
             refusal = self.plan_backups.revert_changes(&mut settings).or(refusal);
+            refusal = self.former_routes.revert_changes(&mut settings).or(refusal);
+            refusal = self.captured_hosts.omit_prefixes(&mut settings).or(refusal);
         }
         self.apply_kept_settings(now, settings, refusal);
     }

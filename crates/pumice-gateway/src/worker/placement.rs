@@ -43,6 +43,12 @@ impl<'a> Turn<'a> {
             let underlay = (snapshot.policy.find_route(destination.ip))
                 .filter(|_| opener.get_endpoint_id().is_inside())
                 .ok_or(Failure::Refused(RefuseReason::NoRoute))?;
+            if (snapshot.disputed_routes.iter())
+                .filter_map(|routes| routes.find_longest_match(destination.ip))
+                .any(|&former_underlay| former_underlay != underlay)
+            {
+                return Err(Failure::Unreachable);
+            }
             return Ok(Placement {
                 locator: Locator::Outside(underlay),
                 address: destination,

@@ -247,6 +247,8 @@ fn every_frame_type_has_its_bytes() {
         Frame::ResealRequest { gateway: address, key_id: KeyId(2), key_check: 0x0102 },
         Frame::PlanBackup { digest: token, backup: &[1, 2, 3] },
         Frame::PlanBackupRequest { gateway: address },
+        Frame::RoutedFlowsRequest { gateway: address, first_ip: tuple.source.ip },
+        Frame::RoutedFlows { first_ip: tuple.source.ip, next_ip: Some(tuple.destination.ip), backups: &[2, 1, 2] },
         Frame::MigrationRecord { session_id, record: &[1, 2, 3] },
         Frame::IdleTimeQuery { session_id },
         Frame::IdleTime { session_id, idle_millis: 0x0102 },

@@ -99,10 +99,16 @@ async fn apply_start_refusal(node: &Node) -> Result<Option<Problem>, RequestErro
             "it keeps a former value until a reload: {}",
             controller.get_start_refusal()?
         );
-        let address = controller.get_info().data_address;
+        let (address, settings) = (
+            controller.get_info().data_address,
+            controller.get_settings(),
+        );
         Some((
             Problem::new(ProblemKind::SettingsNotApplied, address, detail),
-            Vec::from_iter(controller.get_settings().iter_plain_prefixes()),
+            (
+                Vec::from_iter(settings.iter_plain_prefixes()),
+                Vec::from_iter(settings.services.iter().map(|service| service.address.ip)),
+            ),
         ))
     });
     let (problem, prefixes) = refusal.await?.unzip();

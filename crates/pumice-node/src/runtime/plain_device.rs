@@ -15,6 +15,7 @@ use pumice_io::tun::{Device, TunQueue, list_host_addresses};
 use pumice_io::{SendDeadline, read_clock};
 use pumice_wire::{Instant, get_max_plain_packet_length};
 
+use super::plain_routes::InheritedAddresses;
 use crate::config::NodeConfig;
 
 /// The packets of one turn. A storm's backlog belongs in the worker's queue, where hits bypass it.
@@ -96,7 +97,7 @@ pub(super) fn update_plain_routes(
 /// that the rules in force may reach more destinations than those of `config`.
 pub(super) fn update_bypass_routes(
     config: &NodeConfig,
-    inherited_prefixes: &[IpNet],
+    inherited: Option<&InheritedAddresses>,
 ) -> io::Result<()> {
     let Some(plain) = &config.plain else {
         return Ok(());
@@ -104,12 +105,15 @@ pub(super) fn update_bypass_routes(
     let rules = Vec::from_iter(config.egress.iter().map(|rule| rule.build_rule()));
     let is_reached = |ip: &IpAddr| {
         let has_version = |prefix: &IpNet| prefix.addr().is_ipv4() == ip.is_ipv4();
-        inherited_prefixes.iter().any(has_version)
+        inherited.is_some_and(|inherited| inherited.prefixes.iter().any(has_version))
             || (rules.iter()).any(|rule| has_version(&rule.public) && rule.allows_destination(*ip))
     };
-    let ips = config.services.iter().map(|service| service.address.ip());
+    let ips = match inherited {
+        Some(inherited) => inherited.service_ips.clone(),
+        None => Vec::from_iter(config.services.iter().map(|service| service.address.ip())),
+    };
     let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
-    device.set_bypass_routes(&plain.device, &ips.filter(is_reached).collect())
+    device.set_bypass_routes(&plain.device, &ips.into_iter().filter(is_reached).collect())
 }
 
 /// Creates the device of `config`, if it has one, and returns a queue for each worker.

@@ -21,11 +21,18 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// With a large routing table that keeps changing, the checks take this fraction of a core.
 const CHECK_TIME_DIVISOR: u32 = 20;
 
+/// The addresses in force, while they differ from those of the file.
+#[derive(Clone, PartialEq)]
+pub(super) struct InheritedAddresses {
+    pub prefixes: Vec<IpNet>,
+    pub service_ips: Vec<std::net::IpAddr>,
+}
+
 /// The access to the thread.
 pub(crate) struct PlainRoutes {
     thread: LoopHandle<RouteLoop>,
     failure: watch::Receiver<Option<String>>,
-    inherited_prefixes: watch::Sender<Option<Vec<IpNet>>>,
+    inherited_prefixes: watch::Sender<Option<InheritedAddresses>>,
 }
 
 impl PlainRoutes {
@@ -51,8 +58,15 @@ impl PlainRoutes {
         })
     }
 
-    /// Routes `prefixes`, if present, instead of those of the file, since the gateway keeps former values.
-    pub(crate) fn set_inherited_prefixes(&self, prefixes: Option<Vec<IpNet>>) {
+    /// Routes `prefixes` and the IP addresses of their services, if present, instead of those of the file, since the gateway keeps former values.
+    pub(crate) fn set_inherited_prefixes(
+        &self,
+        prefixes: Option<(Vec<IpNet>, Vec<std::net::IpAddr>)>,
+    ) {
+        let prefixes = prefixes.map(|(prefixes, service_ips)| InheritedAddresses {
+            prefixes,
+            service_ips,
+        });
         if *self.inherited_prefixes.borrow() != prefixes {
             self.inherited_prefixes.send_replace(prefixes);
         }
@@ -79,7 +93,7 @@ struct RouteLoop {
     config: Arc<NodeConfig>,
     monitor: RoutingMonitor,
     failure: watch::Sender<Option<String>>,
-    inherited_prefixes: watch::Receiver<Option<Vec<IpNet>>>,
+    inherited_prefixes: watch::Receiver<Option<InheritedAddresses>>,
     /// As last logged.
     bypass_failure: Option<String>,
 }
@@ -88,13 +102,16 @@ impl RouteLoop {
     fn update_routes(&mut self) -> io::Result<()> {
         let inherited_prefixes = self.inherited_prefixes.borrow_and_update().clone();
         self.update_bypass();
-        update_plain_routes(&self.config, inherited_prefixes)
+        update_plain_routes(
+            &self.config,
+            inherited_prefixes.map(|inherited| inherited.prefixes),
+        )
     }
 
     /// A failure affects few flows, and would be the same at every gateway, so the gateway stays ready.
     fn update_bypass(&mut self) {
         let inherited_prefixes = self.inherited_prefixes.borrow().clone();
-        let result = update_bypass_routes(&self.config, &inherited_prefixes.unwrap_or_default());
+        let result = update_bypass_routes(&self.config, inherited_prefixes.as_ref());
         let failure = result.err().map(|error| error.to_string());
         if let Some(error) = failure.as_ref().filter(|_| failure != self.bypass_failure) {
             tracing::warn!(%error, "cannot route egress flows to the IP addresses of services");
@@ -107,7 +124,8 @@ impl RouteLoop {
             return self.update_routes();
         }
         let own_prefixes = list_unchecked_prefixes(&self.config);
-        let prefixes = (self.inherited_prefixes.borrow().clone()).unwrap_or(own_prefixes);
+        let prefixes = (self.inherited_prefixes.borrow().clone())
+            .map_or(own_prefixes, |inherited| inherited.prefixes);
         let (config, has_failed) = (Arc::clone(&self.config), self.failure.borrow().is_some());
         let Some(plain) =
             (config.plain.as_ref()).filter(|_| self.monitor.take_changes() || has_failed)

@@ -1,8 +1,8 @@
 //! Gateways that restart with a change that a reload would refuse.
 
 use pumice_gateway::{Access, OutsideRoute, Service, Settings};
-use pumice_sim::{Connection, End, ProcessId, SECOND, SERVER, SERVICE};
-use pumice_wire::{InnerAddress, ServiceId};
+use pumice_sim::{Connection, End, FilterAction, ProcessId, SECOND, SERVER, SERVICE};
+use pumice_wire::{Frame, InnerAddress, ServiceId};
 
 use crate::plain_site::Site;
 
@@ -322,14 +322,13 @@ fn gateways_that_all_restart_at_once_with_another_via_give_no_flow_a_live_tuple(
 }
 
 #[test]
-#[should_panic(expected = "another server was offered a live tuple")]
-fn known_issue_gateways_that_all_restart_at_once_keep_the_via_of_a_long_route_table() {
+fn gateways_that_all_restart_at_once_keep_the_via_of_a_long_route_table() {
     check_restart_with_another_via(255);
 }
 
 /// Restarts all gateways with another `via` for a live flow's server, and opens a second host's flow to
-/// it. The pool has one port. If `is_host_paused`, the live flow's host has not registered by then.
-fn check_new_flow_after_restart_with_another_via(is_host_paused: bool) {
+/// it. The pool has one port. With `pause_duration`, the live flow's host registers that long afterwards.
+fn check_new_flow_after_restart_with_another_via(pause_duration: Option<u64>) {
     let mut site = Site::with_config(|cluster| cluster.settings.public_ports = 2000..=2000);
     let ends = [site.cluster.add_client(1), site.cluster.add_server()];
     let other_client = site.cluster.add_client(2);
@@ -338,10 +337,10 @@ fn check_new_flow_after_restart_with_another_via(is_host_paused: bool) {
     let other_server = site.cluster.start_endpoint(0, other_via);
     site.cluster.listen(other_server, SERVER.port, None);
     site.cluster.settings.routes[0].underlay = other_via;
-    site.cluster.set_paused(ends[0], is_host_paused);
+    site.cluster.set_paused(ends[0], pause_duration.is_some());
     restart_all_gateways(&mut site);
     let opener = site.cluster.start_connect(other_client, 0, SERVER);
-    site.cluster.run_for(2 * SECOND);
+    site.cluster.run_for(pause_duration.unwrap_or(2 * SECOND));
     site.cluster.set_paused(ends[0], false);
     site.cluster.run_for(2 * SECOND);
     assert_request_arrives(&mut site, connection);
@@ -355,13 +354,189 @@ fn check_new_flow_after_restart_with_another_via(is_host_paused: bool) {
 
 #[test]
 fn new_flow_gets_no_tuple_of_a_registered_host_after_a_restart_with_another_via() {
-    check_new_flow_after_restart_with_another_via(false);
+    check_new_flow_after_restart_with_another_via(None);
+}
+
+#[test]
+fn new_flow_gets_no_tuple_of_an_unregistered_host_after_a_restart_with_another_via() {
+    check_new_flow_after_restart_with_another_via(Some(2 * SECOND));
 }
 
 #[test]
 #[should_panic(expected = "two flows share a public tuple")]
-fn known_issue_new_flow_gets_no_tuple_of_an_unregistered_host_after_a_restart_with_another_via() {
-    check_new_flow_after_restart_with_another_via(true);
+fn known_issue_new_flow_gets_no_tuple_of_a_host_that_is_silent_throughout_the_start_check() {
+    check_new_flow_after_restart_with_another_via(Some(FINAL_UPTIME + 20 * SECOND));
+}
+
+#[test]
+fn changed_via_takes_new_flows_after_the_start_check_and_other_routes_at_once() {
+    let other_address = InnerAddress {
+        ip: [100, 64, 0, 1].into(),
+        ..SERVER
+    };
+    let mut site = Site::with_config(|cluster| {
+        let underlay = cluster.create_address(9, 1);
+        (cluster.settings.routes).push(OutsideRoute {
+            prefix: other_address.ip.into(),
+            underlay,
+        });
+    });
+    let client = site.cluster.add_client(1);
+    site.cluster.run_for(5 * SECOND);
+    let vias = [1, 2].map(|number| site.cluster.create_address(9, number));
+    site.cluster.settings.routes[0].underlay = vias[1];
+    let server = site.cluster.start_endpoint(0, vias[1]);
+    site.cluster.listen(server, SERVER.port, None);
+    restart_all_gateways(&mut site);
+    let opener = site.cluster.start_connect(client, 0, SERVER);
+    site.cluster.start_connect(client, 0, other_address);
+    site.cluster.run_for(SECOND);
+    let mut sent = site.cluster.network.sent.iter();
+    assert!(sent.any(|(_, datagram)| datagram.destination == vias[0]));
+    assert!(site.cluster.get_endpoint(server).unwrap().flows.is_empty());
+    site.cluster.run_for(FINAL_UPTIME + 20 * SECOND);
+    site.cluster.exchange(
+        opener,
+        End {
+            process: server,
+            index: 0,
+        },
+    );
+    assert_eq!(count_refusals(&site), 0);
+}
+
+#[test]
+fn long_route_table_keeps_the_via_of_each_address_in_use_despite_lost_pages() {
+    let mut site = Site::with_config(|cluster| {
+        let underlay = cluster.settings.routes[0].underlay;
+        (cluster.settings.routes).extend((0..=255).map(|index| OutsideRoute {
+            prefix: format!("100.64.{index}.0/24").parse().unwrap(),
+            underlay,
+        }));
+    });
+    let client = site.cluster.add_client(1);
+    site.cluster.add_server();
+    site.cluster.wait_until_ready();
+    let ips = Vec::from_iter((0..23).map(|index| std::net::IpAddr::from([100, 64, index, 1])));
+    for &ip in &ips {
+        site.cluster
+            .start_connect(client, 0, InnerAddress { ip, ..SERVER });
+    }
+    site.cluster.run_for(2 * SECOND);
+    let (underlay, other_via) = (
+        site.cluster.settings.routes[0].underlay,
+        site.cluster.create_address(9, 2),
+    );
+    (site.cluster.settings.routes.iter_mut()).for_each(|route| route.underlay = other_via);
+    let mut page_count = 0;
+    (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        let is_page =
+            (datagram.iter_frames()).any(|frame| matches!(frame, Frame::RoutedFlows { .. }));
+        page_count += u32::from(is_page);
+        is_page && page_count % 3 == 0
+    });
+    let mut expected_settings = site.cluster.settings.clone();
+    (expected_settings.routes).extend(ips.iter().map(|&ip| OutsideRoute {
+        prefix: ip.into(),
+        underlay,
+    }));
+    for _ in 0..2 {
+        restart_all_gateways(&mut site);
+        site.cluster.run_for(FINAL_UPTIME);
+        for gateway in site.cluster.iter_gateways() {
+            assert_eq!(*gateway.controller.get_settings(), expected_settings);
+        }
+        assert_eq!(count_refusals(&site), 2);
+    }
+}
+
+#[test]
+fn restart_of_all_at_once_adds_no_service_at_the_via_of_a_flow() {
+    let mut site = Site::new();
+    let ends = [site.cluster.add_client(1), site.cluster.add_server()];
+    open_flow(&mut site, ends, SERVER);
+    let expected_settings = site.cluster.settings.clone();
+    let address = expected_settings.routes[0].underlay;
+    (site.cluster.settings.services).push(Service::new_public(
+        ServiceId::from_name("db"),
+        address.into(),
+    ));
+    for _ in 0..2 {
+        restart_all_gateways(&mut site);
+        site.cluster.run_for(FINAL_UPTIME);
+        for gateway in site.cluster.iter_gateways() {
+            assert_eq!(*gateway.controller.get_settings(), expected_settings);
+        }
+    }
+}
+
+/// Drops every datagram from and to the gateway with `index`.
+fn isolate_gateway(site: &mut Site, index: usize) -> pumice_sim::RuleId {
+    let ip = site.cluster.get_address(site.gateways[index]).ip();
+    (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source.ip() == ip || datagram.destination.ip() == ip
+    })
+}
+
+#[test]
+fn gateway_that_starts_without_a_network_checks_its_settings_afterwards() {
+    let (mut site, connection) = create_inbound_site();
+    site.cluster.run_for(FINAL_UPTIME);
+    rename_service(&mut site.cluster.settings);
+    let rule = isolate_gateway(&mut site, 0);
+    site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+    site.cluster.run_for(FINAL_UPTIME + 4 * SECOND);
+    site.cluster.network.remove_rule(rule);
+    site.cluster.run_for(10 * SECOND);
+    assert_eq!(count_refusals(&site), 1);
+    assert_request_arrives(&mut site, connection);
+}
+
+/// The third gateway gets the address from the second, then the backend's backup, and then the first one's plan.
+#[test]
+fn address_that_a_peer_has_kept_outlasts_the_plan_of_an_older_peer() {
+    let (mut site, connection) = create_inbound_site();
+    let [third] = site.cluster.add_gateways();
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.settings.services.remove(0);
+    let backend = connection.acceptor.process;
+    site.cluster.cut_link(backend, site.gateways[0]);
+    let rule = isolate_gateway(&mut site, 0);
+    site.cluster.kill(site.gateways[1]);
+    site.cluster.kill(third);
+    for index in [0, 1] {
+        site.gateways[index] = site.cluster.restart_gateway(site.gateways[index]);
+        site.cluster.run_for(2 * SECOND);
+    }
+    let third = site.cluster.restart_gateway(third);
+    site.cluster.run_for(2 * SECOND);
+    site.cluster.network.remove_rule(rule);
+    site.cluster.run_for(5 * SECOND);
+    site.router.route_all(site.cluster.get_address(third));
+    assert_request_arrives(&mut site, connection);
+}
+
+#[test]
+fn endpoint_discards_its_plan_backup_while_only_gateways_of_an_earlier_release_run() {
+    let mut cluster = pumice_sim::TestCluster::new();
+    cluster.add_gateways::<1>();
+    let backend = cluster.add_backend(1);
+    let has_backup = |cluster: &pumice_sim::TestCluster| {
+        let agent = cluster.get_endpoint(backend).unwrap().stack.get_agent();
+        agent.get_plan_backup().is_some()
+    };
+    cluster.run_for(5 * SECOND);
+    let deliver_acks = |cluster: &mut pumice_sim::TestCluster| {
+        crate::cookie_handover::deliver_outdated_acks(cluster, backend);
+        has_backup(cluster)
+    };
+    // An answer of this release in between keeps it.
+    for _ in 0..5 {
+        assert!(deliver_acks(&mut cluster) && deliver_acks(&mut cluster));
+        cluster.run_for(3 * SECOND / 2);
+    }
+    assert!(!(0..6).all(|_| deliver_acks(&mut cluster)));
+    cluster.wait_until(has_backup);
 }
 
 #[test]
@@ -482,6 +657,23 @@ fn neither_reload_nor_restart_adds_a_service_at_a_peers_address_or_a_routes_via(
     }
 }
 
+#[test]
+fn reload_adds_no_route_via_a_service_address() {
+    let (mut site, _) = create_inbound_site();
+    site.cluster.settings.routes.push(OutsideRoute {
+        prefix: "100.64.0.0/24".parse().unwrap(),
+        underlay: (SERVICE.ip, 7000).into(),
+    });
+    assert!(!reload_gateway(&mut site, 0));
+    // A start applies the route, which then blocks no other change.
+    restart_gateway(&mut site, 0);
+    site.cluster.run_for(2 * SECOND);
+    let gateway = site.cluster.get_gateway(site.gateways[0]).unwrap();
+    assert_eq!(*gateway.controller.get_settings(), site.cluster.settings);
+    site.cluster.settings.egress_rules[0].is_draining = true;
+    assert!(reload_gateway(&mut site, 0));
+}
+
 /// The cut stands for a service at the second backend's underlay address, which only the reload can end.
 #[test]
 fn gateway_that_misses_a_backend_removes_an_address_after_its_peer() {
@@ -525,12 +717,49 @@ fn rolling_restart_adds_no_service_at_the_underlay_address_of_an_endpoint() {
 }
 
 #[test]
-#[should_panic(expected = "a gateway routes the backend's address to itself")]
-fn known_issue_restart_of_all_at_once_adds_no_service_at_an_underlay_address() {
+fn restart_of_all_at_once_adds_no_service_at_an_underlay_address() {
     assert_underlay_service_is_omitted(|site| {
-        site.gateways = site.gateways.map(|id| site.cluster.restart_gateway(id));
-        site.cluster.wait_until_ready();
+        let ip = site.cluster.settings.services.last().unwrap().address.ip;
+        for _ in 0..2 {
+            site.gateways = site.gateways.map(|id| site.cluster.restart_gateway(id));
+            // A gateway's host delivers nothing to a service address.
+            for _ in 0..2 * FINAL_UPTIME / SECOND {
+                let sources = Vec::from_iter(site.cluster.iter_gateways().filter_map(|gateway| {
+                    let mut prefixes = gateway.controller.get_settings().iter_plain_prefixes();
+                    (prefixes.any(|prefix| prefix.contains(&ip)))
+                        .then(|| gateway.controller.get_info().data_address)
+                }));
+                let rule = (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+                    datagram.destination.ip() == ip && sources.contains(&datagram.source)
+                });
+                site.cluster.run_for(SECOND / 2);
+                site.cluster.network.remove_rule(rule);
+            }
+        }
     });
+}
+
+/// The heartbeats' source is then as unproven as that of a replay.
+#[test]
+fn service_at_the_source_of_heartbeats_returns_if_no_challenge_is_answered() {
+    let (mut site, connection) = create_inbound_site();
+    let address = site.cluster.get_address(connection.acceptor.process);
+    (site.cluster.settings.services).insert(
+        0,
+        Service::new_public(ServiceId::from_name("db"), address.into()),
+    );
+    (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.destination == address
+    });
+    site.gateways = site.gateways.map(|id| site.cluster.restart_gateway(id));
+    site.cluster.wait_until(|cluster| {
+        (cluster.iter_gateways()).any(|gateway| gateway.controller.get_start_refusal().is_some())
+    });
+    site.cluster.run_for(15 * SECOND);
+    for gateway in site.cluster.iter_gateways() {
+        assert_eq!(*gateway.controller.get_settings(), site.cluster.settings);
+    }
+    assert_eq!(count_refusals(&site), 0);
 }
 
 #[test]

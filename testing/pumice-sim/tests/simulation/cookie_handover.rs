@@ -119,7 +119,7 @@ fn client_with_a_cookie_keeps_waiting_for_busy_servers_after_its_gateway_dies() 
 }
 
 /// Delivers the next `HeartbeatAck`s to `backend` without the fields that version 0.3.0 lacks.
-fn deliver_outdated_acks(cluster: &mut TestCluster, backend: ProcessId) {
+pub fn deliver_outdated_acks(cluster: &mut TestCluster, backend: ProcessId) {
     let address = cluster.get_address(backend);
     let rule = (cluster.network).add_filter(FilterAction::Hold, move |sent| {
         sent.destination == address && sent.is_lease_traffic()

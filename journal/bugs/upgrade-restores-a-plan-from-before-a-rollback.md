@@ -1,0 +1,9 @@
+# An upgrade restored the plan from before a rollback
+
+**Found by** an independent model tester, on real processes. The gateways were rolled back to 0.3.0, got another `via` or other egress ports by the documented steps, and were upgraded again. They then kept the former values against their files.
+
+**Cause.** Version 0.3.0 replaces no plan backup, so an endpoint of this version still had the one from before the rollback.
+
+**Fix.** An endpoint discards its backup once ready gateways have accepted it for three heartbeat periods without a `leased_count`, which 0.3.0 lacks. One answer with it starts that time again, so a mixed cluster keeps the backup.
+
+**Test.** `endpoint_discards_its_plan_backup_while_only_gateways_of_an_earlier_release_run`.
