@@ -233,6 +233,10 @@ impl StateFile {
     }
 
     fn write_plan_file(&self, digest: u64, backup: &[u8]) -> io::Result<()> {
+        // A cleanup runs an agent after `delete`.
+        if self.file.metadata()?.nlink() == 0 {
+            return Ok(());
+        }
         let mut options = File::options();
         options.write(true).create(true).mode(FILE_MODE);
         let (file, _) = open_trusted_file(&self.plan_path, options)?;
@@ -543,6 +547,15 @@ mod tests {
         std::thread::sleep(PLAN_RETRY_INTERVAL);
         file.write_plan_backup(7, b"plan").unwrap();
         assert_eq!(file.read_plan_backup(), Some((7, b"plan".to_vec())));
+    }
+
+    #[test]
+    fn deleted_state_file_gets_no_plan_backup() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = StateFile::open(&directory.path().join("state")).unwrap();
+        file.delete().unwrap();
+        file.write_plan_backup(7, b"plan").unwrap();
+        assert!(!file.plan_path.exists());
     }
 
     #[test]

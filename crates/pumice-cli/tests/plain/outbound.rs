@@ -367,3 +367,27 @@ fn restart_with_another_inner_address_resets_the_outbound_flows() {
     site.restart_endpoint(&mut host);
     assert_reset(&client);
 }
+
+#[test]
+fn explain_names_the_via_that_a_restarted_gateway_keeps() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    (0..2).for_each(|index| site.kill_gateway(index));
+    for (index, via) in ["10.9.1.7:7500", "10.9.1.8:7500"].into_iter().enumerate() {
+        let routes =
+            format!("routes = [{{ prefix = '198.18.0.0/15', via = '{via}' }}]\nservices = [");
+        site.start_edited_gateway(index, |config| config.replace("services = [", &routes));
+    }
+    wait_until("the gateway keeps the route", || {
+        site.fetch_status(1).gauges["config.reload_failed"] == 1
+    });
+    let _host = add_tun_client(&site, 2);
+    let output = site.run_pumice(
+        "explain --config 1.toml --endpoint 2 --from 10.0.0.2:40000 --to 198.18.0.1:80",
+    );
+    assert!(
+        output.contains("via 10.9.1.7:7500") && !output.contains("10.9.1.8"),
+        "{output}"
+    );
+}

@@ -283,17 +283,29 @@ impl Controller {
 
     fn encode_own_plan(&self, now: Instant) -> Vec<u8> {
         let settings = &self.policy.settings;
-        encode_plan(settings, &self.find_used_addresses(now, settings))
+        // What the gateway has kept may be for an endpoint that has been silent since before its start.
+        let uptime = now - self.start_check.unused_until;
+        let is_directory_partial = self.may_lack_endpoints(now)
+            || self.start_check.refusal.is_some() && Some(uptime) < self.config.holder_timeout;
+        encode_plan(
+            settings,
+            &self.find_used_addresses(now, settings, is_directory_partial),
+        )
+    }
+
+    fn may_lack_endpoints(&self, now: Instant) -> bool {
+        self.state == GatewayState::Starting
+            || now < self.first_lease_end
+            || self.visibility.has_partial_directory
     }
 
     /// The service addresses and egress rules of `settings` that may have plain flows.
-    fn find_used_addresses(&self, now: Instant, settings: &Settings) -> UsedAddresses {
-        // What the gateway has kept may be for an endpoint that has been silent since before its start.
-        let uptime = now - self.start_check.unused_until;
-        let is_directory_partial = self.state == GatewayState::Starting
-            || self.start_check.refusal.is_some() && Some(uptime) < self.config.holder_timeout
-            || now < self.first_lease_end
-            || self.visibility.has_partial_directory;
+    fn find_used_addresses(
+        &self,
+        now: Instant,
+        settings: &Settings,
+        is_directory_partial: bool,
+    ) -> UsedAddresses {
         let holders = self.find_plain_holders(now, &self.policy);
         let has_plain_peers = self.config.holder_timeout.is_some();
         let services = (settings.services.iter()).filter(|service| {
@@ -351,12 +363,21 @@ impl Controller {
     }
 
     /// Checks the start against `running`, the settings of `peer`, which is one of [`Self::list_peers_without_plan`].
+    /// Such a peer does not say which addresses have flows, so the result is final only once the directory is complete.
     pub fn check_start_against(&mut self, now: Instant, peer: GatewayInfo, running: Settings) {
         if !self.start_check.is_final() {
             self.start_check.transfer = None;
-            let used = self.find_used_addresses(now, &running);
-            let reference = (peer.control_address, (true, Duration::ZERO));
+            let is_partial = self.may_lack_endpoints(now) && self.config.holder_timeout.is_some();
+            let used = self.find_used_addresses(now, &running, is_partial);
+            let reference = (peer.control_address, (!is_partial, Duration::MAX));
             self.compare_with_reference(now, reference, running, &used);
+        }
+    }
+
+    /// Ends the check, since `peer`, which is one of [`Self::list_peers_without_plan`], runs the configured settings.
+    pub fn confirm_start(&mut self, now: Instant, peer: GatewayInfo) {
+        if let Some(&(_, digest)) = self.start_check.own.as_ref() {
+            self.handle_plan_digest(now, peer.control_address, digest, (true, Duration::MAX));
         }
     }
 

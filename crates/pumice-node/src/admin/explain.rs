@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use pumice_gateway::{Algorithm, Locator, Prediction};
+use pumice_gateway::{Algorithm, Locator, OutsideRoute, Prediction};
 use pumice_io::read_clock;
 use pumice_wire::{EndpointId, RefuseReason, Tuple};
 use serde::{Deserialize, Serialize};
@@ -113,9 +113,16 @@ pub(super) async fn get_explanation(
             false => (state.worker).predict_placement(read_clock(), tuple, opener_id, underlay_ip),
         })
         .await?;
+    // The routes in force differ from those of the file if the gateway keeps former ones.
+    let route = node.control.call(move |control| {
+        (control.controller.get_settings().routes.iter().copied())
+            .filter(|route| route.prefix.contains(&query.destination.ip()))
+            .max_by_key(|route| route.prefix.prefix_len())
+    });
+    let route = route.await?;
     let mut reasons = vec![
         describe_opener(&query, opener_id, &cluster),
-        describe_destination(&query, opener_id, &cluster, &config),
+        describe_destination(&query, opener_id, &cluster, route),
     ];
     if needs_underlay && config.plain.is_some() {
         reasons.push(
@@ -185,6 +192,7 @@ pub(super) async fn get_explanation(
         Prediction::Redirected => {
             reasons.push(match node.workers[0].call(|state| state.is_flow_log_blocked()).await? {
                 true => "This gateway cannot write its flow log, so it opens no flow.".into(),
+                false if route.is_some() && service.is_none() => "This gateway has no lease for the opener, or it has just started with another `via` and waits for the hosts of the former flows.".into(),
                 false => "This gateway has no lease for the opener or for any backend, and another gateway may have.".into(),
             });
             Outcome::Redirect
@@ -242,7 +250,7 @@ fn describe_destination(
     query: &ExplainQuery,
     opener_id: EndpointId,
     cluster: &ClusterStatus,
-    config: &NodeConfig,
+    route: Option<OutsideRoute>,
 ) -> String {
     let destination = query.destination;
     if let Some(service) = cluster.find_service(destination) {
@@ -251,15 +259,14 @@ fn describe_destination(
             service.name, service.active_backend_count, service.inactive_backend_count
         );
     }
-    let routes = (config.routes.iter()).filter(|route| route.prefix.0.contains(&destination.ip()));
-    match routes.max_by_key(|route| route.prefix.0.prefix_len()) {
+    match route {
         Some(route) if opener_id.is_inside() => format!(
             "{destination} is not a service. The longest matching route is {} via {}.",
-            route.prefix.0, route.via
+            route.prefix, route.underlay
         ),
         Some(route) => format!(
             "{destination} is not a service. The route {} is only for inside endpoints.",
-            route.prefix.0
+            route.prefix
         ),
         None => format!("{destination} is not a service, and no route matches it."),
     }

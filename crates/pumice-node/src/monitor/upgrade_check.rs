@@ -15,7 +15,7 @@ pub(super) struct UpgradeCheck {
 }
 
 impl UpgradeCheck {
-    /// Makes the check once such a peer's settings have arrived, unless one has this gateway's settings.
+    /// Makes the check once such a peer's settings have arrived. One that has this gateway's settings ends it.
     pub async fn compare_with_peers(&mut self, node: &Node) -> Result<(), RequestError> {
         let reports = node.control.call(|control| {
             let peers = control.controller.list_peers_without_plan().into_iter();
@@ -25,18 +25,24 @@ impl UpgradeCheck {
                 Some((peer, summary.settings_hash.clone(), settings.cloned()))
             }))
         });
+        let (reports, config) = (reports.await?, node.get_config());
+        if reports.is_empty() {
+            return Ok(());
+        }
+        let own_hash = SharedSettings::new(&config).compute_hash();
         let mut reference = None;
-        for (peer, hash, settings) in reports.await? {
+        for (peer, hash, settings) in reports {
             let first_hash = (self.first_hashes.entry(peer.data_address)).or_insert(hash.clone());
+            if *first_hash == own_hash {
+                return (node.control)
+                    .call(move |control| control.controller.confirm_start(read_clock(), peer))
+                    .await;
+            }
             reference = reference.or(Some(peer).zip(settings).filter(|_| *first_hash == hash));
         }
-        let (Some((peer, settings)), config) = (reference, node.get_config()) else {
+        let Some((peer, settings)) = reference else {
             return Ok(());
         };
-        let own_hash = SharedSettings::new(&config).compute_hash();
-        if self.first_hashes.values().any(|hash| *hash == own_hash) {
-            return Ok(());
-        }
         let path = node.config_path.clone();
         let load_settings = move || {
             settings
@@ -68,8 +74,19 @@ mod tests {
 
     #[tokio::test]
     async fn start_keeps_the_route_of_a_peer_that_announces_no_plan() {
+        check_start_beside_peer(2).await;
+    }
+
+    /// Plan backups, which such a peer does not replace, then no longer count.
+    #[tokio::test]
+    async fn peer_with_the_same_settings_and_no_plan_ends_the_start_check() {
+        check_start_beside_peer(1).await;
+    }
+
+    /// The `via` is 127.0.0.1 at the peer, and ends in `own_host` at the starting gateway.
+    async fn check_start_beside_peer(own_host: u8) {
         let directory = tempfile::tempdir().unwrap();
-        let [old_config, config] = [1, 2].map(|host| NodeConfig {
+        let [old_config, config] = [1, own_host].map(|host| NodeConfig {
             listen: ([127, 0, 0, 1], 0).into(),
             key_file: directory.path().join("keys.toml"),
             workers: 1,
@@ -108,12 +125,14 @@ mod tests {
         let result = node.control.call(|control| {
             let controller = &control.controller;
             (
+                controller.list_peers_without_plan().is_empty(),
                 controller.get_settings().routes.clone(),
                 controller.get_start_refusal(),
             )
         });
-        let (routes, refusal) = result.await.unwrap();
+        let (is_final, routes, refusal) = result.await.unwrap();
         assert_eq!(routes, old_config.load_settings(&path).unwrap().routes);
-        assert!(refusal.is_some());
+        assert_eq!(refusal.is_some(), own_host != 1);
+        assert!(is_final);
     }
 }

@@ -540,6 +540,38 @@ fn endpoint_discards_its_plan_backup_while_only_gateways_of_an_earlier_release_r
 }
 
 #[test]
+fn upgrade_renames_a_service_address_unless_it_has_plain_flows() {
+    for has_flow in [false, true] {
+        let (mut site, connection) = create_inbound_site();
+        if !has_flow {
+            site.cluster.close(connection);
+        }
+        site.cluster.run_for(5 * SECOND);
+        // Version 0.3.0 sends no plan.
+        (site.cluster.network).add_filter(FilterAction::Drop, |datagram| {
+            (datagram.iter_frames()).any(|frame| matches!(frame, Frame::PlanPage { .. }))
+        });
+        let running = site.cluster.settings.clone();
+        let peer = site
+            .cluster
+            .get_gateway(site.gateways[1])
+            .unwrap()
+            .controller
+            .get_info();
+        rename_service(&mut site.cluster.settings);
+        site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+        for _ in 0..8 {
+            site.cluster
+                .update_gateway(site.gateways[0], |gateway, now| {
+                    (gateway.controller).check_start_against(now, peer, running.clone())
+                });
+            site.cluster.run_for(SECOND);
+        }
+        assert_eq!(count_refusals(&site), usize::from(has_flow));
+    }
+}
+
+#[test]
 fn kept_service_name_keeps_its_restrictions() {
     let edits: [fn(&mut Service); 2] = [
         |service| service.access = Access::Inside,
