@@ -109,7 +109,8 @@ impl Controller {
                 ..HeartbeatAckSuffix::default()
             },
             Verdict::Accepted if self.state == GatewayState::Ready => HeartbeatAckSuffix {
-                leased_count: Suffix(self.leased_count),
+                // The count may not include the receiver yet, which would take 0 for version 0.3.0.
+                leased_count: Suffix(self.leased_count.max(1)),
                 ..HeartbeatAckSuffix::default()
             },
             _ => HeartbeatAckSuffix::default(),

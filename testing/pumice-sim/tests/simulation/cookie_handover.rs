@@ -181,3 +181,30 @@ fn client_with_a_cookie_is_reset_at_once_behind_a_gateway_of_an_earlier_release(
         );
     }
 }
+
+/// A new gateway counts its endpoints only at its next pass over the leases.
+#[test]
+fn client_with_a_cookie_is_handed_over_just_after_another_gateway_restarts() {
+    for delay in (0..8).map(|index| index * SECOND / 4) {
+        let mut site = Site::new();
+        let cluster = &mut site.cluster;
+        cluster.agent_config.max_unvalidated_count = 0;
+        let mut backends = [1, 2].map(|id| cluster.add_backend(id));
+        cluster.wait_until_ready();
+        for backend in backends {
+            cluster.update_stack(backend, |stack, _| {
+                stack.set_deferred_port(BACKEND_PORT, true)
+            });
+        }
+        let opener = cluster.start_connect(site.peer, 0, SERVICE);
+        cluster.run_for(SECOND / 4);
+        backends.sort_by_key(|&process| cluster.get_endpoint(process).unwrap().flows.is_empty());
+        let [first, second] = backends.map(|process| End { process, index: 0 });
+        cluster.restart_gateway(site.gateways[1]);
+        cluster.run_for(delay);
+        cluster.update_flow(first, |stack, flow, now| stack.abort(now, flow));
+        cluster.run_for(SECOND / 4);
+        assert_eq!(cluster.get_flow(opener).error, None, "after {delay} µs");
+        assert_eq!(cluster.get_endpoint(second.process).unwrap().flows.len(), 1);
+    }
+}
