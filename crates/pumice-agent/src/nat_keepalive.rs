@@ -60,6 +60,8 @@ pub(crate) struct NatKeepalive {
     is_confirmed: bool,
     /// Whether a keepalive has been brought forward since the latest move.
     is_expedited: bool,
+    /// Whether the last reply followed a retry, so that the round trip may exceed the first wait.
+    pub is_reply_late: bool,
 }
 
 impl NatKeepalive {
@@ -77,6 +79,7 @@ impl NatKeepalive {
         attempt_count: 0,
         is_confirmed: false,
         is_expedited: false,
+        is_reply_late: false,
     };
 
     /// Makes a keepalive due, because the host has another address.
@@ -169,8 +172,9 @@ impl NatKeepalive {
 
     /// Returns whether the address may have changed, or `None` if no keepalive awaits a reply.
     pub fn handle_reply(&mut self, address_hash: u32) -> Option<bool> {
-        (std::mem::take(&mut self.attempt_count) > 0).then(|| {
-            self.is_confirmed = true;
+        let attempt_count = std::mem::take(&mut self.attempt_count);
+        (attempt_count > 0).then(|| {
+            (self.is_confirmed, self.is_reply_late) = (true, attempt_count > 1);
             self.address_hash.replace(address_hash) != Some(address_hash)
         })
     }

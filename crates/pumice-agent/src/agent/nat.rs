@@ -154,10 +154,8 @@ impl Agent {
     }
 
     fn restart_nat_timer(&mut self, start_time: Instant, host_index: u32) {
-        let (nat, interval) = (
-            &mut self.hosts[host_index as usize].nat,
-            self.config.nat_keepalive_interval,
-        );
+        let interval = self.get_keepalive_interval(host_index);
+        let nat = &mut self.hosts[host_index as usize].nat;
         nat.deadline = match interval.is_zero() || nat.presence == NatPresence::Absent {
             true => Instant::MAX,
             false if nat.mapping_expiry > start_time => {
@@ -271,7 +269,8 @@ impl Agent {
 
     /// Returns whether any flow is idle. Otherwise it sets the timer to when one will be.
     fn select_keepalive_gateway(&mut self, now: Instant, host_index: u32) -> bool {
-        let min_idle_time = self.get_min_idle_time();
+        let min_idle_time = self.get_min_idle_time(host_index);
+        let interval = self.get_keepalive_interval(host_index);
         let host = &mut self.hosts[host_index as usize];
         let (mut max_idle_time, mut other_gateway, mut is_gateway_used) = (None, None, false);
         host.nat.mapping_expiry = Instant::MAX;
@@ -292,7 +291,7 @@ impl Agent {
                 (true, false) => other_gateway = Some(flow.gateway),
                 (false, true) => {}
                 (false, false) => {
-                    let expiry = now + (self.config.nat_keepalive_interval - idle_time);
+                    let expiry = now + (interval - idle_time);
                     host.nat.mapping_expiry = host.nat.mapping_expiry.min(expiry);
                 }
             }
@@ -313,9 +312,18 @@ impl Agent {
         false
     }
 
+    /// The interval begins at a receipt, but a NAT counts from the host's last datagram, which is up to a
+    /// round trip earlier.
+    fn get_keepalive_interval(&self, host_index: u32) -> Duration {
+        match self.hosts[host_index as usize].nat.is_reply_late {
+            true => self.config.nat_keepalive_interval * 3 / 4,
+            false => self.config.nat_keepalive_interval,
+        }
+    }
+
     /// The slack bounds how often a host with many flows scans them.
-    fn get_min_idle_time(&self) -> Duration {
-        self.config.nat_keepalive_interval * 3 / 4
+    fn get_min_idle_time(&self, host_index: u32) -> Duration {
+        self.get_keepalive_interval(host_index) * 3 / 4
     }
 
     pub(super) fn handle_nat_keepalive(
@@ -396,7 +404,7 @@ impl Agent {
         let index_limit =
             (self.hosts[host_index as usize].flow_indexes.end).min(self.flows.index_limit);
         let end_index = index_limit.min(first_index.saturating_add(PROBE_BATCH_LENGTH));
-        let min_idle_time = self.get_min_idle_time();
+        let min_idle_time = self.get_min_idle_time(host_index);
         for index in first_index..end_index {
             let host = &self.hosts[host_index as usize];
             if let Some(flow) = self.flows.get_mut(index)

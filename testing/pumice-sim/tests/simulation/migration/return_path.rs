@@ -139,6 +139,29 @@ fn migration_on_a_slow_link_completes_and_ends() {
 }
 
 #[test]
+fn idle_device_keeps_its_nat_mapping_on_a_slow_link() {
+    let count_idle_proofs = |round_trip: Micros, flow_count| {
+        let (mut cluster, _) = create_cluster::<3>();
+        open_translated_flows(&mut cluster, NatKind::Symmetric, flow_count);
+        cluster.run_for(2 * SECOND);
+        let public_ip = cluster.nats[0].public_ip;
+        (cluster.network).add_filter(FilterAction::Delay(round_trip / 2), move |datagram| {
+            [datagram.source.ip(), datagram.destination.ip()].contains(&public_ip)
+        });
+        cluster.nats[0].clear_mappings();
+        cluster.run_for(200 * SECOND);
+        cluster.network.sent.clear();
+        cluster.run_for(400 * SECOND);
+        count_proofs(&cluster)
+    };
+    let round_trips = (1..=16).map(|half_seconds| half_seconds * SECOND / 2);
+    let cases = round_trips.flat_map(|round_trip| [(round_trip, 1), (round_trip, 10)]);
+    let results = cases.map(|case| (case, count_idle_proofs(case.0, case.1)));
+    let failures = Vec::from_iter(results.filter(|&(_, proof_count)| proof_count > 0));
+    assert_eq!(failures, []);
+}
+
+#[test]
 fn anycast_backend_reaches_a_device_that_chooses_its_gateways() {
     for kind in NatKind::ALL {
         let (mut cluster, gateways) = create_cluster::<40>();
