@@ -99,7 +99,7 @@ These were tried earlier. Each file has the result.
 
 ## An exchange after the peer was gone
 
-Seed 4771219137 fails P5 at `cd7cb07` and at `b1df2db`: an opener "completed an exchange after its peer was gone". No byte is wrong. A backend had moved and its old process kept running, which the simulator records as that process's death.
+Seed 4771219137 failed P5 at `cd7cb07` and at `b1df2db`: an opener "completed an exchange after its peer was gone". No byte is wrong. A backend had moved and its old process kept running, which the simulator records as that process's death.
 The only gateway had answered it `Fenced`, and then was down for 0.9 s, so that its `contested_until` passed. The restarted gateway heard it 0.2 s before its successor, and gave it a new flow, whose request it really served. That flow was reset once the process was fenced.
 
-The product keeps its [assumption](../docs/guarantees.md#assumptions) that both processes accept flows until the first is fenced. To the old process, this looks like a rival that has died. The checker's record is what is wrong, and it was left alone, so the seed still fails: 1 of 90,000 in that sweep.
+The product keeps its [assumption](../docs/guarantees.md#assumptions) that both processes accept flows until the first is fenced. To the old process, this looks like a rival that has died. The checker's record was wrong, in 1 of 90,000 seeds of that sweep, and [is corrected](bugs/checker-takes-a-superseded-process-for-dead.md).

@@ -71,6 +71,7 @@ impl Checker<'_> {
         if end
             .loss
             .is_some_and(|loss| loss.is_certain && exchange.scheduled_at > loss.finished_at)
+            && Some(exchange.scheduled_at) > end.served_until
         {
             self.report_end(
                 Promise::P5,

@@ -16,6 +16,8 @@ pub(super) struct ClassifiedEnd<'a> {
     /// The fault that stopped this end's own endpoint while the connection existed.
     pub own_stop: Option<Transition>,
     pub loss: Option<Loss>,
+    /// When the other end ended, if a superseded process accepted it after its `move`.
+    pub served_until: Option<Micros>,
 }
 
 impl ClassifiedEnd<'_> {
@@ -108,12 +110,18 @@ impl Checker<'_> {
         let loss = loss.filter(|loss| {
             loss.started_at <= record.ended_at || record.outcome == Outcome::Provisional
         });
+        let late_acceptor = other.filter(|other| {
+            other.side == Side::Acceptor
+                && self.superseded_endpoints.contains(&other.endpoint)
+                && peer_stop.is_some_and(|stop| stop.started_at <= other.opened_at)
+        });
         ClassifiedEnd {
             flow,
             record,
             peer,
             own_stop,
             loss,
+            served_until: late_acceptor.map(|other| other.ended_at),
         }
     }
 

@@ -58,6 +58,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         drops: &history.drops,
         windows: &history.windows,
         answers: &history.answers,
+        superseded_endpoints: &history.superseded_endpoints,
         late_acknowledgements: &history.late_acknowledgements,
         tuple_uses: Vec::new(),
         summary: Summary::new(history.log.clone()),
@@ -129,6 +130,7 @@ struct Checker<'a> {
     windows: &'a [WindowRecord],
     /// Sorted.
     answers: &'a [AnswerRecord],
+    superseded_endpoints: &'a [crate::Endpoint],
     /// Sorted by flow and side.
     late_acknowledgements: &'a [LateAcknowledgementRecord],
     bursts: Vec<load::UnconditionalBurst<'a>>,

@@ -53,6 +53,9 @@ pub struct History {
     pub answers: Vec<AnswerRecord>,
     /// A gateway that had another cluster's secret, and when. No stream has it.
     pub foreign_gateway: Option<(Target, Range<Micros>)>,
+    /// The lifetimes whose process outlived its `move`, and so accepted flows until it was fenced. No
+    /// stream has them.
+    pub superseded_endpoints: Vec<crate::Endpoint>,
 }
 
 impl History {
@@ -71,6 +74,7 @@ impl History {
             windows: Vec::new(),
             answers: Vec::new(),
             foreign_gateway: None,
+            superseded_endpoints: Vec::new(),
         }
     }
 

@@ -271,3 +271,28 @@ fn rst_must_reach_a_silent_peer_within_two_seconds() {
         assert_eq!(list_violated(&run.check_alone()), expected);
     }
 }
+
+#[test]
+fn only_a_superseded_process_answers_after_its_move_and_only_on_a_later_flow() {
+    for (is_superseded, accepted_millis, ended_millis, is_violation) in [
+        (true, 3500, 5000, false),
+        (false, 3500, 5000, true),
+        (true, 2900, 5000, true),
+        (true, 3500, 3900, true),
+    ] {
+        let mut run = create_run_after(Action::Move);
+        end_opener(&mut run, Outcome::Reset, 5000, 5100);
+        let acceptor = run.end_flow(Acceptor, Outcome::Died, ended_millis * MILLISECOND);
+        acceptor.opened_at = accepted_millis * MILLISECOND;
+        let endpoint = is_superseded.then_some(acceptor.endpoint);
+        run.0.superseded_endpoints.extend(endpoint);
+        let exchange = create_exchange(FLOW, Opener, ExchangeKind::Periodic, 4 * SECOND);
+        run.0.exchanges.push(exchange);
+        let violation_count = run.check_alone().violations.get_count(P5);
+        assert_eq!(
+            violation_count,
+            u64::from(is_violation),
+            "{is_superseded} {accepted_millis} {ended_millis}"
+        );
+    }
+}

@@ -30,6 +30,8 @@ impl Run<'_> {
     /// Ends the load of `target`, whose agent keeps its flows, heartbeats and listener. Half of the
     /// processes are first paused, as when an operator replaces one that hangs.
     pub fn supersede_hosts(&mut self, target: Target) {
+        let hosts = (self.list_hosts().into_iter()).map(|(_, host)| host.endpoint);
+        (self.history.superseded_endpoints).extend(hosts.filter(|host| host.target == target));
         for id in self.iter_processes(target) {
             self.finish_host(id, Outcome::Died);
             // Once it has a rank, the wall clocks or a gateway's peers show the old process its successor.
