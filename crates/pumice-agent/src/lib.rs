@@ -14,6 +14,7 @@ mod flow;
 mod flow_table;
 mod former_sessions;
 mod host;
+mod idle_times;
 mod link;
 mod listeners;
 mod nat_keepalive;

@@ -89,6 +89,12 @@ impl Agent {
         Ok(())
     }
 
+    /// Records that the host has slept for at least `duration`, which `now` omits. The sleep must have
+    /// followed the arrival of every datagram that was handled at an earlier time than `now`.
+    pub fn record_sleep(&mut self, now: Instant, duration: std::time::Duration) {
+        self.flows.idle_times.record_sleep(now, duration);
+    }
+
     pub(super) fn handle_idle_time_query(
         &mut self,
         arrival: &Arrival,
@@ -97,7 +103,8 @@ impl Agent {
         let index = (self.find_session_flow(session_id))
             .filter(|&index| !self.is_peer_unproven(index))
             .ok_or(DropReason::Unexpected)?;
-        let idle_time = arrival.now - self.flows[index].sequences.last_receive_time;
+        let receive_time = self.flows[index].sequences.last_receive_time;
+        let idle_time = (self.flows.idle_times).compute_idle_time(arrival.now, index, receive_time);
         let frame = Frame::IdleTime {
             session_id,
             idle_millis: idle_time.as_millis() as u64,

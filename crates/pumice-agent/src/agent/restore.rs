@@ -117,6 +117,12 @@ impl Agent {
         }
     }
 
+    /// Records that the socket of the restored flow `id` last received a segment at `receive_time` or
+    /// earlier. No new flow may have been created yet.
+    pub fn restore_receive_time(&mut self, now: Instant, id: FlowId, receive_time: Instant) {
+        (self.flows.idle_times).restore_receive_time(now, id.index, receive_time);
+    }
+
     /// Gives a restored plain flow its socket's `SND.UNA..SND.NXT` and `RCV.NXT`. Without them it
     /// cannot tell its segments from those of a later connection on its tuple, and claims none.
     pub fn restore_claim_window(

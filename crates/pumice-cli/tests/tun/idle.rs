@@ -1,12 +1,13 @@
 //! An agent without work sleeps, and each kind of work wakes it.
 
 use std::fs;
+use std::io::Write;
 use std::time::Duration;
 
 use pumice_testbed::wait_until;
 
 use crate::fixture::{Agent, Network, SERVICE_IPV4};
-use crate::streams::exchange_messages;
+use crate::streams::{assert_reset, exchange_messages};
 
 /// A periodic wake-up with a shorter period fails the test. A slow machine only delays the test.
 const MIN_SLEEP_DURATION: Duration = Duration::from_millis(2500);
@@ -70,4 +71,34 @@ fn agent_with_an_idle_flow_sleeps_until_the_flow_resumes() {
     exchange_messages(&client, &server);
     drop((server, client));
     wait_until("the flow ends", || agent.get_status().active_flows == 0);
+}
+
+/// The flow is older than the backend's first loss of a gateway, which only the socket's idle time shows.
+#[test]
+fn restarted_agent_reports_the_idle_time_of_a_lost_flow() {
+    let Some(mut network) = Network::start(&[]) else {
+        return;
+    };
+    let [mut client_agent, mut agent] = network.start_agents();
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    exchange_messages(&client, &server);
+    client_agent.process.kill();
+    agent.process.kill();
+    fs::remove_file(agent.instance.get_state_path()).unwrap();
+    agent.restart(&network.backend);
+    std::thread::sleep(Duration::from_secs(4));
+    for index in 0..2 {
+        network.cluster.kill_gateway(index).unwrap();
+    }
+    std::thread::sleep(Duration::from_secs(4));
+    for index in 0..2 {
+        let _guard = network.gateways.enter();
+        network.cluster.restart_gateway(index).unwrap();
+    }
+    client_agent.restart(&network.client);
+    // A denial of the restarted agent's probe may have reset it already.
+    match (&client).write_all(b"late") {
+        Ok(()) => assert_reset(&client),
+        Err(error) => assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset),
+    }
 }

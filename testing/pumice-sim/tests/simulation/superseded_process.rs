@@ -524,10 +524,20 @@ fn process_that_was_out_of_contact_resets_its_predecessors_flows() {
     }
 }
 
-/// The device sleeps while its backend and then the gateway restart, so it understates the flow's idle time.
+#[test]
+fn sleeping_device_is_reset_at_a_gateway_that_forgot_its_backend() {
+    check_reset_after_stopped_clock(true);
+}
+
 #[test]
 #[should_panic(expected = "the lost flow has no reset after 2 s")]
-fn known_issue_sleeping_device_is_reset_at_a_gateway_that_forgot_its_backend() {
+fn known_issue_suspended_vm_is_reset_at_a_gateway_that_forgot_its_backend() {
+    check_reset_after_stopped_clock(false);
+}
+
+/// The device's monotonic clock stops while its backend and then the gateway restart. Its runtime detects
+/// that if `is_sleep`.
+fn check_reset_after_stopped_clock(is_sleep: bool) {
     let mut cluster = TestCluster::new();
     let [gateway] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
@@ -542,6 +552,13 @@ fn known_issue_sleeping_device_is_reset_at_a_gateway_that_forgot_its_backend() {
     cluster.run_for(10 * SECOND);
     cluster.set_clock_back(flow.opener.process, 30 * SECOND);
     cluster.set_paused(flow.opener.process, false);
+    if is_sleep {
+        // The runtime deducts 2 s from what it has measured.
+        let duration = std::time::Duration::from_secs(28);
+        cluster.update_stack(flow.opener.process, |stack, now| {
+            stack.record_sleep(now, duration)
+        });
+    }
     cluster.send(flow.opener, b"request");
     cluster.run_for(2 * SECOND);
     assert!(
