@@ -183,3 +183,26 @@ fn lost_segment_is_repeated_through_the_only_gateway_that_answered_a_search() {
     }
     assert!(checked_count >= 5, "checked_count = {checked_count}");
 }
+
+/// The link carries the first copies of these pushes in under 300 ms, and queues 265 ms.
+#[test]
+#[should_panic(expected = "the last push is late")]
+fn known_issue_burst_after_a_round_trip_jump_does_not_overflow_its_link_for_seconds() {
+    let mut cluster = TestCluster::new();
+    (cluster.network.is_recording, cluster.network.latency) = (false, 50);
+    cluster.add_gateways::<40>();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let batches = (0..90).flat_map(|_| open_flows(&mut cluster, device, pumice_sim::SERVICE, 100));
+    let flows = Vec::from_iter(batches);
+    let ip = cluster.get_address(device).ip();
+    cluster.network.limit_links(ip, 370, 265_000);
+    cluster.network.latency = 10_000;
+    let requests = flows.iter().map(|flow| (flow.opener, flow.acceptor));
+    transfer_all(&mut cluster, requests.collect());
+    cluster.run_for(SECOND / 2);
+    let pushes = flows.iter().map(|flow| (flow.acceptor, flow.opener));
+    let delay = transfer_all(&mut cluster, pushes.collect());
+    assert!(delay < 2 * SECOND, "the last push is late: {delay}");
+}
