@@ -19,3 +19,9 @@ Only two changes separate them: refusing the migration, which breaks a live flow
 
 Tests: `migration_outlives_a_kill_while_the_log_takes_no_file`, `migration_is_reported_while_the_log_is_blocked`, `blocked_log_keeps_migrations_and_marks_their_period`, `device_is_not_certain_between_a_gap_and_its_next_migration`
 and `gap_marker_lasts_as_long_as_the_records_before_it`.
+
+## Status
+
+No fix keeps `held`: a query reads only the files, which are equal in the two executions above, so whatever doubts the moved device also doubts the idle one.
+That was coded as a marker without an end, which each successful write replaced and a clean stop removed. It passed the known issue's test, but a device that had not moved was then only `possibly held` at a healthy gateway, which failed `blocked_log_keeps_migrations_and_marks_their_period`.
+Such a marker would also outlast every kill, so it was not kept.

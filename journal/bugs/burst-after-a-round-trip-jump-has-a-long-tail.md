@@ -5,7 +5,7 @@
 **How it showed.** In eight more runs on a loaded machine, the slowest message took 1.5, 9.9, 2.5, 6.3, 5.9, 5.7, 5.3 and 6.4 s. The harness's delay link dropped 1,899 to 8,454 datagrams in the six runs over 5 s, and none in the other two.
 One burst of 6.0 s preceded its run's drops, and is not explained. No flow broke.
 
-**Cause,** traced in the simulator. The timeouts are still those of the short round trip, so flows move after 25 to 35 ms, before their first copies have left the link's queue. A first move needs no token of the `ResendBudget`, so the copies overflow that queue.
+**Cause,** traced in the simulator. The timeouts are still those of the short round trip, so flows move after about 20 to 35 ms, before their first copies have left the link's queue. A first move needs no token of the `ResendBudget`, so the copies overflow that queue.
 A flow that loses both then waits for a token, or for twice its silence. In the trace, one push was sent at 0, 0.04, 0.8, 2.1 and 2.4 s, and the link dropped the first four. A resend that is lost later waits longer still.
 The real runs were not traced, and the simulator's longest tail in 32 random links was 6.9 s.
 

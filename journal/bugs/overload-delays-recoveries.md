@@ -43,7 +43,7 @@ A second attempt removed the needless moves themselves. Each row is one run, wit
 | After 1.25 s it waits once, or half, its silence in place of twice. | 9.6, 9.2 | 16,000, 17,000 |
 | The second and third rule, half the silence, and a shorter wait after `Queued` | 6.6 | 11,600 |
 
-None reaches twice the floor, 5.2 s. The best ones spend their resends on dead gateways: with the first, a connect took 32 s in `zone_loss_on_a_lossy_network_has_a_short_tail`, which failed. Exempting SYNs from it was not tried.
+None reaches twice the floor, 5.2 s. The best ones spend their resends on dead gateways: with the first, a connect took 32 s in `zone_loss_on_a_lossy_network_has_a_short_tail`, which failed.
 
 A device cannot tell a full socket from a dead gateway, and I found no cheaper way to tell it.
 
@@ -54,3 +54,8 @@ Test: `known_issue_burst_beyond_the_gateways_capacity_takes_over_twice_its_cpu_t
 Servers pushed to 300,000 idle, uncached devices as one of five gateways died, under ECMP and steady traffic, with one worker each. [All six timed runs](../cost-of-corrections.md#the-later-corrections) missed P4, with a longest recovery of 2.5 to 2.8 s, four of them without CPU steal.
 In one more run at `b597d55`, which took 3.2 s, `perf record` sampled the survivors at 999 Hz for the first 2 s of the storm. Each worker had 1,983 to 1,997 samples, so none waited. The kernel had 63% of them, and no function more than 2.8%. The machine's 32 cores lost 4.4 s to steal meanwhile.
 The formula of [Sizing](../../docs/sizing.md#3-gateways) had counted only the dead gateway's flows, and now counts the idle ones too.
+
+## Status
+
+The burst is open. The two best rules were coded again with SYNs exempt, and both then pass the zone-loss test, but still take 5.8 s, against a limit of 5.2 s.
+A move at every third timeout fails seven other tests, among them `device_finds_the_last_survivor_of_forty`. One move in the first 4 s fails the regression seeds, by a late recovery and a late reset.

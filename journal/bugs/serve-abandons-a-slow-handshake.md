@@ -23,3 +23,8 @@ A released handshake now [waits 10 s for a listener](busy-server-resets-a-late-h
 
 The drain has the same two executions: a client that has vanished, and one whose ACK an outage delays for 29 s. Ending the drain earlier would reset the second. A vanished client of an established connection has always delayed it as long.
 `known_issue_drain_ends_early_if_the_client_of_a_handshake_has_vanished` shows the first.
+
+## Status
+
+Neither rest has a fix, by the two pairs of executions above, and the other choice was coded for each. Without the limit of 32, forged SYNs kept their connections, which failed `unanswered_handshakes_keep_at_most_32_connections_to_the_server`.
+A drain that dropped overdue handshakes after 2 s ended early, but failed `drain_waits_for_a_late_final_ack`, whose client is established.

@@ -21,3 +21,8 @@ In that seed, 1030088718, a lost flow was reset 1.7 s after its deadline. Anothe
 **The replacement itself** is also beyond its cores. In two more runs, 373 and 4,020 flows broke. In the first, the gateways and endpoints used 89 CPU-s, which is all that three cores have in 30 s, and only 26,164 of 60,000 long flows were opened. That is the [limit beyond capacity](../../docs/guarantees.md#beyond-capacity).
 
 **Test.** `known_issue_burst_that_needs_a_quarter_of_a_short_user_timeout_breaks_no_flow`.
+
+## Status
+
+Open. Three more attempts were coded, which exempt SYNs from the longer bound. With a bound of 1.5 s, 0 flows broke behind routers and 82 with steering endpoints; with the horizon, 0 and 40; with 1.5 s and [a move at every third timeout](overload-delays-recoveries.md#status), 0 and 1.
+The first failed no other simulator test, and the same 4 of 40,000 fresh seeds as without it. It was not kept, since it still breaks flows in the default mode, its routed burst ends only 0.9 s before `user_timeout`, and it exceeds the guaranteed twelfth of `user_timeout` between resends.

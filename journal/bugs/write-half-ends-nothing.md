@@ -10,3 +10,8 @@
 A FIN from the write half would match tokio, but a cancelled writer would then look complete, which the option exists to prevent.
 
 **Cost.** `try_read` and `try_write` take the endpoint's lock twice.
+
+## Status
+
+Both signals that TCP has were coded. A reset lost the responses of working programs, and a FIN made truncated data look complete, which failed `read_half_with_reset_on_drop_outlives_the_write_half`.
+[No third behaviour exists](write-half-resets-a-reader.md), since a finished writer and a cancelled one make the same calls.
