@@ -92,6 +92,30 @@ fn gateway_that_restarts_with_another_service_name_keeps_plain_flows() {
 }
 
 #[test]
+fn gateway_whose_set_up_outlasts_the_start_check_keeps_plain_flows() {
+    for has_peer in [true, false] {
+        let (mut site, connection) = create_inbound_site();
+        site.cluster.run_for(FINAL_UPTIME);
+        rename_service(&mut site.cluster.settings);
+        let cluster = &mut site.cluster;
+        let gateway = cluster.restart_gateway(site.gateways[0]);
+        site.gateways[0] = gateway;
+        cluster.set_paused(gateway, true);
+        if !has_peer {
+            cluster.kill(site.gateways[1]);
+        }
+        cluster.run_for(FINAL_UPTIME);
+        cluster.update_gateway(gateway, |gateway, now| {
+            gateway.controller.restart_catch_up_timeout(now)
+        });
+        cluster.set_paused(gateway, false);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(count_refusals(&site), 1, "has_peer = {has_peer}");
+        assert_request_arrives(&mut site, connection);
+    }
+}
+
+#[test]
 fn gateway_that_restarts_with_a_changed_egress_rule_keeps_its_flows() {
     let edits: [fn(&mut Settings); 3] = [
         |settings| {
