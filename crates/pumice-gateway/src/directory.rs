@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use pumice_wire::{Credential, EndpointId, Incarnation, Instant, LinkToken, Signer};
+use pumice_wire::{Credential, EndpointId, Incarnation, Instant, LinkToken, ServiceId, Signer};
 
 use crate::Locator;
 use crate::plain::AcceptedDraws;
@@ -52,6 +52,8 @@ pub(crate) struct Endpoint {
     pub saturated_until: AtomicInstant,
     /// Written by workers: until then, its server counts as dropping SYNs.
     pub dropping_until: AtomicInstant,
+    /// See [`Self::find_busy_until`]. It has the order of the services in `credential`.
+    pub busy_deadlines: Box<[AtomicInstant]>,
     /// Written by workers: until then, an outside opener needs a cookie.
     pub cookie_required_until: AtomicInstant,
     /// Written by workers: 1 above the highest counter seen in another incarnation's record.
@@ -78,6 +80,9 @@ impl Endpoint {
         Self {
             signer: create_signer(&credential, incarnation),
             link_token: credential.compute_link_token(incarnation),
+            busy_deadlines: (credential.claims.services.iter())
+                .map(|_| AtomicInstant::default())
+                .collect(),
             credential,
             secret_fingerprint: 0,
             counter,
@@ -114,6 +119,12 @@ impl Endpoint {
             endpoint_id: self.get_id(),
             incarnation: self.get_incarnation(),
         }
+    }
+
+    /// Written by workers: until then, its server of `service_id` counts as having a full accept queue.
+    pub fn find_busy_until(&self, service_id: ServiceId) -> Option<&AtomicInstant> {
+        let index = (self.credential.claims.services.iter()).position(|&id| id == service_id)?;
+        self.busy_deadlines.get(index)
     }
 
     /// The time since `uncontested_until_micros`, if that is known.

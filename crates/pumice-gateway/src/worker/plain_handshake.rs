@@ -32,10 +32,8 @@ impl<'a> Turn<'a> {
         cookie: Option<u32>,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
-        let service = self
-            .snapshot
-            .policy
-            .find_service(pumice_wire::Packet::parse(bytes)?.tuple.destination);
+        let address = pumice_wire::Packet::parse(bytes)?.tuple.destination;
+        let service = self.snapshot.policy.find_service(address);
         match (input.sender, service) {
             (Sender::Inside(backend), Some(service))
                 if backend
@@ -44,6 +42,7 @@ impl<'a> Turn<'a> {
                     .services
                     .contains(&service.service_id) =>
             {
+                self.record_busy_service(backend, reason, address);
                 let rejection = (backend.get_id(), reason, attempt);
                 match cookie {
                     None => self.offer_plain_syn(bytes, Some(rejection), false),

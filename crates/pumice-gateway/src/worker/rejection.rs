@@ -9,6 +9,7 @@ use super::input::{Input, Sender};
 use super::offer::Offer;
 use super::placement::Failure;
 use crate::balancer::Backend;
+use crate::directory::Endpoint;
 use crate::record::{Record, Side};
 use crate::{DropReason, Event, Locator};
 
@@ -93,6 +94,10 @@ impl<'a> Turn<'a> {
             let acceptor_id = record.session.acceptor.get_endpoint_id();
             (self.state.statistics)
                 .update_backend(acceptor_id, |counts| counts.not_listening_count += 1);
+        }
+        if let Sender::Inside(backend) = input.sender {
+            let address = record.session.opener_tuple.destination;
+            self.record_busy_service(backend, rejection.reason, address);
         }
         let result = self.revise_record(&mut record, &rejection).and_then(|()| {
             let (attempt, is_validated) = (rejection.attempt + 1, rejection.is_validated);
@@ -185,12 +190,32 @@ impl<'a> Turn<'a> {
         })
     }
 
-    /// Whether a backend of the service at `address` has a full accept queue, which shows that it listens.
+    /// Attributes the dropped SYNs of `backend` to the service at `address` if `reason` is `Overloaded`. The
+    /// `SynReceipt` that precedes such a rejection names no service.
+    pub(super) fn record_busy_service(
+        &self,
+        backend: &Endpoint,
+        reason: RejectReason,
+        address: InnerAddress,
+    ) {
+        if reason == RejectReason::Overloaded
+            && let Some(service) = self.snapshot.policy.find_service(address)
+            && let Some(busy_until) = backend.find_busy_until(service.service_id)
+        {
+            busy_until.advance(backend.dropping_until.load());
+        }
+    }
+
+    /// Whether a backend has a full accept queue for the service at `address`, which shows that it listens.
     /// The time is linear in the number of backends.
     pub(super) fn has_dropping_backend(&self, address: InnerAddress) -> bool {
+        let Some(service) = self.snapshot.policy.find_service(address) else {
+            return false;
+        };
         let select = |backend: &Backend| {
-            (self.snapshot.directory.get(backend.endpoint_id))
-                .filter(|endpoint| self.now < endpoint.dropping_until.load())
+            (self.snapshot.directory.get(backend.endpoint_id)?)
+                .find_busy_until(service.service_id)
+                .filter(|busy_until| self.now < busy_until.load())
         };
         (self.find_service_balancer(address))
             .is_some_and(|balancer| balancer.pick_next(0, None, select).is_some())

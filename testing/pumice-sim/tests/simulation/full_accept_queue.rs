@@ -1,6 +1,8 @@
 //! The only server of a destination has a full accept queue for longer than `serve`'s connect timeout.
 
+use pumice_gateway::{Service, issue_credential};
 use pumice_sim::{ANYCAST, BACKEND_PORT, End, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+use pumice_wire::{InnerAddress, ServiceId};
 
 use crate::plain_site::Site;
 
@@ -127,5 +129,56 @@ fn backend_without_a_listener_causes_no_refusal_while_another_has_a_full_accept_
             .filter(|flow| flow.received == b"request")
             .count();
         assert_eq!(request_count, openers.len());
+    }
+}
+
+#[test]
+fn full_accept_queue_of_another_service_delays_no_refusal() {
+    let api_id = ServiceId::from_name("api");
+    let api_address = InnerAddress {
+        port: SERVICE.port + 1,
+        ..SERVICE
+    };
+    for is_plain in [false, true] {
+        let mut site = Site::with_config(|cluster| {
+            (cluster.settings.services).push(Service::new_public(api_id, api_address));
+        });
+        let cluster = &mut site.cluster;
+        let mut claims = TestCluster::create_claims(1);
+        let web_id = claims.services[0];
+        claims.services.push(api_id);
+        let credential = issue_credential(&cluster.settings.keys.cluster_secret, claims);
+        let process = cluster.start_with_credential(credential, cluster.create_address(4, 1));
+        for (port, service_id) in [(BACKEND_PORT, web_id), (BACKEND_PORT + 1, api_id)] {
+            cluster.listen(process, port, Some(service_id));
+            cluster.update_stack(process, |stack, _| stack.set_deferred_port(port, true));
+        }
+        let client = match is_plain {
+            true => site.peer,
+            false => cluster.add_client(3),
+        };
+        cluster.wait_until_ready();
+        cluster.run_for(5 * SECOND);
+        let (mut openers, mut aborted_count) = (Vec::new(), 0);
+        for round in 0..40 {
+            cluster.start_connect(client, 0, SERVICE);
+            if (20..28).contains(&round) {
+                openers.push(cluster.start_connect(client, 0, api_address));
+            }
+            cluster.run_for(SECOND / 20);
+            let flows = &cluster.get_endpoint(process).unwrap().flows;
+            let ports = Vec::from_iter(flows.iter().map(|flow| flow.tuple.unwrap().source.port));
+            let first_index = std::mem::replace(&mut aborted_count, ports.len());
+            for (index, port) in ports.into_iter().enumerate().skip(first_index) {
+                cluster.update_flow(End { process, index }, |stack, flow, now| {
+                    stack.set_server_busy(flow, port == BACKEND_PORT);
+                    stack.abort(now, flow);
+                });
+            }
+        }
+        for opener in openers {
+            let error = cluster.get_flow(opener).error;
+            assert!(error.is_some(), "no refusal with is_plain = {is_plain}");
+        }
     }
 }
