@@ -170,7 +170,7 @@ impl Controller {
             service_bytes: Default::default(),
             relay_hints: RelayHints::default(),
             silent_sockets: Default::default(),
-            start_check: StartCheck::new(now, &policy.settings),
+            start_check: StartCheck::new(now, &policy),
             plan_backups: Default::default(),
             former_routes: Default::default(),
             captured_hosts: Default::default(),

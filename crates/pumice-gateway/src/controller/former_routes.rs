@@ -97,7 +97,8 @@ impl Controller {
         let Locator::Outside(via) = session.acceptor else {
             return;
         };
-        let (policy, tuple) = (&self.policy, session.public_tuple);
+        let (policy, tuple) = (self.get_configured_policy(), session.public_tuple);
+        let is_captured = self.is_captured(policy, via.ip());
         let pool = policy.get_public_addresses(tuple.source.ip);
         if (policy.find_route(tuple.destination.ip)).is_some_and(|own_via| own_via != via)
             && policy.settings.public_ports.contains(&tuple.source.port)
@@ -107,7 +108,7 @@ impl Controller {
             routes.used_vias.entry(tuple.destination.ip).or_insert(via);
             routes.has_unapplied_vias = true;
         }
-        if self.is_captured(policy, via.ip()) {
+        if is_captured {
             self.captured_hosts.add_via(via.ip());
         }
     }

@@ -91,12 +91,16 @@ impl Controller {
         if !self.start_check.is_final() {
             let (endpoint_id, ip) = (heartbeat.claims.endpoint_id, route.address.ip());
             self.request_routed_flows(route, endpoint_id);
+            // The plan in force may be a peer's, which an older peer's can replace.
+            let is_needed = is_different
+                || stored_digest != 0
+                    && Some(stored_digest) != self.start_check.get_configured_digest();
             // Only an endpoint's first digest counts, since a later one may be of a peer's reload.
             let request = (self.plan_backups.requests).entry(endpoint_id);
             let flows = request.or_insert_with(|| {
                 let may_be_routed = !heartbeat.key_usages.is_empty()
                     && has_unoffered_flows(heartbeat.flow_count, &heartbeat.offers);
-                (is_different && !is_empty).then(|| FlowSummary {
+                (is_needed && !is_empty).then(|| FlowSummary {
                     has_flows: heartbeat.flow_count > 0,
                     plain_addresses: PlainAddresses::from_usage(usage),
                     may_be_routed,
@@ -192,13 +196,13 @@ impl Controller {
         }
         let (former, _) = decode_plan(&mut &*route_plan, base)?;
         let routes = former.routes.iter();
-        if check_route_change(&former, &self.policy.settings).is_err() {
+        if check_route_change(&former, &self.get_configured_policy().settings).is_err() {
             let table = routes.clone().map(|route| (route.prefix, route.underlay));
             self.former_routes.disputed.push(Arc::new(table.collect()));
             self.is_snapshot_stale = true;
         }
-        let has_captured_via =
-            (routes.clone()).any(|route| self.is_captured(&self.policy, route.underlay.ip()));
+        let has_captured_via = (routes.clone())
+            .any(|route| self.is_captured(self.get_configured_policy(), route.underlay.ip()));
         (self.plan_backups.route_plans).insert(route_plan.to_vec(), has_captured_via);
         Ok(has_captured_via)
     }
@@ -228,11 +232,10 @@ impl Controller {
             return Ok(());
         }
         let (policy, filter) = (&self.policy, flows.plain_addresses);
-        // A comparison with another peer starts from the configured settings again.
-        let is_configured = |old: &crate::Service| self.start_check.has_configured_service(old);
+        let configured_policy = self.get_configured_policy();
         (settings.services).retain(|old| {
             filter.may_contain(old.address, Some(old.service_id))
-                && !(policy.has_service(old) && is_configured(old))
+                && !(policy.has_service(old) && configured_policy.has_service(old))
         });
         (settings.egress_rules).retain(|old| old.may_be_used(claims, &filter));
         let has_routes =

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{EndpointId, Frame, GatewayInfo, GatewayState, Instant};
@@ -14,7 +15,7 @@ use super::address_changes::{revert_address_changes, revert_moved_services, reve
 use super::captured_hosts::omit_plain_address;
 use crate::address_plan::{UsedAddresses, compute_plan_digest, decode_plan, encode_plan};
 use crate::policy::Policy;
-use crate::{DropReason, Service, Settings, SettingsError};
+use crate::{DropReason, Settings, SettingsError};
 
 /// A gateway that has had endpoints for this long has flows of its own settings, and keeps those.
 const CHECK_DURATION: Duration = Duration::from_secs(30);
@@ -44,6 +45,8 @@ pub(super) struct StartCheck {
     digest: u64,
     /// The configured settings and the digest of their plan, until the check ends.
     own: Option<(Settings, u64)>,
+    /// The plan of `own`, with its lookup tables.
+    configured_policy: Option<Arc<Policy>>,
     /// The first digest that each peer has announced during the check.
     first_digests: BTreeMap<SocketAddr, u64>,
     /// The peer that the settings have been compared with.
@@ -65,13 +68,15 @@ pub(super) struct StartCheck {
 }
 
 impl StartCheck {
-    pub fn new(now: Instant, settings: &Settings) -> Self {
+    pub fn new(now: Instant, policy: &Arc<Policy>) -> Self {
+        let settings = &policy.settings;
         let digest = compute_plan_digest(settings);
         Self {
             started_at: now,
             unused_until: now,
             digest,
             own: Some((settings.clone(), digest)),
+            configured_policy: Some(Arc::clone(policy)),
             first_digests: BTreeMap::new(),
             reference: None,
             reference_settings: None,
@@ -123,10 +128,9 @@ impl StartCheck {
                 .is_some_and(|time| now - time < holder_timeout)
     }
 
-    /// Whether the configured settings give the address of `service` its name.
-    pub fn has_configured_service(&self, service: &Service) -> bool {
-        (self.own.iter().flat_map(|(settings, _)| &settings.services))
-            .any(|own| (own.address, own.service_id) == (service.address, service.service_id))
+    /// That of the configured plan, until the check ends.
+    pub fn get_configured_digest(&self) -> Option<u64> {
+        self.own.as_ref().map(|&(_, digest)| digest)
     }
 
     pub fn get_digest(&self) -> u64 {
@@ -148,6 +152,12 @@ impl Controller {
     /// Why some configured values are not in force, if the gateway keeps former ones instead.
     pub fn get_start_refusal(&self) -> Option<SettingsError> {
         self.start_check.refusal
+    }
+
+    /// The configured plan, until the check ends. Each comparison with a peer starts from it again, so an
+    /// endpoint's evidence is compared with it rather than with what an earlier comparison has kept.
+    pub(super) fn get_configured_policy(&self) -> &Policy {
+        (self.start_check.configured_policy.as_ref()).unwrap_or(&self.policy)
     }
 
     /// Whether a ready peer has the plan of `settings` in force.
@@ -376,7 +386,7 @@ impl Controller {
 
     /// Ends the check, since `peer`, which is one of [`Self::list_peers_without_plan`], runs the configured settings.
     pub fn confirm_start(&mut self, now: Instant, peer: GatewayInfo) {
-        if let Some(&(_, digest)) = self.start_check.own.as_ref() {
+        if let Some(digest) = self.start_check.get_configured_digest() {
             self.handle_plan_digest(now, peer.control_address, digest, (true, Duration::MAX));
         }
     }
@@ -405,7 +415,7 @@ impl Controller {
     pub(super) fn omit_capturing_prefixes(&mut self, now: Instant) {
         let check = &mut self.start_check;
         if check.own.is_none() {
-            check.reference_settings = None;
+            (check.reference_settings, check.configured_policy) = (None, None);
             check.hinted_addresses.clear();
         }
         if let Some(running) = &self.start_check.reference_settings

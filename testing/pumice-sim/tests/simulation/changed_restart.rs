@@ -516,16 +516,18 @@ fn gateway_that_starts_without_a_network_checks_its_settings_afterwards() {
     assert_request_arrives(&mut site, connection);
 }
 
-/// The third gateway gets the address from the second, then the backend's backup, and then the first one's plan.
-#[test]
-fn address_that_a_peer_has_kept_outlasts_the_plan_of_an_older_peer() {
-    let (mut site, connection) = create_inbound_site();
+/// Restarts three gateways after `edit`, and returns the third. It gets the second one's plan, then the backup
+/// of `host`, and then the plan of the first, which hears no endpoint.
+fn restart_with_an_older_peer(
+    site: &mut Site,
+    host: ProcessId,
+    edit: impl FnOnce(&mut Settings),
+) -> ProcessId {
     let [third] = site.cluster.add_gateways();
     site.cluster.run_for(5 * SECOND);
-    site.cluster.settings.services.remove(0);
-    let backend = connection.acceptor.process;
-    site.cluster.cut_link(backend, site.gateways[0]);
-    let rule = isolate_gateway(&mut site, 0);
+    edit(&mut site.cluster.settings);
+    site.cluster.cut_link(host, site.gateways[0]);
+    let rule = isolate_gateway(site, 0);
     site.cluster.kill(site.gateways[1]);
     site.cluster.kill(third);
     for index in [0, 1] {
@@ -536,8 +538,47 @@ fn address_that_a_peer_has_kept_outlasts_the_plan_of_an_older_peer() {
     site.cluster.run_for(2 * SECOND);
     site.cluster.network.remove_rule(rule);
     site.cluster.run_for(5 * SECOND);
+    third
+}
+
+#[test]
+fn address_that_a_peer_has_kept_outlasts_the_plan_of_an_older_peer() {
+    let (mut site, connection) = create_inbound_site();
+    let third = restart_with_an_older_peer(&mut site, connection.acceptor.process, |settings| {
+        settings.services.remove(0);
+    });
     site.router.route_all(site.cluster.get_address(third));
     assert_request_arrives(&mut site, connection);
+}
+
+#[test]
+fn via_that_a_peer_has_kept_outlasts_the_plan_of_an_older_peer() {
+    for route_count in [0, 255] {
+        let mut site = Site::with_config(|cluster| {
+            let underlay = cluster.create_address(9, 1);
+            (cluster.settings.routes).extend((0..route_count).map(|index| OutsideRoute {
+                prefix: format!("100.64.{index}.0/24").parse().unwrap(),
+                underlay,
+            }));
+        });
+        let ends = [site.cluster.add_client(1), site.cluster.add_server()];
+        open_flow(&mut site, ends, SERVER);
+        let expected_route = site.cluster.settings.routes[0];
+        let other_via = site.cluster.create_address(9, 2);
+        let third = restart_with_an_older_peer(&mut site, ends[0], |settings| {
+            settings.routes[0].underlay = other_via
+        });
+        let settings = site
+            .cluster
+            .get_gateway(third)
+            .unwrap()
+            .controller
+            .get_settings();
+        assert!(
+            settings.routes.contains(&expected_route),
+            "route_count={route_count}"
+        );
+    }
 }
 
 #[test]
