@@ -85,6 +85,52 @@ fn request_does_not_follow_an_unacknowledged_proxy_header() {
     assert!(bytes.ends_with(b"request"), "{bytes:?}");
 }
 
+/// Returns the listener of a busy server behind `serve`, and a client that `serve` has answered.
+fn connect_through_serve(site: &Site) -> (InsideHost, TcpListener, TcpStream) {
+    let command = format!("serve --service web --to 10.9.21.1:{SERVER_PORT}");
+    let backend = site.add_inside_host(1, &command);
+    let (listener, client) = connect_to_busy_server(&site.router, || {
+        site.peer.call(|| TcpStream::connect(SERVICES[0])).unwrap()
+    });
+    (backend, listener, client)
+}
+
+#[test]
+fn serve_sends_one_segment_until_a_busy_server_has_acknowledged_it() {
+    // The FIN is the second segment of the short request.
+    for length in [7, 10_000] {
+        let Some(site) = Site::start(&["nft"]) else {
+            return;
+        };
+        let (_backend, listener, mut client) = connect_through_serve(&site);
+        client.write_all(&vec![7; length]).unwrap();
+        client.shutdown(std::net::Shutdown::Write).unwrap();
+        let mut bytes = Vec::new();
+        accept_late(&listener, &client)
+            .read_to_end(&mut bytes)
+            .unwrap();
+        assert_eq!(bytes, vec![7; length]);
+    }
+}
+
+/// The server never gets a segment that completes its handshake, and resets the proxy's first keepalive.
+#[test]
+fn known_issue_silent_client_of_serve_outlives_a_full_accept_queue() {
+    let Some(site) = Site::start(&["nft"]) else {
+        return;
+    };
+    let (_backend, listener, client) = connect_through_serve(&site);
+    std::thread::sleep(BUSY_DURATION);
+    let _queued = wait_for_value("the queued connection", || listener.accept().ok());
+    let is_accepted = wait_for_value("a connection or a reset", || match listener.accept() {
+        Ok(_) => Some(true),
+        Err(_) => client.take_error().unwrap().map(|_| false),
+    });
+    expect_failure("the client was reset", || {
+        assert!(is_accepted, "the client was reset")
+    });
+}
+
 /// A silent Linux client sends nothing after its final ACK, so the server accepts it once.
 #[test]
 fn known_issue_server_whose_reset_is_lost_accepts_a_silent_client_once() {

@@ -121,6 +121,7 @@ async fn carry_connection(
     relay_connection(
         socket,
         stream.map_err(describe_error("connecting through the cluster"))?,
+        false,
         Vec::new(),
         || {},
     )

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind, IoSlice};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -63,10 +63,12 @@ pub(super) fn prepare_socket(socket: &TcpStream) -> Result<(), ConnectionError> 
 
 /// Sends `header` to `socket`, and then copies in both directions until both have ended. If one side
 /// fails, the other gets the bytes and the FIN that preceded the failure, and then a reset.
-/// Calls `record_response` when the first byte or the FIN is read from `socket`.
+/// Calls `record_response` when the first byte or the FIN is read from `socket`. `is_opener` says that
+/// `socket` was connected, and not accepted.
 pub(super) async fn relay_connection(
     mut socket: TcpStream,
     mut stream: Stream,
+    is_opener: bool,
     header: Vec<u8>,
     record_response: impl Fn(),
 ) -> Result<(), ConnectionError> {
@@ -76,10 +78,13 @@ pub(super) async fn relay_connection(
     if header_result.is_ok() && !header.is_empty() {
         Box::pin(wait_for_acknowledgment(&socket)).await;
     }
+    let is_handshake_unconfirmed = AtomicBool::new(is_opener && header.is_empty());
     drop(header);
     let relay = Relay {
         socket,
         stream,
+        is_handshake_unconfirmed,
+        has_written_first_segment: AtomicBool::new(false),
         copied_length: AtomicUsize::new(0),
         read_length: AtomicU64::new(0),
         shutdown: OnceLock::new(),
@@ -121,6 +126,9 @@ async fn wait_for_acknowledgment(socket: &TcpStream) -> bool {
 struct Relay<F> {
     socket: TcpStream,
     stream: Stream,
+    /// Whether the server may lack the connection of `socket`, because it has dropped the final ACK.
+    is_handshake_unconfirmed: AtomicBool,
+    has_written_first_segment: AtomicBool,
     /// The bytes copied in either direction. It wraps.
     copied_length: AtomicUsize,
     /// The bytes read from `socket`.
@@ -296,23 +304,54 @@ impl<F: Fn()> Relay<F> {
 
     /// Returns at the end of the stream.
     async fn copy_to_socket(&self) -> Result<(), Failure> {
-        self.copy_chunks(|context| {
-            let mut result = Poll::Ready(Ok(0));
-            let write_bytes = |context: &mut Context<'_>, bytes: &[u8]| {
-                result = poll_transfer(
-                    || self.socket.poll_write_ready(context),
-                    || self.socket.try_write(bytes),
-                );
-                if let Poll::Ready(Ok(length)) = result {
-                    length
-                } else {
-                    0
-                }
-            };
-            ready!(self.stream.poll_consume(context, write_bytes)).map_err(Failure::Stream)?;
-            result.map_err(Failure::Socket)
+        if self.is_handshake_unconfirmed.load(Relaxed) {
+            Box::pin(self.confirm_handshake()).await?;
+        }
+        self.copy_chunks(|context| self.poll_write_socket(context, usize::MAX))
+            .await
+    }
+
+    /// Writes one segment, and returns once more data or the FIN is due and may follow it. A server that uses
+    /// SYN cookies resets a second segment while its accept queue is full. The caller watches for socket errors.
+    async fn confirm_handshake(&self) -> Result<(), Failure> {
+        if !self.has_written_first_segment.load(Relaxed) {
+            let max_length = (SockRef::from(&self.socket).tcp_mss()).map_err(Failure::Socket)?;
+            let length =
+                poll_fn(|context| self.poll_write_socket(context, max_length as usize)).await?;
+            self.copied_length.fetch_add(length, Relaxed);
+            self.has_written_first_segment.store(true, Relaxed);
+        }
+        (poll_fn(|context| self.stream.poll_consume(context, |_, _| 0)).await)
+            .map_err(Failure::Stream)?;
+        wait_until_empty(|| match self.read_length.load(Relaxed) {
+            0 => self.get_socket_queue_length(),
+            _ => 0,
         })
-        .await
+        .await;
+        self.is_handshake_unconfirmed.store(false, Relaxed);
+        Ok(())
+    }
+
+    /// Moves up to `max_length` bytes from the stream to the socket. Returns 0 at the end of the stream.
+    fn poll_write_socket(
+        &self,
+        context: &mut Context<'_>,
+        max_length: usize,
+    ) -> Poll<Result<usize, Failure>> {
+        let mut result = Poll::Ready(Ok(0));
+        let write_bytes = |context: &mut Context<'_>, bytes: &[u8]| {
+            result = poll_transfer(
+                || self.socket.poll_write_ready(context),
+                || self.socket.try_write(&bytes[..bytes.len().min(max_length)]),
+            );
+            if let Poll::Ready(Ok(length)) = result {
+                length
+            } else {
+                0
+            }
+        };
+        ready!(self.stream.poll_consume(context, write_bytes)).map_err(Failure::Stream)?;
+        result.map_err(Failure::Socket)
     }
 
     /// Returns at the end of the socket's input.

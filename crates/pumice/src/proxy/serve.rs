@@ -234,7 +234,7 @@ async fn carry_connection(
         overdue.responded_index.fetch_max(index, Relaxed);
     };
     let header = proxy_protocol.map_or(Vec::new(), |source| encode_proxy_header(&stream, source));
-    relay_connection(socket, stream, header, record_response).await
+    relay_connection(socket, stream, true, header, record_response).await
 }
 
 /// Connects to `server` for the deferred `stream`. After a timeout, its opener is not refused.
