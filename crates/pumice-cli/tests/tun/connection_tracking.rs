@@ -12,7 +12,7 @@ use crate::fixture::{
 };
 use crate::host::open_translated_flows;
 use crate::restart::{add_stateful_firewalls, restart_and_keep_idle};
-use crate::streams::{assert_reset, exchange_messages};
+use crate::streams::{assert_reset, defer_accept, exchange_messages};
 
 /// Enough flows that some have sequence numbers on each side of any arbitrary one.
 fn open_flows(network: &Network) -> [(TcpStream, TcpStream); 32] {
@@ -140,6 +140,34 @@ fn known_issue_idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs() 
         });
     });
     expect_failure(MESSAGE, || assert!(is_alive, "{MESSAGE}"));
+}
+
+#[test]
+fn short_request_to_a_server_that_defers_accept_keeps_its_nat_entry() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (_container, [_client_agent, mut agent], _pairs) = open_translated_flows(&network);
+    let host = &network.backend;
+    host.set_sysctl("net/netfilter/nf_conntrack_tcp_timeout_unacknowledged", "8");
+    let listener = wait_for_value("the port is free", || {
+        host.call(|| TcpListener::bind("0.0.0.0:9000")).ok()
+    });
+    defer_accept(&listener);
+    let pairs = [1, 3, 4, 7].map(|length| {
+        let mut client = network.connect(SERVICE_IPV4).unwrap();
+        client.write_all(&vec![1; length]).unwrap();
+        let mut server = accept_stream(&listener);
+        server.read_exact(&mut vec![0; length]).unwrap();
+        (client, server)
+    });
+    std::thread::sleep(Duration::from_secs(4));
+    // A drain checks every socket at once, and a running agent once a minute.
+    agent.process.send_signal(Signal::TERM);
+    std::thread::sleep(Duration::from_millis(4500));
+    for (client, server) in &pairs {
+        exchange_messages(server, client);
+    }
 }
 
 #[test]

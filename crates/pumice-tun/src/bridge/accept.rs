@@ -31,8 +31,9 @@ const SYN_ANSWER_TIMEOUT: Duration = Duration::from_millis(50);
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 4;
 /// The sequence number of the ACK that ends `TCP_DEFER_ACCEPT` is this far ahead. A difference of up
-/// to 3 could validate a SYN cookie, and shift the stream.
-const DEFERRAL_SEQUENCE_OFFSET: u32 = 8;
+/// to 3 could validate a SYN cookie, and shift the stream. Connection tracking takes the difference for
+/// unacknowledged data until the peer has sent as much.
+const DEFERRAL_SEQUENCE_OFFSET: u32 = 4;
 /// An IPv4 SYN cookie rounds an MSS below this down to 536. The MTU of the device's routes keeps
 /// the kernel's segments within the path.
 const COOKIE_SEGMENT_SIZE: u16 = 1300;
@@ -98,6 +99,16 @@ impl HeldSegments {
 
 fn get_memory_size(segment: &Segment) -> usize {
     size_of::<Segment>() + segment.1.len()
+}
+
+/// Refreshes the tracking entry of an accepted `connection` that has received less than
+/// [`DEFERRAL_SEQUENCE_OFFSET`], since it may have the 300 s timeout of unacknowledged data.
+pub(super) fn refresh_deferred_entry(connection: &Connection, output: &mut Coalescer) {
+    let (send_next, receive_next) = connection.get_sequences();
+    let received_length = receive_next - connection.handshake.syn.get_end();
+    if !connection.handshake.is_opener && (1..DEFERRAL_SEQUENCE_OFFSET).contains(&received_length) {
+        connection.write_to_kernel(&build_old_ack(send_next, receive_next), &[], output);
+    }
 }
 
 impl Bridge {

@@ -8,6 +8,7 @@ use pumice_io::tun::SocketState;
 use pumice_wire::{Backup, Instant, Tuple};
 
 use super::Bridge;
+use super::accept::refresh_deferred_entry;
 use super::orphans::end_unlisted_backoff;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
@@ -187,6 +188,8 @@ impl Bridge {
             }
             _ => Instant::MAX,
         };
+        // Without an entry the host would answer with an RST, and each RST makes a check due.
+        let may_refresh_entry = state == SocketState::Open && connection.pending_reset.is_none();
         let is_untracked = state == SocketState::Absent && connection.may_have_untracked_socket();
         let state = match is_untracked {
             true => SocketState::Open,
@@ -278,6 +281,9 @@ impl Bridge {
             // The agent's own timeout ends a handshake.
             _ => return,
         };
+        if stage == Stage::Established && may_refresh_entry {
+            refresh_deferred_entry(connection, output);
+        }
         let was_untracked = std::mem::replace(&mut connection.is_untracked, is_untracked);
         let is_slot_stale =
             connection.is_slot_stale || was_untracked != is_untracked && connection.slot.is_some();
