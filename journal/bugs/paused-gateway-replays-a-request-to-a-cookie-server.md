@@ -14,11 +14,19 @@ The tester's script then showed no repeat after pauses of 0.15, 1.5 and 1.85 s.
 
 **Cost.** Only flows that resent their first bytes pay. The server learns of their abort up to 2.5 s later, and repeats its FIN meanwhile. A proxy keeps their public port, and delays its exit, until then.
 
-**Not taken.** An age limit at the gateway would have to be below the host's 50 ms. A standing queue of that length would then drop every first segment, and the gateway cannot see a delay before its socket.
-
 **Tests.** `short_pause_of_a_gateway_replays_no_request`, `short_pause_of_a_gateway_replays_no_request_of_a_client_that_aborts`, and the simulator's module `plain_replays`.
+
+**Attempt for a server that aborts.** After its RST, no segment of the host can keep its state, and it read 20 of 20 requests twice. So a worker took a turn every 10 ms, and dropped the outbound flows' segments of a turn
+that had lasted 40 ms, which is below the host's first resend. No request was then repeated after pauses of 0.15 and 1.5 s. But gateways that were stopped for a part of every 100 ms, as under a CPU quota, lost ordinary data:
+
+| the gateways run for | upload without the rule | with it |
+|---|---|---|
+| 50 ms (two runs) | 33.7 and 34.1 MB/s | 21.0 and 24.9 MB/s |
+| 10 ms (one run) | 6.6 MB/s | 1.6 MB/s |
+
+A rule for first segments only was not coded. It needs a mark from the host or state at the gateway, and neither rule sees a delay before the gateway's socket.
 
 ## Status
 
-Fixed unless the server aborts the connection, or the host's process ends within those 2.5 s. After the server's RST no segment of the host can keep or restore its state before the copy arrives, and no fix at the gateway was coded.
+Fixed unless the server aborts the connection, or the host's process is killed within those 2.5 s. A discard after a pause of 40 ms was coded for the first case, and not kept: it cost throttled gateways a quarter to three quarters of an upload's rate.
 `known_issue_short_pause_of_a_gateway_replays_no_request_that_the_server_aborts` shows that case.
