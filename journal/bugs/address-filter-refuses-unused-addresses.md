@@ -13,3 +13,8 @@ A false positive also kept a removed or renamed address at a start, undid an acc
 **What remains.** Beside many hundreds of used addresses of one backend, false positives return. With 16 services and 32 thresholds there is room for only about ten words. `access = "inside"` closes such an address to outside clients.
 
 **Tests.** `unused_address_can_be_removed_beside_many_used_ones`, `heartbeat_with_full_lists_fits_the_smallest_path_mtu` and `known_issue_unused_address_can_be_removed_beside_a_thousand_used_ones`.
+
+## Status
+
+Open after a failed attempt. It salted the filter with one of eight values in turn, and a gateway combined the filters that had the same hash of the address set. Beside 1,000 constant addresses, the simulator then refused 0 of 200 single removals instead of 2.
+But when one further address got a flow each second, no filters could be combined, and each new salt brought new false positives. Gateways then undid 48 of the 200 accepted removals within 30 s, against 0 of 197 without the salt, which is worse than a refusal.

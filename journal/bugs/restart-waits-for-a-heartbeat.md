@@ -17,3 +17,8 @@ Two changes would separate the executions, and neither was tried:
 P4 assumes that the survivor hears the holder's heartbeats. A rolling restart avoids the wait, since a new gateway catches up from its peers.
 
 **Test.** `known_issue_request_after_a_restart_of_all_gateways_does_not_wait_for_a_long_heartbeat_period`, with that period and one backend: up to 6.0 s.
+
+## Status
+
+Open; no fix was coded. The two executions above rule one out, unless the period shrinks, a gateway keeps addresses on disk, or the sealed record changes. In the simulator a period of 1.5 s lowers the longest of six waits from 6.0 to 1.5 s.
+With 12,000 endpoints that is 8,000 heartbeats a second at every gateway at all times, four times the limit that protects its controller, for a wait in which no flow breaks. That load was not measured.
