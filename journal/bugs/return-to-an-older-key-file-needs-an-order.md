@@ -1,0 +1,9 @@
+# The runbook's return to an older key file left the gateway starting
+
+**Found by** an independent model tester, on real processes. The runbook said to restart the inside endpoints too, but not when. With the gateway started first, it was still `starting` 150 s after the endpoint's restart.
+
+**Cause.** A restarted endpoint remembers no keys and so has no vote, and a conflict outlasts its witnesses. That is deliberate: otherwise a backend's routine restart would let the last gateway seal with a retired key.
+
+**Fix.** The runbook gives the order: stop the gateways, restart the inside endpoints, start the gateways. The tester's case passes in that order.
+
+Test: `cluster_returns_to_an_older_key_file_once_most_endpoints_have_restarted` covers the endpoints' veto and its end. No test reads the runbook.
