@@ -15,7 +15,7 @@ It announces key 0 to endpoints. Otherwise they would echo its own key to it as 
 **Failed attempt.** At first any reload of changed keys ended that state, so that a gateway whose peers are gone for good can rotate. In seed 32242289 a wrong gateway thereby vouched for itself beside a right peer that was still starting,
 and resealed every flow under its key. A reload now counts only if the gateway hears no peer, [and has finished its catch-up](early-reload-confirms-a-wrong-key.md).
 
-**Limits.** A gateway without `peers` is a cluster of one, and believes its file. So do two gateways with the same old file that start before any other. Their flows are [resealed](retired-key-flows-are-not-resealed.md) once they learn that the key is retired.
+**Limits.** A gateway without `peers` is a cluster of one, and believes its file. So do two gateways with the same old file that start before any other, [unless the endpoints know better](stale-gateways-outvote-a-retirement.md). Their flows are [resealed](retired-key-flows-are-not-resealed.md) once they learn that the key is retired.
 
 The simulator gave a gateway a wrong file only while a ready peer could answer. That now applies only to another cluster's file: without it, an outside server in seed 311012419 joined that cluster, whose gateway was its first ready seed.
 

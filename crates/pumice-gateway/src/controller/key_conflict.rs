@@ -2,10 +2,11 @@
 //!
 //! The witnesses are the confirmed peers or, without any, the endpoints in lease. Every flow has an
 //! inside end, so a gateway whose peers are all down still meets a witness before it seals.
+//! Gateways that have missed a rotation together confirm each other, so endpoints can overrule peers on that.
 
 use std::time::Duration;
 
-use pumice_wire::{Instant, KeyFingerprint, KeyId, KeySummary};
+use pumice_wire::{Instant, KeyFingerprint, KeyId, KeySummary, KeyUsage};
 
 /// For this long after its start or a conflict with peers, a gateway that hears no confirmed peer
 /// believes the last one that it heard, or else the endpoints. It is finite because they may have had
@@ -61,6 +62,23 @@ impl KeySet {
             None => (other.key_id > self.summary.oldest_key_id)
                 .then_some(KeyConflict::Missing(other.key_id)),
         }
+    }
+
+    /// The conflict of these keys with an endpoint's `summary`, if that is from a later phase of a rotation.
+    /// A key is retired only once it has no backups, so any in `key_usages` refute its retirement.
+    pub fn find_missed_rotation(
+        &self,
+        summary: KeySummary,
+        key_usages: &[KeyUsage],
+    ) -> Option<KeyConflict> {
+        self.compare_with_summary(summary)
+            .filter(|conflict| match *conflict {
+                KeyConflict::Retired(key_id) => {
+                    key_usages.iter().all(|usage| usage.key_id != key_id)
+                }
+                KeyConflict::Missing(_) => true,
+                KeyConflict::Different(_) | KeyConflict::Unshared(_) => false,
+            })
     }
 
     /// The conflict of these keys, whose file activates `active_key`, with a cluster that has those
@@ -189,6 +207,19 @@ impl KeyArbiter {
         self.last_witness = (witnesses.into_iter())
             .find(|peer| self.compare_peer(peer).is_some() == self.conflict.is_some())
             .cloned();
+    }
+
+    /// Lets most endpoints in lease overrule a verdict of [`Self::update`] that found no conflict. `votes` has
+    /// each one's [`KeySet::find_missed_rotation`]. A missing key counts only during the probation.
+    pub fn apply_endpoint_veto(
+        &mut self,
+        now: Instant,
+        votes: impl Iterator<Item = Option<KeyConflict>>,
+    ) {
+        let is_counted =
+            |conflict: &_| now < self.probation_end || matches!(conflict, KeyConflict::Retired(_));
+        let veto = find_majority_conflict(votes.map(|vote| vote.filter(is_counted)), false);
+        self.conflict = self.conflict.or(veto);
     }
 
     fn compare_peer(&self, peer: &PeerKeys) -> Option<KeyConflict> {

@@ -440,6 +440,23 @@ impl Controller {
         reports.is_unverified = reports.is_unverified
             && (peers.iter()).all(|peer| !peer.keys.fingerprints.contains(&sealing_key))
             && { endpoints }.all(|summary| summary.sealing_key != sealing_key);
+        // Only what an endpoint has reported since the start of its lease counts against peers. Later
+        // it may have learned the keys of a single ready gateway with a wrong file.
+        let votes = Vec::from_iter(
+            (self.registry.entries.values_mut())
+                .filter(|entry| entry.endpoint.is_leased(now))
+                .map(|entry| {
+                    let conflict = entry.report.cluster_keys.and_then(|summary| {
+                        (reports.arbiter.keys)
+                            .find_missed_rotation(summary, &entry.report.key_usages)
+                    });
+                    if conflict.is_none() {
+                        entry.keys_accepted_at = Some(now);
+                    }
+                    conflict.filter(|_| entry.keys_accepted_at < Some(entry.leased_since))
+                }),
+        );
+        reports.arbiter.apply_endpoint_veto(now, votes.into_iter());
         let agreement = match reports.arbiter.conflict {
             Some(conflict) => {
                 let keys = &self.policy.settings.keys;

@@ -100,6 +100,8 @@ pub(super) struct Entry {
     pub counter_claim_times: Option<RangeInclusive<Instant>>,
     /// Since then it has had a lease at this address without a gap.
     pub leased_since: Instant,
+    /// The latest key check at which its report did not show that this gateway has missed a rotation.
+    pub keys_accepted_at: Option<Instant>,
     /// 1 above the counter of a copy that has appeared since then, or 0.
     pub copy_counter_limit: u64,
     /// The incarnation that this one has displaced, and its start bounds. It may still run.
@@ -236,6 +238,7 @@ impl Registry {
             contest_deadline: Instant::ZERO,
             counter_claim_times: None,
             leased_since: Instant::MAX,
+            keys_accepted_at: (self.entries.get(&endpoint_id)).and_then(|old| old.keys_accepted_at),
             copy_counter_limit: 0,
             offers: Vec::new(),
             has_offer_history: false,

@@ -669,3 +669,200 @@ fn check_idle_flow_after_key_conflict(standby_secret: Option<StandbySecret>, clu
         "the flow was lost with its key"
     );
 }
+
+/// Moves `gateway` from key 1 to key 2 in the first `phase_count` phases of a rotation.
+fn rotate_keys(cluster: &mut TestCluster, gateway: ProcessId, phase_count: usize) {
+    let phases = [(&[10, 20][..], 1), (&[10, 20], 2), (&[20], 2)];
+    for (keys, sealing_key_id) in phases.into_iter().take(phase_count) {
+        cluster.run_for(10 * SECOND);
+        set_keys(cluster, keys, sealing_key_id);
+        assert_eq!(check_keys_in_use(cluster, gateway), Ok(()));
+        reload_gateway(cluster, gateway);
+    }
+    cluster.run_for(10 * SECOND);
+}
+
+/// Restarts `gateways` with only key 1. They confirm each other before `endpoint` reaches them.
+fn restart_with_old_key(
+    cluster: &mut TestCluster,
+    gateways: [ProcessId; 2],
+    endpoint: ProcessId,
+) -> [ProcessId; 2] {
+    let current_keys = cluster.settings.keys.clone();
+    set_keys(cluster, &[10], 1);
+    let cuts = gateways.map(|id| cluster.cut_link(endpoint, id));
+    let gateways = gateways.map(|id| cluster.restart_gateway(id));
+    cluster.run_for(10 * SECOND);
+    for cut in cuts {
+        cluster.network.remove_rule(cut);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.settings.keys = current_keys;
+    gateways
+}
+
+/// Opens flows through `stale`, kills those gateways, and checks that `current` continues the flows.
+fn check_flows_outlive_gateways(
+    cluster: &mut TestCluster,
+    router: &Router,
+    stale: [ProcessId; 2],
+    current: ProcessId,
+) {
+    let device = cluster.add_device();
+    router.route_all(cluster.get_address(stale[0]));
+    let flows = open_flows(cluster, device, SERVICE, FLOW_COUNT);
+    cluster.run_for(10 * SECOND);
+    stale.into_iter().for_each(|id| drop(cluster.kill(id)));
+    router.route_all(cluster.get_address(current));
+    exchange_all(cluster, &flows);
+}
+
+#[test]
+fn two_gateways_that_missed_a_rotation_do_not_outvote_the_endpoints() {
+    for is_partition in [false, true] {
+        let mut cluster = TestCluster::new();
+        cluster.gateway_config.expects_peers = true;
+        set_keys(&mut cluster, &[10], 1);
+        let [first, second, mut current] = cluster.add_gateways();
+        let router = Router::install(&mut cluster, current);
+        let flow = open_inbound_flow(&mut cluster);
+        let (backend, mut stale) = (flow.acceptor.process, [first, second]);
+        cluster.run_for(EVERY_TIMEOUT);
+        if is_partition {
+            let cuts = Vec::from_iter(
+                (stale.into_iter())
+                    .flat_map(|id| [(id, current), (current, id), (id, backend), (backend, id)])
+                    .map(|(sender, receiver)| cluster.cut_link(sender, receiver)),
+            );
+            rotate_keys(&mut cluster, current, 3);
+            for cut in cuts {
+                cluster.network.remove_rule(cut);
+            }
+        } else {
+            stale.into_iter().for_each(|id| drop(cluster.kill(id)));
+            cluster.update_membership();
+            rotate_keys(&mut cluster, current, 3);
+            cluster.kill(current);
+            stale = restart_with_old_key(&mut cluster, stale, backend);
+            current = cluster.restart_gateway(current);
+        }
+        cluster.run_for(EVERY_TIMEOUT);
+        let conflict = Some(UnreadyCause::KeyConflict(KeyConflict::Retired(KeyId(1))));
+        let causes = [stale[0], stale[1], current].map(|id| get_cause(&cluster, id));
+        assert_eq!(causes, [conflict, conflict, None]);
+        assert_eq!(check_keys_in_use(&cluster, stale[0]), Ok(()));
+        check_flows_outlive_gateways(&mut cluster, &router, stale, current);
+        exchange_all(&mut cluster, &[flow]);
+    }
+}
+
+#[test]
+fn two_gateways_with_an_old_key_file_are_unready_without_a_current_peer() {
+    for (phase_count, expected) in [
+        (2, KeyConflict::Missing(KeyId(2))),
+        (3, KeyConflict::Retired(KeyId(1))),
+    ] {
+        let mut cluster = TestCluster::new();
+        cluster.gateway_config.expects_peers = true;
+        set_keys(&mut cluster, &[10], 1);
+        let [first, second, current] = cluster.add_gateways();
+        let flow = open_inbound_flow(&mut cluster);
+        cluster.kill(first);
+        cluster.kill(second);
+        cluster.update_membership();
+        rotate_keys(&mut cluster, current, phase_count);
+        cluster.kill(current);
+        let stale = restart_with_old_key(&mut cluster, [first, second], flow.acceptor.process);
+        let causes = stale.map(|id| get_cause(&cluster, id));
+        assert_eq!(causes, [Some(UnreadyCause::KeyConflict(expected)); 2]);
+
+        stale
+            .into_iter()
+            .for_each(|id| reload_gateway(&mut cluster, id));
+        cluster.run_for(3 * SECOND);
+        assert_eq!(stale.map(|id| get_cause(&cluster, id)), [None; 2]);
+        exchange_all(&mut cluster, &[flow]);
+    }
+}
+
+/// The newcomer has no `peers`, so it becomes a witness and announces its key to the endpoint.
+#[test]
+fn gateway_with_an_unrelated_newer_key_does_not_withdraw_the_cluster() {
+    for has_flow in [false, true] {
+        let mut cluster = TestCluster::new();
+        set_keys(&mut cluster, &[10], 1);
+        let gateways = cluster.add_gateways::<2>();
+        let backend = match has_flow {
+            true => open_inbound_flow(&mut cluster).acceptor.process,
+            false => cluster.add_backend(1),
+        };
+        cluster.run_for(10 * SECOND);
+        set_keys(&mut cluster, &[30], 3);
+        cluster.has_membership = false;
+        cluster.add_gateways::<1>();
+        cluster.has_membership = true;
+        cluster.update_membership();
+        for _ in 0..10 {
+            if has_flow {
+                // The backend's lease lapses, and it then remembers only the newcomer's key.
+                let cuts = gateways.map(|id| cluster.cut_link(backend, id));
+                cluster.run_for(10 * SECOND);
+                for cut in cuts {
+                    cluster.network.remove_rule(cut);
+                }
+            }
+            cluster.run_for(20 * SECOND);
+            assert_eq!(gateways.map(|id| get_cause(&cluster, id)), [None; 2]);
+        }
+    }
+}
+
+#[test]
+fn cluster_returns_to_an_older_key_file_once_most_endpoints_have_restarted() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[20], 2);
+    let gateways = cluster.add_gateways::<2>();
+    let [restarted, remaining] = [1, 2].map(|id| cluster.add_backend(id));
+    cluster.run_for(10 * SECOND);
+    gateways.into_iter().for_each(|id| drop(cluster.kill(id)));
+    cluster.kill(restarted);
+    let gateways = restart_with_old_key(&mut cluster, gateways, remaining);
+    assert!(gateways.iter().all(|&id| get_cause(&cluster, id).is_some()));
+    cluster.add_backend(1);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(gateways.map(|id| get_cause(&cluster, id)), [None; 2]);
+}
+
+#[test]
+fn flows_outlive_a_majority_of_gateways_that_missed_an_activation() {
+    check_flow_of_stale_majority(&[10, 20]);
+}
+
+#[test]
+#[should_panic(expected = "the flow was lost with its key")]
+fn known_issue_flows_outlive_a_majority_of_gateways_and_endpoints_with_a_retired_key() {
+    check_flow_of_stale_majority(&[20]);
+}
+
+/// Opens a flow through two gateways with key 1, and kills them after a third has joined with
+/// `current_keys`. The backend starts with the two, so it has never known key 2.
+fn check_flow_of_stale_majority(current_keys: &[u8]) {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_config.expects_peers = true;
+    set_keys(&mut cluster, &[10], 1);
+    let stale = cluster.add_gateways::<2>();
+    let flow = open_inbound_flow(&mut cluster);
+    set_keys(&mut cluster, current_keys, 2);
+    cluster.add_gateways::<1>();
+    cluster.run_for(EVERY_TIMEOUT);
+    stale.into_iter().for_each(|id| drop(cluster.kill(id)));
+    // The device may know no other gateway.
+    cluster.restart_gateway(stale[0]);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(20 * SECOND);
+    let received = &cluster.get_flow(flow.acceptor).received;
+    assert!(
+        received.ends_with(b"request"),
+        "the flow was lost with its key"
+    );
+}
