@@ -216,6 +216,15 @@ pub fn generate_bytes(seed: &str) -> blake3::OutputReader {
 
 /// The cluster as the first gateway sees it.
 pub fn fetch_cluster(fixture: &Fixture) -> ClusterStatus {
-    let admin = fixture.cluster.gateways()[0].config.admin.clone().unwrap();
+    fetch_cluster_at(fixture, 0)
+}
+
+/// The cluster as the gateway at `index` sees it.
+pub fn fetch_cluster_at(fixture: &Fixture, index: usize) -> ClusterStatus {
+    let admin = fixture.cluster.gateways()[index]
+        .config
+        .admin
+        .clone()
+        .unwrap();
     (AdminClient::new(admin, pumice_testbed::TIMEOUT).fetch_json("/cluster")).unwrap()
 }

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::Shutdown;
 
 use pumice_io::Signal;
-use pumice_testbed::wait_for_value;
+use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::fixture::*;
 
@@ -152,6 +152,15 @@ fn unhealthy_backend_keeps_old_connections_and_gets_no_new_ones() {
         .into_iter()
         .for_each(&mut answer_check);
     serve.wait_for_line("GET /health returned status 503");
+    // That line precedes the heartbeats that tell the gateways.
+    for index in 0..2 {
+        wait_until("the gateway knows that the backend is unhealthy", || {
+            let endpoints = fetch_cluster_at(&fixture, index).endpoints;
+            endpoints
+                .iter()
+                .any(|endpoint| !endpoint.unhealthy_services.is_empty())
+        });
+    }
     assert_refused(proxy);
     assert_connected(&client, &accepted);
     [(204, 2), (204, 3)].into_iter().for_each(&mut answer_check);
