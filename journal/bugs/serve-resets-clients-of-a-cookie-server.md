@@ -8,11 +8,11 @@ Only [a PROXY header](proxy-header-resets-a-cookie-servers-connection.md) was gu
 **Fix.** `serve` writes at most one segment, and sends more data or the FIN only once the server has acknowledged it or has sent something. The tester's 100 clients were then all served, in three runs.
 A limit of 536 bytes was rejected, since it would split the requests of servers that read only once.
 
+A socket cannot repeat its final ACK, so a silent client's lost handshake shows only when the server resets the first keepalive. If neither end has sent anything, `serve` then connects again. With a server that sends first, all 100 clients were served within 40 s, in three runs.
+
+**Failed attempt.** Connecting again at once repeated the burst, and 8 to 12 clients still waited after 75 s. The attempts are now spread over 2 s.
+
 **Cost.** Two more system calls for each connection. A first request of several writes waits for the server's first ACK, with the cost that a PROXY header has. Neither was measured.
+A server that forgets a silent connection in its first 30 s, and whose own reset is lost, gets a second one.
 
-**Tests.** `serve_sends_one_segment_until_a_busy_server_has_acknowledged_it`, and for what remains, `known_issue_silent_client_of_serve_outlives_a_full_accept_queue`.
-
-## Status
-
-Fixed for a client that sends within 30 s, and with `--proxy-protocol` for every client. A silent client is still reset at the proxy's first keepalive, since a socket cannot repeat its final ACK.
-No fix was tried for that. Connecting again after a reset that answers a keepalive, if neither end has sent a byte, is left to try.
+**Tests.** `serve_sends_one_segment_until_a_busy_server_has_acknowledged_it` and `silent_client_of_serve_outlives_a_full_accept_queue`.

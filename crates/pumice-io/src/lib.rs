@@ -61,8 +61,8 @@ pub use process::{
 pub use readiness::ReadReadiness;
 pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
 pub use receive_queue::{
-    get_receive_queue_length, get_response_duration, has_completed_connect, has_peer_closed,
-    has_received_fin,
+    get_receive_queue_length, get_response_duration, has_completed_connect, has_failed_at_probe,
+    has_peer_closed, has_received_fin,
 };
 pub use send::{SendBatch, SendReport, Transmit};
 pub use send_deadline::{SendDeadline, write_before_deadline};

@@ -7,6 +7,9 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::socket::check_result;
 
+/// The `tcpi_state` of a socket that has failed or ended.
+const TCP_CLOSE: u8 = 7;
+
 /// The received bytes of the TCP `socket` that are unread. A FIN does not count.
 pub fn get_receive_queue_length(socket: impl AsFd) -> io::Result<u64> {
     Ok(rustix::io::ioctl_fionread(socket)?)
@@ -42,6 +45,13 @@ pub fn get_response_duration(socket: impl AsFd) -> io::Result<std::time::Duratio
     let info = read_tcp_info(socket)?;
     let millis = (info.tcpi_last_data_sent).saturating_sub(info.tcpi_last_ack_recv);
     Ok(std::time::Duration::from_millis(millis.into()))
+}
+
+/// Whether the TCP `socket` has failed while a keepalive or window probe was unanswered. This call leaves
+/// its error pending.
+pub fn has_failed_at_probe(socket: impl AsFd) -> io::Result<bool> {
+    let info = read_tcp_info(socket)?;
+    Ok(info.tcpi_state == TCP_CLOSE && info.tcpi_probes > 0)
 }
 
 fn read_tcp_info(socket: impl AsFd) -> io::Result<libc::tcp_info> {

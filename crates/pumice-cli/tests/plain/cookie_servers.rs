@@ -115,20 +115,16 @@ fn serve_sends_one_segment_until_a_busy_server_has_acknowledged_it() {
 
 /// The server never gets a segment that completes its handshake, and resets the proxy's first keepalive.
 #[test]
-fn known_issue_silent_client_of_serve_outlives_a_full_accept_queue() {
+fn silent_client_of_serve_outlives_a_full_accept_queue() {
     let Some(site) = Site::start(&["nft"]) else {
         return;
     };
-    let (_backend, listener, client) = connect_through_serve(&site);
-    std::thread::sleep(BUSY_DURATION);
-    let _queued = wait_for_value("the queued connection", || listener.accept().ok());
-    let is_accepted = wait_for_value("a connection or a reset", || match listener.accept() {
-        Ok(_) => Some(true),
-        Err(_) => client.take_error().unwrap().map(|_| false),
-    });
-    expect_failure("the client was reset", || {
-        assert!(is_accepted, "the client was reset")
-    });
+    let (_backend, listener, mut client) = connect_through_serve(&site);
+    let mut server = accept_late(&listener, &client);
+    server.write_all(b"hello").unwrap();
+    let mut greeting = [0; 5];
+    client.read_exact(&mut greeting).unwrap();
+    assert_eq!(&greeting, b"hello");
 }
 
 /// A silent Linux client sends nothing after its final ACK, so the server accepts it once.

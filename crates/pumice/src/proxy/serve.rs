@@ -1,6 +1,7 @@
 //! The accepting half of the proxy pair.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -8,15 +9,17 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pumice_io::{get_receive_queue_length, get_response_duration, has_peer_closed};
-use tokio::io::AsyncWriteExt;
+use pumice_io::{
+    get_receive_queue_length, get_response_duration, has_failed_at_probe, has_peer_closed,
+};
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::connections::{ConnectionError, Connections, describe_error};
 use super::protocol_header::{ProxySource, encode_local_header, encode_proxy_header};
-use super::relay::{ORPHAN_STALL_TIMEOUT, prepare_socket, relay_connection};
+use super::relay::{LOCAL_SIDE, ORPHAN_STALL_TIMEOUT, prepare_socket, relay_connection};
 use crate::offer::Offer;
 use crate::{Endpoint, HostAddress, Listener, Stream};
 
@@ -26,6 +29,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const BUSY_TIMEOUT: Duration = Duration::from_millis(250);
 /// The pause between two attempts to connect an established stream to the server.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
+/// The lost handshakes of one burst are repeated this far apart, or they would overflow the accept queue again.
+const RECONNECT_SPACING: Duration = Duration::from_millis(10);
+/// With [`RECONNECT_SPACING`], it bounds that delay to 2 s.
+const RECONNECT_SLOT_COUNT: u64 = 200;
 /// A handshake is overdue if its final ACK takes longer.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Overdue handshakes release their connections to a server that takes longer to respond on a later one.
@@ -228,13 +235,47 @@ async fn carry_connection(
         };
         connection = current_connection;
     }
+    overdue
+        .established_index
+        .fetch_max(connection.index, Relaxed);
+    while proxy_protocol.is_none() && wait_for_lost_handshake(&stream, &connection.socket).await? {
+        tokio::time::sleep(RECONNECT_SPACING * (connection.index % RECONNECT_SLOT_COUNT) as u32)
+            .await;
+        connection = Box::pin(reconnect_server(&stream, &server, &overdue)).await?;
+        overdue
+            .established_index
+            .fetch_max(connection.index, Relaxed);
+    }
     let ServerConnection { socket, index } = connection;
-    overdue.established_index.fetch_max(index, Relaxed);
     let record_response = move || {
         overdue.responded_index.fetch_max(index, Relaxed);
     };
     let header = proxy_protocol.map_or(Vec::new(), |source| encode_proxy_header(&stream, source));
     relay_connection(socket, stream, true, header, record_response).await
+}
+
+/// Waits until either end has sent something, and returns whether that is a reset of the first keepalive of
+/// `socket`. A server that uses SYN cookies keeps no state if its accept queue is full at the final ACK.
+async fn wait_for_lost_handshake(
+    stream: &Stream,
+    socket: &TcpStream,
+) -> Result<bool, ConnectionError> {
+    tokio::select! {
+        biased;
+        _ = poll_fn(|context| stream.poll_consume(context, |_, _| 0)) => return Ok(false),
+        _ = socket.ready(Interest::READABLE | Interest::ERROR) => {}
+    }
+    let is_unconfirmed = has_failed_at_probe(socket).unwrap_or(false)
+        && get_receive_queue_length(socket).is_ok_and(|length| length == 0)
+        && get_response_duration(socket).is_ok_and(|duration| duration < HANDSHAKE_TIMEOUT);
+    if !is_unconfirmed {
+        return Ok(false);
+    }
+    match socket.take_error().unwrap_or_else(Some) {
+        Some(error) if error.kind() == io::ErrorKind::ConnectionReset => Ok(true),
+        Some(error) => Err(describe_error(LOCAL_SIDE)(error)),
+        None => Ok(false),
+    }
 }
 
 /// Connects to `server` for the deferred `stream`. After a timeout, its opener is not refused.
