@@ -10,7 +10,7 @@
 | A digest of the routes | It could only refuse every routed flow after any change. |
 | Keep the `via` for the whole matching prefix | Its other addresses may have had the new `via` before. |
 
-The first version let a ready gateway replace the backup during the fetch. A peer that heard the endpoint later then saw its own digest, and fetched nothing.
+The first version let a ready gateway give the backup its own digest during the fetch. A peer that heard the endpoint later then saw its own digest, and fetched nothing.
 
 **Cost.** Two frame types, used only in such a start. The endpoint visits all its flows at most once in 2 s. The routes apply up to a quarter of a heartbeat period after their page.
 Records do not show that a route has replaced an egress rule on the pool's addresses, or the reverse, so with a long table that change is still not checked.

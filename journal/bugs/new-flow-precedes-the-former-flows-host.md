@@ -3,11 +3,12 @@
 **Found by** reading. All gateways restarted with another `via`, and served it until a host with flows returned its [plan backup](restart-applies-a-refused-change.md). Another host's flow could meanwhile get a live tuple at the new server.
 
 **Fix.** Hosts without flows have a backup too, and it is now requested. If it has another `via`, the gateway opens no flow to those addresses until its start check ends. Openers repeat their SYN, as for any unreachable acceptor.
-Keeping the former `via` meanwhile would open flows there that the later change would collide with. The gateway also leaves the backups unchanged, for peers that start later.
+Keeping the former `via` meanwhile would open flows there that the later change would collide with. The gateway's backups carry the former routes meanwhile, for peers that start later.
+The first version replaced no backup for those 30 s. A tester's fuzzer of plan changes then stalled a flow of an egress rule that one restart had added and the next had removed.
 
 **Cost.** A restart of all gateways with another `via` delays the new flows of that route by 30 s. A reload and a rolling restart refuse that change altogether. Each endpoint sends one more datagram after a restart with another plan.
 
-**Tests.** `new_flow_gets_no_tuple_of_an_unregistered_host_after_a_restart_with_another_via`, `changed_via_takes_new_flows_after_the_start_check_and_other_routes_at_once` and
+**Tests.** `new_flow_gets_no_tuple_of_an_unregistered_host_after_a_restart_with_another_via`, `changed_via_takes_new_flows_after_the_start_check_and_other_routes_at_once`, `plan_backup_follows_other_changes_while_a_via_is_disputed` and
 `known_issue_new_flow_gets_no_tuple_of_a_host_that_is_silent_throughout_the_start_check`.
 
 ## Status

@@ -14,8 +14,14 @@ use super::Controller;
 use crate::prefix_map::PrefixMap;
 use crate::{DropReason, Locator, OutsideRoute, Session, Settings, SettingsError};
 
-/// Former route tables. An address that has another `via` in one of them takes no new flow.
-pub(crate) type DisputedRoutes = Vec<Arc<PrefixMap<SocketAddr>>>;
+/// Former routes. An address that has another `via` in them takes no new flow.
+pub(crate) struct DisputedPlan {
+    /// Their encoding with the pool, which plan backups carry meanwhile.
+    pub route_plan: Vec<u8>,
+    pub vias: PrefixMap<SocketAddr>,
+}
+
+pub(crate) type DisputedRoutes = Vec<Arc<DisputedPlan>>;
 
 #[derive(Default)]
 pub(super) struct FormerRoutes {

@@ -17,6 +17,7 @@ use super::address_changes::{
     check_route_change, has_unoffered_flows, list_first_public_addresses, revert_address_changes,
     revert_route_changes,
 };
+use super::former_routes::DisputedPlan;
 use crate::address_plan::{UsedAddresses, decode_plan, encode_plan};
 use crate::{DropReason, Settings, SettingsError};
 
@@ -119,11 +120,15 @@ impl Controller {
         }
         if is_different
             && is_accepted
-            // A gateway that starts later needs the former backup too.
-            && (is_empty || !(self.former_routes.is_undecided(heartbeat.claims.endpoint_id) || self.captured_hosts.has_unapplied_refusals))
             && self.state == GatewayState::Ready
             && (is_empty || heartbeat.sequence.is_multiple_of(REPLACEMENT_INTERVAL))
         {
+            // A gateway that starts later must request this backup too, so it gets no plan's digest.
+            let is_provisional = self
+                .former_routes
+                .is_undecided(heartbeat.claims.endpoint_id)
+                || self.captured_hosts.has_unapplied_refusals;
+            let digest = digest ^ u64::from(is_provisional);
             let plans = self.encode_endpoint_plans(&heartbeat.claims);
             let tag = self.compute_backup_tag(&heartbeat.claims, digest, &plans);
             let backup = &[encode(&tag), plans].concat();
@@ -142,6 +147,8 @@ impl Controller {
             (plan.services, plan.egress_rules) = Default::default();
             (digest, encode_plan(&plan, &UsedAddresses::default()))
         });
+        let disputed_plan = self.former_routes.disputed.first();
+        let route_plan = disputed_plan.map_or(&*route_plan, |disputed| &disputed.route_plan);
         let mut plan = Settings::new(own.keys.clone());
         if self.config.holder_timeout.is_some() {
             plan.public_addresses = list_first_public_addresses(own);
@@ -198,7 +205,10 @@ impl Controller {
         let routes = former.routes.iter();
         if check_route_change(&former, &self.get_configured_policy().settings).is_err() {
             let table = routes.clone().map(|route| (route.prefix, route.underlay));
-            self.former_routes.disputed.push(Arc::new(table.collect()));
+            self.former_routes.disputed.push(Arc::new(DisputedPlan {
+                route_plan: route_plan.to_vec(),
+                vias: table.collect(),
+            }));
             self.is_snapshot_stale = true;
         }
         let has_captured_via = (routes.clone())
@@ -247,6 +257,9 @@ impl Controller {
             return Ok(());
         }
         if has_routes {
+            // The former routes are kept, which ends their dispute.
+            (self.former_routes.disputed).retain(|disputed| disputed.route_plan != backup);
+            self.is_snapshot_stale = true;
             let (plan, _) = decode_plan(&mut backup, &settings)?;
             (settings.public_addresses, settings.public_ports) =
                 (plan.public_addresses, plan.public_ports);

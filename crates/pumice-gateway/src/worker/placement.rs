@@ -44,7 +44,7 @@ impl<'a> Turn<'a> {
                 .filter(|_| opener.get_endpoint_id().is_inside())
                 .ok_or(Failure::Refused(RefuseReason::NoRoute))?;
             if (snapshot.disputed_routes.iter())
-                .filter_map(|routes| routes.find_longest_match(destination.ip))
+                .filter_map(|plan| plan.vias.find_longest_match(destination.ip))
                 .any(|&former_underlay| former_underlay != underlay)
             {
                 return Err(Failure::Unreachable);

@@ -429,6 +429,30 @@ fn changed_via_takes_new_flows_after_the_start_check_and_other_routes_at_once() 
     assert_eq!(count_refusals(&site), 0);
 }
 
+/// The first restart adds the egress rule beside another `via`, and the second removes it.
+#[test]
+fn plan_backup_follows_other_changes_while_a_via_is_disputed() {
+    for has_routed_flow in [false, true] {
+        let mut rules = Vec::new();
+        let mut site =
+            Site::with_config(|cluster| rules = std::mem::take(&mut cluster.settings.egress_rules));
+        let ends = [site.cluster.add_client(40), site.cluster.add_server()];
+        if has_routed_flow {
+            open_flow(&mut site, ends, SERVER);
+        }
+        site.cluster.run_for(5 * SECOND);
+        site.cluster.settings.routes[0].underlay = site.cluster.create_address(9, 2);
+        site.cluster.settings.egress_rules = rules;
+        restart_all_gateways(&mut site);
+        let (ends, server) = ([ends[0], site.peer], site.get_server_address());
+        let connection = open_flow(&mut site, ends, server);
+        site.cluster.run_for(5 * SECOND);
+        site.cluster.settings.egress_rules.clear();
+        restart_all_gateways(&mut site);
+        assert_request_arrives(&mut site, connection);
+    }
+}
+
 #[test]
 fn long_route_table_keeps_the_via_of_each_address_in_use_despite_lost_pages() {
     let mut site = Site::with_config(|cluster| {
