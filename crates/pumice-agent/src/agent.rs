@@ -15,6 +15,7 @@ mod output;
 mod plain_handshake;
 mod plain_segments;
 mod prefetch;
+mod refresh_acks;
 mod replay_guard;
 mod resends;
 mod restore;

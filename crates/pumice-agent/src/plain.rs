@@ -5,6 +5,7 @@
 
 mod claim_window;
 mod cookies;
+mod duplicate_acks;
 mod flow;
 mod table;
 mod thresholds;
@@ -12,5 +13,6 @@ mod thresholds;
 pub(crate) use claim_window::Match;
 pub use cookies::MAX_COOKIE_AGE;
 pub(crate) use cookies::{CookieJar, CookieMatch};
+pub(crate) use duplicate_acks::{Direction, RefreshAction};
 pub(crate) use flow::{Handshake, PlainFlow, PlainRecord, ReplayGuard};
 pub(crate) use table::PlainTable;

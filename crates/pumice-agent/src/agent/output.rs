@@ -12,6 +12,7 @@ use super::Agent;
 use crate::FlowId;
 use crate::flow::Phase;
 use crate::link::Target;
+use crate::plain::Direction;
 
 /// After this long without a received segment, a flow's gateway may have changed or evicted it.
 const ATTACHMENT_IDLE_TIME: Duration = Duration::from_secs(1);
@@ -135,6 +136,7 @@ impl Agent {
             }
             for target in alternative.into_iter().chain([target]) {
                 self.push_plain_segment(index, target, header, payload);
+                self.count_duplicate_acks(now, index, Direction::Sent, header, length);
             }
             return self
                 .io

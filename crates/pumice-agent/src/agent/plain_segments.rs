@@ -10,7 +10,7 @@ use super::input::{Deliver, DropReason, Segment};
 use super::{Agent, Arrival, Delivery};
 use crate::flow::Phase;
 use crate::link::Target;
-use crate::plain::{CookieMatch, Match, PlainFlow};
+use crate::plain::{CookieMatch, Direction, Match, PlainFlow};
 use crate::{Ending, FlowError};
 
 /// ICMP errors cannot lower the path MTU below this (RFC 5927, 7.2). IPv6 packets never exceed
@@ -99,7 +99,15 @@ impl Agent {
                     .get_mut(index)
                     .filter(|_| relation == Match::Current && !is_reset)
                 {
-                    plain.handle_received(&segment.header, segment.packet.payload.len());
+                    let (header, length) = (&segment.header, segment.packet.payload.len());
+                    plain.handle_received(header, length);
+                    self.count_duplicate_acks(
+                        arrival.now,
+                        index,
+                        Direction::Received,
+                        header,
+                        length,
+                    );
                 }
                 self.deliver_plain_segment(arrival, index, segment, None, deliver);
                 return Ok(());

@@ -1,5 +1,6 @@
 //! Deadlines: resends, `user_timeout`, the linger and keepalives.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ impl Agent {
             self.keepalive.deadline,
             self.turnover_scan.deadline,
             self.plain.get_deadline(),
+            (self.plain.refresh_times.peek()).map(|&Reverse((deadline, _))| deadline),
             (self.plain.guard_deadlines.front()).map(|&(deadline, _)| deadline),
         ];
         cluster_deadlines
@@ -112,6 +114,7 @@ impl Agent {
         }
         self.resend_plain_syn_acks(now);
         self.expire_replay_guards(now);
+        self.send_refresh_acks(now);
         if is_due(self.keepalive.deadline) {
             self.send_keepalives(now);
         }

@@ -8,6 +8,8 @@ use std::ops::Range;
 
 use pumice_wire::{SegmentHeader, SegmentSummary, SequenceNumber, TcpFlags};
 
+use super::Direction;
+
 /// An acknowledgment this far behind is still delivered, since paths reorder.
 const MAX_REORDERING: u32 = 1 << 16;
 /// The bytes in flight in one direction that are allowed for. Linux's default limit is 6 MiB.
@@ -57,6 +59,15 @@ impl ClaimWindow {
                 is_known: true,
                 ..*self
             };
+        }
+    }
+
+    /// The highest sequence and acknowledgment numbers of `direction`.
+    #[inline]
+    pub fn get_highest_numbers(&self, direction: Direction) -> [SequenceNumber; 2] {
+        match direction {
+            Direction::Sent => [self.send_next, self.last_acknowledgment],
+            Direction::Received => [self.receive_next, self.send_unacknowledged],
         }
     }
 

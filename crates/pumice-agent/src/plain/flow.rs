@@ -11,6 +11,7 @@ use pumice_wire::{
 
 use super::claim_window::ClaimWindow;
 use super::cookies::COOKIE_WINDOW_SCALE;
+use super::duplicate_acks::DuplicateAcks;
 use crate::failover::ReturnRoute;
 use crate::link::Target;
 
@@ -119,6 +120,7 @@ pub(crate) struct PlainFlow {
     /// Lowered by ICMP errors.
     pub path_mtu: u16,
     pub return_route: ReturnRoute,
+    pub duplicate_acks: DuplicateAcks,
     last_window: u16,
     last_timestamps: Option<Timestamps>,
 }
@@ -133,6 +135,7 @@ impl PlainFlow {
             replay_guard: None,
             path_mtu: u16::MAX,
             return_route: ReturnRoute::UNKNOWN,
+            duplicate_acks: DuplicateAcks::default(),
             last_window: 0,
             last_timestamps: None,
         }

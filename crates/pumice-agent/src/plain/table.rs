@@ -37,6 +37,8 @@ pub(crate) struct PlainTable {
     pub refusing_ports: BTreeSet<u16>,
     /// The deadlines of the [`ReplayGuard`]s, in order. An entry is stale unless its guard has that deadline.
     pub guard_deadlines: VecDeque<(Instant, FlowId)>,
+    /// When to check each flow that may need a [refresh ACK](super::duplicate_acks).
+    pub refresh_times: BinaryHeap<Reverse<(Instant, FlowId)>>,
     /// Parallel to the agent's flows. It is empty until the first plain flow.
     flows: Vec<Option<PlainFlow>>,
     by_tuple: HashTable<u32>,
@@ -58,6 +60,7 @@ impl PlainTable {
             handshake_count: 0,
             refusing_ports: BTreeSet::new(),
             guard_deadlines: VecDeque::new(),
+            refresh_times: BinaryHeap::new(),
             flows: Vec::new(),
             by_tuple: HashTable::new(),
             hash_seed: key.compute_hash(&[]),

@@ -18,6 +18,7 @@ mod harness;
 mod idle_devices;
 mod migration;
 mod overload;
+mod plain_duplicate_acks;
 mod plain_failure_cases;
 mod plain_final_ack;
 mod plain_reassignment;
