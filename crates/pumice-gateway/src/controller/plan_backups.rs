@@ -23,7 +23,7 @@ use crate::{DropReason, Settings, SettingsError};
 
 /// The longest plans of a backup. With the longest claims, they fit the smallest datagram.
 const MAX_PLANS_LENGTH: usize = 900;
-/// Gateways whose plans differ replace each other's backup, so each does that only once in this many heartbeats.
+/// Gateways whose plans differ replace each other's backup, so each then does that only once in this many heartbeats.
 const REPLACEMENT_INTERVAL: u8 = 4;
 
 /// What the flows of one endpoint need of its backup.
@@ -121,7 +121,9 @@ impl Controller {
         if is_different
             && is_accepted
             && self.state == GatewayState::Ready
-            && (is_empty || heartbeat.sequence.is_multiple_of(REPLACEMENT_INTERVAL))
+            && (is_empty
+                || !self.start_check.has_divergent_peer()
+                || heartbeat.sequence.is_multiple_of(REPLACEMENT_INTERVAL))
         {
             // A gateway that starts later must request this backup too, so it gets no plan's digest.
             let is_provisional = self

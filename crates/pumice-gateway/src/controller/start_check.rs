@@ -122,10 +122,15 @@ impl StartCheck {
     /// Whether a peer may have opened flows under another plan. Those of an earlier plan are reported
     /// within `holder_timeout`, and then keep their addresses.
     pub fn has_other_plan(&self, now: Instant, holder_timeout: Duration) -> bool {
-        !self.divergent_peers.is_empty()
+        self.has_divergent_peer()
             || self
                 .disagreed_at
                 .is_some_and(|time| now - time < holder_timeout)
+    }
+
+    /// Whether a peer has taken another plan than the one in force.
+    pub fn has_divergent_peer(&self) -> bool {
+        !self.divergent_peers.is_empty()
     }
 
     /// That of the configured plan, until the check ends.

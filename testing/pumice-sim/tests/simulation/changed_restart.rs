@@ -454,6 +454,24 @@ fn plan_backup_follows_other_changes_while_a_via_is_disputed() {
 }
 
 #[test]
+fn plan_backup_is_replaced_within_two_heartbeats_of_a_reload() {
+    for phase in 0..4 {
+        let mut site = Site::new();
+        let host = site.cluster.add_client(40);
+        let get_digest = |site: &Site| {
+            let agent = site.cluster.get_endpoint(host).unwrap().stack.get_agent();
+            agent.get_plan_backup().unwrap().0
+        };
+        site.cluster.run_for(FINAL_UPTIME + phase * SECOND);
+        let former_digest = get_digest(&site);
+        site.cluster.settings.egress_rules[0].is_draining = true;
+        assert!(reload_gateway(&mut site, 0) && reload_gateway(&mut site, 1));
+        site.cluster.run_for(2 * SECOND);
+        assert_ne!(get_digest(&site), former_digest, "phase={phase}");
+    }
+}
+
+#[test]
 fn long_route_table_keeps_the_via_of_each_address_in_use_despite_lost_pages() {
     let mut site = Site::with_config(|cluster| {
         let underlay = cluster.settings.routes[0].underlay;
