@@ -12,7 +12,18 @@ A socket cannot repeat its final ACK, so a silent client's lost handshake shows 
 
 **Failed attempt.** Connecting again at once repeated the burst, and 8 to 12 clients still waited after 75 s. The attempts are now spread over 2 s.
 
-**Cost.** Two more system calls for each connection. A first request of several writes waits for the server's first ACK, with the cost that a PROXY header has. Neither was measured.
-A server that forgets a silent connection in its first 30 s, and whose own reset is lost, gets a second one.
+**Cost.** Two more system calls for each connection. A first request of several writes waits for the server's first ACK, and so does one that exceeds a segment. An independent model tester measured that on a busy machine, as medians of 20 or 30 connections. A remote server was in another network namespace, at an MTU of 1,500.
+
+| server | first request | before | after |
+|---|---|---|---|
+| Linux's defaults, remote | 100 kB | 4.2 ms | 4.7 ms |
+| `TCP_QUICKACK` off, on loopback | two writes of 100 bytes | 3.1 ms | 73.0 ms |
+| HAProxy 2.6 in HTTP mode, remote | a header of over 1,500 bytes | 5.0 ms | 73.8 ms |
+| the same, with TLS | a ClientHello of over 1,500 bytes | 21.4 ms | 91.4 ms |
+| the same, with `no option tcp-smart-accept` | the same | not measured | 22.1 ms |
+| remote, and closes after one read | one write of 2 to 8 kB | 90 of 90 read whole | 69 of 90 read whole |
+
+The last server relies on boundaries that TCP does not keep. The fix stays, since it ends resets of correct programs: with 600 clients, 148 were reset before it and none after, or 348 and none if the server sent first. No request arrived twice.
+A server that forgets a silent connection in its first 30 s, and whose own reset is lost, [gets a second one](serve-reconnects-after-a-lost-reset.md).
 
 **Tests.** `serve_sends_one_segment_until_a_busy_server_has_acknowledged_it` and `silent_client_of_serve_outlives_a_full_accept_queue`.

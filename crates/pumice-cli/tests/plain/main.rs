@@ -10,6 +10,7 @@ mod pauses;
 mod programs;
 mod restarts;
 mod restored_sockets;
+mod serve_reconnects;
 #[path = "../tun/streams.rs"]
 #[allow(dead_code, reason = "the TUN agent's tests use the rest")]
 mod streams;
