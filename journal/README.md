@@ -444,3 +444,30 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [Resends filled a slow link if the peer had no SACK](bugs/peer-without-sack-collapses-a-slow-link.md)
 - [The announcer failed with a trailing slash in its URL](bugs/announcer-fails-with-a-trailing-slash.md)
 - [A restored plan backup was never replaced](bugs/restored-plan-backup-is-never-replaced.md)
+- [A TUN agent's rollback to 0.3.0 left settings on the host](bugs/agent-rollback-leaves-host-settings.md)
+- [A burst after a jump of the round trip has a long tail](bugs/burst-after-a-round-trip-jump-has-a-long-tail.md)
+- [A busy service hid the refusals of another](bugs/busy-service-hides-the-refusal-of-another.md)
+- [The checker took a superseded process for dead](bugs/checker-takes-a-superseded-process-for-dead.md)
+- [`agent cleanup` left the plan backup](bugs/cleanup-leaves-the-plan-backup.md)
+- [A short request to a server that defers its accept shortened the tracking entry](bugs/deferred-accept-shortens-a-tracking-entry.md)
+- [Duplicate ACKs after a gateway's pause expired a plain peer's NAT entry](bugs/duplicate-acks-expire-a-plain-peers-nat-entry.md)
+- [`explain` named two `via` values](bugs/explain-names-the-files-via.md)
+- [A failed write of the plan backup was not retried](bugs/failed-plan-write-is-not-retried.md)
+- [A gateway that started without a network skipped the start check](bugs/isolated-start-skips-the-plan-check.md)
+- [A kept service address captured the egress flows to its other ports](bugs/kept-service-captures-egress-flows.md)
+- [A restart of all gateways changed a `via` of a long route table](bugs/long-route-table-loses-its-via.md)
+- [A new flow took a tuple before the former flows' host had registered](bugs/new-flow-precedes-the-former-flows-host.md)
+- [A new gateway looked like one of an earlier release, so cookie clients were reset](bugs/new-gateway-looks-like-an-earlier-release.md)
+- [An older peer's plan dropped an address that a gateway had kept](bugs/older-peer-drops-a-kept-address.md)
+- [A plan backup lagged four heartbeats behind a change](bugs/plan-backup-lags-behind-a-change.md)
+- [Each plan backup expanded the whole pool](bugs/plan-backups-expand-the-pool-for-each-host.md)
+- [A restart reset an idle flow that had lost its tracking entry (partly open)](bugs/restart-forgets-a-lost-tracking-entry.md)
+- [The runbook's return to an older key file left the gateway starting](bugs/return-to-an-older-key-file-needs-an-order.md)
+- [A second restart forgot the reset of an idle plain client](bugs/second-restart-forgets-a-reset.md)
+- [`serve` connects again after a server's lost reset (open)](bugs/serve-reconnects-after-a-lost-reset.md)
+- [`serve` reset established clients while its server's accept queue was full](bugs/serve-resets-clients-of-a-cookie-server.md)
+- [An idle device on a slow link lost its NAT mapping at every keepalive](bugs/slow-link-loses-its-nat-mapping.md)
+- [A gateway that started slowly applied a change that breaks flows](bugs/slow-start-skips-the-plan-check.md)
+- [Two gateways with a retired key outvoted the current one](bugs/stale-gateways-outvote-a-retirement.md)
+- [An upgrade kept the former name of an address without flows](bugs/upgrade-keeps-the-name-of-an-unused-address.md)
+- [An upgrade restored the plan from before a rollback](bugs/upgrade-restores-a-plan-from-before-a-rollback.md)
