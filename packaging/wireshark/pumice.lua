@@ -371,6 +371,7 @@ local frames = {
     } },
     [54] = { "EgressRule", { read_ip, define_integer("public_prefix_length", 1), define_hex("rule_fingerprint", 8) } },
     [55] = { "PlainRelay", { read_packet } },
+    [56] = { "SilentBackends", { define_hex("process_id", 8), define_rest("silent_backends", "bytes") } },
     [57] = { "ListWatch", { define_hex("watch_token", 4), read_list_version } },
     [60] = { "PlanDigest", {
         define_address("sender"), define_hex("digest", 8), define_integer("uptime_millis", 8),
