@@ -75,7 +75,7 @@ outbound storm took 189 and 138 ms of the storm's 500, against 209 and 216 befor
 | recovery max | 176, 301, 210 | 285, 263, 288 |
 
 **The stall did not improve, and recovery got worse.** The 12 surviving workers were 99% busy for 400 ms either way. A late generator had kept part of the queue in the devices, where it
-does not count as recovery. The last "after" run was profiled. Single runs of the "after" binary, in the same session:
+does not count as recovery. The last "after" run was profiled. Single runs of the "after" binary, from the same series:
 
 | variant | endpoints' CPU, s | arrival | stall p99.9 | recovery max | verdict |
 |---|---|---|---|---|---|

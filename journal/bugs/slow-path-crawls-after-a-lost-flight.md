@@ -52,4 +52,4 @@ Hiding the probes' SACK blocks from the kernel left 22 and 33 s in two of six. S
 After the fix of [one traced cause](loss-probe-displaces-the-lost-segment.md), ten runs took 7 to 17 s and two 32 and 33 s, beside 10 to 22 s in twelve runs of `e52f8e1`.
 [Keeping the segments near the peer's ACK](tun-resend-fills-no-gap.md) ended them.
 
-Tests: `flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again`, `proven_loss_ends_a_slow_path_and_is_followed_by_whole_payloads` and `only_the_first_answer_to_a_current_loss_probe_proves_a_loss`.
+Tests: `flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again`, `proven_loss_and_the_end_of_a_slow_path_are_followed_by_whole_payloads` and `only_the_first_answer_to_a_current_loss_probe_proves_a_loss`.
