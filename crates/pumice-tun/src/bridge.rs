@@ -215,6 +215,7 @@ impl Bridge {
             has_delivered_data: connection.has_delivered_data,
             is_window_closed: connection.is_window_closed,
             is_untracked: connection.is_untracked,
+            may_have_deferral_ack: connection.may_have_deferral_ack,
             replayed_window_scale: connection.replayed_window_scale,
             added_timestamps: (connection.added_timestamps)
                 .map(|added| (added.option.value, added.option.echo)),

@@ -172,6 +172,8 @@ pub(super) struct Connection {
     pub last_send_time: Instant,
     /// Whether the listener has ignored a valid final ACK, as it does while its queue is full.
     pub is_accept_deferred: bool,
+    /// Whether this process or an earlier one may have written the ACK that ends `TCP_DEFER_ACCEPT`.
+    pub may_have_deferral_ack: bool,
     /// Whether an agent of an earlier release gave the kernel the peer's data in [`Stage::Completing`].
     pub has_delivered_data: bool,
     /// Whether the bridge has answered the opener with a zero window, while the kernel has no socket.
@@ -246,6 +248,7 @@ impl Connection {
             check_count: 0,
             last_send_time: Instant::MAX,
             is_accept_deferred: false,
+            may_have_deferral_ack: false,
             has_delivered_data: false,
             pending_reset: None,
             is_socket_unlisted: false,

@@ -327,5 +327,7 @@ wire_struct! {
         pub has_pinned_fin: bool,
         /// Whether the last check has kept the flow although it found neither a socket nor a tracking entry.
         pub is_untracked: bool,
+        /// Whether the bridge may have written the ACK that ends `TCP_DEFER_ACCEPT`.
+        pub may_have_deferral_ack: bool,
     }
 }

@@ -363,6 +363,7 @@ mod tests {
             undiscarded_length: 15,
             has_pinned_fin: true,
             is_untracked: true,
+            may_have_deferral_ack: true,
         }
     }
 

@@ -144,6 +144,15 @@ fn known_issue_idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs() 
 
 #[test]
 fn short_request_to_a_server_that_defers_accept_keeps_its_nat_entry() {
+    check_short_deferred_requests(false);
+}
+
+#[test]
+fn short_deferred_request_keeps_its_nat_entry_after_a_restart() {
+    check_short_deferred_requests(true);
+}
+
+fn check_short_deferred_requests(has_restart: bool) {
     let Some(network) = Network::start(&["nft"]) else {
         return;
     };
@@ -161,6 +170,9 @@ fn short_request_to_a_server_that_defers_accept_keeps_its_nat_entry() {
         server.read_exact(&mut vec![0; length]).unwrap();
         (client, server)
     });
+    if has_restart {
+        agent.restart(host);
+    }
     std::thread::sleep(Duration::from_secs(4));
     // A drain checks every socket at once, and a running agent once a minute.
     agent.process.send_signal(Signal::TERM);
@@ -168,6 +180,29 @@ fn short_request_to_a_server_that_defers_accept_keeps_its_nat_entry() {
     for (client, server) in &pairs {
         exchange_messages(server, client);
     }
+}
+
+/// A Linux NAT in front of a plain client takes identical ACKs for retransmissions, and shortens its entry.
+#[test]
+fn short_request_to_an_ordinary_server_draws_no_idle_acks() {
+    let Some(network) = Network::start(&["nstat"]) else {
+        return;
+    };
+    let ([_client_agent, mut agent], listener) = (network.start_agents(), network.listen());
+    let (mut client, mut server) = network.open_pair(&listener, SERVICE_IPV4);
+    client.write_all(b"x").unwrap();
+    server.read_exact(&mut [0]).unwrap();
+    wait_until("the server has acknowledged the request", || {
+        pumice_io::get_send_queue_length(&client).unwrap() == 0
+    });
+    std::thread::sleep(Duration::from_secs(2));
+    let count_segments = || network.backend.run("nstat -asz TcpOutSegs");
+    let segment_count = count_segments();
+    // A drain checks every socket at once, and a running agent once a minute.
+    agent.process.send_signal(Signal::TERM);
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(count_segments(), segment_count);
+    exchange_messages(&server, &client);
 }
 
 #[test]

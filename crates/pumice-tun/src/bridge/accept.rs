@@ -101,12 +101,14 @@ fn get_memory_size(segment: &Segment) -> usize {
     size_of::<Segment>() + segment.1.len()
 }
 
-/// Refreshes the tracking entry of an accepted `connection` that has received less than
+/// Refreshes the tracking entry of a deferred `connection` that has received less than
 /// [`DEFERRAL_SEQUENCE_OFFSET`], since it may have the 300 s timeout of unacknowledged data.
+/// The socket's identical answers give a plain peer's entry that timeout too, so no other flow gets this.
 pub(super) fn refresh_deferred_entry(connection: &Connection, output: &mut Coalescer) {
     let (send_next, receive_next) = connection.get_sequences();
     let received_length = receive_next - connection.handshake.syn.get_end();
-    if !connection.handshake.is_opener && (1..DEFERRAL_SEQUENCE_OFFSET).contains(&received_length) {
+    if connection.may_have_deferral_ack && (1..DEFERRAL_SEQUENCE_OFFSET).contains(&received_length)
+    {
         connection.write_to_kernel(&build_old_ack(send_next, receive_next), &[], output);
     }
 }
@@ -443,6 +445,7 @@ impl Bridge {
                 ..ack.clone()
             };
             connection.write_to_kernel(&later_ack, &[], output);
+            connection.may_have_deferral_ack = true;
         }
         let probe = build_old_ack(ack.acknowledgment, ack.sequence);
         connection.repeat_byte(probe.sequence, probe.acknowledgment, ack.window, output);

@@ -55,6 +55,8 @@ fn restore_connection(
     connection.replayed_window_scale = trailer.replayed_window_scale;
     connection.is_window_closed = trailer.is_window_closed;
     connection.is_untracked = trailer.is_untracked;
+    // The slot records that ACK only once the socket has answered.
+    connection.may_have_deferral_ack = trailer.may_have_deferral_ack || stage.is_accepting();
     connection.restore_pinned_bytes(now, &trailer);
     if stage == Stage::Completing {
         let (send_next, receive_next) = connection.get_sequences();
