@@ -12,7 +12,8 @@ Any network that delays a copy can cause this. Pumice makes the copy after about
 the ACK of the server's FIN, which leaves it in `LAST-ACK`, or its own RST. Data and both FINs pass at once. This needs nothing of the gateway, so it also covers an old one, a paused virtual machine and a queue in the network.
 The tester's script then showed no repeat after pauses of 0.15, 1.5 and 1.85 s.
 
-**Cost.** Only flows that resent their first bytes pay. The server learns of their abort up to 2.5 s later, and repeats its FIN meanwhile. A proxy keeps their public port, and delays its exit, until then.
+**Cost.** Only flows that resent their first bytes pay. The server learns of their abort up to 2.5 s later, and repeats its FIN meanwhile. They keep their public port until then, and a proxy delays its exit: 2.6 to 2.8 s instead of 0.4 to 1.1 s.
+A host with 30 ports that aborted 20 such flows about every 1.7 s had 30 of 120 connections refused, and none before.
 
 **Tests.** `short_pause_of_a_gateway_replays_no_request`, `short_pause_of_a_gateway_replays_no_request_of_a_client_that_aborts`, and the simulator's module `plain_replays`.
 
@@ -24,9 +25,19 @@ that had lasted 40 ms, which is below the host's first resend. No request was th
 | 50 ms (two runs) | 33.7 and 34.1 MB/s | 21.0 and 24.9 MB/s |
 | 10 ms (one run) | 6.6 MB/s | 1.6 MB/s |
 
-A rule for first segments only was not coded. It needs a mark from the host or state at the gateway, and neither rule sees a delay before the gateway's socket.
+**Attempt for first segments only.** The host marked each segment with a flow's first bytes, and the worker dropped only those after a turn of 40 ms. The server then read no repeat after pauses of 0.1, 0.3 and 1.5 s, where it read 20 of 20 without the rule.
+But a throttled gateway also drops the only copy, and then most resends. The table has the time from a connected flow's first byte to the answer, as the median and maximum of 40 flows in each run:
+
+| the gateways run for | without the rule | drop after 40 ms | drop after 150 ms |
+|---|---|---|---|
+| 50 of 100 ms (two runs) | 2 and 2 ms, up to 39 ms | 2 and 207 ms, up to 781 ms | 1 and 2 ms, up to 38 ms |
+| 10 of 100 ms (two runs) | 42 and 42 ms, up to 88 ms | 797 and 827 ms, up to 1,730 ms | 41 and 42 ms, up to 92 ms |
+| 50 of 250 ms (one run) | 146 ms, up to 201 ms | not run | 872 ms, up to 1,143 ms |
+
+A limit of 150 ms spares the default quota period of 100 ms. It only moves the harm to longer stalls, and the server still read 20 of 20 requests twice after a pause of 0.1 s.
+A gateway cannot tell whether another one has delivered a copy meanwhile, nor whether the server uses cookies, so every outbound flow would pay. Neither rule sees a delay before the gateway's socket.
 
 ## Status
 
-Fixed unless the server aborts the connection, or the host's process is killed within those 2.5 s. A discard after a pause of 40 ms was coded for the first case, and not kept: it cost throttled gateways a quarter to three quarters of an upload's rate.
-`known_issue_short_pause_of_a_gateway_replays_no_request_that_the_server_aborts` shows that case.
+Fixed unless the server aborts the connection, or the host's process is killed within those 2.5 s. Two discards after a pause of 40 ms were coded for the first case, and not kept. That of all segments cost throttled gateways a quarter to three quarters of an upload's rate,
+and that of first segments delayed their flows' first answer from 42 ms to 0.8 s. `known_issue_short_pause_of_a_gateway_replays_no_request_that_the_server_aborts` shows that case.
