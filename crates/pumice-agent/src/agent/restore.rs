@@ -183,6 +183,13 @@ impl Agent {
         Some(id)
     }
 
+    /// Lets another flow have the inner tuple of the ended flow `id`, as [`Self::open_flow`] does.
+    pub fn free_tuple(&mut self, id: FlowId) {
+        if (self.flows.get_by_id(id)).is_some_and(|flow| flow.is_opener && !flow.is_active()) {
+            self.flows.free_tuple(id.index);
+        }
+    }
+
     /// Whether `backup` is that of a plain client's flow to a service that the credential lacks.
     fn is_plain_service_forbidden(&self, backup: Backup<'_>) -> bool {
         let threshold = PlainRecord::from_backup(backup).and_then(|record| record.threshold);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pumice_io::Signal;
 use pumice_testbed::{Namespace, expect_failure, set_timeouts, wait_for_value};
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::fixture::*;
 use crate::outbound::add_tun_client;
@@ -223,8 +223,8 @@ fn short_pause_of_a_gateway_replays_no_request_of_a_client_that_aborts() {
     assert_ne!(is_replayed, Some(true), "a request was read twice");
 }
 
-#[test]
-fn delayed_reset_outlives_a_restart_of_the_tun_agent() {
+/// Restarts the TUN agent while it delays an RST. With `is_port_reused`, a new socket has the tuple by then.
+fn check_delayed_reset(is_port_reused: bool) {
     let Some(site) = Site::start_with(&["nft"], "holder_timeout = '5s'") else {
         return;
     };
@@ -241,11 +241,37 @@ fn delayed_reset_outlives_a_restart_of_the_tun_agent() {
     client.read_exact(&mut [0]).unwrap();
     // A server that retransmits would draw an RST by itself, so the client's delayed ACK leaves first.
     std::thread::sleep(Duration::from_millis(300));
+    let (client_address, server_address) =
+        (client.local_addr().unwrap(), client.peer_addr().unwrap());
     abort_stream(client);
+    let next_pair = is_port_reused.then(|| {
+        let create_socket = || Socket::new(Domain::IPV4, Type::STREAM, None);
+        let socket = host.namespace.call(create_socket).unwrap();
+        socket.bind(&client_address.into()).unwrap();
+        socket.connect(&server_address.into()).unwrap();
+        let (server, _) = wait_for_value("a second accept", || listener.accept().ok());
+        [socket.into(), server].map(set_timeouts)
+    });
     // The agent's next check of the socket releases the flow.
     std::thread::sleep(Duration::from_millis(500));
     site.restart_endpoint(&mut host);
     assert_reset(&server);
+    if let Some([client, server]) = &next_pair {
+        for (mut sender, mut receiver) in [(client, server), (server, client)] {
+            sender.write_all(&[7]).unwrap();
+            receiver.read_exact(&mut [0]).unwrap();
+        }
+    }
+}
+
+#[test]
+fn delayed_reset_outlives_a_restart_of_the_tun_agent() {
+    check_delayed_reset(false);
+}
+
+#[test]
+fn delayed_reset_outlives_a_restart_after_its_port_is_reused() {
+    check_delayed_reset(true);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Continuing the flows of the state file, and matching them to the kernel's sockets.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 
 use pumice_agent::{Agent, FlowId, SavedFlow, SavedPhase};
@@ -167,14 +167,35 @@ impl Bridge {
         Ok(backoffs)
     }
 
-    /// Restores the first of the `slots` that share a tuple, and frees the others.
+    /// Restores the first of the `slots` that share a tuple. Of the others, it resets the outbound plain flows,
+    /// whose servers may still have a connection from another public port, and frees the rest.
     pub fn restore_ranked_slots(&mut self, now: Instant, slots: Vec<SavedSlot>) {
-        for saved in slots {
+        let get_plain_tuple = |saved: &SavedSlot| SavedFlow::get_plain_tuple(Backup(&saved.backup));
+        let mut plain_tuple_counts = HashMap::<Tuple, usize>::new();
+        for tuple in slots.iter().filter_map(get_plain_tuple) {
+            *plain_tuple_counts.entry(tuple).or_default() += 1;
+        }
+        let mut inner_tuples = HashSet::new();
+        let mut slots = Vec::from_iter(slots.into_iter().map(|saved| {
+            let is_superseded = !inner_tuples.insert(saved.record.tuple)
+                && saved.record.handshake.is_opener
+                && get_plain_tuple(&saved).is_some_and(|tuple| plain_tuple_counts[&tuple] == 1);
+            (is_superseded, saved)
+        }));
+        // Superseded flows come first, since each needs the tuple until it has ended.
+        slots.sort_by_key(|(is_superseded, _)| !is_superseded);
+        for (is_superseded, saved) in slots {
             let tables = (&mut self.agent, &mut self.connections);
             let contents = (saved.record, Backup(&saved.backup), saved.trailer);
             if let Some(id) = restore_connection(tables, now, saved.slot, contents) {
                 self.counters.restored_flows += 1;
-                self.schedule_check(id, now);
+                if is_superseded {
+                    self.abort_connection(now, id);
+                    self.release_connection(now, id);
+                    self.agent.free_tuple(id);
+                } else {
+                    self.schedule_check(id, now);
+                }
             } else {
                 self.counters.lost_slots += 1;
                 self.clear_slot(saved.slot);
