@@ -276,7 +276,7 @@ Each verdict was traced again and compared with the guarantees. No bound, assump
 | 4001082828, 82561266 | A dead peer's late segment opened the window, or had a new ACK with data that TCP discarded as old. Both restart `user_timeout`. | The simulator records both from the received headers. They move only the receiver's `user_timeout` deadline. | `late_answer_restarts_only_the_user_timeout_of_its_receiver`, `only_a_new_acknowledgment_or_an_opened_window_is_an_answer` |
 | 4011467102 | The pause of a superseded process is in no schedule. | P6 uses the true arrival of the session's last queued packet. | none |
 | 4006065064 | A host drops what it sends to an isolated gateway before the simulated network sees it. | The lost-probe rule gets those sends too. | none |
-| 4003053431 | The lost query preceded the checked wait, and the redirection followed it. | Heartbeats and probes that were lost between the two count. | `unheard_holder_exempts_only_the_wait_from_a_lost_query_to_the_redirection` |
+| 4003053431 | The lost query preceded the checked wait, and the redirection followed it. | Heartbeats and probes that were lost between the two count. | removed since, with that waiver |
 | 4080276055 | The evicted flow is not in the datagram that overflows the table. | Sessions that leave a shrunken table during that datagram count. | none |
 
 No correction exempts a further wait in 200,000 seeds: none fails before or after, and the totals are equal. Some waits that were already exempt are now attributed to another rule, because the earliest loss names the waiver.
