@@ -29,6 +29,7 @@ Unless a row says otherwise, a trial used real processes of `7dca984`, once, on 
 | Flows whose reader stalls for 190 s are reset. | 24 MiB in each direction for three kinds of client and two of backend, while both gateways restarted in turn. | Did not show: all 12 streams were complete. |
 | Stopping one of two agents with default routes resets the host's TCP. | Each agent stopped, in one run each. | Did not show. |
 | A message was lost after a TUN agent's restart. | 5,800 connections during 39 kills of the agents, in two runs. | Did not show: every byte arrived once. Two handshakes were left in SYN-RECV at the end of one run. |
+| A restarted TUN agent takes a huge idle time from a socket in SYN-SENT, which could reset a live flow. | Read, and `TCP_INFO` of loopback sockets on Linux 7.3, without Pumice. | Does not apply. Such a socket did report 38,551 s, but `list_sockets`, the only source of restored idle times, omits that state. Once established, it reported 0.4 s. |
 | `set_keepalive` is skipped while a NAT's optional probe waits. | | Already [fixed](bugs/nat-probe-hides-a-dead-peer.md). |
 | An abort while the TUN agent is down is never passed on. | | Already [fixed](bugs/vanished-socket-resets-no-peer.md). |
 | A restored flow's window probes are not resent, and one to a `TCP_DEFER_ACCEPT` server stalls. | The tester's script for the second: 10 of 10 at once. | Already [fixed](bugs/restart-stalls-silent-sockets.md). |

@@ -13,5 +13,6 @@ The gateway therefore omits the address on trial, and restores it unless the end
 So neither a restart with an unchanged file nor a new endpoint at a service's address causes one. No trial follows a failed one, so a replay costs one service 10 s, and only before the start check has ended.
 
 The simulator has no routing table, and the former expected-failure test let the endpoint register, which real processes do not. The test now drops a gateway's datagrams to its own service addresses.
+A second reader found that this version checked the result only after 33 s, against about 4 s before. It now requires the omission from 4 s after each restart; the gateways need about 2 s.
 
 **Tests.** `reload_adds_no_service_at_the_underlay_address_of_an_endpoint`, `rolling_restart_adds_no_service_at_the_underlay_address_of_an_endpoint`, `start_routes_no_service_at_a_backends_underlay_address_and_config_check_reports_it`, `restart_of_all_at_once_adds_no_service_at_an_underlay_address`, `service_at_the_source_of_heartbeats_returns_if_no_challenge_is_answered` and `restart_of_all_gateways_routes_no_service_at_a_backends_underlay_address`.

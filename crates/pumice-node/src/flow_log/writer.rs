@@ -571,6 +571,35 @@ mod tests {
         assert_eq!(std::fs::read(path).unwrap(), b"1\n2\n");
     }
 
+    /// The open file is a pipe, so a write lasts until `reader_thread` reads.
+    #[test]
+    #[should_panic(expected = "the worker's turn waited for a slow write")]
+    fn known_issue_slow_log_delays_no_established_flow_during_a_drain() {
+        let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
+        let (mut writer, mut worker) = create_writer(directory.path(), now);
+        let mut file = create_file(&writer.config, &writer.retention, now).unwrap();
+        let (mut reader, pipe) = io::pipe().unwrap();
+        file.file = std::os::fd::OwnedFd::from(pipe).into();
+        (writer.file, writer.is_slow) = (Some(file), true);
+        writer.buffer = vec![b'\n'; 2 << 20];
+        assert!(!writer.stop_background_writes());
+
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        let reader_thread = std::thread::spawn(move || {
+            let has_turn_ended = receiver.recv_timeout(MAX_WRITE_DURATION).is_ok();
+            io::copy(&mut reader, &mut io::sink()).unwrap();
+            has_turn_ended
+        });
+        assert!(writer.write_events(&mut worker, now));
+        sender.send(()).unwrap();
+        assert_eq!(writer.get_retry_time(), None);
+        drop(writer);
+        assert!(
+            reader_thread.join().unwrap(),
+            "the worker's turn waited for a slow write"
+        );
+    }
+
     #[test]
     fn background_write_that_hangs_blocks_the_log_and_loses_no_line() {
         let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());

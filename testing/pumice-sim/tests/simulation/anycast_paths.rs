@@ -1,6 +1,8 @@
 //! Endpoints that routers send to a gateway that cannot serve their flows.
 
-use pumice_sim::{ANYCAST, Connection, End, ProcessId, SECOND, SERVICE};
+use std::collections::BTreeSet;
+
+use pumice_sim::{ANYCAST, Connection, End, FilterAction, ProcessId, SECOND, SERVICE};
 
 use crate::plain_site::Site;
 
@@ -41,6 +43,38 @@ fn relays_find_the_only_gateway_of_forty_that_reaches_the_backend() {
             received.ends_with(b"request"),
             "no relay has found the backend"
         );
+    }
+}
+
+/// One `RareLeases` has room for the 256 endpoints with lower identifiers, and so omits the backend.
+#[test]
+#[should_panic(expected = "a request took over 2 s")]
+fn known_issue_relays_find_the_only_gateway_of_a_backend_that_a_full_report_omits() {
+    let mut site = Site::new();
+    site.cluster.network.is_recording = false;
+    let others: [_; 4] = site.cluster.add_gateways();
+    // These keep all gateways ready.
+    for id in 300..560 {
+        site.cluster.add_client(id);
+    }
+    let backend = site.cluster.add_backend(257);
+    let (_, Connection { opener, acceptor }) = open_flows(&mut site, backend)[1];
+    let mut rare_hosts = Vec::from_iter((1..=256).map(|id| site.cluster.add_client(id)));
+    rare_hosts.push(backend);
+    let get_ip = |process| site.cluster.get_address(process).ip();
+    let host_ips = BTreeSet::from_iter(rare_hosts.into_iter().map(get_ip));
+    let gateway_ips = BTreeSet::from_iter(others.into_iter().chain([site.gateways[0]]).map(get_ip));
+    (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        let ips = [datagram.source.ip(), datagram.destination.ip()];
+        ips.iter().any(|ip| host_ips.contains(ip)) && ips.iter().any(|ip| gateway_ips.contains(ip))
+    });
+    site.cluster.run_for(8 * SECOND);
+    for _ in 0..10 {
+        let length = site.cluster.get_flow(acceptor).received.len();
+        site.cluster.send(opener, b"request");
+        site.cluster.run_for(2 * SECOND);
+        let has_arrived = site.cluster.get_flow(acceptor).received.len() > length;
+        assert!(has_arrived, "a request took over 2 s");
     }
 }
 

@@ -4,6 +4,7 @@ use pumice_gateway::{Access, OutsideRoute, Service, Settings};
 use pumice_sim::{Connection, End, FilterAction, ProcessId, SECOND, SERVER, SERVICE};
 use pumice_wire::{Frame, InnerAddress, ServiceId};
 
+use crate::fixtures::get_public_address;
 use crate::plain_site::Site;
 
 /// Longer than a gateway compares its settings with its peers'.
@@ -862,12 +863,16 @@ fn restart_of_all_at_once_adds_no_service_at_an_underlay_address() {
         for _ in 0..2 {
             site.gateways = site.gateways.map(|id| site.cluster.restart_gateway(id));
             // A gateway's host delivers nothing to a service address.
-            for _ in 0..2 * FINAL_UPTIME / SECOND {
+            for step in 0..2 * FINAL_UPTIME / SECOND {
                 let sources = Vec::from_iter(site.cluster.iter_gateways().filter_map(|gateway| {
                     let mut prefixes = gateway.controller.get_settings().iter_plain_prefixes();
                     (prefixes.any(|prefix| prefix.contains(&ip)))
                         .then(|| gateway.controller.get_info().data_address)
                 }));
+                assert!(
+                    step < 8 || sources.is_empty(),
+                    "a gateway has the service 4 s or more after its start: step={step}"
+                );
                 let rule = (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
                     datagram.destination.ip() == ip && sources.contains(&datagram.source)
                 });
@@ -970,6 +975,96 @@ fn service_address_with_plain_flows_is_removed_neither_by_a_reload_nor_by_restar
     site.cluster.close(connection);
     site.cluster.run_for(5 * SECOND);
     assert!(reload_gateway(&mut site, 0) && reload_gateway(&mut site, 1));
+}
+
+/// Adds a service address by a reload, opens a flow to it between two heartbeats, and restarts all gateways
+/// without it after `delay`. The earlier flows keep that flow from raising its backend's threshold, which
+/// would cause a heartbeat at once.
+fn check_restart_without_a_new_address(delay: u64) {
+    const EARLIER_FLOW_COUNT: usize = 50;
+    let mut site = Site::new();
+    let ends = [site.peer, site.cluster.add_backend(1)];
+    for _ in 0..EARLIER_FLOW_COUNT {
+        open_flow(&mut site, ends, SERVICE);
+    }
+    site.cluster.run_for(SECOND / 3);
+    let address = InnerAddress {
+        port: SERVICE.port + 1,
+        ..SERVICE
+    };
+    let service = Service::new_public(site.cluster.settings.services[0].service_id, address);
+    site.cluster.settings.services.push(service);
+    assert!(reload_gateway(&mut site, 0) && reload_gateway(&mut site, 1));
+    let opener = site.cluster.start_connect(site.peer, 0, address);
+    site.cluster.run_for(SECOND / 100);
+    let acceptor = End {
+        process: ends[1],
+        index: EARLIER_FLOW_COUNT,
+    };
+    site.cluster.exchange(opener, acceptor);
+    site.cluster.run_for(delay);
+    site.cluster.settings.services.pop();
+    restart_all_gateways(&mut site);
+    assert_request_arrives(&mut site, Connection { opener, acceptor });
+}
+
+#[test]
+fn restart_of_all_gateways_keeps_an_address_that_is_two_heartbeats_old() {
+    check_restart_without_a_new_address(2 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the request has not arrived")]
+fn known_issue_restart_of_all_gateways_keeps_an_address_that_is_newer_than_the_last_heartbeat() {
+    check_restart_without_a_new_address(0);
+}
+
+/// Opens a flow of an egress rule on the pool's address, and restarts all gateways with a route to its
+/// server, among `route_count` other routes. The new pool has only that flow's source.
+fn check_restart_with_a_route_over_an_egress_rule(route_count: u8) {
+    let mut site = Site::with_config(|cluster| {
+        cluster.settings.public_addresses[0] = [192, 0, 2, 128].into();
+        let underlay = cluster.create_address(9, 1);
+        cluster.settings.routes = Vec::from_iter((0..route_count).map(|index| OutsideRoute {
+            prefix: format!("100.64.{index}.0/24").parse().unwrap(),
+            underlay,
+        }));
+    });
+    let ends = [site.cluster.add_client(1), site.peer];
+    let server = site.get_server_address();
+    let connection = open_flow(&mut site, ends, server);
+    let source = get_public_address(&site.cluster, connection);
+    let underlay = site.cluster.create_address(9, 2);
+    let other_server = site.cluster.start_endpoint(0, underlay);
+    site.cluster.listen(other_server, server.port, None);
+    let settings = &mut site.cluster.settings;
+    (settings.public_addresses).retain(|ip| ip.is_ipv6() || *ip == source.ip);
+    settings.public_ports = source.port..=source.port;
+    settings.routes.push(OutsideRoute {
+        prefix: server.ip.into(),
+        underlay,
+    });
+    restart_all_gateways(&mut site);
+    let opener = site.cluster.start_connect(ends[0], 0, server);
+    site.cluster.run_for(5 * SECOND);
+    assert_request_arrives(&mut site, connection);
+    let get_tuple = |end| site.cluster.get_flow(end).tuple;
+    assert_ne!(
+        site.cluster.find_acceptor(opener).and_then(get_tuple),
+        get_tuple(connection.acceptor),
+        "two flows share a public tuple"
+    );
+}
+
+#[test]
+fn restart_of_all_gateways_adds_no_route_over_an_egress_rule() {
+    check_restart_with_a_route_over_an_egress_rule(20);
+}
+
+#[test]
+#[should_panic(expected = "two flows share a public tuple")]
+fn known_issue_restart_of_all_gateways_adds_no_route_over_an_egress_rule_to_a_long_table() {
+    check_restart_with_a_route_over_an_egress_rule(255);
 }
 
 /// Returns a site whose last service address is a second one of [`SERVICE`]'s service, and that address.
