@@ -7,3 +7,5 @@
 **Fix.** The runbook gives the order: stop the gateways, restart the inside endpoints, start the gateways. The tester's case passes in that order.
 
 Test: `cluster_returns_to_an_older_key_file_once_most_endpoints_have_restarted` covers the endpoints' veto and its end. No test reads the runbook.
+
+A second tester followed those steps with a file from before a rotation of the cluster secret. The gateways became ready, but 10 of 10 new flows failed, since the backend's credential was for the lost secret. Step 2 now replaces it. `pumice credential renew` cannot, since it refuses a credential from an unknown secret.

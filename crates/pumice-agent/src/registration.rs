@@ -252,6 +252,11 @@ impl Registration {
         self.deadline = now;
     }
 
+    /// Discards the key summary. A new credential may be for another cluster, whose key ids are unrelated.
+    pub fn clear_cluster_keys(&mut self) {
+        self.cluster_keys = None;
+    }
+
     /// Replaces heartbeats with goodbyes, from `time` on.
     pub fn start_leaving(&mut self, time: Instant) {
         self.is_leaving = true;

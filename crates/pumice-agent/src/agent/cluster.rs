@@ -65,6 +65,9 @@ impl Agent {
             (&mut self.config.credential, &mut self.registration)
             && own.claims == credential.claims
         {
+            if own != credential {
+                registration.clear_cluster_keys();
+            }
             *own = credential.clone();
             self.io.link.set_signing_key(credential.endpoint_key);
             self.plain.token = Some(credential.compute_link_token(self.incarnation));

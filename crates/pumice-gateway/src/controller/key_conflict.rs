@@ -220,6 +220,10 @@ impl KeyArbiter {
             |conflict: &_| now < self.probation_end || matches!(conflict, KeyConflict::Retired(_));
         let veto = find_majority_conflict(votes.map(|vote| vote.filter(is_counted)), false);
         self.conflict = self.conflict.or(veto);
+        // A remembered peer that lacks `active_key` would keep the endpoints from confirming that key.
+        if veto.is_some() && self.keys.summary.sealing_key != self.active_key {
+            self.last_witness = None;
+        }
     }
 
     fn compare_peer(&self, peer: &PeerKeys) -> Option<KeyConflict> {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pumice_gateway::{
     ClusterKeys, EndpointCoverage, KeyConflict, KeyInUse, Secret, StandbySecret, UnreadyCause,
+    issue_credential,
 };
 use pumice_sim::{End, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{Backup, Frame, GatewayState, KeyId};
@@ -831,6 +832,62 @@ fn cluster_returns_to_an_older_key_file_once_most_endpoints_have_restarted() {
     cluster.add_backend(1);
     cluster.run_for(10 * SECOND);
     assert_eq!(gateways.map(|id| get_cause(&cluster, id)), [None; 2]);
+}
+
+#[test]
+fn endpoint_with_a_credential_for_a_new_cluster_does_not_withdraw_it() {
+    for gateway_count in [1, 3] {
+        let mut cluster = TestCluster::new();
+        set_keys(&mut cluster, &[20], 2);
+        let gateways = Vec::from_iter((0..gateway_count).flat_map(|_| cluster.add_gateways::<1>()));
+        let backend = cluster.add_backend(1);
+        cluster.run_for(10 * SECOND);
+        gateways.iter().for_each(|&id| drop(cluster.kill(id)));
+        set_keys(&mut cluster, &[11], 1);
+        cluster.settings.keys.cluster_secret = Secret([9; 32]);
+        let gateways = Vec::from_iter(gateways.iter().map(|&id| cluster.restart_gateway(id)));
+        cluster.run_for(10 * SECOND);
+
+        let claims = TestCluster::create_claims(1);
+        let credential = issue_credential(&cluster.settings.keys.cluster_secret, claims);
+        cluster.update_stack(backend, |stack, now| stack.replace_keys(now, &credential));
+        cluster.run_for(10 * SECOND);
+        for id in gateways {
+            assert_eq!(get_cause(&cluster, id), None);
+        }
+        let device = cluster.add_device();
+        let flows = open_flows(&mut cluster, device, SERVICE, FLOW_COUNT);
+        exchange_all(&mut cluster, &flows);
+    }
+}
+
+/// The gateway at first seals with key 1, because its only peer lacks key 2.
+#[test]
+fn gateway_with_the_active_key_stays_ready_beside_one_that_missed_the_rotation() {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_config.expects_peers = true;
+    set_keys(&mut cluster, &[20], 2);
+    let [first, second] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.run_for(10 * SECOND);
+    cluster.kill(first);
+    cluster.kill(second);
+    let cuts = [first, second].map(|id| cluster.cut_link(flow.acceptor.process, id));
+    set_keys(&mut cluster, &[10], 1);
+    let stale = cluster.restart_gateway(first);
+    set_keys(&mut cluster, &[10, 20], 2);
+    let current = cluster.restart_gateway(second);
+    cluster.run_for(10 * SECOND);
+    for cut in cuts {
+        cluster.network.remove_rule(cut);
+    }
+    cluster.run_for(10 * SECOND);
+    for _ in 0..130 {
+        assert_eq!(get_cause(&cluster, current), None);
+        assert!(get_cause(&cluster, stale).is_some());
+        cluster.run_for(SECOND);
+    }
+    exchange_all(&mut cluster, &[flow]);
 }
 
 #[test]
