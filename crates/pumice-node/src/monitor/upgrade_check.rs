@@ -8,6 +8,9 @@ use pumice_io::read_clock;
 use crate::config::SharedSettings;
 use crate::runtime::{Node, RequestError};
 
+/// The release that announces no plan. The digest of a later one is only lost or late.
+const VERSION_WITHOUT_PLAN: &str = "0.3.0";
+
 #[derive(Default)]
 pub(super) struct UpgradeCheck {
     /// By data address. A peer's later reload must not be taken for the plan that flows depend on.
@@ -22,7 +25,8 @@ impl UpgradeCheck {
             Vec::from_iter(peers.filter_map(|peer| {
                 let (_, summary) = control.reports.summaries.get(&peer.data_address)?;
                 let settings = control.reports.settings.get(&summary.settings_hash);
-                Some((peer, summary.settings_hash.clone(), settings.cloned()))
+                (summary.version == VERSION_WITHOUT_PLAN)
+                    .then(|| (peer, summary.settings_hash.clone(), settings.cloned()))
             }))
         });
         let (reports, config) = (reports.await?, node.get_config());
@@ -74,17 +78,23 @@ mod tests {
 
     #[tokio::test]
     async fn start_keeps_the_route_of_a_peer_that_announces_no_plan() {
-        check_start_beside_peer(2).await;
+        check_start_beside_peer(2, "0.3.0").await;
     }
 
     /// Plan backups, which such a peer does not replace, then no longer count.
     #[tokio::test]
     async fn peer_with_the_same_settings_and_no_plan_ends_the_start_check() {
-        check_start_beside_peer(1).await;
+        check_start_beside_peer(1, "0.3.0").await;
+    }
+
+    /// After a restart of all gateways, the peer's file is as unchecked as the starting gateway's.
+    #[tokio::test]
+    async fn summary_that_precedes_the_plan_digest_does_not_end_the_start_check() {
+        check_start_beside_peer(1, env!("CARGO_PKG_VERSION")).await;
     }
 
     /// The `via` is 127.0.0.1 at the peer, and ends in `own_host` at the starting gateway.
-    async fn check_start_beside_peer(own_host: u8) {
+    async fn check_start_beside_peer(own_host: u8, peer_version: &str) {
         let directory = tempfile::tempdir().unwrap();
         let [old_config, config] = [1, own_host].map(|host| NodeConfig {
             listen: ([127, 0, 0, 1], 0).into(),
@@ -104,6 +114,7 @@ mod tests {
         let mut summary = build_summary(&node, &status, &status).await.unwrap();
         let old_settings = SharedSettings::new(&old_config);
         summary.settings_hash = old_settings.compute_hash();
+        summary.version = peer_version.into();
         let peer_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = peer_socket.local_addr().unwrap();
         let add_peer = node.control.call(move |control| {
@@ -133,6 +144,6 @@ mod tests {
         let (is_final, routes, refusal) = result.await.unwrap();
         assert_eq!(routes, old_config.load_settings(&path).unwrap().routes);
         assert_eq!(refusal.is_some(), own_host != 1);
-        assert!(is_final);
+        assert_eq!(is_final, peer_version == VERSION_WITHOUT_PLAN);
     }
 }
