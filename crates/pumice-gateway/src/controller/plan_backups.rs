@@ -132,7 +132,8 @@ impl Controller {
                 || self.captured_hosts.has_unapplied_refusals;
             let digest = digest ^ u64::from(is_provisional);
             let plans = self.encode_endpoint_plans(&heartbeat.claims);
-            let tag = self.compute_backup_tag(&heartbeat.claims, digest, &plans);
+            let is_disputed = !self.former_routes.disputed.is_empty();
+            let tag = self.compute_backup_tag(&heartbeat.claims, digest, &plans, is_disputed);
             let backup = &[encode(&tag), plans].concat();
             (self.ack_outbox).push_frame(route, &Frame::PlanBackup { digest, backup });
         }
@@ -188,8 +189,18 @@ impl Controller {
         }
     }
 
-    fn compute_backup_tag(&self, claims: &Claims, digest: u64, plans: &[u8]) -> u64 {
-        let hasher = (self.policy.settings.keys.hash_secret).derive_hasher("pumice v1 plan backup");
+    /// `is_disputed` says that `plans` has former routes that were not in force.
+    fn compute_backup_tag(
+        &self,
+        claims: &Claims,
+        digest: u64,
+        plans: &[u8],
+        is_disputed: bool,
+    ) -> u64 {
+        let hasher = (self.policy.settings.keys.hash_secret).derive_hasher(match is_disputed {
+            false => "pumice v1 plan backup",
+            true => "pumice v1 disputed plan backup",
+        });
         hasher.hash_bytes(&[&encode(&(claims.endpoint_id, digest)), plans].concat())
     }
 
@@ -231,12 +242,17 @@ impl Controller {
             .and_then(Option::take)
             .filter(|_| !self.start_check.is_final())
             .ok_or(DropReason::StaleAnswer)?;
-        if u64::read(&mut backup)? != self.compute_backup_tag(claims, digest, backup) {
-            return Err(DropReason::InvalidBackup);
-        }
+        let tag = u64::read(&mut backup)?;
+        let is_disputed = ([false, true].into_iter())
+            .find(|&is_disputed| {
+                tag == self.compute_backup_tag(claims, digest, backup, is_disputed)
+            })
+            .ok_or(DropReason::InvalidBackup)?;
         let base = Settings::new(self.policy.settings.keys.clone());
         let (mut settings, _) = decode_plan(&mut backup, &base)?;
-        let needs_records = backup.is_empty() || self.compare_route_plan(backup, &base)?;
+        // The endpoint's flows were not opened under disputed routes, so only their records show their `via`.
+        let needs_records =
+            backup.is_empty() || self.compare_route_plan(backup, &base)? || is_disputed;
         if needs_records && flows.may_be_routed {
             self.former_routes.start_fetch(claims.endpoint_id);
         }
@@ -250,8 +266,9 @@ impl Controller {
                 && !(policy.has_service(old) && configured_policy.has_service(old))
         });
         (settings.egress_rules).retain(|old| old.may_be_used(claims, &filter));
-        let has_routes =
-            !backup.is_empty() && (flows.may_be_routed || !settings.egress_rules.is_empty());
+        let has_routes = !backup.is_empty()
+            && !is_disputed
+            && (flows.may_be_routed || !settings.egress_rules.is_empty());
         // Most endpoints have equal plans, and both decoding and comparing take time linear in the pool.
         let mut key = encode_plan(&settings, &UsedAddresses::default());
         key.extend_from_slice(if has_routes { backup } else { &[] });

@@ -430,6 +430,30 @@ fn changed_via_takes_new_flows_after_the_start_check_and_other_routes_at_once() 
     assert_eq!(count_refusals(&site), 0);
 }
 
+/// The host's only flow, of an egress rule, opens while the first gateway withholds the route.
+#[test]
+fn gateway_that_starts_while_a_via_is_disputed_opens_no_flow_to_the_former_via() {
+    let mut site = Site::new();
+    let client = site.cluster.add_client(40);
+    let former_server = site.cluster.add_server();
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.settings.routes[0].underlay = site.cluster.create_address(9, 2);
+    restart_all_gateways(&mut site);
+    let (ends, server) = ([client, site.peer], site.get_server_address());
+    let connection = open_flow(&mut site, ends, server);
+    site.cluster.run_for(5 * SECOND);
+    restart_gateway(&mut site, 1);
+    site.cluster.run_for(2 * SECOND);
+    assert_eq!(count_refusals(&site), 0);
+    for _ in 0..8 {
+        site.cluster.start_connect(client, 0, SERVER);
+    }
+    site.cluster.run_for(5 * SECOND);
+    let former_server = site.cluster.get_endpoint(former_server).unwrap();
+    assert!(former_server.flows.is_empty());
+    assert_request_arrives(&mut site, connection);
+}
+
 /// The first restart adds the egress rule beside another `via`, and the second removes it.
 #[test]
 fn plan_backup_follows_other_changes_while_a_via_is_disputed() {
