@@ -92,3 +92,8 @@ The backend runs in the test's process. While that is stalled it answers no quer
 My first change repeated the echoes after any relay. A second reader found it weaker, since a gateway that relays for a fault of its own would pass. As that reader proposed, `check_flows` now repeats them, at most twice, only if a thread of its own has measured a stall of 300 ms.
 The reader also noted that a gateway can go on relaying for 2 s after a stall, so the repeat waits that long first.
 The assertions are the same, and their message has the gateway's status. Whether this ends the failures is not known.
+
+## A reset before the late write
+
+`torn_slot_resets_only_its_own_flow` failed once at a load average above 100: the client's socket was already reset when it wrote. By reading, its delayed ACK of the last exchange reached the restarted agent, which rightly denied it.
+The test now waits for both send queues to empty before the kill. Its assertions are the same.

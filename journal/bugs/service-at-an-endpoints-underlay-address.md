@@ -16,3 +16,12 @@ The simulator has no routing table, and the former expected-failure test let the
 A second reader found that this version checked the result only after 33 s, against about 4 s before. It now requires the omission from 4 s after each restart; the gateways need about 2 s.
 
 **Tests.** `reload_adds_no_service_at_the_underlay_address_of_an_endpoint`, `rolling_restart_adds_no_service_at_the_underlay_address_of_an_endpoint`, `start_routes_no_service_at_a_backends_underlay_address_and_config_check_reports_it`, `restart_of_all_at_once_adds_no_service_at_an_underlay_address`, `service_at_the_source_of_heartbeats_returns_if_no_challenge_is_answered` and `restart_of_all_gateways_routes_no_service_at_a_backends_underlay_address`.
+
+## Status
+
+The fix for a restart of all fails behind strict reverse-path filtering. The host routes the endpoint's address to the plain device, so with `rp_filter=1` it drops that endpoint's heartbeats, and no trial begins.
+The real-process test, whose hosts have that setting, passed with XDP and failed 18 of 18 runs without it. With XDP a heartbeat probably arrives during the longer set-up, before the route exists.
+My first guess, a backend that had no plan backup yet, was refuted by a capture: its heartbeats reached the interface, but not the gateway.
+
+The test now pauses the backend during the set-up. It passes with `rp_filter=2`, and with 1 it is `known_issue_restart_of_all_gateways_captures_no_backend_behind_a_strict_rp_filter`.
+A policy rule that keeps the gateway's own UDP off the plain device might fix the whole kind. It was not tried.

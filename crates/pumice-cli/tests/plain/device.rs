@@ -3,7 +3,8 @@
 use std::io::{Read, Write};
 use std::time::Duration;
 
-use pumice_testbed::wait_until;
+use pumice_io::Signal;
+use pumice_testbed::{expect_failure, wait_until};
 
 use crate::fixture::*;
 use crate::outbound::add_tun_client;
@@ -279,26 +280,51 @@ fn start_routes_no_service_at_a_backends_underlay_address_and_config_check_repor
     assert_echoes(&connections);
 }
 
-#[test]
-fn restart_of_all_gateways_routes_no_service_at_a_backends_underlay_address() {
-    let Some(mut site) = Site::start(&[]) else {
-        return;
-    };
-    let _backend = site.add_echo_backend(1, HostKind::Proxy);
-    let connections = [site.connect(SERVICES[0])];
-    assert_echoes(&connections);
+/// Restarts the cluster as gateway 0 alone, with a new service at the underlay address of `backend`.
+fn restart_with_captured_backend(site: &mut Site, backend: &mut InsideHost, rp_filter: &str) {
+    site.gateway_hosts[0].set_sysctl("net/ipv4/conf/all/rp_filter", rp_filter);
     (0..2).for_each(|index| site.kill_gateway(index));
+    // No heartbeat may arrive between the gateway's `bind` and the addition of its routes.
+    backend.process.send_signal(Signal::STOP);
     site.start_edited_gateway(0, |config| {
         config.replace(
             "services = [",
             "services = [{ name = 'db', address = '10.9.21.2:5432' },",
         )
     });
+    backend.process.send_signal(Signal::CONT);
+}
+
+#[test]
+fn restart_of_all_gateways_routes_no_service_at_a_backends_underlay_address() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let mut backend = site.add_echo_backend(1, HostKind::Proxy);
+    let connections = [site.connect(SERVICES[0])];
+    assert_echoes(&connections);
+    restart_with_captured_backend(&mut site, &mut backend, "2");
     wait_until("the gateway omits the service", || {
         site.fetch_status(0).gauges["config.reload_failed"] == 1
     });
     site.route_through(&[0]);
     assert_echoes(&connections);
+}
+
+#[test]
+fn known_issue_restart_of_all_gateways_captures_no_backend_behind_a_strict_rp_filter() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let mut backend = site.add_echo_backend(1, HostKind::Proxy);
+    let connections = [site.connect(SERVICES[0])];
+    assert_echoes(&connections);
+    restart_with_captured_backend(&mut site, &mut backend, "1");
+    std::thread::sleep(Duration::from_secs(8));
+    let is_omitted = site.fetch_status(0).gauges["config.reload_failed"] == 1;
+    expect_failure("the service is still routed", || {
+        assert!(is_omitted, "the service is still routed");
+    });
 }
 
 #[test]

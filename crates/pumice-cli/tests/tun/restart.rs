@@ -145,6 +145,13 @@ fn restarted_agent_continues_the_user_timeout_of_unanswered_flows() {
     exchange_messages(&idle_client, &idle_server);
 }
 
+/// Waits until no ACK is outstanding, since an agent that has lost the flow would deny it.
+fn wait_until_idle(client: &TcpStream, server: &TcpStream) {
+    wait_until("both sockets are idle", || {
+        [client, server].map(|stream| pumice_io::get_send_queue_length(stream).unwrap()) == [0, 0]
+    });
+}
+
 #[test]
 fn torn_slot_resets_only_its_own_flow() {
     let Some(network) = Network::start(&[]) else {
@@ -154,6 +161,7 @@ fn torn_slot_resets_only_its_own_flow() {
     let listener = network.listen();
     let [lost, kept] = [(); 2].map(|()| network.open_pair(&listener, SERVICE_IPV4));
     exchange_messages(&lost.0, &lost.1);
+    wait_until_idle(&lost.0, &lost.1);
     agent.process.kill();
     let file = std::fs::File::options()
         .write(true)
@@ -184,11 +192,9 @@ fn gateway_reset_reaches_an_idle_socket_after_a_restart() {
     let listener = network.listen();
     let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
     exchange_messages(&client, &server);
-    // The next backend would deny a delayed ACK, or a probe of the restarted agent.
-    wait_until("both sockets are idle", || {
-        [&client, &server].map(|stream| pumice_io::get_send_queue_length(stream).unwrap()) == [0, 0]
-    });
+    wait_until_idle(&client, &server);
     client_agent.restart(&network.client);
+    // The next backend would deny a probe of the restarted agent.
     std::thread::sleep(Duration::from_secs(2));
     agent.process.kill();
     std::fs::remove_file(agent.instance.get_state_path()).unwrap();
