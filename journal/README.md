@@ -471,3 +471,13 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [Two gateways with a retired key outvoted the current one](bugs/stale-gateways-outvote-a-retirement.md)
 - [An upgrade kept the former name of an address without flows](bugs/upgrade-keeps-the-name-of-an-unused-address.md)
 - [An upgrade restored the plan from before a rollback](bugs/upgrade-restores-a-plan-from-before-a-rollback.md)
+- [An endpoint's memory of its former cluster withdrew a new one](bugs/endpoint-carries-keys-into-a-new-cluster.md)
+- [Refreshing a short request's tracking entry shortened that of the client's NAT](bugs/entry-refresh-shortens-a-clients-nat-entry.md)
+- [Relays miss an endpoint that a full `RareLeases` omits](bugs/full-report-omits-a-rare-lease.md)
+- [A gateway that started late used a `via` that its peers were replacing](bugs/late-gateway-uses-a-disputed-via.md)
+- [A restart of all gateways adds a route over an egress rule to a long route table](bugs/long-route-table-hides-a-route-over-an-egress-rule.md)
+- [A lost plan digest ended the start check](bugs/lost-digest-ends-the-start-check.md)
+- [A restart forgot a delayed RST once its port was reused](bugs/port-reuse-and-restart-forget-a-delayed-reset.md)
+- [A restart of all gateways removes an address that no backup has yet](bugs/restart-precedes-the-backup-of-a-new-address.md)
+- [A slow flow log stalls the flows of a draining gateway](bugs/slow-log-stalls-a-draining-gateway.md)
+- [The endpoints' veto withdrew a gateway that had the active key](bugs/veto-withdraws-a-gateway-with-the-active-key.md)
