@@ -14,7 +14,7 @@ The first version forgot a run once a newer segment had followed it. It left one
 
 With the final version, none of the 40 pushes was lost in four runs, and 16 runs of the outbound workload left no short entry.
 
-**Cost.** One packet after each active period that had duplicate ACKs or window updates, 32 bytes for each plain flow, and a few comparisons for each plain segment. The ACK is not repeated: if it is lost, the short timeout stays.
+**Cost.** Up to three packets after each active period that had duplicate ACKs or window updates, 32 bytes for each plain flow, and a few comparisons for each plain segment. The ACK is [repeated twice](lost-refresh-ack-leaves-the-short-timeout.md).
 
 **Tests.** The module `plain_duplicate_acks`, and `only_content_permits_another_refresh_ack`.
 

@@ -290,6 +290,10 @@ impl SequenceTracker {
         self.flags.contains(Flags::GAP_REPORTED) && self.get_idle_time(now) < max_age
     }
 
+    pub fn has_received_fin(&self) -> bool {
+        self.flags.contains(Flags::FIN_RECEIVED)
+    }
+
     pub fn is_sack_permitted(&self) -> bool {
         self.flags.contains(Flags::SACK_PERMITTED)
     }

@@ -41,22 +41,30 @@ impl Agent {
             else {
                 continue;
             };
-            match (plain.duplicate_acks).handle_timeout(now, flow.sequences.is_waiting()) {
+            match (plain.duplicate_acks).handle_timeout(
+                now,
+                flow.sequences.is_waiting(),
+                flow.sequences.has_received_fin(),
+            ) {
                 RefreshAction::WaitUntil(deadline) => {
                     self.plain.refresh_times.push(Reverse((deadline, id)))
                 }
                 RefreshAction::Send {
-                    has_sent_duplicates,
-                } if matches!(flow.phase, Phase::Established) => {
-                    if let Some(mut ack) = plain.build_challenge_ack()
+                    window_decrement,
+                    repeat_time,
+                } => {
+                    if matches!(flow.phase, Phase::Established)
+                        && let Some(mut ack) = plain.build_challenge_ack()
                         && let outer_tuple = plain.record.outer_tuple
                         && let Some(target) = self.route_segment(now, id.index, false)
                     {
-                        ack.window -= u16::from(has_sent_duplicates && ack.window > 1);
+                        // An open window stays open.
+                        ack.window -= u16::from(window_decrement).min(ack.window.saturating_sub(1));
                         self.push_plain_reply(target, outer_tuple, &ack);
                     }
+                    (self.plain.refresh_times).extend(repeat_time.map(|time| Reverse((time, id))));
                 }
-                RefreshAction::Send { .. } | RefreshAction::None => {}
+                RefreshAction::None => {}
             }
         }
     }

@@ -13,6 +13,8 @@ use pumice_wire::{Instant, SequenceNumber};
 const REFRESH_DELAY: Duration = Duration::from_secs(3);
 /// One below `nf_conntrack_tcp_max_retrans`, since a duplicate can be lost after the firewall has seen it.
 const MIN_DUPLICATE_COUNT: u8 = 2;
+/// No TCP answers a refresh ACK, so this many are sent, [`REFRESH_DELAY`] apart, in case some are lost.
+const MAX_REFRESH_COUNT: u8 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Direction {
@@ -34,9 +36,10 @@ struct Run {
 pub(crate) enum RefreshAction {
     None,
     WaitUntil(Instant),
-    /// If this end has sent duplicates, the refresh ACK must differ from them.
     Send {
-        has_sent_duplicates: bool,
+        /// Makes the refresh ACK differ from this end's duplicates and from the earlier refresh ACKs.
+        window_decrement: u8,
+        repeat_time: Option<Instant>,
     },
 }
 
@@ -52,6 +55,8 @@ pub(crate) struct DuplicateAcks {
     /// clear this, since a paused gateway can deliver the run after them.
     has_long_run: bool,
     is_timer_running: bool,
+    /// The refresh ACKs since the last recorded segment.
+    refresh_count: u8,
 }
 
 impl DuplicateAcks {
@@ -66,7 +71,9 @@ impl DuplicateAcks {
         has_content: bool,
     ) -> Option<Instant> {
         // Keepalives and their answers alternate, so they form no run.
-        if now - self.last_segment_time >= REFRESH_DELAY && !self.is_timer_running {
+        if std::mem::take(&mut self.refresh_count) > 0
+            || now - self.last_segment_time >= REFRESH_DELAY && !self.is_timer_running
+        {
             self.runs.iter_mut().for_each(|run| run.duplicate_count = 0);
             self.has_long_run = false;
         }
@@ -85,19 +92,31 @@ impl DuplicateAcks {
         })
     }
 
-    /// A flow that `is_waiting` for an answer needs no refresh ACK, because it will resend.
-    pub fn handle_timeout(&mut self, now: Instant, is_waiting: bool) -> RefreshAction {
+    /// A flow that `is_waiting` for an answer needs no refresh ACK, because it will resend. One that
+    /// `has_received_fin` gets no repeats, since a closed peer resets it after its `tcp_fin_timeout`.
+    pub fn handle_timeout(
+        &mut self,
+        now: Instant,
+        is_waiting: bool,
+        has_received_fin: bool,
+    ) -> RefreshAction {
         let deadline = self.last_segment_time + REFRESH_DELAY;
         self.is_timer_running = now < deadline;
         if self.is_timer_running {
             return RefreshAction::WaitUntil(deadline);
         }
-        if is_waiting {
+        let is_due = self.refresh_count > 0 || self.has_long_run && self.has_content;
+        if is_waiting || !is_due {
             return RefreshAction::None;
         }
+        let has_sent_duplicates = self.runs[Direction::Sent as usize].duplicate_count > 0;
+        let window_decrement = self.refresh_count + u8::from(has_sent_duplicates);
         self.has_content = false;
+        self.refresh_count += 1;
+        self.is_timer_running = self.refresh_count < MAX_REFRESH_COUNT && !has_received_fin;
         RefreshAction::Send {
-            has_sent_duplicates: self.runs[Direction::Sent as usize].duplicate_count > 0,
+            window_decrement,
+            repeat_time: self.is_timer_running.then(|| now + REFRESH_DELAY),
         }
     }
 }
@@ -127,7 +146,7 @@ mod tests {
         assert_eq!(deadline, Some(start + REFRESH_DELAY));
         let now = start + REFRESH_DELAY;
         assert!(matches!(
-            acks.handle_timeout(now, false),
+            acks.handle_timeout(now, false, true),
             RefreshAction::Send { .. }
         ));
         assert!((0..300).all(|_| record_segment(&mut acks, now, false).is_none()));

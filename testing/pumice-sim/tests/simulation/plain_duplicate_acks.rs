@@ -1,10 +1,14 @@
 //! If a flow's last four packets are identical ACKs, Linux's connection tracking keeps its entry for
 //! 300 s, not 5 days.
 
+use std::collections::BTreeSet;
+
 use pumice_sim::{End, FilterAction, Micros, SECOND, TestCluster};
 use pumice_wire::SegmentHeader;
 
 use crate::plain_site::Site;
+
+const REFRESH_COUNT: usize = 3;
 
 /// Returns the inside end and the plain end of an established flow.
 fn open_flow(site: &mut Site) -> [End; 2] {
@@ -61,11 +65,11 @@ fn get_last_send_time(site: &Site) -> Micros {
 }
 
 #[test]
-fn duplicate_acks_of_either_end_are_followed_by_one_different_ack() {
+fn duplicate_acks_of_either_end_are_followed_by_three_different_acks() {
     for sender_index in 0..2 {
         let mut site = Site::new();
         let ends = open_flow(&mut site);
-        // The second round shows that the first has not used up the flow's only ACK.
+        // The second round shows that the first has not used up the flow's ACKs.
         for _ in 0..2 {
             let start_time = get_last_send_time(&site);
             transfer_with_copies(
@@ -79,7 +83,8 @@ fn duplicate_acks_of_either_end_are_followed_by_one_different_ack() {
             site.cluster.run_for(200 * SECOND);
             let later = &list_tracked_fields(&site, start_time)[burst.len()..];
             assert!(
-                matches!(later, [ack] if *ack != duplicate),
+                later.len() == REFRESH_COUNT
+                    && BTreeSet::from_iter(later.iter().chain([&duplicate])).len() > REFRESH_COUNT,
                 "{later:?} follows {duplicate:?}"
             );
         }
@@ -105,6 +110,62 @@ fn duplicate_acks_that_arrive_after_a_newer_ack_are_followed_by_a_different_ack(
     site.cluster.run_for(SECOND / 10);
     let packet_count = list_tracked_fields(&site, 0).len();
     site.cluster.run_for(200 * SECOND);
+    assert_eq!(
+        list_tracked_fields(&site, 0).len(),
+        packet_count + REFRESH_COUNT
+    );
+}
+
+#[test]
+fn different_ack_arrives_after_two_are_lost() {
+    for sender_index in 0..2 {
+        let mut site = Site::new();
+        let ends = open_flow(&mut site);
+        transfer_with_copies(
+            &mut site.cluster,
+            ends[sender_index],
+            ends[1 - sender_index],
+        );
+        let duplicate = *list_tracked_fields(&site, 0).last().unwrap();
+        let rule = (site.cluster.network).add_filter(FilterAction::Drop, |datagram| {
+            datagram.iter_packets().next().is_some()
+        });
+        site.cluster.run_for(7 * SECOND);
+        site.cluster.network.remove_rule(rule);
+        site.cluster.network.sent.clear();
+        site.cluster.run_for(200 * SECOND);
+        let later = list_tracked_fields(&site, 0);
+        assert!(
+            matches!(later[..], [ack] if ack != duplicate),
+            "{later:?} follows {duplicate:?}"
+        );
+        site.cluster.exchange(ends[0], ends[1]);
+    }
+}
+
+#[test]
+fn later_segment_cancels_the_remaining_acks() {
+    let mut site = Site::new();
+    let [inside_end, plain_end] = open_flow(&mut site);
+    transfer_with_copies(&mut site.cluster, inside_end, plain_end);
+    site.cluster.run_for(4 * SECOND);
+    site.cluster.exchange(inside_end, plain_end);
+    site.cluster.run_for(SECOND);
+    let packet_count = list_tracked_fields(&site, 0).len();
+    site.cluster.run_for(200 * SECOND);
+    assert_eq!(list_tracked_fields(&site, 0).len(), packet_count);
+}
+
+/// A peer that has closed its socket answers with an RST after its `tcp_fin_timeout`.
+#[test]
+fn ack_is_not_repeated_after_the_fin_of_the_peer() {
+    let mut site = Site::new();
+    let [inside_end, plain_end] = open_flow(&mut site);
+    transfer_with_copies(&mut site.cluster, inside_end, plain_end);
+    site.cluster.shutdown(plain_end);
+    site.cluster.run_for(SECOND);
+    let packet_count = list_tracked_fields(&site, 0).len();
+    site.cluster.run_for(20 * SECOND);
     assert_eq!(list_tracked_fields(&site, 0).len(), packet_count + 1);
 }
 
