@@ -10,7 +10,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "cache_capacity_flows" => "The limit of cached flows.",
         "cache_flows" => "Flows in the session cache.",
         "config_reload_failed" => "1 if the latest reload failed.",
-        "config_reload_failures" => "Reloads that changed nothing because a file was invalid.",
+        "config_reload_failures" => "Reloads that failed, and so changed nothing.",
         "config_reloads" => "Successful reloads.",
         "control_socket_queue_capacity_bytes" | "data_socket_queue_capacity_bytes" => {
             "Capacity of the receive queues."
