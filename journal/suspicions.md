@@ -98,6 +98,16 @@ These were tried earlier. Each file has the result.
 | Plain thresholds miss a flow after a change of algorithm. | [cookie-threshold-of-another-hash](bugs/cookie-threshold-of-another-hash.md) |
 | Flows are reset late after another identity takes a dead backend's address. | [restarted-gateways-miss-a-takeover](bugs/restarted-gateways-miss-a-takeover.md) |
 
+## Late data behind a host's NAT
+
+**Responses 100 to 170 s after a client's half-close are lost.** Linux alone loses the same, because connection tracking removes the entry after 60 s (`nf_conntrack_tcp_timeout_close_wait`).
+With a masqueraded client, a port redirect at the server, or both, Linux alone and Pumice each lost 0 of 12 responses after 50 s, and 48 of 48 after 100, 135, 170 and 200 s. The server was reset, and the client kept waiting.
+Pumice lost 0 of 20 without a NAT, and 0 of 20 with that timeout at 3,600 s. The same trial showed [two losses that Linux alone does not have](bugs/expired-entry-ends-a-half-closed-flow.md). One is a reset of late readers, which the tester had seen after 170 s beside a restart of all gateways, and which took 200 s here.
+
+**Untraced: 4 of 200 responses of closed sockets were lost in one of 13 runs.** Servers behind a port redirect wrote and closed during an outage in which their TUN agent restarted, and four consecutive clients got a connection error without a byte. That run has no capture, and the same case lost none with `cecdd6e`.
+
+**Untraced: 46 of 200 such responses were lost when the agent of `e52f8e1` was upgraded 100 s into an outage of 230 s.** Two more runs lost 45 and 46, where restarting `e52f8e1` itself lost all 200. Only responses of one segment from the outage's first 46 s were lost, and the sampled sockets sent nothing after one retransmission at the upgrade.
+
 ## An exchange after the peer was gone
 
 Seed 4771219137 failed P5 at `cd7cb07` and at `b1df2db`: an opener "completed an exchange after its peer was gone". No byte is wrong. A backend had moved and its old process kept running, which the simulator records as that process's death.

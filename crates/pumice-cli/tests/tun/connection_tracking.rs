@@ -1,7 +1,7 @@
 //! The agent's own segments on hosts with a stateful firewall or a NAT.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
 use pumice_io::Signal;
@@ -140,6 +140,44 @@ fn known_issue_idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs() 
         });
     });
     expect_failure(MESSAGE, || assert!(is_alive, "{MESSAGE}"));
+}
+
+/// Without agents, the client's next segment recreates the entry, and the server receives it.
+#[test]
+fn known_issue_half_closed_socket_receives_data_after_its_nat_entry_expires() {
+    const MESSAGE: &str = "the half-closed server did not receive the request";
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let host = &network.backend;
+    host.run("nft add table ip nat");
+    host.run("nft add chain ip nat prerouting { type nat hook prerouting priority 0 ; }");
+    host.run("nft add rule ip nat prerouting tcp dport 8000 redirect to 9000");
+    host.set_sysctl("net/netfilter/nf_conntrack_tcp_timeout_close_wait", "1");
+    let [_client_agent, mut agent] = network.start_agents();
+    let listener = host.call(|| TcpListener::bind("0.0.0.0:9000")).unwrap();
+    // The second flow keeps the draining agent running. Neither carries a full segment, after which
+    // the client's agent would send a probe that recreates the entry.
+    let [(mut client, mut server), _open_pair] =
+        [SERVICE_IPV4; 2].map(|address| network.open_pair(&listener, address));
+    server.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(client.read(&mut [0]).unwrap(), 0);
+    wait_until("the client has acknowledged the FIN", || {
+        pumice_io::get_send_queue_length(&server).unwrap() == 0
+    });
+    std::thread::sleep(Duration::from_secs(3));
+    // A drain checks every socket at once, and a running agent once a minute.
+    agent.process.send_signal(Signal::TERM);
+    let _ = (0..100).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        agent.get_status().active_flows == 1
+    });
+    client.write_all(b"request").unwrap();
+    server
+        .set_read_timeout(Some(Duration::from_secs(3)))
+        .unwrap();
+    let is_received = server.read_exact(&mut [0; 7]).is_ok();
+    expect_failure(MESSAGE, || assert!(is_received, "{MESSAGE}"));
 }
 
 #[test]
