@@ -473,7 +473,6 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [An upgrade restored the plan from before a rollback](bugs/upgrade-restores-a-plan-from-before-a-rollback.md)
 - [An endpoint's memory of its former cluster withdrew a new one](bugs/endpoint-carries-keys-into-a-new-cluster.md)
 - [Refreshing a short request's tracking entry shortened that of the client's NAT](bugs/entry-refresh-shortens-a-clients-nat-entry.md)
-- [A half-closed socket loses its flow when its NAT entry expires (open)](bugs/expired-entry-ends-a-half-closed-flow.md)
 - [Relays miss an endpoint that a full `RareLeases` omits](bugs/full-report-omits-a-rare-lease.md)
 - [A gateway that started late used a `via` that its peers were replacing](bugs/late-gateway-uses-a-disputed-via.md)
 - [A restart of all gateways adds a route over an egress rule to a long route table](bugs/long-route-table-hides-a-route-over-an-egress-rule.md)
