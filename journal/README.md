@@ -481,3 +481,5 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A restart of all gateways removes an address that no backup has yet](bugs/restart-precedes-the-backup-of-a-new-address.md)
 - [A slow flow log stalls the flows of a draining gateway](bugs/slow-log-stalls-a-draining-gateway.md)
 - [The endpoints' veto withdrew a gateway that had the active key](bugs/veto-withdraws-a-gateway-with-the-active-key.md)
+- [A half-closed socket loses its flow when its NAT entry expires (open)](bugs/expired-entry-ends-a-half-closed-flow.md)
+- [One lost ACK left a plain peer's NAT entry with the short timeout](bugs/lost-refresh-ack-leaves-the-short-timeout.md)

@@ -97,3 +97,17 @@ The assertions are the same, and their message has the gateway's status. Whether
 
 `torn_slot_resets_only_its_own_flow` failed once at a load average above 100: the client's socket was already reset when it wrote. By reading, its delayed ACK of the last exchange reached the restarted agent, which rightly denied it.
 The test now waits for both send queues to empty before the kill. Its assertions are the same.
+
+## A port that a fork still held
+
+`delayed_reset_outlives_a_restart_after_its_port_is_reused` failed once on a loaded machine, with `EADDRINUSE` from the `bind` that follows the close. A child of another test holds every descriptor between its `fork` and its `exec`; that cause is inferred.
+The test now repeats the `bind` until it succeeds.
+
+## A long uplink queue (open)
+
+`downloads_queue_little_ahead_of_heartbeats_and_other_flows` failed once, with 304,486 queued bytes against its limit of 250,000, while other work kept the load average near 60. It then passed 40 of 40 runs at a load of 70.
+The endpoint reads its queue only between turns, so the first turn after a stall may send the whole window of all 16 downloads. That was not verified, and the test is unchanged.
+
+## A test that needed root
+
+A run of all tests as `nobody` on two cores failed `endpoint_arguments_that_can_never_work_exit_with_2`. Its last case used the default state file in `/run/pumice`, so the agent exited with 1 before it checked its inner addresses. That case now names a state file of its own.

@@ -201,7 +201,7 @@ fn endpoint_arguments_that_can_never_work_exit_with_2() {
             "1 to 15",
         ),
         (
-            "agent --route 192.0.2.1 --inner-address 10.9.0.1 --inner-address 10.9.0.2".into(),
+            "agent --route 192.0.2.1 --state-file a.state --inner-address 10.9.0.1 --inner-address 10.9.0.2".into(),
             "inner_addresses",
         ),
     ] {

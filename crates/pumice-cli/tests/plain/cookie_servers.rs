@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use pumice_io::Signal;
-use pumice_testbed::{Namespace, expect_failure, set_timeouts, wait_for_value};
+use pumice_testbed::{Namespace, expect_failure, set_timeouts, wait_for_value, wait_until};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::fixture::*;
@@ -247,7 +247,10 @@ fn check_delayed_reset(is_port_reused: bool) {
     let next_pair = is_port_reused.then(|| {
         let create_socket = || Socket::new(Domain::IPV4, Type::STREAM, None);
         let socket = host.namespace.call(create_socket).unwrap();
-        socket.bind(&client_address.into()).unwrap();
+        // A child that another test has just forked keeps the former socket open until its `exec`.
+        wait_until("the port is free", || {
+            socket.bind(&client_address.into()).is_ok()
+        });
         socket.connect(&server_address.into()).unwrap();
         let (server, _) = wait_for_value("a second accept", || listener.accept().ok());
         [socket.into(), server].map(set_timeouts)
