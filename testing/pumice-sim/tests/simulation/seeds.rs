@@ -86,3 +86,35 @@ fn seeds_with_storms_keep_every_promise() {
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
     assert!(result.marks[&("event", Event::QueryQueued.get_name())] > 0);
 }
+
+/// Panics with the violations of `seeds`, if there are any.
+fn assert_seeds_pass(seeds: &[u64]) {
+    let result = run_seeds(seeds.to_vec(), |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+}
+
+// journal/bugs/fresh-seeds-are-late.md has the schedule and the cause of each seed below.
+
+#[test]
+#[should_panic(expected = "timed out although both endpoints survived")]
+fn known_issue_receiving_device_behind_a_symmetric_nat_outlives_a_one_way_loss() {
+    assert_seeds_pass(&[4_830_073_906]);
+}
+
+#[test]
+#[should_panic(expected = "P4 at")]
+fn known_issue_resend_is_prompt_after_routers_withdraw_a_failed_gateway() {
+    assert_seeds_pass(&[810_000_027, 810_264_347, 1_820_084_000, 4_830_160_967]);
+}
+
+#[test]
+#[should_panic(expected = "P4 at")]
+fn known_issue_resend_is_prompt_after_an_outage_with_long_delays() {
+    assert_seeds_pass(&[810_354_887]);
+}
+
+#[test]
+#[should_panic(expected = "P4 at")]
+fn known_issue_backend_finds_a_gateway_that_drains_from_its_start() {
+    assert_seeds_pass(&[1_820_017_473]);
+}
