@@ -111,3 +111,9 @@ The endpoint reads its queue only between turns, so the first turn after a stall
 ## A test that needed root
 
 A run of all tests as `nobody` on two cores failed `endpoint_arguments_that_can_never_work_exit_with_2`. Its last case used the default state file in `/run/pumice`, so the agent exited with 1 before it checked its inner addresses. That case now names a state file of its own.
+
+## A rebooted lwIP client that reset its own handshake
+
+`lwip_connection_survives` failed once with XDP at a load average of 70: `serve` logged a reset of the first boot's flow, and 1 ms later one of the second boot's handshake. It then passed 30 of 30 runs, and as many with `cecdd6e`.
+The cause is inferred, without a capture. The first boot was killed before its delayed ACK, so the greeting was resent. lwIP answers both that and the challenge ACK with an RST, and the second RST has exactly the sequence number that the new handshake expects.
+The client then waited for an RST, which gateways that have just started withhold (a known issue). The test now lets the ACK leave before the kill.

@@ -150,6 +150,9 @@ fn lwip_connection_survives() {
     // A rebooted lwIP device reuses its port and its initial sequence number.
     let (mut first_boot, _input) = start_interactive(&site, "./lwip_client");
     first_boot.wait_for_output("1 127.0.0.1");
+    // lwIP delays its ACK by up to 250 ms. A resent greeting would draw a second RST from the next boot,
+    // which matches that boot's own handshake, since both have one initial sequence number.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     first_boot.kill();
     fs::remove_file(site.get_path("input")).unwrap();
     assert_session_survives(&mut site, "./lwip_client", str::to_owned);
