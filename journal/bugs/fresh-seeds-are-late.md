@@ -1,7 +1,7 @@
 # Fresh seeds are late, and one times out
 
-**Found by** a sweep of fresh simulator seeds on the final code: 400,000 from 810000000, and 200,000 each from 1820000000 and from 4830000000, which has NATs.
-17 of those 800,000 fail. One breaks flows, and none gives a wrong byte. All 17 fail at `cecdd6e` too. Only 1820017473 fails at `e52f8e1`.
+**Found by** a sweep of fresh simulator seeds on the final code: 400,000 from 810000000, 200,000 each from 1820000000 and from 4830000000 (NATs), 197,000 from 9000000000840000000 (plain peers) and 3,000 from 2850000000 (bursts).
+17 of that million fail. One breaks flows, and none gives a wrong byte. All 17 fail at `cecdd6e` too. Only 1820017473 fails at `e52f8e1`.
 A seed that passes there may only have had other timing. `pumice sim --seed N --trace` replays one.
 
 | seed | violation | cause |
