@@ -114,3 +114,11 @@ Seed 4771219137 failed P5 at `cd7cb07` and at `b1df2db`: an opener "completed an
 The only gateway had answered it `Fenced`, and then was down for 0.9 s, so that its `contested_until` passed. The restarted gateway heard it 0.2 s before its successor, and gave it a new flow, whose request it really served. That flow was reset once the process was fenced.
 
 The product keeps its [assumption](../docs/guarantees.md#assumptions) that both processes accept flows until the first is fenced. To the old process, this looks like a rival that has died. The checker's record was wrong, in 1 of 90,000 seeds of that sweep, and [is corrected](bugs/checker-takes-a-superseded-process-for-dead.md).
+
+## Devices that miss new gateways
+
+A [dropped list watch](bugs/gateway-restart-drops-a-list-watch.md) does not explain all of that tester's runs on `2ae139a6`.
+
+**Untraced: busy devices also stalled after an earlier replacement, without a restart.** From reading only: a busy device sends no keepalive, so it may keep a dead `nat.gateway`, to which `watch_list` sends nothing.
+
+**Untraced: 1 or 2 of 6 idle devices stalled although a keepalive was due between the restart and the old gateways' end.** That showed in four cases, each run once. The simulator's idle device renewed its watch and kept its flow.

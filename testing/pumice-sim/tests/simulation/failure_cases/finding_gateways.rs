@@ -228,6 +228,36 @@ fn idle_device_behind_a_filtering_nat_survives_a_quick_replacement_of_every_gate
 }
 
 #[test]
+#[should_panic(expected = "the device did not find the new gateways")]
+fn known_issue_nat_device_survives_a_replacement_of_every_gateway_after_their_restart() {
+    let mut cluster = TestCluster::new();
+    let gateways = cluster.add_gateways::<2>();
+    let flow = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1)[0];
+    cluster.run_for(100 * SECOND);
+    // The restart drops the device's `ListWatch`.
+    let gateways = gateways.map(|gateway| cluster.restart_gateway(gateway));
+    // A busy device sends no keepalive, whose reply would show the restart.
+    for _ in 0..100 {
+        cluster.send(flow.opener, b"x");
+        cluster.run_for(SECOND);
+    }
+    cluster.add_gateways::<2>();
+    cluster.run_for(5 * SECOND);
+    for gateway in gateways {
+        cluster.kill(gateway);
+    }
+    cluster.update_membership();
+    cluster.run_for(20 * SECOND);
+    cluster.send(flow.opener, b"last request");
+    cluster.run_for(60 * SECOND);
+    let received = &cluster.get_flow(flow.acceptor).received;
+    assert!(
+        received.ends_with(b"last request"),
+        "the device did not find the new gateways"
+    );
+}
+
+#[test]
 fn death_of_the_oldest_gateway_causes_no_probe_of_a_flow_that_was_opened_beside_a_survivor() {
     let mut cluster = TestCluster::new();
     let [oldest] = cluster.add_gateways();
