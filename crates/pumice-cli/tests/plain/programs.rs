@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use pumice_testbed::{Process, check_requirements, skip_test, wait_until};
 
@@ -121,13 +122,13 @@ fn psql_session_survives() {
     server.wait_for_success();
 }
 
-#[test]
-fn lwip_connection_survives() {
-    let Some(mut site) = Site::start(&["cc"]) else {
-        return;
-    };
+/// Boots an lwIP client, and kills it `uptime` after its greeting. The next boot reuses its port and its
+/// initial sequence number. Returns `None` if the test is skipped.
+fn boot_and_kill_lwip(extra_config: &str, uptime: Duration) -> Option<(Site, InsideHost)> {
+    let site = Site::start_with(&["cc"], extra_config)?;
     if !Path::new("/usr/include/lwip").exists() {
-        return skip_test("liblwip-dev is not installed");
+        skip_test("liblwip-dev is not installed");
+        return None;
     }
     fs::write(
         site.get_path("lwip_client.c"),
@@ -146,16 +147,40 @@ fn lwip_connection_survives() {
     }
     site.router
         .run(&format!("ip route add 10.9.2.2 via {}", PEER_IPS[0]));
-    let _backend = site.add_echo_backend(1, HostKind::Proxy);
-    // A rebooted lwIP device reuses its port and its initial sequence number.
+    let backend = site.add_echo_backend(1, HostKind::Proxy);
     let (mut first_boot, _input) = start_interactive(&site, "./lwip_client");
     first_boot.wait_for_output("1 127.0.0.1");
-    // lwIP delays its ACK by up to 250 ms. A resent greeting would draw a second RST from the next boot,
-    // which matches that boot's own handshake, since both have one initial sequence number.
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    std::thread::sleep(uptime);
     first_boot.kill();
     fs::remove_file(site.get_path("input")).unwrap();
-    assert_session_survives(&mut site, "./lwip_client", str::to_owned);
+    Some((site, backend))
+}
+
+#[test]
+fn lwip_connection_survives() {
+    // lwIP acknowledges the greeting after up to 250 ms.
+    if let Some((mut site, _backend)) = boot_and_kill_lwip("", Duration::from_secs(1)) {
+        assert_session_survives(&mut site, "./lwip_client", str::to_owned);
+    }
+}
+
+/// A resent greeting can draw a second RST from the next boot, which matches that boot's own handshake.
+#[test]
+fn lwip_client_that_reboots_before_its_delayed_ack_is_served_or_reset() {
+    let Some((site, _backend)) = boot_and_kill_lwip("holder_timeout = '5s'", Duration::ZERO) else {
+        return;
+    };
+    let is_served = || {
+        let (mut client, mut input) = start_interactive(&site, "./lwip_client");
+        fs::remove_file(site.get_path("input")).unwrap();
+        // The write fails if the client has already exited at a reset.
+        let _ = writeln!(input, "request");
+        wait_until("an echo or a reset", || {
+            client.read_output().contains("request") || !client.is_running()
+        });
+        client.read_output().contains("request")
+    };
+    assert!(is_served() || is_served(), "two boots were reset");
 }
 
 #[test]
