@@ -117,4 +117,4 @@ A run of all tests as `nobody` on two cores failed `endpoint_arguments_that_can_
 `lwip_connection_survives` failed once with XDP at a load average of 70: `serve` logged a reset of the first boot's flow, and 1 ms later one of the second boot's handshake. It then passed 30 of 30 runs, and as many with `cecdd6e`.
 The cause is inferred, without a capture. The first boot was killed before its delayed ACK, so the greeting was resent. lwIP answers both that and the challenge ACK with an RST, and the second RST has exactly the sequence number that the new handshake expects.
 The client then waited for an RST, which gateways that have just started withhold (a known issue). The test now lets the ACK leave before the kill.
-A second reader noted that this removed the reboot with unacknowledged data, and that a duplicated segment would log the same. `lwip_client_that_reboots_before_its_delayed_ack_is_served_or_reset` keeps that timing, with a short `holder_timeout`. It permits one reset, but no hang, and does not force the second RST.
+A second reader noted that this removed the reboot with unacknowledged data, and that a duplicated segment would log the same. `lwip_client_that_reboots_before_its_delayed_ack_is_served_or_reset` keeps that timing, with a short `holder_timeout`. It permits one reset after `connect` has returned, but no hang or refusal. It neither forces nor counts the second RST, so it is looser than the former test by that one outcome.

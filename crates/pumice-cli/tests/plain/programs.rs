@@ -37,7 +37,17 @@ fn assert_session_survives(
     command_line: &str,
     format_request: fn(&str) -> String,
 ) {
-    let (mut client, mut input) = start_interactive(site, command_line);
+    let (client, input) = start_interactive(site, command_line);
+    assert_lines_echo(site, client, input, format_request);
+}
+
+/// Like [`assert_session_survives`], for a `client` that has been started.
+fn assert_lines_echo(
+    site: &mut Site,
+    mut client: Process,
+    mut input: fs::File,
+    format_request: fn(&str) -> String,
+) {
     for number in 0..3 {
         if number > 0 {
             site.replace_gateways();
@@ -167,20 +177,30 @@ fn lwip_connection_survives() {
 /// A resent greeting can draw a second RST from the next boot, which matches that boot's own handshake.
 #[test]
 fn lwip_client_that_reboots_before_its_delayed_ack_is_served_or_reset() {
-    let Some((site, _backend)) = boot_and_kill_lwip("holder_timeout = '5s'", Duration::ZERO) else {
+    let Some((mut site, _backend)) = boot_and_kill_lwip("holder_timeout = '5s'", Duration::ZERO)
+    else {
         return;
     };
-    let is_served = || {
-        let (mut client, mut input) = start_interactive(&site, "./lwip_client");
-        fs::remove_file(site.get_path("input")).unwrap();
-        // The write fails if the client has already exited at a reset.
-        let _ = writeln!(input, "request");
-        wait_until("an echo or a reset", || {
-            client.read_output().contains("request") || !client.is_running()
-        });
-        client.read_output().contains("request")
-    };
-    assert!(is_served() || is_served(), "two boots were reset");
+    let (mut client, mut input) = start_interactive(&site, "./lwip_client");
+    // The write fails if the client has already exited at a reset.
+    let _ = writeln!(input, "payload");
+    wait_until("an echo or a reset", || {
+        client.read_output().contains("payload") || !client.is_running()
+    });
+    if client.is_running() {
+        return assert_lines_echo(&mut site, client, input, str::to_owned);
+    }
+    // Only an established connection may be reset, which fails a read or a write.
+    assert_eq!(client.wait_for_exit().code(), Some(1));
+    let output = client.read_output();
+    assert!(
+        !output
+            .replace("failed: netconn_write", "")
+            .contains("failed:"),
+        "{output}"
+    );
+    fs::remove_file(site.get_path("input")).unwrap();
+    assert_session_survives(&mut site, "./lwip_client", str::to_owned);
 }
 
 #[test]
