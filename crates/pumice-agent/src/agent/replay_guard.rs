@@ -25,7 +25,9 @@ impl Agent {
         sequence: SequenceNumber,
     ) {
         let flow = &self.flows[index];
+        // An emulated plain peer stands for an ordinary TCP, which has no guard.
         if flow.is_opener
+            && !self.config.is_plain_peer
             && sequence == SequenceNumber(flow.flow_key) + 1
             && flow.is_active()
             && let Some(plain) = self.plain.get_mut(index)
