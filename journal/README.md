@@ -484,3 +484,4 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A half-closed socket loses its flow when its NAT entry expires (open)](bugs/expired-entry-ends-a-half-closed-flow.md)
 - [One lost ACK left a plain peer's NAT entry with the short timeout](bugs/lost-refresh-ack-leaves-the-short-timeout.md)
 - [A gateway's restart drops a device's list watch (open)](bugs/gateway-restart-drops-a-list-watch.md)
+- [Fresh seeds are late, and one times out](bugs/fresh-seeds-are-late.md)

@@ -73,3 +73,17 @@ The same method compared `cd7cb07` with `dd1e8f8`, with one round of each benchm
 | TUN agent: requests a second, 50 clients | 91,324, 104,895, 73,082 | 77,922, 78,637, 101,351 |
 
 One library stream is another 16% slower in the median, with ranges that do not overlap, and the proxy pair's round trip is 8% longer. The newer build's first run was slow in all three benchmarks. The storm's medians are within the old ranges. XDP and plain peers were not timed.
+
+## All corrections together
+
+The same method compared `e52f8e1` with `2ae139a` in `storm`, with at most 3 s of CPU steal. Every run kept its promises.
+
+| figure | `e52f8e1` | `2ae139a` |
+|---|---|---|
+| longest recovery, ms | 233, 245, 316 | 300, 287, 292 |
+| stall p99.9, ms | 328, 350, 399 | 391, 393, 387 |
+| gateways, CPU-s | 151, 146, 155 | 147, 150, 166 |
+| endpoints, CPU-s | 224, 218, 233 | 221, 226, 252 |
+
+The median of the longest recovery is 19% later, and within the old range. The fixes after `dd1e8f8` to `serve`, the library, the TUN agent and plain flows were not timed on their own paths.
+[Single runs](../docs/performance.md#version-031) of the other scenarios followed. An earlier `real-faults`, at `cecdd6e` beside a load average of 88 and without its two periods of loss, had missed P4 for 66 flows; those listed were in its sweep.

@@ -365,3 +365,14 @@ At `438abfb`, 20 routed seeds ran at a time.
 
 In one process, the check's own steps took seconds: it recorded a reset 1.4 s after the proxy had logged it. So its delays say little about the product, and the manual now gives each seed a process.
 One failure was no delay. Seed 18 lost two flows, which led to [a real bug](bugs/neighbour-denies-a-flow.md).
+
+## Version 0.3.1
+
+At `2ae139a`, seeds 30 to 49 ran in both topologies, one process each and all at once. Five of the 40 runs failed, each only with `MissingReset`. At `438abfb`, 60 seeds of each had passed.
+
+| seeds | what happened | cause |
+|---|---|---|
+| routed 31, 38, 46 | A device's TUN agent restarted without its state, and the backends' ends of its flows were reset only at `user_timeout`. | The check gives each process another state file, whose path is part of the socket's identity. So the restart counts as a reboot, which is a known issue and slower than in 0.3.0. |
+| routed 34, loopback 39 | Four flows and one flow completed normally, although the checker expected resets. | Not traced. They were accepted at 5.8 and 5.9 s, probably while the gateways had the wrong key, and outlived its replacement. |
+
+A rolling upgrade from `e52f8e1` passed routed seeds 40 to 47, except 46, which failed in the same way.

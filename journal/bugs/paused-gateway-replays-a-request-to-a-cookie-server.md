@@ -41,3 +41,11 @@ A gateway cannot tell whether another one has delivered a copy meanwhile, nor wh
 
 Fixed unless the server aborts the connection, or the host's process is killed within those 2.5 s. Two discards after a pause of 40 ms were coded for the first case, and not kept. That of all segments cost throttled gateways a quarter to three quarters of an upload's rate,
 and that of first segments delayed their flows' first answer from 42 ms to 0.8 s. `known_issue_short_pause_of_a_gateway_replays_no_request_that_the_server_aborts` shows that case.
+
+## The guard and P4
+
+`storm-plain` then missed P4 in 4 of 4 runs, for 141 to 353 short flows, whose waits in three runs ended about 2.5 s after the routers had converged. `e52f8e1` passed two of three runs, and missed it for 13,036 flows in the other.
+The lab's plain devices are agents with `is_plain_peer`, so they delayed their last ACK too, which no ordinary TCP does. They now have no guard.
+
+Of two further runs one passed. In the other, two plain servers waited 2.4 s for an ACK, which by its timing is the guard of an inside client. That miss is the fix's own cost: `known_issue_fin_of_a_plain_server_is_acknowledged_within_2_s_after_a_resent_request`.
+A guard shorter than 2 s would need gateways to discard their queues after a shorter pause. That was not tried.

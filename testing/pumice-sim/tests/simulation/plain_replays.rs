@@ -58,6 +58,15 @@ fn server_keeps_a_closed_connection_only_if_its_request_was_resent() {
 }
 
 #[test]
+#[should_panic(expected = "the server's FIN waited")]
+fn known_issue_fin_of_a_plain_server_is_acknowledged_within_2_s_after_a_resent_request() {
+    let (mut cluster, connection) = deliver_request(true);
+    close_from_client(&mut cluster, connection);
+    let delay = cluster.wait_until(|cluster| cluster.get_flow(connection.acceptor).is_closed);
+    assert!(delay < 2 * SECOND, "the server's FIN waited {delay} us");
+}
+
+#[test]
 fn server_keeps_an_aborted_connection_only_if_its_request_was_resent() {
     for is_resent in [false, true] {
         let (mut cluster, Connection { opener, acceptor }) = deliver_request(is_resent);
