@@ -286,7 +286,7 @@ local frames = {
         define_suffix(16, { define_fixed("plain_addresses", 16, "bytes") }),
         define_suffix(8, { define_hex("digest", 8) }),
         define_suffix(8, { define_integer("uncontested_millis", 8) }),
-        define_suffix(9, { define_list(define_hex("filter_word", 8)) }),
+        define_suffix(1, { define_list(define_hex("filter_word", 8)) }),
         define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {

@@ -304,7 +304,7 @@ impl Registration {
             lease.unechoed_count = 0;
             lease.is_accepted = ack.verdict == Verdict::Accepted;
             lease.unknown_service_mask = ack.unknown_service_mask;
-            lease.leased_count = ack.suffix.0.leased_count.0;
+            lease.leased_count = ack.leased_count;
             let old_address = lease.observed_address.replace(ack.observed_address);
             if old_address.is_some_and(|address| address != ack.observed_address) {
                 self.moved_at_millis = ack.echoed_uptime_millis;
@@ -385,7 +385,7 @@ impl Registration {
         }
         let is_outranked = ack.verdict == Verdict::RaiseCounter
             && ack.rival_counter >= self.counter
-            && (!self.is_contested(now) || ack.suffix.0.is_original);
+            && (!self.is_contested(now) || ack.is_original);
         if !is_deferring && (self.advance_takeover(now, lease_duration) || is_outranked) {
             self.counter = self.counter.max(ack.rival_counter).saturating_add(1);
             self.expedite_all_heartbeats(now);
@@ -422,14 +422,14 @@ impl Registration {
             };
             counters.contains(&ack.rival_counter)
         };
-        if ack.suffix.0.is_order_unknown
+        if ack.is_order_unknown
             && self.first_absence.is_some_and(is_from_absence)
             && (self.possible_successor).is_none_or(|(counter, _)| counter < ack.rival_counter)
         {
             self.possible_successor = Some((ack.rival_counter, now));
         }
         // A gateway that hears both processes knows their order.
-        if ack.verdict == Verdict::RaiseCounter && !ack.suffix.0.is_order_unknown {
+        if ack.verdict == Verdict::RaiseCounter && !ack.is_order_unknown {
             self.possible_successor = None;
         }
         (self.possible_successor).is_some_and(|(_, since)| now - since < user_timeout)

@@ -231,10 +231,7 @@ impl<'a, T: Field<'a> + Default + PartialEq> Field<'a> for Suffix<T> {
     }
 
     fn read(input: &mut &'a [u8]) -> Result<Self, ParseError> {
-        match T::read(input) {
-            Err(ParseError::Truncated) => Ok(Self::default()),
-            result => result.map(Self),
-        }
+        crate::extensions::read_optional(input).map(Self)
     }
 }
 

@@ -7,17 +7,16 @@ use arrayvec::ArrayVec;
 
 #[cfg(feature = "std")]
 use crate::InnerAddress;
-use crate::codec::Suffix;
 use crate::{
     EndpointId, GroupMember, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary,
-    MAX_THRESHOLDS, ServiceId, Threshold, wire_enum, wire_struct,
+    MAX_THRESHOLDS, ServiceId, Threshold, wire_enum, wire_message, wire_struct,
 };
 
 /// The most services of one credential. It keeps a heartbeat within one datagram.
 pub const MAX_SERVICES: usize = 16;
 /// The most sealing keys that a heartbeat reports. A rotation needs two.
 pub const MAX_KEY_USAGES: usize = 8;
-/// The most [`PlanUsageSuffix::filter_words`].
+/// The most [`Heartbeat::filter_words`].
 pub const MAX_FILTER_WORDS: usize = 128;
 /// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
 /// replayed from a spoofed address is not amplified.
@@ -149,7 +148,7 @@ wire_struct! {
     }
 }
 
-wire_struct! {
+wire_message! {
     /// An inside endpoint's registration, renewal or goodbye. The trailer has its incarnation.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub struct Heartbeat {
@@ -182,64 +181,31 @@ wire_struct! {
         pub key_usages: ArrayVec<KeyUsage, MAX_KEY_USAGES>,
         /// How gateways find the endpoint's flows with plain clients.
         pub thresholds: ArrayVec<Threshold, MAX_THRESHOLDS>,
-        /// The fields that an older sender omits.
-        pub suffix: Suffix<HeartbeatSuffix>,
     }
-}
-
-wire_struct! {
-    /// The last fields of a [`Heartbeat`]. In each, 0 means that the sender does not report it.
-    #[derive(Clone, Debug, Default, PartialEq, Eq)]
-    pub struct HeartbeatSuffix {
+    optional {
         /// Equal for two processes only if the later one has bound the earlier one's socket address on
-        /// the same host, which proves that the earlier one has ended.
+        /// the same host, which proves that the earlier one has ended. 0 is unknown.
         pub socket_identity: u64,
         /// The number of gateways that answered the sender's latest heartbeat to them, at most 255.
         pub answering_gateway_count: u8,
-        /// The fields that may be omitted too.
-        pub extension: Suffix<HeartbeatExtension>,
-    }
-}
-
-wire_struct! {
-    /// The last fields of a [`HeartbeatSuffix`].
-    #[derive(Clone, Debug, Default, PartialEq, Eq)]
-    pub struct HeartbeatExtension {
         /// The highest `leased_count` in the answers that `answering_gateway_count` counts.
         pub max_leased_count: u32,
-        /// What the sender's flows need of the gateways' settings.
-        pub plan_usage: Suffix<PlanUsage>,
-    }
-}
-
-/// The `plan_digest` of an endpoint that has not been sent a [`PlanBackup`](crate::Frame::PlanBackup).
-pub const EMPTY_PLAN_DIGEST: u64 = 1;
-
-wire_struct! {
-    /// The last fields of a [`HeartbeatExtension`].
-    #[derive(Clone, Debug, Default, PartialEq, Eq)]
-    pub struct PlanUsage {
         /// The service addresses of the sender's inbound plain flows, and with port 0 the public addresses
         /// of its outbound ones.
         pub plain_addresses: AddressFilter,
-        /// The fields that may be omitted too.
-        pub suffix: Suffix<PlanUsageSuffix>,
-    }
-}
-
-wire_struct! {
-    /// The last fields of a [`PlanUsage`].
-    #[derive(Clone, Debug, Default, PartialEq, Eq)]
-    pub struct PlanUsageSuffix {
         /// That of the sender's [`PlanBackup`](crate::Frame::PlanBackup), or [`EMPTY_PLAN_DIGEST`].
         pub plan_digest: u64,
         /// The `uptime_millis` before which no successor can have started unnoticed. It is 0 unless the
         /// gateways' clocks show that the sender has never been suspended.
         pub uncontested_millis: u64,
         /// A second Bloom filter of the addresses of `plain_addresses`, which grows with their number.
-        pub filter_words: Suffix<ArrayVec<u64, MAX_FILTER_WORDS>>,
+        pub filter_words: ArrayVec<u64, MAX_FILTER_WORDS>,
     }
+    extensions {}
 }
+
+/// The `plan_digest` of an endpoint that has not been sent a [`PlanBackup`](crate::Frame::PlanBackup).
+pub const EMPTY_PLAN_DIGEST: u64 = 1;
 
 wire_struct! {
     /// A Bloom filter of service addresses. The default is unknown, and may contain every address.
@@ -294,7 +260,13 @@ impl Heartbeat {
             offers: ArrayVec::new(),
             key_usages: ArrayVec::new(),
             thresholds: ArrayVec::new(),
-            suffix: Suffix::default(),
+            socket_identity: 0,
+            answering_gateway_count: 0,
+            max_leased_count: 0,
+            plain_addresses: AddressFilter::default(),
+            plan_digest: 0,
+            uncontested_millis: 0,
+            filter_words: ArrayVec::new(),
         }
     }
 }
@@ -345,7 +317,7 @@ wire_struct! {
     }
 }
 
-wire_struct! {
+wire_message! {
     /// A gateway's answer to a heartbeat, or its request for one.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct HeartbeatAck {
@@ -369,24 +341,18 @@ wire_struct! {
         pub list_version: u64,
         /// The sender.
         pub gateway: GatewayInfo,
-        /// The fields that an older sender omits.
-        pub suffix: Suffix<HeartbeatAckSuffix>,
     }
-}
-
-wire_struct! {
-    /// The last fields of a [`HeartbeatAck`]. The flags qualify [`Verdict::RaiseCounter`].
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-    pub struct HeartbeatAckSuffix {
-        /// Whether the process with `rival_counter` may be the younger one.
+    optional {
+        /// With [`Verdict::RaiseCounter`]: whether the process with `rival_counter` may be the younger one.
         pub is_order_unknown: bool,
         /// Whether that process is a copy of the receiver, which has held its lease since before the copy
         /// appeared. The receiver then raises its counter although other gateways fence it.
         pub is_original: bool,
         /// The endpoints in lease at a ready gateway that accepts the receiver, or 0. Heartbeats relay it to
         /// the gateways that cannot hear this one.
-        pub leased_count: Suffix<u32>,
+        pub leased_count: u32,
     }
+    extensions {}
 }
 
 wire_struct! {

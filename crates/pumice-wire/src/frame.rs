@@ -4,9 +4,9 @@ use core::net::SocketAddr;
 
 use crate::codec::{Field, Padding};
 use crate::{
-    AddressClaim, AddressCounter, Backup, Claim, EndpointId, EnrollmentRequest, GatewayInfo,
-    IcmpError, InnerAddress, LinkToken, Nonce, PLAIN_FRAME_TYPE, Packet, ParseError, PlainOffer,
-    SegmentSummary, SessionId, wire_enum, wire_struct,
+    AddressClaim, AddressCounter, Backup, Claim, DenyReason, EndpointId, EnrollmentRequest,
+    GatewayInfo, IcmpError, InnerAddress, LinkToken, Nonce, PLAIN_FRAME_TYPE, Packet, ParseError,
+    PlainOffer, RefuseReason, RejectReason, ResetCause, SegmentSummary, SessionId, wire_struct,
 };
 
 /// The type byte of [`Frame::Packet`], whose body is just the inner packet.
@@ -27,80 +27,6 @@ pub const HEARTBEAT_FRAME_TYPE: u8 = 19;
 pub const MIN_OUTSIDE_OPEN_LENGTH: usize = 264;
 /// The padding of a [`Frame::ListRequest`], which bounds the page that answers it.
 pub const LIST_REQUEST_PADDING: Padding = Padding(1100);
-
-wire_enum! {
-    /// Why an acceptor did not take a SYN.
-    pub enum RejectReason {
-        /// Another session holds the tuple.
-        Conflict = 0,
-        /// Nothing listens on the destination, or the listener is unhealthy or draining.
-        NotListening = 1,
-        /// The acceptor is at its limit of flows or of handshakes.
-        Overloaded = 2,
-        /// The acceptor holds too many handshakes from unvalidated addresses.
-        CookieRequired = 3,
-        /// The opener's source has its [`SourceQuota`] of connections.
-        QuotaReached = 4,
-    }
-}
-
-wire_enum! {
-    /// Why a connection was refused.
-    #[derive(thiserror::Error)]
-    #[allow(missing_docs, reason = "each variant's message documents it")]
-    pub enum RefuseReason {
-        #[error("the SYN has no session option")]
-        MissingOption = 0,
-        #[error("no service or route matches the destination address")]
-        NoRoute = 1,
-        #[error("the service has no healthy backend")]
-        NoBackend = 2,
-        #[error("no public port is free for the destination address")]
-        PortsExhausted = 3,
-        #[error("nothing listens on the destination address")]
-        NotListening = 4,
-        #[error("the gateway or the acceptor is overloaded")]
-        Overloaded = 5,
-        #[error("the source address is not the one in the opener's credential")]
-        Forbidden = 6,
-        #[error("the opener is the only backend of the service, and cannot connect to itself")]
-        OwnService = 7,
-        #[error("the service's `access` or `allowed_sources` excludes the opener")]
-        AccessDenied = 8,
-        #[error("the gateways' egress rules for the opener's public address conflict")]
-        EgressConflict = 9,
-        #[error("the service or the opener has reached one of the service's `limits`")]
-        LimitReached = 10,
-    }
-}
-
-wire_enum! {
-    /// Why an endpoint cannot give a backup or take a segment.
-    pub enum DenyReason {
-        /// It does not have the session.
-        Unknown = 0,
-        /// The session was closed in both directions, with every byte received.
-        Closed = 1,
-        /// It has the session, but its backup is missing or fails its checksum.
-        Damaged = 2,
-    }
-}
-
-wire_enum! {
-    /// The evidence on which a gateway ends a session.
-    #[derive(thiserror::Error)]
-    #[allow(missing_docs, reason = "each variant's message documents it")]
-    pub enum ResetCause {
-        #[error("the peer no longer has the session")]
-        Denied = 0,
-        #[error("the peer has finished closing the session")]
-        Closed = 1,
-        #[error("the peer has restarted or left the cluster")]
-        PeerDeparted = 2,
-        #[error("no copy of the session's backup verifies")]
-        BackupLost = 3,
-    }
-}
 
 wire_struct! {
     /// What an inside acceptor learns about the opener.

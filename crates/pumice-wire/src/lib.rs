@@ -13,6 +13,7 @@ pub mod codec;
 mod control;
 mod datagram;
 mod error;
+pub mod extensions;
 mod frame;
 #[cfg(feature = "std")]
 mod group;
@@ -26,6 +27,7 @@ mod packet;
 mod plain;
 #[cfg(feature = "std")]
 mod plain_addresses;
+mod reasons;
 mod seal;
 mod segment;
 mod tcp_options;
@@ -41,10 +43,10 @@ pub use backup::{
 };
 pub use control::{
     AddressFilter, Claims, DirectoryEntry, EMPTY_PLAN_DIGEST, EndpointHint, GatewayInfo,
-    GatewayState, Heartbeat, HeartbeatAck, HeartbeatAckSuffix, HeartbeatExtension, HeartbeatSuffix,
-    KeyUsage, LeaseNonce, MAX_FILTER_WORDS, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH,
-    MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, PlanUsage, PlanUsageSuffix, Precedence,
-    ResponseTimes, ServiceOffer, Verdict, compute_max_drift_millis, is_heartbeat_datagram,
+    GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce, MAX_FILTER_WORDS,
+    MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS,
+    MAX_SERVICES, Precedence, ResponseTimes, ServiceOffer, Verdict, compute_max_drift_millis,
+    is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,
@@ -53,9 +55,9 @@ pub use datagram::{
 };
 pub use error::ParseError;
 pub use frame::{
-    BACKUP_FRAME_TYPE, DenyReason, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_FRAME_TYPE,
-    LIST_REQUEST_PADDING, MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE,
-    PROBE_FRAME_TYPE, QUERY_FRAME_TYPE, RefuseReason, RejectReason, ResetCause, SourceQuota,
+    BACKUP_FRAME_TYPE, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_FRAME_TYPE, LIST_REQUEST_PADDING,
+    MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, PROBE_FRAME_TYPE,
+    QUERY_FRAME_TYPE, SourceQuota,
 };
 #[cfg(feature = "std")]
 pub use group::{
@@ -83,6 +85,7 @@ pub use plain::{
 };
 #[cfg(feature = "std")]
 pub use plain_addresses::PlainAddresses;
+pub use reasons::{DenyReason, RefuseReason, RejectReason, ResetCause};
 pub use seal::{SEAL_OVERHEAD, SealError, SealingKey};
 pub use segment::{
     MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use crate::codec::Field;
 use crate::{
     AddressFilter, DEFAULT_PATH_MTU, FRAME_HEADER_LENGTH, HEADER_LENGTH, Heartbeat, InnerAddress,
-    MAX_FILTER_WORDS, PlanUsage, ServiceId, TRAILER_LENGTH, get_datagram_limit,
-    hash_underlay_address,
+    MAX_FILTER_WORDS, ServiceId, TRAILER_LENGTH, get_datagram_limit, hash_underlay_address,
 };
 
 /// The longest heartbeat that fits the smallest datagram.
@@ -23,11 +22,11 @@ pub struct PlainAddresses {
 }
 
 impl PlainAddresses {
-    /// Takes the filters of `usage`.
-    pub fn from_usage(usage: &PlanUsage) -> Self {
-        let words = &usage.suffix.0.filter_words.0;
+    /// Takes the filters of `heartbeat`.
+    pub fn from_heartbeat(heartbeat: &Heartbeat) -> Self {
+        let words = &heartbeat.filter_words;
         Self {
-            filter: usage.plain_addresses,
+            filter: heartbeat.plain_addresses,
             words: (!words.is_empty()).then(|| words.as_slice().into()),
         }
     }
@@ -53,24 +52,19 @@ impl Heartbeat {
         &mut self,
         addresses: impl ExactSizeIterator<Item = (InnerAddress, Option<ServiceId>)> + Clone,
     ) {
-        self.get_plan_usage_mut().plain_addresses =
+        self.plain_addresses =
             AddressFilter::from_addresses(addresses.clone().map(|(address, _)| address));
         // The first filter confuses one address with 2 in a million.
         if addresses.len() < 2 {
             return;
         }
-        // The count of words takes a byte, and `uncontested_millis` may have been omitted so far.
-        let room = MAX_HEARTBEAT_LENGTH.saturating_sub(self.get_length() + 1 + size_of::<u64>());
+        let room = MAX_HEARTBEAT_LENGTH.saturating_sub(self.get_length());
         let word_count = (addresses.len().min(room / size_of::<u64>())).clamp(1, MAX_FILTER_WORDS);
-        let words = &mut self.get_plan_usage_mut().suffix.0.filter_words.0;
+        let words = &mut self.filter_words;
         *words = std::iter::repeat_n(0, word_count).collect();
         for (index, mask) in addresses.flat_map(|address| iter_bits(address, word_count)) {
             words[index] |= mask;
         }
-    }
-
-    fn get_plan_usage_mut(&mut self) -> &mut PlanUsage {
-        &mut self.suffix.0.extension.0.plan_usage.0
     }
 }
 

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pumice_wire::codec::{Field, Suffix};
+use pumice_wire::codec::Field;
 use pumice_wire::{
-    Credential, Frame, Heartbeat, HeartbeatAck, HeartbeatExtension, HeartbeatSuffix, InnerAddress,
-    Instant, ServiceId, Verdict,
+    Credential, Frame, Heartbeat, HeartbeatAck, InnerAddress, Instant, ServiceId, Verdict,
 };
 
 use super::input::DropReason;
@@ -228,33 +227,22 @@ impl Agent {
                     .complete_offer(now, &credential.claims, offer);
             }
         }
-        let plan_usage = pumice_wire::PlanUsage {
-            plain_addresses: Default::default(),
-            suffix: Suffix(pumice_wire::PlanUsageSuffix {
-                plan_digest: match self.plan_backup {
-                    None => pumice_wire::EMPTY_PLAN_DIGEST,
-                    // No plan has this digest, so a starting gateway requests the backup, and a ready one replaces it.
-                    Some((digest, _)) if self.is_plan_backup_restored => !digest,
-                    Some((digest, _)) => digest,
-                },
-                uncontested_millis: registration.get_uncontested_millis(),
-                ..Default::default()
-            }),
-        };
         let mut heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
             offers,
             key_usages: self.key_usages.get_report(),
             thresholds: self.plain.thresholds.build_report(now),
-            suffix: Suffix(HeartbeatSuffix {
-                socket_identity: self.config.socket_identity,
-                answering_gateway_count: registration.count_answering_gateways(),
-                extension: Suffix(HeartbeatExtension {
-                    max_leased_count: registration.get_max_leased_count(),
-                    plan_usage: Suffix(plan_usage),
-                }),
-            }),
+            socket_identity: self.config.socket_identity,
+            answering_gateway_count: registration.count_answering_gateways(),
+            max_leased_count: registration.get_max_leased_count(),
+            plan_digest: match self.plan_backup {
+                None => pumice_wire::EMPTY_PLAN_DIGEST,
+                // No plan has this digest, so a starting gateway requests the backup, and a ready one replaces it.
+                Some((digest, _)) if self.is_plan_backup_restored => !digest,
+                Some((digest, _)) => digest,
+            },
+            uncontested_millis: registration.get_uncontested_millis(),
             ..registration.build_heartbeat(now)
         };
         heartbeat.set_plain_addresses(self.plain.iter_addresses());
@@ -277,7 +265,7 @@ impl Agent {
     /// Discards the plan backup while only gateways of version 0.3.0 run, since their plan may change unnoticed.
     /// Those report no `leased_count`, and a later version omits it only until its next pass over the directory.
     fn expire_plan_backup(&mut self, now: Instant, ack: &HeartbeatAck) {
-        if ack.suffix.0.leased_count.0 > 0 {
+        if ack.leased_count > 0 {
             self.plan_unmaintained_since = None;
         } else if ack.gateway.state == pumice_wire::GatewayState::Ready {
             let duration = now - *self.plan_unmaintained_since.get_or_insert(now);

@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 
-use pumice_wire::codec::{Field, Suffix};
+use pumice_wire::codec::Field;
 use pumice_wire::{
-    Claims, DatagramHeader, DatagramToken, Frame, GatewayState, Heartbeat, HeartbeatAck,
-    HeartbeatAckSuffix, Instant, LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
+    Claims, DatagramHeader, DatagramToken, Frame, GatewayState, Heartbeat, HeartbeatAck, Instant,
+    LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
 };
 
 use super::Controller;
@@ -102,21 +102,13 @@ impl Controller {
                 RivalStatus::Absent | RivalStatus::Unreported => {}
             }
         }
-        let suffix = match verdict {
-            Verdict::RaiseCounter => HeartbeatAckSuffix {
-                is_order_unknown,
-                is_original,
-                ..HeartbeatAckSuffix::default()
-            },
-            Verdict::Accepted if self.state == GatewayState::Ready => HeartbeatAckSuffix {
-                // The count may not include the receiver yet, which would take 0 for version 0.3.0.
-                leased_count: Suffix(self.leased_count.max(1)),
-                ..HeartbeatAckSuffix::default()
-            },
-            _ => HeartbeatAckSuffix::default(),
-        };
+        let is_raise = verdict == Verdict::RaiseCounter;
+        let is_accepted = verdict == Verdict::Accepted && self.state == GatewayState::Ready;
         let ack = HeartbeatAck {
-            suffix: Suffix(suffix),
+            is_order_unknown: is_raise && is_order_unknown,
+            is_original: is_raise && is_original,
+            // The count may not include the receiver yet, which would take 0 for version 0.3.0.
+            leased_count: u32::from(is_accepted) * self.leased_count.max(1),
             verdict,
             nonce: self.create_nonce(now, receiver),
             echoed_uptime_millis: heartbeat.map_or(0, |heartbeat| heartbeat.uptime_millis),

@@ -104,7 +104,6 @@ impl Controller {
         {
             precedence.rank.get_or_insert(heartbeat.counter);
         }
-        let plan_usage = &heartbeat.suffix.0.extension.0.plan_usage.0;
         let mut claimant = Claimant {
             heartbeat: &heartbeat,
             credential: &credential,
@@ -119,11 +118,11 @@ impl Controller {
                 period: self.heartbeat_period,
                 secret_fingerprint,
                 precedence,
-                socket_identity: heartbeat.suffix.0.socket_identity,
-                answering_gateway_count: heartbeat.suffix.0.answering_gateway_count,
-                max_leased_count: heartbeat.suffix.0.extension.0.max_leased_count,
-                plain_addresses: pumice_wire::PlainAddresses::from_usage(plan_usage),
-                uncontested_millis: plan_usage.suffix.0.uncontested_millis,
+                socket_identity: heartbeat.socket_identity,
+                answering_gateway_count: heartbeat.answering_gateway_count,
+                max_leased_count: heartbeat.max_leased_count,
+                plain_addresses: pumice_wire::PlainAddresses::from_heartbeat(&heartbeat),
+                uncontested_millis: heartbeat.uncontested_millis,
                 cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
                 offers: heartbeat.offers.to_vec(),
@@ -523,8 +522,7 @@ impl Controller {
             claimant.address,
         );
         // The release that added the frame also added this field, which is never 0.
-        let plan_usage = &heartbeat.suffix.0.extension.0.plan_usage.0;
-        endpoint.supports_handover = plan_usage.suffix.0.plan_digest != 0;
+        endpoint.supports_handover = heartbeat.plan_digest != 0;
         let has_unknown_service = |report: &Report| {
             (report.offers.iter()).any(|offer| !self.service_ids.contains(&offer.service_id))
         };

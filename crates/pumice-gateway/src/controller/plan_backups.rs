@@ -85,8 +85,7 @@ impl Controller {
         heartbeat: &Heartbeat,
         is_accepted: bool,
     ) {
-        let usage = &heartbeat.suffix.0.extension.0.plan_usage.0;
-        let (stored_digest, digest) = (usage.suffix.0.plan_digest, self.start_check.get_digest());
+        let (stored_digest, digest) = (heartbeat.plan_digest, self.start_check.get_digest());
         let is_empty = stored_digest == EMPTY_PLAN_DIGEST;
         let is_different = stored_digest != 0 && stored_digest != digest;
         if !self.start_check.is_final() {
@@ -103,7 +102,7 @@ impl Controller {
                     && has_unoffered_flows(heartbeat.flow_count, &heartbeat.offers);
                 (is_needed && !is_empty).then(|| FlowSummary {
                     has_flows: heartbeat.flow_count > 0,
-                    plain_addresses: PlainAddresses::from_usage(usage),
+                    plain_addresses: PlainAddresses::from_heartbeat(heartbeat),
                     may_be_routed,
                 })
             });

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use pumice_wire::codec::{Field, Padding, Suffix, encode};
+use pumice_wire::codec::{Field, Padding, encode};
 use pumice_wire::*;
 
 use crate::fixture::*;
@@ -95,10 +95,6 @@ fn every_frame_type_has_its_bytes() {
                 salt: 7,
             }),
             thresholds: [threshold].into_iter().collect(),
-            suffix: Suffix::default(),
-            claims: claims.clone(),
-            counter: 1,
-            uptime_millis: 2,
             sequence: 4,
             nonce: lease_nonce,
             is_goodbye: true,
@@ -127,9 +123,12 @@ fn every_frame_type_has_its_bytes() {
             }]
             .into_iter()
             .collect(),
+            ..Heartbeat::new(claims.clone(), 1, 2)
         }),
         encode_body(HeartbeatAck {
-            suffix: Default::default(),
+            is_order_unknown: false,
+            is_original: false,
+            leased_count: 0,
             verdict: Verdict::RaiseCounter,
             nonce: lease_nonce,
             echoed_uptime_millis: 2,
@@ -342,8 +341,9 @@ fn gateways_derive_the_same_peer_key_and_fingerprints() {
 #[test]
 fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
     let datagram = hex::decode(find_golden(FRAMES, "type-19").unwrap()).unwrap();
-    let mut heartbeat = Heartbeat::read(&mut &datagram[11..]).unwrap();
-    let overhead = datagram.len() - encode(&heartbeat).len();
+    let mut body = &datagram[11..datagram.len() - pumice_wire::TRAILER_LENGTH];
+    let overhead = datagram.len() - body.len();
+    let mut heartbeat = Heartbeat::read(&mut body).unwrap();
     macro_rules! fill_lists {
         ($($list:expr),*) => { $(while $list.try_push($list[0]).is_ok() {})* };
     }
@@ -353,14 +353,6 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         heartbeat.key_usages,
         heartbeat.thresholds
     );
-    heartbeat.suffix.0.extension.0.max_leased_count = 1;
-    heartbeat.suffix.0.extension.0.plan_usage.0 = PlanUsage {
-        plain_addresses: AddressFilter::from_addresses([].into_iter()),
-        suffix: Suffix(PlanUsageSuffix {
-            plan_digest: EMPTY_PLAN_DIGEST,
-            ..Default::default()
-        }),
-    };
     let ip = [192, 0, 2, 1].into();
     heartbeat.set_plain_addresses((0..1000).map(|port| (InnerAddress { ip, port }, None)));
     // An IPv6 header and a UDP header take 48 bytes.
@@ -368,7 +360,7 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
 }
 
 #[test]
-fn heartbeat_suffix_follows_the_older_fields_and_is_optional() {
+fn optional_heartbeat_fields_follow_the_required_ones() {
     let datagram = hex::decode(find_golden(FRAMES, "type-19").unwrap()).unwrap();
     let old_body = &datagram[11..datagram.len() - pumice_wire::TRAILER_LENGTH];
     let mut heartbeat = Heartbeat::read(&mut &old_body[..]).unwrap();
@@ -376,16 +368,12 @@ fn heartbeat_suffix_follows_the_older_fields_and_is_optional() {
         let body = [old_body, &vec![0; padding_length]].concat();
         assert_eq!(Heartbeat::read(&mut &body[..]).as_ref(), Ok(&heartbeat));
     }
-    heartbeat.suffix.0 = pumice_wire::HeartbeatSuffix {
-        socket_identity: 0x0102_0304_0506_0708,
-        answering_gateway_count: 9,
-        ..Default::default()
-    };
+    heartbeat.socket_identity = 0x0102_0304_0506_0708;
+    heartbeat.answering_gateway_count = 9;
     let body = [old_body, &[1, 2, 3, 4, 5, 6, 7, 8, 9]].concat();
-    assert_eq!(encode(&heartbeat), body);
     assert_eq!(Heartbeat::read(&mut &body[..]).as_ref(), Ok(&heartbeat));
-    heartbeat.suffix.0.extension.0.max_leased_count = 0x0a0b_0c0d;
+    heartbeat.max_leased_count = 0x0a0b_0c0d;
     let body = [&body[..], &[10, 11, 12, 13]].concat();
-    assert_eq!(encode(&heartbeat), body);
+    assert_eq!(encode(&heartbeat), [&body[..], &[0; 33]].concat());
     assert_eq!(Heartbeat::read(&mut &body[..]), Ok(heartbeat));
 }

@@ -138,7 +138,7 @@ pub fn deliver_outdated_acks(cluster: &mut TestCluster, backend: ProcessId) {
             panic!("the held datagram has no HeartbeatAck");
         };
         let body = &encode(&HeartbeatAck {
-            suffix: Default::default(),
+            leased_count: 0,
             ..HeartbeatAck::read(&mut body).unwrap()
         });
         let header = pumice_wire::Datagram::parse(&sent.bytes).unwrap().header;

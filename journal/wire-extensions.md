@@ -1,0 +1,44 @@
+# Extending wire version 3
+
+## Problem
+
+Epochs, configuration generations, zones, evictions, watchers, larger service lists and UDP all add to the heartbeat or need frames. A rolling upgrade from 0.3.1 must break no flow, so the version stays 3.
+Version 0.3.1 grew the heartbeat by nesting: the plan's digest was `heartbeat.suffix.0.extension.0.plan_usage.0.suffix.0.plan_digest`. A positional field can never be removed, and two features that each append one collide.
+
+## Options
+
+| option | for | against |
+|---|---|---|
+| Append more positional fields | No new code | Every field is sent for ever, and features must land in one order |
+| Wire version 4 | A clean layout | Gateways would speak both versions for as long as any device is old |
+| A second frame behind the heartbeat | 0.3.1 skips it | `handle_heartbeat` already dispatched two such frames by position, and a heartbeat's fields would be in two types |
+| **Tagged extensions behind the last positional field** | 0.3.1 ignores bytes after the known fields; the struct is flat; an unused field costs nothing | Two bytes for each field, and the 46 positional bytes of 0.3.1 must precede them |
+
+`wire_message!` in `extensions.rs` defines both messages. The positional fields of 0.3.1 are now written all together or not at all, where 0.3.1 stopped after the last nonzero group. A heartbeat without filter words is therefore one byte longer, and a *raise counter* answer four.
+Keeping the groups would have given equal bytes, at the price of a third kind of field in the macro. 0.3.1 reads the zeros as the defaults.
+
+## Rules
+
+- A deleted positional field keeps its bytes, as a reserved field with the value that makes a 0.3.1 receiver behave safely. Zero is not always that value: 0.3.1 takes `plan_digest = 0` and `leased_count = 0` for the marks of 0.3.0.
+- No answer may be longer than its heartbeat, or a replay from a spoofed address is amplified. Each extension of the answer raises `MAX_HEARTBEAT_ACK_LENGTH`, to which senders pad. Older senders pad to 124 bytes, so a gateway omits the extensions if they would exceed the heartbeat.
+- The longest heartbeat must fit 1,232 bytes, and a test fills every list to check that. Data without a small bound goes in pages of its own frames, and the heartbeat has only its generation or digest.
+- A feature is in use between two processes if its extension is present. There is no version number.
+- The number of a deleted frame or tag is not used again.
+
+## Allocation
+
+| feature | heartbeat tags | answer tags | frame types | content |
+|---|---|---|---|---|
+| Epoch and cluster time | 1 to 3 | 1 to 3 | 100 to 104 | The epoch takes the position of `counter`, so stored records compare correctly. The heartbeat adds the start bound and the takeover count, and the answer the cluster time. A frame with a deadline precedes a plain flow's first bytes. |
+| Cluster configuration | 4 to 7 | 4 to 7 | 105 to 119 | The generation and digest that each side has, and which retired entries have flows. The configuration travels in pages, between gateways and to and from inside endpoints. |
+| Keys and resets by absence | 8 and 9 | 8 and 9 | 120 to 124 | The claim *closed* of a `PlainAnswer`. |
+| Liveness between gateways | | | 125 to 129 | The rank and the forwarding probe. They have sockets and a thread of their own. |
+| Zones | 10 | 10 | | A hash of the zone's name. A gateway's zone also follows the entries of a `List`, since `GatewayInfo` cannot grow inside a sequence. |
+| Evictions | | 11 | 130 to 134 | An eviction is (identifier, address or zone; cluster time), and covers the epochs below that time. It is stored in the configuration, so it reaches gateways that were down. |
+| Watchers | 11 | 12 | 135 to 139 | A heartbeat asks to be watched at a shorter period, and a watcher broadcasts a lapse. |
+| Over 255 gateways | 12 | | | `answering_gateway_count` as 16 bits. The positional byte saturates. |
+| Any number of services | 13 | 13 | 140 to 144 | The digest of the offers, which a gateway requests in pages when it differs. The positional list keeps the first 16. |
+| UDP and ping | 14 and 15 | 14 | 150 to 169 | Thresholds for UDP, and their acknowledgment. Frames for parts of a datagram, direct delivery, reservation, opening and grants. A sealed record marks the protocol with a flag. |
+| Paths and NATs | | | 170 to 179 | Waking a device, and the proof in a first resend. |
+
+Only the rows of built features are in `docs/protocol.md`.
