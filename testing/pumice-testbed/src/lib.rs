@@ -67,7 +67,7 @@ pub fn skip_test(reason: &str) {
 #[track_caller]
 pub fn expect_failure(expected_message: &str, test: impl FnOnce()) {
     let Err(payload) = panic::catch_unwind(AssertUnwindSafe(test)) else {
-        panic!("the test passed: remove its expected failure and its known issue in README.md");
+        panic!("the test passed: remove its expected failure and its row in docs/known-issues.md");
     };
     let formatted_message = payload.downcast_ref::<String>().map(String::as_str);
     let message = formatted_message.or_else(|| payload.downcast_ref::<&str>().copied());
