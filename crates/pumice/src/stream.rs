@@ -134,10 +134,21 @@ impl Stream {
     }
 
     /// On a backend, the opener's address before translation, and otherwise the peer's address.
-    /// An outside opener chooses it freely: base access control on [`Origin::underlay`].
+    /// An outside opener chooses it freely: base access control on [`Self::get_verified_address`].
     pub fn client_address(&self) -> SocketAddr {
         self.origin
             .map_or(self.peer_address, |origin| origin.client.into())
+    }
+
+    /// On a backend, the inner address of an inside opener, which its credential grants, or the underlay
+    /// address of any other opener, which the handshake proves. Otherwise the peer's address.
+    pub fn get_verified_address(&self) -> SocketAddr {
+        let state = self.shared.state.lock();
+        let flow = state.stack.get_flow_info(state.flows[self.index].id);
+        match self.origin {
+            Some(origin) if !flow.is_some_and(|flow| flow.peer_id.is_inside()) => origin.underlay,
+            _ => self.client_address(),
+        }
     }
 
     /// The gateway that the stream last used.

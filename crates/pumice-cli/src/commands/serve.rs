@@ -35,7 +35,7 @@ pub struct Arguments {
     #[arg(long, short, value_name = "HOST:PORT")]
     to: HostAddress,
     /// Start each connection with a PROXY protocol v2 header
-    #[arg(long, value_name = "SOURCE", ignore_case = true, num_args = 0..=1, default_missing_value = "client")]
+    #[arg(long, value_name = "SOURCE", ignore_case = true, num_args = 0..=1, default_missing_value = "verified")]
     proxy_protocol: Option<HeaderSource>,
     /// How long connections may continue after SIGTERM
     #[arg(long, value_name = "DURATION", default_value = "30s")]
@@ -50,7 +50,9 @@ pub struct Arguments {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum HeaderSource {
-    /// The client's own address, which an outside client can choose freely (default)
+    /// An inside client's own address, and the underlay address of any other (default)
+    Verified,
+    /// The client's own address, which an outside client can choose freely
     Client,
     /// The UDP address of the client's endpoint, which the handshake proves
     Underlay,
@@ -59,6 +61,7 @@ enum HeaderSource {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.endpoint.load_config()?;
     let proxy_protocol = arguments.proxy_protocol.map(|source| match source {
+        HeaderSource::Verified => ProxySource::Verified,
         HeaderSource::Client => ProxySource::Client,
         HeaderSource::Underlay => ProxySource::Underlay,
     });

@@ -1,7 +1,7 @@
 //! The PROXY protocol, health checks and the drain of `pumice serve`.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::Shutdown;
+use std::net::{Ipv4Addr, Shutdown};
 
 use pumice_io::Signal;
 use pumice_testbed::{wait_for_value, wait_until};
@@ -18,12 +18,12 @@ fn proxy_header_names_the_client_and_the_service_address() {
         .wait_for_line("underlay=127.0.0.1:")
         .parse::<u16>()
         .unwrap();
-    for source in ["", "underlay"] {
+    for source in ["", "verified", "underlay", "client"] {
         let mut serve = fixture.spawn_serve(server.address, &format!("--proxy-protocol {source}"));
         let (client, mut accepted) = server.open_connection(proxy);
         let source_port = match source {
-            "underlay" => underlay_port,
-            _ => client.local_addr().unwrap().port(),
+            "client" => client.local_addr().unwrap().port(),
+            _ => underlay_port,
         };
         // Version 2 and PROXY, TCP over IPv4, 12 bytes, both addresses, both ports.
         let fields = [0x21, 0x11, 0, 12, 127, 0, 0, 1, 192, 0, 2, 1];
@@ -42,6 +42,23 @@ fn proxy_header_names_the_client_and_the_service_address() {
         serve.send_signal(Signal::TERM);
         assert!(serve.wait_for_exit().success());
     }
+}
+
+#[test]
+fn default_proxy_header_has_the_inner_address_of_an_inside_client() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "--proxy-protocol");
+    let credential = fixture.issue_credential();
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, Some(&credential));
+    let mut header = [0; 28];
+    let (_client, mut accepted) = server.open_connection(proxy);
+    accepted.read_exact(&mut header).unwrap();
+    let source_ip = Ipv4Addr::from(<[u8; 4]>::try_from(&header[16..20]).unwrap());
+    let credential = std::fs::read_to_string(credential).unwrap();
+    assert!(
+        credential.contains(&format!("\"{source_ip}\"")),
+        "{source_ip} is not the credential's address"
+    );
 }
 
 #[test]

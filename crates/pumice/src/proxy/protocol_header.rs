@@ -9,6 +9,8 @@ use crate::Stream;
 /// Which address of the opener a PROXY header reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProxySource {
+    /// [`Stream::get_verified_address`], which no opener can choose.
+    Verified,
     /// [`Stream::client_address`], which an outside opener chooses freely.
     Client,
     /// The opener's UDP address, which the handshake has proved.
@@ -26,6 +28,9 @@ pub fn encode_local_header() -> Vec<u8> {
 
 pub(super) fn encode_proxy_header(stream: &Stream, source: ProxySource) -> Vec<u8> {
     let (source, destination) = match (stream.origin(), source) {
+        (Some(origin), ProxySource::Verified) => {
+            (stream.get_verified_address(), origin.service.into())
+        }
         (Some(origin), ProxySource::Client) => (origin.client.into(), origin.service.into()),
         (Some(origin), ProxySource::Underlay) => (origin.underlay, origin.service.into()),
         (None, _) => (stream.peer_address(), stream.local_address()),
