@@ -1,13 +1,21 @@
 //! Changes to the host under a running gateway's TUN device.
 
 use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use pumice_io::Signal;
-use pumice_testbed::{expect_failure, wait_until};
+use pumice_testbed::{Namespace, set_timeouts, wait_until};
 
 use crate::fixture::*;
 use crate::outbound::add_tun_client;
+
+/// The static routes of all tables, and the policy rules.
+fn list_routing(host: &Namespace) -> String {
+    let commands = ["route show table all proto static", "rule"];
+    let commands = commands.map(|command| [4, 6].map(|version| format!("ip -{version} {command}")));
+    (commands.as_flattened().iter().map(|line| host.run(line))).collect()
+}
 
 #[test]
 fn gateway_restores_the_routes_of_its_device_and_is_unready_without_forwarding() {
@@ -19,17 +27,19 @@ fn gateway_restores_the_routes_of_its_device_and_is_unready_without_forwarding()
     let connections = SERVICES.map(|address| site.connect(address));
     let host = &site.gateway_hosts[0];
     let list_routes = || {
-        ["-4", "-6"].map(|version| {
-            host.run(&format!(
-                "ip {version} route show dev pumice-plain proto static"
-            ))
-        })
+        let mut lines = Vec::from_iter(list_routing(host).lines().map(str::to_owned));
+        lines.sort();
+        lines
     };
     let expected_routes = list_routes();
     for command in [
         "ip link set pumice-plain down",
-        "ip route delete 192.0.2.1",
-        "ip route delete 2001:db8:2::1",
+        "ip route delete 192.0.2.1 table 0x50550000",
+        "ip route delete 2001:db8:2::1 table 0x50550000",
+        "ip route delete blackhole 192.0.2.1 table 0x50550001",
+        "ip rule delete priority 32760",
+        "ip -6 rule delete priority 32761",
+        "ip rule delete priority 32763",
     ] {
         host.run(command);
         wait_until("the routes are restored", || {
@@ -76,7 +86,7 @@ fn gateway_restores_its_ipv4_routes_while_ipv6_is_disabled() {
         config.replace("services = [", services)
     });
     let host = &site.gateway_hosts[2];
-    let list_routes = || host.run("ip -4 route show dev pumice-plain");
+    let list_routes = || host.run("ip -4 route show table all dev pumice-plain");
     let expected_routes = list_routes();
     assert!(!expected_routes.is_empty());
     host.set_sysctl("net/ipv6/conf/all/disable_ipv6", "1");
@@ -178,7 +188,7 @@ fn gateway_takes_a_route_from_another_gateway_of_its_host_only_after_that_one_ha
     let host = &site.gateway_hosts[0];
     let has_routes = |device: &str| {
         (["192.0.2.1", "2001:db8:2::1"].iter())
-            .all(|ip| host.run(&format!("ip route get {ip}")).contains(device))
+            .all(|ip| (host.run(&format!("ip route get {ip} ipproto tcp"))).contains(device))
     };
     let second = site.start_program(host, &format!("{PROGRAM} gateway --config second.toml"));
     wait_until("the second gateway has the routes", || {
@@ -225,31 +235,20 @@ fn new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
     assert_flows();
 
     let gateway = &site.gateway_hosts[0];
-    let list_routing = |object: &str| {
-        ["-4", "-6"]
-            .map(|version| gateway.run(&format!("ip {version} {object}")))
-            .concat()
-    };
     site.router.run("ip address add 10.9.10.9/24 dev link10");
     gateway.run("ip route add 10.9.1.0/24 nexthop via 10.9.10.1 nexthop via 10.9.10.9");
-    wait_until("the copy follows the host's route", || {
-        list_routing("route show table all")
-            .matches("via 10.9.10.9")
-            .count()
-            == 2
-    });
     assert_flows();
 
     let (is_reloaded, output) = site.reload_gateway(0, &services, "services = [");
     assert!(is_reloaded, "{output}");
-    let routes = list_routing("route show table all");
+    let routes = list_routing(gateway);
     assert!(
         PEER_IPS
             .iter()
             .all(|ip| !routes.contains(&format!("{ip} "))),
         "{routes}"
     );
-    assert_eq!(list_routing("rule").matches("iif pumice-plain").count(), 2);
+    assert_eq!(routes.matches("iif pumice-plain").count(), 2);
 }
 
 #[test]
@@ -274,7 +273,7 @@ fn start_routes_no_service_at_a_backends_underlay_address_and_config_check_repor
                 .contains("10.9.21.2 is the underlay address")
     });
     wait_until("the gateway has a route to the backend", || {
-        (site.gateway_hosts[2].run("ip route get 10.9.21.2")).contains("eth0")
+        (site.gateway_hosts[2].run("ip route get 10.9.21.2 ipproto tcp")).contains("eth0")
     });
     site.route_through(&[2]);
     assert_echoes(&connections);
@@ -296,35 +295,99 @@ fn restart_with_captured_backend(site: &mut Site, backend: &mut InsideHost, rp_f
 }
 
 #[test]
-fn restart_of_all_gateways_routes_no_service_at_a_backends_underlay_address() {
-    let Some(mut site) = Site::start(&[]) else {
-        return;
-    };
-    let mut backend = site.add_echo_backend(1, HostKind::Proxy);
-    let connections = [site.connect(SERVICES[0])];
-    assert_echoes(&connections);
-    restart_with_captured_backend(&mut site, &mut backend, "2");
-    wait_until("the gateway omits the service", || {
-        site.fetch_status(0).gauges["config.reload_failed"] == 1
-    });
-    site.route_through(&[0]);
-    assert_echoes(&connections);
+fn service_at_a_backends_underlay_address_captures_no_datagram() {
+    for rp_filter in ["1", "2"] {
+        let Some(mut site) = Site::start(&[]) else {
+            return;
+        };
+        let mut backend = site.add_echo_backend(1, HostKind::Proxy);
+        let connections = [site.connect(SERVICES[0])];
+        assert_echoes(&connections);
+        restart_with_captured_backend(&mut site, &mut backend, rp_filter);
+        site.route_through(&[0]);
+        assert_echoes(&connections);
+    }
 }
 
 #[test]
-fn known_issue_restart_of_all_gateways_captures_no_backend_behind_a_strict_rp_filter() {
+fn other_protocols_to_a_service_address_reach_neither_the_device_nor_the_router() {
     let Some(mut site) = Site::start(&[]) else {
         return;
     };
-    let mut backend = site.add_echo_backend(1, HostKind::Proxy);
-    let connections = [site.connect(SERVICES[0])];
-    assert_echoes(&connections);
-    restart_with_captured_backend(&mut site, &mut backend, "1");
-    std::thread::sleep(Duration::from_secs(8));
-    let is_omitted = site.fetch_status(0).gauges["config.reload_failed"] == 1;
-    expect_failure("the service is still routed", || {
-        assert!(is_omitted, "the service is still routed");
+    site.kill_gateway(1);
+    let _backend = site.add_echo_backend(1, HostKind::Proxy);
+    // This counts the packets that the gateway's kernel forwards, to either.
+    let count_forwarded = || {
+        let command = "nstat --ignore --noupdate --zeros IpForwDatagrams Ip6OutForwDatagrams";
+        let output = site.gateway_hosts[0].run(command);
+        (output.lines().skip(1))
+            .map(|line| line.split_whitespace().nth(1).unwrap().parse::<u64>())
+            .sum::<Result<u64, _>>()
+            .unwrap()
+    };
+    let (socket, old_count) = (
+        site.peer.call(|| UdpSocket::bind("[::]:0")),
+        count_forwarded(),
+    );
+    let socket = socket.unwrap();
+    for address in SERVICES.repeat(100) {
+        socket.send_to(b"datagram", address).unwrap();
+    }
+    // These connections take the same path afterwards.
+    let _connections = SERVICES.map(|address| site.connect(address));
+    let count = count_forwarded() - old_count;
+    assert!(count < 100, "the gateway has forwarded {count} packets");
+}
+
+/// The client sends the segment size of the first gateways, and the router drops every ICMP error.
+#[test]
+fn segments_above_a_lowered_path_mtu_are_split() {
+    let Some(mut site) = Site::start(&["nft"]) else {
+        return;
+    };
+    // The XDP program would take the segments before the kernel.
+    let disable_xdp = |config: String| config.replace("[\"eth0\"]", "[]");
+    (0..2).for_each(|index| site.kill_gateway(index));
+    site.start_edited_gateway(0, |config| {
+        format!("path_mtu = 1500\n{}", disable_xdp(config))
     });
+    std::fs::write(site.get_path("endpoint.toml"), "path_mtu = 1500").unwrap();
+    let command = "agent --config endpoint.toml --state-file 1.state --service web=8000";
+    let backend = site.add_inside_host(1, command);
+    let listener = backend.namespace.call(|| TcpListener::bind("[::]:8000"));
+    let listener = listener.unwrap();
+    let streams = SERVICES.map(|address| {
+        let client = site.peer.call(|| TcpStream::connect(address)).unwrap();
+        [client, listener.accept().unwrap().0].map(set_timeouts)
+    });
+    site.router.run("nft table inet filter { chain forward { type filter hook forward priority filter ; meta l4proto { icmp, ipv6-icmp } drop ; } ; }");
+    site.kill_gateway(0);
+    site.start_edited_gateway(0, disable_xdp);
+    for [mut client, mut server] in streams {
+        assert!(socket2::SockRef::from(&client).tcp_mss().unwrap() > 1280);
+        let mut received = [0; 4000];
+        client.write_all(&[7; 4000]).unwrap();
+        (server.read_exact(&mut received)).expect("the upload has stalled");
+        assert_eq!(received, [7; 4000]);
+    }
+}
+
+#[test]
+fn start_deletes_the_routes_and_rules_of_version_0_3_1() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let expected_routing = list_routing(&site.gateway_hosts[0]);
+    site.kill_gateway(0);
+    for command in [
+        "ip route add 192.0.2.1 dev pumice-plain proto static mtu 1205",
+        "ip route add 2001:db8:2::1 dev pumice-plain proto static",
+        "ip rule add priority 32765 iif pumice-plain table 0x50550003 protocol kernel",
+    ] {
+        site.gateway_hosts[0].run(command);
+    }
+    site.start_gateway(0);
+    assert_eq!(list_routing(&site.gateway_hosts[0]), expected_routing);
 }
 
 #[test]

@@ -1,20 +1,19 @@
 //! A network device's addresses and routes (`rtnetlink(7)`).
 
-mod bypass;
+mod transit;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 
 use ipnet::IpNet;
-use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL};
 use netlink_packet_route::RouteNetlinkMessage::{
     self, DelAddress, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink,
     NewQdisc, NewRoute,
 };
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
-use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
+use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteMetric, RouteProtocol, RouteScope,
     RouteType,
@@ -30,7 +29,6 @@ use crate::socket::check_result;
 /// packet that it never read, so each one dropped here costs a retransmission timeout.
 const QUEUE_LENGTH: u32 = 32_767;
 
-const MIN_IPV6_MTU: u16 = 1280;
 /// The most preferred metric of an IPv6 route, since 0 stands for the default of 1,024.
 const MIN_IPV6_METRIC: u32 = 1;
 
@@ -209,73 +207,6 @@ impl Device {
             self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
         }
         Ok(())
-    }
-
-    /// Brings up a device without addresses, and routes exactly `prefixes` to it, for packets of up to
-    /// `mtu` bytes. The kernel answers longer ones with an ICMP error.
-    pub fn set_transit_routes(&mut self, prefixes: &[IpNet], mtu: u16) -> io::Result<()> {
-        let settings = DeviceSettings {
-            mtu: mtu.max(MIN_IPV6_MTU),
-            ipv4_mtu: mtu,
-            addresses: Vec::new(),
-            routes: Vec::new(),
-        };
-        let mut link = self.build_link();
-        (link.header.flags, link.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
-        link.attributes = vec![
-            LinkAttribute::Mtu(settings.mtu.into()),
-            LinkAttribute::TxQueueLen(QUEUE_LENGTH),
-        ];
-        self.remove_default_qdisc()?;
-        self.netlink.apply_change(NewLink(link), 0, libc::EEXIST)?;
-        for prefix in self
-            .list_routes()?
-            .into_iter()
-            .filter(|prefix| !prefixes.contains(prefix))
-        {
-            let mut route = self.build_route(&settings, prefix, MAIN_TABLE);
-            route
-                .attributes
-                .retain(|attribute| !matches!(attribute, RouteAttribute::Metrics(_)));
-            self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
-        }
-        // A host without IPv6 must still get the IPv4 routes.
-        let mut result = Ok(());
-        for &prefix in prefixes {
-            let route = NewRoute(self.build_route(&settings, prefix, MAIN_TABLE));
-            let flags = NLM_F_CREATE | NLM_F_REPLACE;
-            result = result.and((self.netlink.apply_change(route, flags, libc::EEXIST)).map(drop));
-        }
-        result
-    }
-
-    /// Whether the device is up, and each of `prefixes` is routed to it or to the device of another
-    /// running gateway. Two gateways of one host would otherwise displace each other for ever.
-    pub fn has_transit_routes(&mut self, prefixes: &[IpNet]) -> io::Result<bool> {
-        let routes = filter_routes(&mut self.netlink, |route| {
-            route.header.protocol == RouteProtocol::Static
-                && !resembles_agent_route(route)
-                && is_in_table(route, MAIN_TABLE)
-        })?;
-        // A starting gateway's device is up before it has routes, so the links are read second.
-        let mut devices = vec![RouteAttribute::Oif(self.get_index())];
-        let request = GetLink(LinkMessage::default());
-        (self.netlink).send_requests([request], NLM_F_DUMP, |reply| {
-            if let Ok(NewLink(link)) = reply
-                && link.header.link_layer_type == LinkLayerType::None
-                && link.header.flags.contains(LinkFlags::LowerUp)
-                && (link.attributes).contains(&LinkAttribute::TxQueueLen(QUEUE_LENGTH))
-            {
-                devices.push(RouteAttribute::Oif(link.header.index));
-            }
-        })?;
-        let routed = BTreeSet::from_iter(
-            (routes.iter())
-                .filter(|route| (devices.iter()).any(|device| route.attributes.contains(device)))
-                .filter_map(get_destination),
-        );
-        Ok(self.link.header.flags.contains(LinkFlags::Up)
-            && prefixes.iter().all(|prefix| routed.contains(prefix)))
     }
 
     /// Deletes the device with its addresses, routes and policy rules.

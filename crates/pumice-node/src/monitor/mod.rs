@@ -105,10 +105,7 @@ async fn apply_start_refusal(node: &Node) -> Result<Option<Problem>, RequestErro
         );
         Some((
             Problem::new(ProblemKind::SettingsNotApplied, address, detail),
-            (
-                Vec::from_iter(settings.iter_plain_prefixes()),
-                Vec::from_iter(settings.services.iter().map(|service| service.address.ip)),
-            ),
+            Vec::from_iter(settings.iter_plain_prefixes()),
         ))
     });
     let (problem, prefixes) = refusal.await?.unzip();

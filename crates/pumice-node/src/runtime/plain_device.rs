@@ -4,18 +4,16 @@
 //! packets, which the kernel would otherwise answer with ICMP errors.
 
 use std::io;
-use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::time::Duration;
 
 use ipnet::IpNet;
 use pumice_gateway::Worker;
-use pumice_io::tun::{Device, TunQueue, list_host_addresses};
+use pumice_io::tun::{TunQueue, list_host_addresses};
 use pumice_io::{SendDeadline, read_clock};
-use pumice_wire::{Instant, get_max_plain_packet_length};
+use pumice_wire::Instant;
 
-use super::plain_routes::InheritedAddresses;
 use crate::config::NodeConfig;
 
 /// The packets of one turn. A storm's backlog belongs in the worker's queue, where hits bypass it.
@@ -75,45 +73,6 @@ pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>>
         }
     }
     Ok(prefixes)
-}
-
-/// Routes the addresses of `inherited_prefixes`, or else those of `config`, to its device, and no others.
-pub(super) fn update_plain_routes(
-    config: &NodeConfig,
-    inherited_prefixes: Option<Vec<IpNet>>,
-) -> io::Result<()> {
-    let Some(plain) = &config.plain else {
-        return Ok(());
-    };
-    let prefixes = inherited_prefixes.unwrap_or_else(|| list_unchecked_prefixes(config));
-    let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
-    device.set_transit_routes(
-        &prefixes,
-        get_max_plain_packet_length(config.path_mtu) as u16,
-    )
-}
-
-/// Lets egress flows reach the other ports of the services' IP addresses. `inherited_prefixes` shows
-/// that the rules in force may reach more destinations than those of `config`.
-pub(super) fn update_bypass_routes(
-    config: &NodeConfig,
-    inherited: Option<&InheritedAddresses>,
-) -> io::Result<()> {
-    let Some(plain) = &config.plain else {
-        return Ok(());
-    };
-    let rules = Vec::from_iter(config.egress.iter().map(|rule| rule.build_rule()));
-    let is_reached = |ip: &IpAddr| {
-        let has_version = |prefix: &IpNet| prefix.addr().is_ipv4() == ip.is_ipv4();
-        inherited.is_some_and(|inherited| inherited.prefixes.iter().any(has_version))
-            || (rules.iter()).any(|rule| has_version(&rule.public) && rule.allows_destination(*ip))
-    };
-    let ips = match inherited {
-        Some(inherited) => inherited.service_ips.clone(),
-        None => Vec::from_iter(config.services.iter().map(|service| service.address.ip())),
-    };
-    let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
-    device.set_bypass_routes(&plain.device, &ips.into_iter().filter(is_reached).collect())
 }
 
 /// Creates the device of `config`, if it has one, and returns a queue for each worker.

@@ -11,9 +11,7 @@ use pumice_io::{Waker, read_clock, wait_readable};
 use tokio::sync::watch;
 
 use super::event_loop::{EventLoop, ExitSender, LoopHandle, RequestError};
-use super::plain_device::{
-    list_plain_prefixes, list_unchecked_prefixes, update_bypass_routes, update_plain_routes,
-};
+use super::plain_device::{list_plain_prefixes, list_unchecked_prefixes};
 use crate::config::NodeConfig;
 
 /// The least time between two checks. The forwarding settings are polled, and routes are read after a change.
@@ -21,18 +19,11 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// With a large routing table that keeps changing, the checks take this fraction of a core.
 const CHECK_TIME_DIVISOR: u32 = 20;
 
-/// The addresses in force, while they differ from those of the file.
-#[derive(Clone, PartialEq)]
-pub(super) struct InheritedAddresses {
-    pub prefixes: Vec<IpNet>,
-    pub service_ips: Vec<std::net::IpAddr>,
-}
-
 /// The access to the thread.
 pub(crate) struct PlainRoutes {
     thread: LoopHandle<RouteLoop>,
     failure: watch::Receiver<Option<String>>,
-    inherited_prefixes: watch::Sender<Option<InheritedAddresses>>,
+    inherited_prefixes: watch::Sender<Option<Vec<IpNet>>>,
 }
 
 impl PlainRoutes {
@@ -47,7 +38,6 @@ impl PlainRoutes {
             monitor,
             failure: sender,
             inherited_prefixes: inherited_prefixes.subscribe(),
-            bypass_failure: None,
         };
         state.update_routes()?;
         let thread = LoopHandle::spawn("plain-routes".into(), state, exit_sender)?;
@@ -58,15 +48,8 @@ impl PlainRoutes {
         })
     }
 
-    /// Routes `prefixes` and the IP addresses of their services, if present, instead of those of the file, since the gateway keeps former values.
-    pub(crate) fn set_inherited_prefixes(
-        &self,
-        prefixes: Option<(Vec<IpNet>, Vec<std::net::IpAddr>)>,
-    ) {
-        let prefixes = prefixes.map(|(prefixes, service_ips)| InheritedAddresses {
-            prefixes,
-            service_ips,
-        });
+    /// Routes `prefixes`, if present, instead of those of the file, since the gateway keeps former values.
+    pub(crate) fn set_inherited_prefixes(&self, prefixes: Option<Vec<IpNet>>) {
         if *self.inherited_prefixes.borrow() != prefixes {
             self.inherited_prefixes.send_replace(prefixes);
         }
@@ -93,53 +76,34 @@ struct RouteLoop {
     config: Arc<NodeConfig>,
     monitor: RoutingMonitor,
     failure: watch::Sender<Option<String>>,
-    inherited_prefixes: watch::Receiver<Option<InheritedAddresses>>,
-    /// As last logged.
-    bypass_failure: Option<String>,
+    inherited_prefixes: watch::Receiver<Option<Vec<IpNet>>>,
 }
 
 impl RouteLoop {
-    fn update_routes(&mut self) -> io::Result<()> {
-        let inherited_prefixes = self.inherited_prefixes.borrow_and_update().clone();
-        self.update_bypass();
-        update_plain_routes(
-            &self.config,
-            inherited_prefixes.map(|inherited| inherited.prefixes),
-        )
+    /// Calls `change` with the device, its name and the prefixes in force.
+    fn change_routes<T>(
+        &mut self,
+        change: fn(&mut Device, &str, &[IpNet]) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let prefixes = (self.inherited_prefixes.borrow_and_update().clone())
+            .unwrap_or_else(|| list_unchecked_prefixes(&self.config));
+        let plain = self.config.plain.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
+        change(&mut device, &plain.device, &prefixes)
     }
 
-    /// A failure affects few flows, and would be the same at every gateway, so the gateway stays ready.
-    fn update_bypass(&mut self) {
-        let inherited_prefixes = self.inherited_prefixes.borrow().clone();
-        let result = update_bypass_routes(&self.config, inherited_prefixes.as_ref());
-        let failure = result.err().map(|error| error.to_string());
-        if let Some(error) = failure.as_ref().filter(|_| failure != self.bypass_failure) {
-            tracing::warn!(%error, "cannot route egress flows to the IP addresses of services");
-        }
-        self.bypass_failure = failure;
+    fn update_routes(&mut self) -> io::Result<()> {
+        self.change_routes(Device::set_transit_routes)
     }
 
     fn repair_routes(&mut self) -> io::Result<()> {
         if self.inherited_prefixes.has_changed().unwrap_or(false) {
             return self.update_routes();
         }
-        let own_prefixes = list_unchecked_prefixes(&self.config);
-        let prefixes = (self.inherited_prefixes.borrow().clone())
-            .map_or(own_prefixes, |inherited| inherited.prefixes);
-        let (config, has_failed) = (Arc::clone(&self.config), self.failure.borrow().is_some());
-        let Some(plain) =
-            (config.plain.as_ref()).filter(|_| self.monitor.take_changes() || has_failed)
-        else {
-            return Ok(());
-        };
-        self.update_bypass();
-        let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
-        if !device.has_transit_routes(&prefixes)? {
-            self.update_routes()?;
-            tracing::warn!(
-                device = plain.device,
-                "restored the routes of the plain device"
-            );
+        if (self.monitor.take_changes() || self.failure.borrow().is_some())
+            && self.change_routes(Device::repair_transit_routes)?
+        {
+            tracing::warn!("restored the routes and rules of the plain device");
         }
         Ok(())
     }

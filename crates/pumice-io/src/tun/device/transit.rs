@@ -1,0 +1,234 @@
+//! The routes and policy rules that pass plain peers' packets to a gateway's device.
+//!
+//! The main table has no route to the device, so a host at a service's IP address still exchanges
+//! datagrams with the gateway, also under reverse-path filtering.
+//!
+//! | priority | packets | action |
+//! |---|---|---|
+//! | 32760 | from the device | skip to 32763, so that egress flows reach the other ports of a service's IP address |
+//! | 32761 | TCP and ICMP | look up [`TRANSIT_TABLE`] |
+//! | 32762 | forwarded ones | look up [`DISCARD_TABLE`]; the main table would return them to the router |
+
+use std::collections::BTreeSet;
+use std::io;
+
+use ipnet::IpNet;
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
+use netlink_packet_route::RouteNetlinkMessage::{
+    DelRoute, DelRule, GetLink, GetRule, NewLink, NewRoute, NewRule,
+};
+use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteType};
+use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
+use netlink_packet_route::{AddressFamily, IpProtocol};
+
+use super::{Device, QUEUE_LENGTH, filter_routes, get_destination, is_in_table};
+use crate::tun::settings::{FIRST_TABLE, get_family};
+
+/// The gateways of a host share both tables. No agent's device has the index 0 or 1.
+const TRANSIT_TABLE: u32 = FIRST_TABLE;
+const DISCARD_TABLE: u32 = FIRST_TABLE + 1;
+const FIRST_PRIORITY: u32 = 32_760;
+const LAST_PRIORITY: u32 = FIRST_PRIORITY + 3;
+
+impl Device {
+    /// Brings up a device without addresses, which is called `name`, and routes exactly `prefixes` to it.
+    pub fn set_transit_routes(&mut self, name: &str, prefixes: &[IpNet]) -> io::Result<()> {
+        let mut link = self.build_link();
+        (link.header.flags, link.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
+        link.attributes = vec![
+            // With a lower MTU, the kernel would fragment the long segments that a worker splits.
+            LinkAttribute::Mtu(u16::MAX.into()),
+            LinkAttribute::TxQueueLen(QUEUE_LENGTH),
+        ];
+        self.remove_default_qdisc()?;
+        self.netlink.apply_change(NewLink(link), 0, libc::EEXIST)?;
+        // A host without IPv6 must still get the IPv4 routes.
+        let mut result = Ok(());
+        for &prefix in prefixes {
+            for output_index in [Some(self.get_index()), None] {
+                let route = NewRoute(build_route(prefix, output_index));
+                let flags = NLM_F_CREATE | NLM_F_REPLACE;
+                result = result.and(self.netlink.apply_change(route, flags, 0).map(drop));
+            }
+        }
+        result = result.and(self.add_transit_rules(name, prefixes).map(drop));
+        self.delete_other_routes(prefixes)?;
+        // Version 0.3.1 gave the device's packets a table of their own.
+        self.delete_input_rules(name, RuleAction::ToTable)?;
+        result
+    }
+
+    /// Restores what [`Self::set_transit_routes`] has set, and returns whether something was missing. A
+    /// prefix may remain with another running gateway, since the two would displace each other for ever.
+    pub fn repair_transit_routes(&mut self, name: &str, prefixes: &[IpNet]) -> io::Result<bool> {
+        let routes = filter_routes(&mut self.netlink, is_transit_route)?;
+        // A starting gateway's device is up before it has routes, so the links are read second.
+        let mut devices = vec![RouteAttribute::Oif(self.get_index())];
+        let request = GetLink(LinkMessage::default());
+        (self.netlink).send_requests([request], NLM_F_DUMP, |reply| {
+            if let Ok(NewLink(link)) = reply
+                && link.header.link_layer_type == LinkLayerType::None
+                && link.header.flags.contains(LinkFlags::LowerUp)
+            {
+                devices.push(RouteAttribute::Oif(link.header.index));
+            }
+        })?;
+        let routed = collect_prefixes(&routes, |route| {
+            (devices.iter()).any(|device| route.attributes.contains(device))
+        });
+        let discarded = collect_prefixes(&routes, |route| is_in_table(route, DISCARD_TABLE));
+        if self.link.header.flags.contains(LinkFlags::Up)
+            && (prefixes.iter()).all(|prefix| routed.contains(prefix) && discarded.contains(prefix))
+        {
+            return self.add_transit_rules(name, prefixes);
+        }
+        self.set_transit_routes(name, prefixes).map(|()| true)
+    }
+
+    /// Deletes the device, which is called `name`, and the routes and rules that no other gateway uses.
+    pub fn delete_transit_device(mut self, name: &str) -> io::Result<()> {
+        self.delete_other_routes(&[])?;
+        self.delete_input_rules(name, RuleAction::Goto)?;
+        if filter_routes(&mut self.netlink, is_transit_route)?.is_empty() {
+            let families = [AddressFamily::Inet, AddressFamily::Inet6];
+            for rule in families.into_iter().flat_map(build_shared_rules).rev() {
+                // A host without IPv6 has none of its rules.
+                let _ = self.netlink.apply_change(DelRule(rule), 0, libc::ENOENT);
+            }
+        }
+        self.delete()
+    }
+
+    /// Returns whether a rule was missing.
+    fn add_transit_rules(&mut self, name: &str, prefixes: &[IpNet]) -> io::Result<bool> {
+        let mut is_changed = false;
+        for family in [AddressFamily::Inet, AddressFamily::Inet6] {
+            if (prefixes.iter()).all(|prefix| get_family(prefix.addr()) != family) {
+                continue;
+            }
+            let [end, lookups @ ..] = build_shared_rules(family);
+            let selectors = [
+                RuleAttribute::IifName(name.to_owned()),
+                RuleAttribute::Goto(LAST_PRIORITY),
+            ];
+            let skip = build_rule(family, FIRST_PRIORITY, RuleAction::Goto, selectors);
+            for rule in [end, skip].into_iter().chain(lookups) {
+                let flags = NLM_F_CREATE | NLM_F_EXCL;
+                is_changed |= (self.netlink).apply_change(NewRule(rule), flags, libc::EEXIST)?;
+            }
+        }
+        Ok(is_changed)
+    }
+
+    /// Deletes the routes to the device except those of [`TRANSIT_TABLE`] for `prefixes`, and the
+    /// routes of [`DISCARD_TABLE`] that no gateway has.
+    fn delete_other_routes(&mut self, prefixes: &[IpNet]) -> io::Result<()> {
+        let output_device = RouteAttribute::Oif(self.get_index());
+        let is_own = |route: &RouteMessage| route.attributes.contains(&output_device);
+        let routes = filter_routes(&mut self.netlink, |route| {
+            route.header.protocol == RouteProtocol::Static
+                && (is_own(route) || is_transit_route(route))
+        })?;
+        let mut kept_prefixes = collect_prefixes(&routes, |route| {
+            is_in_table(route, TRANSIT_TABLE) && !is_own(route)
+        });
+        kept_prefixes.extend(prefixes);
+        for route in routes {
+            if !is_transit_route(&route)
+                || get_destination(&route).is_some_and(|prefix| !kept_prefixes.contains(&prefix))
+            {
+                self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the gateway's rules with `action` for packets from the device `name`.
+    fn delete_input_rules(&mut self, name: &str, action: RuleAction) -> io::Result<()> {
+        let request = GetRule(RuleMessage::default());
+        for reply in self.netlink.send_request(request, NLM_F_DUMP)? {
+            if let NewRule(rule) = reply
+                && rule.header.action == action
+                && (rule.attributes).contains(&RuleAttribute::IifName(name.to_owned()))
+                && (rule.attributes).contains(&RuleAttribute::Protocol(RouteProtocol::Kernel))
+            {
+                self.netlink.apply_change(DelRule(rule), 0, libc::ENOENT)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_transit_route(route: &RouteMessage) -> bool {
+    is_in_table(route, TRANSIT_TABLE) || is_in_table(route, DISCARD_TABLE)
+}
+
+fn collect_prefixes(
+    routes: &[RouteMessage],
+    predicate: impl Fn(&RouteMessage) -> bool,
+) -> BTreeSet<IpNet> {
+    let routes = routes.iter().filter(|route| predicate(route));
+    routes.filter_map(get_destination).collect()
+}
+
+/// A route of [`TRANSIT_TABLE`] to the device `output_index`, or else one of [`DISCARD_TABLE`].
+fn build_route(prefix: IpNet, output_index: Option<u32>) -> RouteMessage {
+    let (table, kind) = match output_index {
+        Some(_) => (TRANSIT_TABLE, RouteType::Unicast),
+        None => (DISCARD_TABLE, RouteType::BlackHole),
+    };
+    let mut route = RouteMessage::default();
+    route.header.address_family = get_family(prefix.addr());
+    route.header.destination_prefix_length = prefix.prefix_len();
+    (route.header.protocol, route.header.kind) = (RouteProtocol::Static, kind);
+    route.attributes = vec![
+        RouteAttribute::Table(table),
+        RouteAttribute::Destination(prefix.network().into()),
+    ];
+    (route.attributes).extend(output_index.map(RouteAttribute::Oif));
+    route
+}
+
+/// The rules that name no device, each after those that it relies on.
+fn build_shared_rules(family: AddressFamily) -> [RuleMessage; 4] {
+    let build_lookup = |offset, table, selector| {
+        let attributes = [RuleAttribute::Table(table), selector];
+        build_rule(
+            family,
+            FIRST_PRIORITY + offset,
+            RuleAction::ToTable,
+            attributes,
+        )
+    };
+    let icmp = match family {
+        AddressFamily::Inet => IpProtocol::Icmp,
+        _ => IpProtocol::from(libc::IPPROTO_ICMPV6 as u8),
+    };
+    // The host's own packets, and the reverse path of packets for the host, count as from `lo`.
+    let mut discard = build_lookup(2, DISCARD_TABLE, RuleAttribute::IifName("lo".into()));
+    discard.header.flags = RuleFlags::Invert;
+    [
+        build_rule(family, LAST_PRIORITY, RuleAction::Nop, []),
+        build_lookup(1, TRANSIT_TABLE, RuleAttribute::IpProtocol(IpProtocol::Tcp)),
+        build_lookup(1, TRANSIT_TABLE, RuleAttribute::IpProtocol(icmp)),
+        discard,
+    ]
+}
+
+fn build_rule(
+    family: AddressFamily,
+    priority: u32,
+    action: RuleAction,
+    attributes: impl IntoIterator<Item = RuleAttribute>,
+) -> RuleMessage {
+    let mut rule = RuleMessage::default();
+    (rule.header.family, rule.header.action) = (family, action);
+    rule.attributes = vec![
+        RuleAttribute::Priority(priority),
+        // systemd-networkd deletes a rule with another protocol.
+        RuleAttribute::Protocol(RouteProtocol::Kernel),
+    ];
+    rule.attributes.extend(attributes);
+    rule
+}
