@@ -25,3 +25,5 @@ and `gap_marker_lasts_as_long_as_the_records_before_it`.
 No fix keeps `held`: a query reads only the files, which are equal in the two executions above, so whatever doubts the moved device also doubts the idle one.
 That was coded as a marker without an end, which each successful write replaced and a clean stop removed. It passed the known issue's test, but a device that had not moved was then only `possibly held` at a healthy gateway, which failed `blocked_log_keeps_migrations_and_marks_their_period`.
 Such a marker would also outlast every kill, so it was not kept.
+
+The marker and the frame are deleted: the answer now [states when the address was proved](../flow-log-proofs.md).

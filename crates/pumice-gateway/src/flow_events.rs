@@ -38,16 +38,9 @@ pub enum FlowEventKind {
     Reset,
     /// The opener, a device, has proved the new address that the session names.
     Migrated,
-    /// The same, at a peer that cannot log it.
-    MigratedAtPeer,
 }
 
 impl FlowEventKind {
-    /// Whether the session has a new address of its opener.
-    pub fn is_migration(self) -> bool {
-        matches!(self, Self::Migrated | Self::MigratedAtPeer)
-    }
-
     #[inline]
     pub(crate) fn from_flags(flags: TcpFlags, sender: Side) -> Option<Self> {
         match sender {
@@ -71,7 +64,7 @@ pub enum FlowLogMode {
     /// confirmed the batch with its event.
     Deferred,
     /// The log cannot be written. The worker forwards established flows, and opens no new one.
-    /// It reports only migrations, without which the log would name a former address.
+    /// It reports only migrations, which the writer keeps for its retry.
     Blocked,
 }
 
@@ -138,7 +131,8 @@ impl FlowEvents {
 
     #[inline]
     pub fn push(&mut self, kind: FlowEventKind, session: &Session) {
-        if self.is_enabled() || self.mode == FlowLogMode::Blocked && kind.is_migration() {
+        if self.is_enabled() || self.mode == FlowLogMode::Blocked && kind == FlowEventKind::Migrated
+        {
             self.pending.push(FlowEvent {
                 kind,
                 session: *session,

@@ -23,6 +23,8 @@ use crate::runtime::{ControlLoop, Node, RequestError, WorkerLoop};
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the exit waits for the last writes of a slow flow log.
+const FLOW_LOG_CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The events that show that an endpoint still uses this gateway.
 const TRAFFIC_EVENTS: [Event; 5] = [
     Event::PacketForwarded,
@@ -91,10 +93,10 @@ impl StopSignals {
 
 async fn reload_on_signal(node: Arc<Node>, mut hangups: Signal) {
     while hangups.recv().await.is_some() {
-        let close_flow_log =
+        let close_file =
             |state: &mut WorkerLoop| state.flow_log.as_mut().map(FlowLogWriter::close_file);
         // A worker that has ended stops the gateway.
-        let _ = node.call_workers(close_flow_log).await;
+        let _ = node.call_workers(close_file).await;
         // The result is logged and counted.
         let _ = reload_files(node.clone()).await;
     }
@@ -129,20 +131,16 @@ async fn drain_on_signal(node: &Node, stop_signals: &mut StopSignals) -> Result<
         .call(|control| control.controller.start_drain(read_clock()))
         .await?;
     let drain = async {
-        let mut quiet = std::pin::pin!(wait_until_quiet(node));
-        // A slow flow log gets the second half of `drain_timeout` even if traffic continues.
-        let early_result = timeout(drain_timeout / 2, &mut quiet).await;
-        finish_flow_log_writes(node).await?;
-        match early_result {
-            Ok(result) => result,
-            Err(_) => quiet.await,
-        }
-    };
-    let reason = tokio::select! {
-        result = timeout(drain_timeout, drain) => match result {
+        let reason = match timeout(drain_timeout, wait_until_quiet(node)).await {
             Ok(result) => result.map(|()| "traffic has moved")?,
             Err(_) => "drain_timeout has passed",
-        },
+        };
+        // After a timeout, the remaining records are lost as in a kill.
+        (timeout(FLOW_LOG_CLOSE_TIMEOUT, close_flow_log(node)).await).unwrap_or(Ok(()))?;
+        Ok::<_, RequestError>(reason)
+    };
+    let reason = tokio::select! {
+        result = drain => result?,
         () = stop_signals.wait_for_signal() => "second signal",
     };
     node.control.call(ControlLoop::leave_cluster).await?;
@@ -150,12 +148,11 @@ async fn drain_on_signal(node: &Node, stop_signals: &mut StopSignals) -> Result<
     Ok(())
 }
 
-/// Returns once no worker has records that wait for a background write. Later writes are synchronous.
-async fn finish_flow_log_writes(node: &Node) -> Result<(), RequestError> {
-    let stop_writes = |state: &mut WorkerLoop| {
-        (state.flow_log.as_mut()).is_some_and(FlowLogWriter::stop_background_writes)
-    };
-    while node.call_workers(stop_writes).await?.contains(&true) {
+/// Returns once no worker has records that wait for a background write.
+async fn close_flow_log(node: &Node) -> Result<(), RequestError> {
+    let close_writer =
+        |state: &mut WorkerLoop| (state.flow_log.as_mut()).is_some_and(FlowLogWriter::close);
+    while node.call_workers(close_writer).await?.contains(&true) {
         sleep(DRAIN_POLL_INTERVAL).await;
     }
     Ok(())

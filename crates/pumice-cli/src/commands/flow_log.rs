@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use jiff::Timestamp;
 use pumice_config::ConfigDuration;
-use pumice_node::flow_log::{Holder, Relation, TupleHistory};
+use pumice_node::flow_log::{AddressProof, Holder, Relation, TupleHistory};
 
 use crate::table::write_table;
 
@@ -53,6 +53,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             path.display()
         );
     }
+    if let Some(path) = history.truncated_paths.first() {
+        eprintln!(
+            "warning: {} files have no clean end, such as {}; after a power loss without flow_log.sync, opening records may be missing",
+            history.truncated_paths.len(),
+            path.display()
+        );
+    }
     let time = arguments.at.unwrap_or_else(Timestamp::now);
     let holders = history.find_holders(time, arguments.destination, arguments.tolerance.0);
     if let Some(deleted_until) = history.deleted_until {
@@ -79,6 +86,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "ACCEPTOR",
             "DESTINATION",
             "OPENED",
+            "LAST RECORD",
             "CLOSED",
         ];
         write_table(&mut output, header, holders.iter().map(format_holder))?;
@@ -86,7 +94,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn format_holder(holder: &Holder) -> [String; 7] {
+fn format_holder(holder: &Holder) -> [String; 8] {
     let format_time =
         |time: Option<Timestamp>| time.map_or("not seen".into(), |time| format!("{time:.3}"));
     let relation = match holder.relation {
@@ -97,11 +105,24 @@ fn format_holder(holder: &Holder) -> [String; 7] {
     let flow = &holder.flow;
     [
         relation.into(),
-        flow.opener.to_string(),
+        format_opener(holder),
         flow.source.to_string(),
         flow.acceptor.to_string(),
         flow.public_destination.to_string(),
         format_time(holder.opened_at),
+        format_time(Some(holder.last_record_at)),
         format_time(holder.closed_at),
     ]
+}
+
+/// A device may have moved without a record, so its address holds only at the times of its proofs.
+fn format_opener(holder: &Holder) -> String {
+    let mut text = holder.flow.opener.to_string();
+    if let Some(time) = holder.address_proved_at {
+        text += &format!(", last proved at {time:.3}");
+    }
+    if let Some(AddressProof { time, address }) = holder.next_address_proof {
+        text += &format!(", next proof {address} at {time:.3}");
+    }
+    text
 }

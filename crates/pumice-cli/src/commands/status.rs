@@ -116,6 +116,14 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
     let mut output = Vec::new();
     let time = jiff::Timestamp::now().strftime("%F %T UTC");
     writeln!(output, "Cluster as seen by {} at {time}", cluster.reporter)?;
+    let flow_log_spans = cluster.gateways.iter().filter_map(|entry| {
+        let span_s = entry.summary.as_ref()?.flow_log_span_s?;
+        Some((span_s, entry.info.data_address))
+    });
+    if let Some((span_s, address)) = flow_log_spans.min() {
+        let span = format_duration(span_s);
+        writeln!(output, "The shortest flow log spans {span}, at {address}.")?;
+    }
     for problem in &cluster.problems {
         writeln!(output, "problem: {}", escape_controls(&problem.to_string()))?;
     }
@@ -195,7 +203,7 @@ fn format_gateway(entry: &GatewayEntry) -> [String; 12] {
             let mark_sealing_key =
                 |&id: &u16| format!("{id}{}", if Some(id) == active_id { "*" } else { "" });
             row[2..].clone_from_slice(&[
-                format_uptime(summary.uptime_s),
+                format_duration(summary.uptime_s),
                 summary.leased_endpoint_count.to_string(),
                 summary.cached_flow_count.to_string(),
                 summary.packets_per_s.to_string(),
@@ -217,7 +225,7 @@ fn format_gateway(entry: &GatewayEntry) -> [String; 12] {
     row
 }
 
-fn format_uptime(seconds: u64) -> String {
+fn format_duration(seconds: u64) -> String {
     match seconds {
         0..120 => format!("{seconds}s"),
         120..7200 => format!("{}m", seconds / 60),

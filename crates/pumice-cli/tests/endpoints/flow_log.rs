@@ -280,6 +280,11 @@ fn retention_bounds_the_directory_and_keeps_the_newest_flows() {
         (status.counters["flow_log.evicted_files"] > 0).then_some(())
     });
 
+    wait_for_value("the span in the summary", || {
+        let cluster = crate::fixture::fetch_cluster(&setup.fixture);
+        cluster.gateways[0].summary.as_ref()?.flow_log_span_s
+    });
+
     let observations = setup.observations.lock().unwrap().clone();
     let [oldest, newest] = [0, observations.len() - 1].map(|index| {
         let Observation {

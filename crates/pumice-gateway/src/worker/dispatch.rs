@@ -183,9 +183,6 @@ impl<'a> Turn<'a> {
             Frame::PathFailure { gateway, backup } => {
                 self.handle_path_failure(input, gateway, backup)
             }
-            Frame::MigrationRecord { session_id, record } => {
-                self.handle_migration_record(input, session_id, record)
-            }
             Frame::NatRefresh {} => Ok(()),
             Frame::ListWatch {
                 token,

@@ -6,10 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::codec::{Field, encode};
-use pumice_wire::{
-    AddressClaim, Backup, Frame, Instant, KeyId, MAX_BACKUP_LENGTH, Nonce, SessionFlags, SessionId,
-};
+use pumice_wire::{AddressClaim, Backup, Frame, KeyId, MAX_BACKUP_LENGTH, SessionFlags, SessionId};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -20,55 +17,7 @@ use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 /// Above the round trip of a geostationary link. A later proof still counts, and the device resends.
 const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// The peers that get a migration which this gateway cannot log. No datagram is repeated.
-const LOGGING_PEER_COUNT: usize = 3;
-
-impl super::Worker {
-    /// Asks peers to log the migration of `session`, because a kill would leave no trace of it here.
-    pub fn send_migration_record(&mut self, now: Instant, session: &Session) {
-        let mut turn = self.start_turn(now);
-        let (session_id, own_address) = (session.session_id, turn.state.config.data_address);
-        let record = &encode(&Record {
-            session: *session,
-            nonce: Nonce(Default::default()),
-            counters: Default::default(),
-        });
-        let snapshot = turn.snapshot;
-        let mut addresses = Vec::from_iter(
-            (snapshot
-                .gateway_list
-                .gateways
-                .iter()
-                .map(|peer| peer.data_address))
-            .filter(|&address| address != own_address),
-        );
-        let hasher = &snapshot.policy.placement_hasher;
-        addresses.sort_by_cached_key(|&address| hasher.hash(&(session_id, address)));
-        for address in addresses.into_iter().take(LOGGING_PEER_COUNT) {
-            let route = turn.get_peer_route(address, session_id.0 as u8);
-            turn.send_frame(&route, &Frame::MigrationRecord { session_id, record });
-        }
-    }
-}
-
 impl<'a> Turn<'a> {
-    pub(super) fn handle_migration_record(
-        &mut self,
-        input: &Input<'a>,
-        session_id: SessionId,
-        mut record: &[u8],
-    ) -> Result<(), DropReason> {
-        let Sender::Gateway = input.sender else {
-            return Err(DropReason::Unauthenticated);
-        };
-        let session = Session {
-            session_id,
-            ..Record::read(&mut record)?.session
-        };
-        (self.state.flow_events).push(FlowEventKind::MigratedAtPeer, &session);
-        Ok(())
-    }
-
     /// Reports a segment of `sender`, which cannot migrate, from an `address` that `session` does not name.
     #[cold]
     pub(super) fn record_wrong_source(

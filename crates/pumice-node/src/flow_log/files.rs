@@ -1,12 +1,10 @@
 //! The names in a flow log's directory.
 //!
 //! `TIME-RANDOM.jsonl` holds records. The empty marker `deleted-until-TIME` says that files with
-//! records up to that time were deleted. The empty marker `migrations-missing-START-END-RANDOM` says that
-//! a worker could not write the migrations of that period.
+//! records up to that time were deleted.
 
 use std::fs::DirBuilder;
 use std::io;
-use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -14,7 +12,6 @@ use jiff::Timestamp;
 
 const LOG_EXTENSION: &str = "jsonl";
 const MARKER_PREFIX: &str = "deleted-until-";
-const GAP_PREFIX: &str = "migrations-missing-";
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 
 /// Creates `directory` if it is missing.
@@ -43,15 +40,11 @@ pub(super) fn build_log_name(time: Timestamp) -> String {
     format!("{time}-{random:016x}.{LOG_EXTENSION}")
 }
 
-/// Whether [`build_log_name`] could have named the file.
-pub(super) fn is_log_name(path: &Path) -> bool {
-    let parts = (path
-        .file_stem()
-        .and_then(|stem| stem.to_str()?.split_once('-')))
-    .filter(|_| path.extension() == Some(LOG_EXTENSION.as_ref()));
-    parts.is_some_and(|(time, random)| {
-        time.parse::<Timestamp>().is_ok() && u64::from_str_radix(random, 16).is_ok()
-    })
+/// The creation time in the name, if [`build_log_name`] could have named the file.
+pub(super) fn parse_log_name(path: &Path) -> Option<Timestamp> {
+    let stem = (path.file_name()?.to_str()?.strip_suffix(LOG_EXTENSION))?.strip_suffix('.')?;
+    let (time, random) = stem.split_once('-')?;
+    u64::from_str_radix(random, 16).ok().and(time.parse().ok())
 }
 
 pub(super) fn build_marker_name(time: Timestamp) -> String {
@@ -61,15 +54,4 @@ pub(super) fn build_marker_name(time: Timestamp) -> String {
 pub(super) fn parse_marker_name(path: &Path) -> Option<Timestamp> {
     let name = path.file_name()?.to_str()?;
     name.strip_prefix(MARKER_PREFIX)?.parse().ok()
-}
-
-pub(super) fn build_gap_name(period: &RangeInclusive<Timestamp>) -> String {
-    let [start, end] = [period.start(), period.end()].map(|time| time.strftime(TIME_FORMAT));
-    format!("{GAP_PREFIX}{start}-{end}-{:016x}", rand::random::<u64>())
-}
-
-pub(super) fn parse_gap_name(path: &Path) -> Option<RangeInclusive<Timestamp>> {
-    let name = path.file_name()?.to_str()?;
-    let mut parts = name.strip_prefix(GAP_PREFIX)?.split('-');
-    Some(parts.next()?.parse().ok()?..=parts.next()?.parse().ok()?)
 }

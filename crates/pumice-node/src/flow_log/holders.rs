@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -28,15 +27,32 @@ pub struct Holder {
     pub opened_at: Option<Timestamp>,
     /// When its second FIN or an RST was forwarded. Absent if it is open, or ended unseen.
     pub closed_at: Option<Timestamp>,
-    /// The flow, with the address that its opener had at the time in question.
+    /// The time of its last record. If it has not closed, the log knows nothing of it after that.
+    pub last_record_at: Timestamp,
+    /// When a device last proved the address in `flow`, up to the time in question. A record of a later
+    /// move may be missing. Absent if the opener cannot migrate, or if no such proof was logged.
+    pub address_proved_at: Option<Timestamp>,
+    /// A device's first proof after the time in question.
+    pub next_address_proof: Option<AddressProof>,
+    /// The flow, with the address that the records give its opener at the time in question.
     pub flow: FlowDescription,
+}
+
+/// A handshake or a migration, which shows that a device had an address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddressProof {
+    /// When it was logged.
+    pub time: Timestamp,
+    /// The device's underlay address.
+    pub address: SocketAddr,
 }
 
 /// How a flow relates to the time in question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Relation {
-    /// It was the latest flow on its tuple, and had not been seen to close.
+    /// It was the latest flow on its tuple, and had not been seen to close. This describes the flow,
+    /// and [`Holder::address_proved_at`] a device's address.
     Held,
     /// The records neither show nor exclude that it held the tuple.
     PossiblyHeld,
@@ -49,7 +65,6 @@ pub(super) struct Query {
     pub destination: Option<SocketAddr>,
     pub tolerance: Duration,
     pub deleted_until: Option<Timestamp>,
-    pub migration_gaps: Vec<RangeInclusive<Timestamp>>,
 }
 
 #[derive(Default)]
@@ -97,9 +112,25 @@ impl<'a> FlowHistory<'a> {
         (self.get_time(FlowEventKind::Opened)).max(self.get_time(FlowEventKind::AcceptorFinished))
     }
 
+    fn get_last_record(&self) -> &'a Record {
+        self.records[self.records.len() - 1]
+    }
+
+    /// Empty unless the opener is a device.
+    fn iter_address_proofs(&self) -> impl DoubleEndedIterator<Item = AddressProof> {
+        self.records.iter().filter_map(|record| {
+            let FlowEnd::Underlay(address) = record.flow.opener else {
+                return None;
+            };
+            let is_proof = record.event == FlowEventKind::Opened || record.migrated == Some(true);
+            let time = record.time;
+            (is_proof && !is_plain(&record.flow)).then_some(AddressProof { time, address })
+        })
+    }
+
     /// Whether `record`, an `opened` of the same host, belongs to a later plain flow than this one.
     fn is_ended_by(&self, record: &Record) -> bool {
-        let last = self.records[self.records.len() - 1];
+        let last = self.get_last_record();
         last.event != FlowEventKind::Opened
             || add_time(last.time, MAX_RETRANSMISSION_GAP) < record.time
     }
@@ -224,20 +255,6 @@ impl Query {
         })
     }
 
-    /// Whether a gap lies between the last record that proves a device's address and the time in question.
-    fn may_lack_migration(&self, history: &FlowHistory) -> bool {
-        let flow = history.get_flow();
-        let proof_time = (history.records.iter())
-            .rfind(|record| record.migrated == Some(true) && record.time <= self.time)
-            .map_or(history.records[0].time, |record| record.time);
-        matches!(flow.opener, FlowEnd::Underlay(_))
-            && !is_plain(flow)
-            && self.migration_gaps.iter().any(|gap| {
-                proof_time <= add_time(*gap.end(), self.tolerance)
-                    && *gap.start() <= add_time(self.time, self.tolerance)
-            })
-    }
-
     /// One holder for each address that the opener may have had, the likeliest first.
     fn describe_flow(&self, history: &FlowHistory, mut relation: Relation) -> Vec<Holder> {
         // A gateway's cache may keep a former address. Without records of migrations, which
@@ -273,9 +290,6 @@ impl Query {
                 likeliest = current;
             }
         }
-        if relation == Relation::Held && self.may_lack_migration(history) {
-            relation = Relation::PossiblyHeld;
-        }
         let mut listed_openers = HashSet::new();
         ([likeliest].into_iter().chain(candidates))
             .filter(|flow| listed_openers.insert(flow.opener))
@@ -283,6 +297,14 @@ impl Query {
                 relation,
                 opened_at: history.get_time(FlowEventKind::Opened),
                 closed_at: history.get_close_time(),
+                last_record_at: history.get_last_record().time,
+                address_proved_at: (history.iter_address_proofs())
+                    .rfind(|proof| {
+                        proof.time <= self.time && FlowEnd::Underlay(proof.address) == flow.opener
+                    })
+                    .map(|proof| proof.time),
+                next_address_proof: (history.iter_address_proofs())
+                    .find(|proof| proof.time > self.time),
                 flow: flow.clone(),
             })
             .collect()
@@ -430,7 +452,6 @@ mod tests {
                     destination: None,
                     tolerance: Duration::from_millis(TOLERANCE_MILLIS as u64),
                     deleted_until: None,
-                    migration_gaps: Vec::new(),
                 };
                 let holders = query.find_holders(&records);
                 let is_true =

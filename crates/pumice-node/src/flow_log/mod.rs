@@ -5,7 +5,6 @@
 
 mod files;
 mod holders;
-mod migration_gap;
 mod query;
 mod retention;
 mod writer;
@@ -15,7 +14,7 @@ use pumice_config::FormatVersion;
 use pumice_gateway::FlowEventKind;
 use serde::{Deserialize, Serialize};
 
-pub use holders::{Holder, Relation};
+pub use holders::{AddressProof, Holder, Relation};
 pub use query::TupleHistory;
 pub(crate) use retention::Retention;
 pub(crate) use writer::FlowLogWriter;
@@ -45,6 +44,4 @@ enum EventName {
     Reset,
     #[serde(rename = "recovered", skip_deserializing)]
     Migrated,
-    #[serde(rename = "recovered", skip_deserializing)]
-    MigratedAtPeer,
 }

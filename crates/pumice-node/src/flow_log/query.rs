@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use jiff::Timestamp;
 use pumice_config::ConfigError;
 
 use super::Record;
-use super::files::{has_log_extension, parse_gap_name, parse_marker_name};
+use super::files::{has_log_extension, parse_marker_name};
 use super::holders::{Holder, Query};
 
 /// Five times the longest record. A longer line is read in parts, which do not parse.
@@ -34,8 +33,8 @@ pub struct TupleHistory {
     pub damaged_line_count: usize,
     /// Retention has deleted records up to this time, in at least one of the directories.
     pub deleted_until: Option<Timestamp>,
-    /// The periods in which some gateway could not write its migrations.
-    migration_gaps: Vec<RangeInclusive<Timestamp>>,
+    /// The files that end within a record or in zeros, as after a power loss.
+    pub truncated_paths: Vec<PathBuf>,
 }
 
 impl TupleHistory {
@@ -45,8 +44,6 @@ impl TupleHistory {
         for path in paths {
             if let Some(time) = parse_marker_name(path) {
                 history.deleted_until = history.deleted_until.max(Some(time));
-            } else if let Some(period) = parse_gap_name(path) {
-                history.migration_gaps.push(period);
             } else if path.is_dir() {
                 history.read_directory(path, public_source)?;
             } else {
@@ -80,9 +77,8 @@ impl TupleHistory {
                     Err(_) if is_companion_file(&entry_path) => self.skipped_paths.push(entry_path),
                     result => result.map_err(|error| ConfigError::for_file(&entry_path, error))?,
                 }
-            } else if let Some(period) = parse_gap_name(&entry_path) {
-                self.migration_gaps.push(period);
-            } else if parse_marker_name(&entry_path).is_none() {
+            } else if (entry_path.metadata()).is_ok_and(|metadata| metadata.len() > 0) {
+                // An empty file, such as a marker, has no records.
                 self.skipped_paths.push(entry_path);
             }
         }
@@ -98,19 +94,23 @@ impl TupleHistory {
 
     fn read_file(&mut self, path: &Path, public_source: SocketAddr) -> io::Result<()> {
         let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, File::open(path)?);
-        match reader.fill_buf()?.starts_with(&GZIP_MAGIC) {
+        let has_clean_end = match reader.fill_buf()?.starts_with(&GZIP_MAGIC) {
             true => self.read_lines(BufReader::new(MultiGzDecoder::new(reader)), public_source),
             false => self.read_lines(reader, public_source),
         }?;
         self.file_count += 1;
+        if !has_clean_end {
+            self.truncated_paths.push(path.into());
+        }
         Ok(())
     }
 
+    /// Returns whether the last line is complete.
     fn read_lines(
         &mut self,
         mut reader: impl BufRead,
         public_source: SocketAddr,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let start = reader.fill_buf()?;
         // A power loss can leave zeros in place of records.
         let first_byte = strip_byte_order_mark(start).trim_ascii_start().first();
@@ -123,7 +123,7 @@ impl TupleHistory {
         }
         let pattern = format!("\"{public_source}\"");
         let finder = memchr::memmem::Finder::new(&pattern);
-        let mut line = Vec::new();
+        let (mut line, mut has_clean_end) = (Vec::new(), true);
         while (&mut reader)
             .take(MAX_LINE_BYTES)
             .read_until(b'\n', &mut line)?
@@ -138,9 +138,10 @@ impl TupleHistory {
                     Err(_) => self.damaged_line_count += 1,
                 }
             }
+            has_clean_end = line.ends_with(b"\n") || line.ends_with(b"}}}");
             line.clear();
         }
-        Ok(())
+        Ok(has_clean_end)
     }
 
     /// The flows around `time` to `destination`, or to any, most certain first. Clocks may differ
@@ -156,7 +157,6 @@ impl TupleHistory {
             destination: destination.map(to_canonical),
             tolerance,
             deleted_until: self.deleted_until,
-            migration_gaps: self.migration_gaps.clone(),
         };
         query.find_holders(&self.records)
     }
@@ -198,31 +198,54 @@ mod tests {
         )
     }
 
+    /// The marker is one that 0.3.1 wrote.
     #[test]
-    fn device_is_not_certain_between_a_gap_and_its_next_migration() {
+    fn device_address_has_its_last_proof_and_the_next_one() {
         let directory = tempfile::tempdir().unwrap();
-        let gap_name = "migrations-missing-19700101T000020Z-19700101T000030Z-0";
-        fs::write(directory.path().join(gap_name), "").unwrap();
-        let migration =
-            format_line(50, "recovered", 1).replace(r#""flow""#, r#""migrated":true,"flow""#);
-        let inside_text = [format_line(10, "opened", 1), migration].join("\n");
-        let device_text = inside_text.replace(r#""endpoint_id":1"#, r#""underlay":"10.1.0.200:9""#);
-        let later_text = device_text.replace("00:10Z", "00:35Z");
-        for (text, second, expected) in [
-            (&device_text, 15, Relation::Held),
-            (&device_text, 25, Relation::PossiblyHeld),
-            (&device_text, 45, Relation::PossiblyHeld),
-            (&device_text, 55, Relation::Held),
-            (&later_text, 45, Relation::Held),
-            (&inside_text, 45, Relation::Held),
+        let marker_name = "migrations-missing-19700101T000020Z-19700101T000030Z-0";
+        fs::write(directory.path().join(marker_name), "").unwrap();
+        let format_record = |second, event, is_migration| {
+            let field = format!(r#""migrated":{is_migration},"flow""#);
+            format_line(second, event, 1).replace(r#""flow""#, &field)
+        };
+        let inside_lines = [
+            format_record(10, "opened", false),
+            format_record(20, "recovered", false),
+            format_record(50, "recovered", true),
+        ];
+        let device_lines = [(0, 200), (1, 200), (2, 201)].map(|(index, host)| {
+            let opener = format!(r#""underlay":"10.1.0.{host}:9""#);
+            inside_lines[index].replace(r#""endpoint_id":1"#, &opener)
+        });
+        let next_proof = Some((50, "10.1.0.201:9".parse().unwrap()));
+        for (lines, second, expected) in [
+            (&device_lines, 15, (Some(10), next_proof)),
+            (&device_lines, 45, (Some(10), next_proof)),
+            (&device_lines, 55, (Some(50), None)),
+            (&inside_lines, 45, (None, None)),
         ] {
-            fs::write(directory.path().join("a.jsonl"), text).unwrap();
+            fs::write(directory.path().join("a.jsonl"), lines.join("\n")).unwrap();
             let address = PUBLIC_SOURCE.parse().unwrap();
             let history = TupleHistory::load(&[directory.path().into()], address).unwrap();
             assert!(history.skipped_paths.is_empty());
             let time = Timestamp::from_second(second).unwrap();
-            let holders = history.find_holders(time, None, Duration::from_secs(1));
-            assert_eq!(holders[0].relation, expected, "at {second} s in {text}");
+            let holder = &history.find_holders(time, None, Duration::from_secs(1))[0];
+            let actual = (
+                holder.address_proved_at.map(Timestamp::as_second),
+                (holder.next_address_proof).map(|proof| (proof.time.as_second(), proof.address)),
+            );
+            assert_eq!(actual, expected, "at {second} s in {lines:?}");
+            assert_eq!(holder.relation, Relation::Held);
+            assert_eq!(holder.last_record_at.as_second(), 50);
+        }
+    }
+
+    #[test]
+    fn file_that_ends_within_a_record_or_in_zeros_is_reported() {
+        let line = format_line(10, "opened", 1);
+        for (last_line, expected_count) in [("", 0), (&line, 0), (&line[..40], 1), ("\0\0", 1)] {
+            let history = load_lines(&[line.clone(), last_line.into()]);
+            assert_eq!(history.truncated_paths.len(), expected_count, "{last_line}");
         }
     }
 

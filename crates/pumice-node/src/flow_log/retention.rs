@@ -11,8 +11,7 @@ use jiff::Timestamp;
 use parking_lot::Mutex;
 
 use super::files::{
-    build_marker_name, create_directory, is_disk_full, is_log_name, parse_gap_name,
-    parse_marker_name,
+    build_marker_name, create_directory, is_disk_full, parse_log_name, parse_marker_name,
 };
 use super::writer::FILE_DURATION;
 use crate::config::FlowLogConfig;
@@ -35,6 +34,8 @@ pub(crate) struct Retention {
 pub(crate) struct RetentionStatus {
     /// The size of the log files after the last pass.
     pub(crate) stored_bytes: u64,
+    /// The directory has every record of its gateway since this time.
+    pub(crate) complete_since: Option<Timestamp>,
     /// Files deleted because of `max_age`.
     pub(crate) expired_file_count: u64,
     /// Files deleted because of `max_size`, before `max_age`.
@@ -47,6 +48,7 @@ pub(crate) struct RetentionStatus {
 struct LogFile {
     path: PathBuf,
     length: u64,
+    creation_time: Timestamp,
     modification_time: Timestamp,
 }
 
@@ -102,12 +104,13 @@ fn delete_old_files(
     status: &mut RetentionStatus,
 ) -> io::Result<()> {
     let Some((files, mut markers)) = ignore_missing(list_directory(&config.directory))? else {
-        status.stored_bytes = 0;
+        (status.stored_bytes, status.complete_since) = (0, None);
         return Ok(());
     };
     let subtract = |duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN);
     let target_bytes = config.max_size.0 - config.max_size.0 / OPEN_FILE_DIVISOR;
     status.stored_bytes = files.iter().map(|file| file.length).sum();
+    let first_creation_time = files.iter().map(|file| file.creation_time).min();
     let mut result = Ok(());
     for file in files {
         let is_expired = file.modification_time < subtract(config.max_age.0);
@@ -141,28 +144,15 @@ fn delete_old_files(
             tracing::warn!(%path, %max_size, "flow log file deleted before max_age, to stay within max_size");
         }
     }
-    // A file lasts until its last record expires, and may have flows from before a gap until then.
-    let gap_limit = subtract(config.max_age.0.saturating_add(FILE_DURATION));
-    result = result.and(delete_gap_markers(&config.directory, gap_limit));
+    status.complete_since = (markers.iter().copied())
+        .chain(status.unmarked_time)
+        .chain(first_creation_time)
+        .max();
     result.and(write_pending_marker(
         &config.directory,
         &mut markers,
         status,
     ))
-}
-
-/// Deletes the markers of the gaps that ended before `limit`.
-fn delete_gap_markers(directory: &Path, limit: Timestamp) -> io::Result<()> {
-    for entry in ignore_missing(fs::read_dir(directory))?
-        .into_iter()
-        .flatten()
-    {
-        let path = entry?.path();
-        if parse_gap_name(&path).is_some_and(|period| *period.end() < limit) {
-            ignore_missing(fs::remove_file(path))?;
-        }
-    }
-    Ok(())
 }
 
 /// Writes the marker before the deletion or, if it needs the space of `file`, directly after it.
@@ -205,12 +195,13 @@ fn list_directory(directory: &Path) -> io::Result<(Vec<LogFile>, Vec<Timestamp>)
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         markers.extend(parse_marker_name(&path));
-        if is_log_name(&path)
+        if let Some(creation_time) = parse_log_name(&path)
             && let Some(metadata) = ignore_missing(fs::symlink_metadata(&path))?
             && metadata.is_file()
         {
             files.push(LogFile {
                 path,
+                creation_time,
                 length: metadata.len(),
                 modification_time: metadata.modified()?.try_into().map_err(io::Error::other)?,
             });
@@ -275,19 +266,6 @@ mod tests {
     }
 
     #[test]
-    fn gap_marker_lasts_as_long_as_the_records_before_it() {
-        let directory = tempfile::tempdir().unwrap();
-        let config = FlowLogConfig::new(directory.path());
-        let name = "migrations-missing-19700101T000000Z-19700101T000100Z-0";
-        let path = create_file(directory.path().join(name), 0, 0);
-        for (delay, is_kept) in [(FILE_DURATION, true), (2 * FILE_DURATION, false)] {
-            let now = Timestamp::UNIX_EPOCH + config.max_age.0 + delay;
-            delete_old_files(&config, now, &mut RetentionStatus::default()).unwrap();
-            assert_eq!(path.exists(), is_kept);
-        }
-    }
-
-    #[test]
     fn oldest_closed_files_are_deleted_by_age_and_then_by_size() {
         let directory = tempfile::tempdir().unwrap();
         let mut config = FlowLogConfig {
@@ -328,6 +306,7 @@ mod tests {
                 list_directory(directory.path()).unwrap().1,
                 [expected_marker]
             );
+            assert_eq!(status.complete_since, Some(expected_marker));
         }
 
         // A file that was open earlier does not move the marker back.

@@ -14,7 +14,6 @@ use pumice_io::read_clock;
 use pumice_wire::Instant;
 
 use super::files::{build_log_name, create_directory};
-use super::migration_gap::MigrationGap;
 use super::{Record, Retention};
 use crate::config::FlowLogConfig;
 
@@ -38,16 +37,14 @@ pub(crate) struct FlowLogWriter {
     file: Option<OpenFile>,
     /// The lines of one turn. They are kept, with later migrations, until a write succeeds.
     buffer: Vec<u8>,
-    /// Present while a migration is unwritten.
-    migration_gap: Option<MigrationGap>,
     /// Present while the log is blocked.
     retry_time: Option<Instant>,
     /// Whether a recent write took [`MAX_WRITE_DURATION`]. The next one then runs in the background.
     is_slow: bool,
     /// [`SLOW_PERIOD`] after the latest such write.
     slow_until: Instant,
-    /// Whether the process is about to exit, which would lose the records of a background write.
-    is_stopping: bool,
+    /// Whether the process is about to exit, so that a further record might not be written.
+    is_closed: bool,
     background_write: Option<BackgroundWrite>,
     pub(crate) record_count: u64,
     pub(crate) failure_count: u64,
@@ -97,11 +94,10 @@ impl FlowLogWriter {
             retention,
             file: None,
             buffer: Vec::new(),
-            migration_gap: None,
             retry_time: None,
             is_slow: false,
             slow_until: Instant::ZERO,
-            is_stopping: false,
+            is_closed: false,
             background_write: None,
             record_count: 0,
             failure_count: 0,
@@ -129,29 +125,18 @@ impl FlowLogWriter {
         }
     }
 
-    /// Makes every later write synchronous. Returns whether a background write is still running. The turn
-    /// that sees its end writes the remaining records.
-    pub(crate) fn stop_background_writes(&mut self) -> bool {
-        self.is_stopping = true;
-        self.background_write.is_some()
+    /// Stops the worker's forwarding, before the exit. Returns whether records still wait for a write.
+    pub(crate) fn close(&mut self) -> bool {
+        self.is_closed = true;
+        !self.buffer.is_empty() && self.retry_time.is_none()
     }
 
     /// Writes the events of `worker`'s turn. Returns whether its outbox may be sent.
     #[must_use]
     pub(crate) fn write_events(&mut self, worker: &mut Worker, now: Instant) -> bool {
-        let has_new_flow = self.buffer_events(worker.drain_flow_events());
-        let may_send = self.flush_buffer(worker, now, has_new_flow);
-        if let Some(gap) = &mut self.migration_gap
-            && gap.update_marker(&self.config.directory, self.buffer.is_empty(), now)
-        {
-            self.migration_gap = None;
-        }
-        if let Some(gap) = &mut self.migration_gap {
-            for session in gap.take_unmarked_sessions() {
-                worker.send_migration_record(now, &session);
-            }
-        }
-        may_send
+        let is_open = !self.is_closed;
+        let has_new_flow = self.buffer_events(worker.drain_flow_events().filter(|_| is_open));
+        self.flush_buffer(worker, now, has_new_flow) && is_open
     }
 
     /// Returns whether one of `events` opens a flow.
@@ -159,23 +144,14 @@ impl FlowLogWriter {
         let (mut turn_time, mut has_new_flow) = (None, false);
         for event in events {
             let time = *turn_time.get_or_insert_with(Timestamp::now);
-            let is_migration = event.kind.is_migration();
-            if is_migration {
-                let gap = (self.migration_gap).get_or_insert_with(|| MigrationGap::new(time));
-                gap.add_migration(time);
-                if event.kind == FlowEventKind::Migrated {
-                    gap.new_sessions.push(event.session);
-                }
-                if self.retry_time.is_some() && self.buffer.len() >= MAX_KEPT_BYTES {
-                    gap.has_lost_records = true;
-                    continue;
-                }
+            if self.retry_time.is_some() && self.buffer.len() >= MAX_KEPT_BYTES {
+                continue;
             }
             let record = Record {
                 version: FormatVersion,
                 time,
                 event: event.kind,
-                migrated: Some(is_migration),
+                migrated: Some(event.kind == FlowEventKind::Migrated),
                 flow: (&event.session).into(),
             };
             serde_json::to_writer(&mut self.buffer, &record)
@@ -199,7 +175,7 @@ impl FlowLogWriter {
         {
             return true;
         }
-        if self.is_slow && !self.is_stopping {
+        if self.is_slow {
             if let Err(error) = self.start_background_write(worker, now) {
                 self.block_log(worker, now, &error);
             }
@@ -264,8 +240,6 @@ impl FlowLogWriter {
     ) {
         if duration >= MAX_WRITE_DURATION {
             self.slow_until = now + SLOW_PERIOD;
-        } else if self.is_stopping {
-            self.slow_until = Instant::ZERO;
         }
         let was_slow = std::mem::replace(&mut self.is_slow, now < self.slow_until);
         match result {
@@ -365,38 +339,19 @@ mod tests {
     use pumice_gateway::{ClusterKeys, Controller, GatewayConfig, Locator, Session, Settings};
     use pumice_wire::{AddressCounter, SessionFlags, SessionId, Tuple};
 
-    use super::super::{Relation, TupleHistory};
+    use super::super::TupleHistory;
     use super::*;
     use crate::FlowEnd;
 
     const PUBLIC_SOURCE: ([u8; 4], u16) = ([203, 0, 113, 1], 1024);
 
     fn create_writer(directory: &Path, now: Instant) -> (FlowLogWriter, Worker) {
-        create_member_writer(directory, now, 1, &[])
-    }
-
-    /// The gateways are on the loopback ports `port` and `peer_ports`.
-    fn create_member_writer(
-        directory: &Path,
-        now: Instant,
-        port: u16,
-        peer_ports: &[u16],
-    ) -> (FlowLogWriter, Worker) {
-        let create_controller = |port: u16| {
-            let (address, keys) = (
-                ([127, 0, 0, 1], port).into(),
-                ClusterKeys::from_seed([1; 32]),
-            );
-            let config = GatewayConfig::new(address, address);
-            Controller::new(config, Settings::new(keys), [2; 32], now).unwrap()
-        };
-        let mut controller = create_controller(port);
-        controller.set_peers(
-            now,
-            peer_ports
-                .iter()
-                .map(|&port| create_controller(port).get_info()),
+        let address = ([127, 0, 0, 1], 1).into();
+        let (config, keys) = (
+            GatewayConfig::new(address, address),
+            ClusterKeys::from_seed([1; 32]),
         );
+        let mut controller = Controller::new(config, Settings::new(keys), [2; 32], now).unwrap();
         controller.flush(now);
         let (config, mut worker) = (
             FlowLogConfig::new(directory),
@@ -425,81 +380,59 @@ mod tests {
         FlowEvent { kind, session }
     }
 
+    /// The opener at the present time, and when it proved that address.
+    fn find_opener(directory: &Path) -> (FlowEnd, Timestamp) {
+        let history = TupleHistory::load(&[directory.into()], PUBLIC_SOURCE.into()).unwrap();
+        let holder = &history.find_holders(Timestamp::now(), None, Duration::ZERO)[0];
+        (holder.flow.opener, holder.address_proved_at.unwrap())
+    }
+
+    fn get_opener(host: u8) -> FlowEnd {
+        FlowEnd::Underlay(([10, 1, 0, host], 9).into())
+    }
+
     #[test]
-    fn blocked_log_keeps_migrations_and_marks_their_period() {
-        let overflow_count = MAX_KEPT_BYTES / 200;
-        for (count, expected) in [
-            (1, Relation::Held),
-            (overflow_count, Relation::PossiblyHeld),
-        ] {
+    fn blocked_log_keeps_a_bounded_number_of_migrations() {
+        for count in [1, MAX_KEPT_BYTES / 200] {
             let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
             let (mut writer, mut worker) = create_writer(directory.path(), now);
-            let find_holder = || {
-                let history = TupleHistory::load(&[directory.path().into()], PUBLIC_SOURCE.into());
-                let holders =
-                    (history.unwrap()).find_holders(Timestamp::now(), None, Duration::ZERO);
-                (holders[0].relation, holders[0].flow.opener)
-            };
-            let get_opener = |host| FlowEnd::Underlay(([10, 1, 0, host], 9).into());
             writer.buffer_events([create_event(FlowEventKind::Opened, 1)].into_iter());
             assert!(writer.write_events(&mut worker, now));
-            assert_eq!(find_holder(), (Relation::Held, get_opener(1)));
+            let first_proof = find_opener(directory.path());
+            assert_eq!(first_proof.0, get_opener(1));
 
             writer.retry_time = Some(now + RETRY_INTERVAL);
             writer.buffer_events(repeat_n(create_event(FlowEventKind::Migrated, 2), count));
             assert!(writer.write_events(&mut worker, now));
             assert!(writer.buffer.len() < MAX_KEPT_BYTES + 1000);
-            assert_eq!(find_holder(), (Relation::PossiblyHeld, get_opener(1)));
+            assert_eq!(find_opener(directory.path()), first_proof);
             assert!(writer.write_events(&mut worker, now + RETRY_INTERVAL));
-            assert_eq!(find_holder(), (expected, get_opener(2)));
+            assert_eq!(find_opener(directory.path()).0, get_opener(2));
         }
     }
 
     #[test]
-    fn migration_outlives_a_kill_while_the_log_takes_no_file() {
-        check_migration_without_a_file(&[2]);
-    }
-
-    #[test]
-    #[should_panic(expected = "the log names a former address as certain")]
-    fn known_issue_migration_outlives_a_kill_while_no_log_takes_a_file() {
-        check_migration_without_a_file(&[]);
-    }
-
-    /// The peers on `peer_ports` have working logs.
-    fn check_migration_without_a_file(peer_ports: &[u16]) {
+    fn lost_migration_leaves_a_proof_from_before_the_move() {
         let (parent, now) = (tempfile::tempdir().unwrap(), read_clock());
         let [directory, volume] = ["link", "volume"].map(|name| parent.path().join(name));
         std::fs::create_dir(&volume).unwrap();
         std::os::unix::fs::symlink(&volume, &directory).unwrap();
-        let (mut writer, mut worker) = create_member_writer(&directory, now, 1, peer_ports);
+        let (mut writer, mut worker) = create_writer(&directory, now);
         writer.buffer_events([create_event(FlowEventKind::Opened, 1)].into_iter());
         assert!(writer.write_events(&mut worker, now));
 
         // Nothing can be created below a dangling link, even by root.
         let detached_volume = parent.path().join("detached");
         std::fs::rename(&volume, &detached_volume).unwrap();
+        let migration_time = Timestamp::now();
         writer.buffer_events([create_event(FlowEventKind::Migrated, 2)].into_iter());
         assert!(writer.write_events(&mut worker, now + FILE_DURATION));
         assert_eq!(writer.failure_count, 1);
         drop(writer);
 
-        let mut directories = vec![detached_volume];
-        for datagram in worker.flush(now + FILE_DURATION).finish() {
-            let port = datagram.destination.port();
-            let directory = parent.path().join(port.to_string());
-            let (mut writer, mut peer) = create_member_writer(&directory, now, port, &[1]);
-            peer.handle_datagram(now, ([127, 0, 0, 1], 1).into(), datagram.bytes);
-            assert!(writer.write_events(&mut peer, now));
-            directories.push(directory);
-        }
-        let history = TupleHistory::load(&directories, PUBLIC_SOURCE.into()).unwrap();
-        let holder = &history.find_holders(Timestamp::now(), None, Duration::ZERO)[0];
-        let former_opener = FlowEnd::Underlay(([10, 1, 0, 1], 9).into());
-        assert!(
-            (holder.relation, holder.flow.opener) != (Relation::Held, former_opener),
-            "the log names a former address as certain"
-        );
+        let (opener, proof_time) = find_opener(&detached_volume);
+        assert_eq!(opener, get_opener(1));
+        assert!(proof_time < migration_time);
     }
 
     /// A write counts from the turn's time, so an early `now` makes it a slow one.
@@ -553,7 +486,7 @@ mod tests {
     }
 
     #[test]
-    fn stop_writes_the_records_that_wait_for_a_background_write() {
+    fn closed_log_forwards_nothing_and_writes_the_records_that_wait_for_a_background_write() {
         let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
         let (mut writer, mut worker) = create_writer(directory.path(), now);
         writer.is_slow = true;
@@ -561,20 +494,17 @@ mod tests {
         writer.buffer.extend(b"1\n");
         assert!(writer.write_events(&mut worker, now));
         writer.buffer.extend(b"2\n");
-        assert!(writer.stop_background_writes());
-        while !(writer.background_write.as_ref()).is_some_and(|write| write.thread.is_finished()) {
+        while writer.close() {
             std::thread::sleep(BACKGROUND_POLL_INTERVAL);
+            assert!(!writer.write_events(&mut worker, now));
         }
-        assert!(writer.write_events(&mut worker, now));
-        assert!(!writer.stop_background_writes());
         let path = &writer.file.as_ref().unwrap().path;
         assert_eq!(std::fs::read(path).unwrap(), b"1\n2\n");
     }
 
     /// The open file is a pipe, so a write lasts until `reader_thread` reads.
     #[test]
-    #[should_panic(expected = "the worker's turn waited for a slow write")]
-    fn known_issue_slow_log_delays_no_established_flow_during_a_drain() {
+    fn slow_log_delays_no_established_flow() {
         let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
         let (mut writer, mut worker) = create_writer(directory.path(), now);
         let mut file = create_file(&writer.config, &writer.retention, now).unwrap();
@@ -582,7 +512,6 @@ mod tests {
         file.file = std::os::fd::OwnedFd::from(pipe).into();
         (writer.file, writer.is_slow) = (Some(file), true);
         writer.buffer = vec![b'\n'; 2 << 20];
-        assert!(!writer.stop_background_writes());
 
         let (sender, receiver) = std::sync::mpsc::channel::<()>();
         let reader_thread = std::thread::spawn(move || {

@@ -216,6 +216,9 @@ fn sample_worker(state: &WorkerLoop) -> Samples {
 
 fn sample_retention(retention: &Retention) -> Samples {
     let status = retention.get_status();
+    let span_s = (status.complete_since).map_or(0, |time| {
+        jiff::Timestamp::now().duration_since(time).as_secs().max(0) as u64
+    });
     Samples {
         counters: Counters::default(),
         runtime_counters: vec![
@@ -223,7 +226,10 @@ fn sample_retention(retention: &Retention) -> Samples {
             ("flow_log", "evicted_files", status.evicted_file_count),
             ("flow_log", "deletion_failures", status.failure_count),
         ],
-        gauges: vec![("flow_log", "bytes", status.stored_bytes)],
+        gauges: vec![
+            ("flow_log", "bytes", status.stored_bytes),
+            ("flow_log", "span_seconds", span_s),
+        ],
     }
 }
 

@@ -46,6 +46,7 @@ pub(super) async fn build_summary(
         recoveries_per_s: get_rate("event.session_recovered"),
         drops_per_s: drop_names.map(|name| get_rate(name)).sum(),
         cpu_percent: (100.0 * (new.cpu_s - old.cpu_s) / new.get_interval_s(old)).round() as u64,
+        flow_log_span_s: new.gauges.get("flow_log.span_seconds").copied(),
         sealing_key_id,
         active_key,
         key_ids,

@@ -59,6 +59,8 @@ pub struct GatewaySummary {
     pub drops_per_s: u64,
     /// CPU use, where 100 is one core.
     pub cpu_percent: u64,
+    /// How far back its flow log has every record. Absent without a flow log.
+    pub flow_log_span_s: Option<u64>,
     /// The sealing key of its key file.
     pub sealing_key_id: u16,
     /// The key that seals new backups.

@@ -53,6 +53,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "flow_log_evicted_files" => "Flow log files deleted before max_age, because of max_size.",
         "flow_log_expired_files" => "Flow log files deleted because of max_age.",
         "flow_log_records" => "Records for the flow log.",
+        "flow_log_span_seconds" => "How far back the flow log has every record.",
         "flow_log_write_failures" => "Failed writes to the flow log.",
         "gateway_info" => "The version and the data address.",
         "gateway_state" => "1 for the current state of this gateway.",
