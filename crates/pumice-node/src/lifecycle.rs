@@ -41,7 +41,7 @@ const TRAFFIC_EVENTS: [Event; 5] = [
 /// has moved away, when `drain_timeout` has passed, or at a second signal.
 pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
     let config = NodeConfig::load(config_path)?;
-    let admin_token = config.load_admin_token()?;
+    let admin_tokens = config.load_admin_tokens()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -52,7 +52,7 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
         let node = Arc::new(Node::start(&config, config_path, &exit_sender)?);
         let _admin_server = match &config.admin {
             Some(address) => Some(
-                AdminServer::start(address, admin_token, node.clone())
+                AdminServer::start(address, admin_tokens, node.clone())
                     .await
                     .map_err(NodeError::for_bind("admin", address))?,
             ),

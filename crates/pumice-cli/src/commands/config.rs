@@ -148,7 +148,7 @@ fn compare_with_cluster(path: &Path, address: Option<AdminAddress>) -> anyhow::R
 
 fn check_gateway(path: &Path) -> Result<String, ConfigError> {
     let config = NodeConfig::load(path)?;
-    config.load_admin_token()?;
+    config.load_admin_tokens()?;
     let settings = config.load_settings(path)?;
     Ok(format!(
         "services: {}, public addresses: {}, routes: {}, sealing key: {}",

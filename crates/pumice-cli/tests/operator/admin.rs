@@ -122,6 +122,33 @@ fn every_route_needs_the_token_once_there_is_one() {
 }
 
 #[test]
+fn read_only_token_changes_nothing() {
+    let directory = create_cluster_directory();
+    let path = directory.path();
+    for (name, token) in [("token", TOKEN), ("read-token", &TOKEN.to_uppercase())] {
+        write_secret_file(&path.join(name), token, ExistingFile::Refuse).unwrap();
+    }
+    for (text, expected) in [
+        ("", "needs `admin_token_file`"),
+        ("admin_token_file = 'read-token'", "expected another token"),
+    ] {
+        let text = format!("{text}\nadmin_read_token_file = 'read-token'");
+        std::fs::write(path.join("bad.toml"), text).unwrap();
+        expect_exit(path, "config check --config bad.toml", 2, expected);
+    }
+    let keys = "admin_token_file = 'token'\nadmin_read_token_file = 'read-token'";
+    let (_gateway, address) = start_gateway(path, &format!("{LOOPBACK_CONFIG}{keys}"));
+    for (command, token_file, code, expected) in [
+        ("status", "read-token", 0, "GATEWAY"),
+        ("reload", "read-token", 1, "the token is read-only"),
+        ("reload", "token", 0, "Reloaded"),
+    ] {
+        let arguments = format!("{command} --admin {address} --token-file {token_file}");
+        expect_exit(path, &arguments, code, expected);
+    }
+}
+
+#[test]
 fn gateway_does_not_start_with_an_unprotected_admin_api() {
     let directory = create_cluster_directory();
     let (config_path, token_path) = (

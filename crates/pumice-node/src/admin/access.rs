@@ -9,19 +9,25 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 use super::error::ApiError;
-use crate::config::AdminToken;
+use crate::config::{AdminToken, AdminTokens};
 
 pub(super) async fn check_access(
-    State(token): State<Option<AdminToken>>,
+    State(tokens): State<Option<AdminTokens>>,
     request: Request,
     next: Next,
 ) -> Response {
     let headers = request.headers();
     let forbid = |message| ApiError::new(StatusCode::FORBIDDEN, message).into_response();
     let authorization = (headers.get(header::AUTHORIZATION)).and_then(|value| value.to_str().ok());
-    match token {
-        Some(token) if token.is_presented_by(authorization.unwrap_or_default()) => {
-            next.run(request).await
+    let is_presented =
+        |token: &AdminToken| token.is_presented_by(authorization.unwrap_or_default());
+    match tokens {
+        Some(tokens) if is_presented(&tokens.full) => next.run(request).await,
+        Some(tokens) if tokens.read_only.as_ref().is_some_and(is_presented) => {
+            match request.method().is_safe() {
+                true => next.run(request).await,
+                false => forbid("the token is read-only; expected that of `admin_token_file`"),
+            }
         }
         Some(_) => {
             let message = "expected the bearer token of `admin_token_file`";

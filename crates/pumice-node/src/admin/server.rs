@@ -20,7 +20,7 @@ use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 use super::access::check_access;
 use super::routes::build_router;
 use super::scrape::Scrape;
-use crate::config::{AdminAddress, AdminToken};
+use crate::config::{AdminAddress, AdminToken, AdminTokens};
 use crate::runtime::Node;
 
 /// Far above a few scrapers, probes and operators. A further connection closes the oldest one, so
@@ -39,10 +39,10 @@ pub struct AdminServer {
 impl AdminServer {
     pub(crate) async fn start(
         address: &AdminAddress,
-        token: Option<AdminToken>,
+        tokens: Option<AdminTokens>,
         node: Arc<Node>,
     ) -> io::Result<Self> {
-        Self::serve_router(address, token, build_router().with_state(node)).await
+        Self::serve_router(address, tokens, build_router().with_state(node)).await
     }
 
     /// Serves only `/metrics`, with the results of `collect` and the access rules of a gateway's API.
@@ -52,16 +52,20 @@ impl AdminServer {
         collect: impl Fn() -> Scrape + Clone + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let router = Router::new().route("/metrics", get(move || std::future::ready(collect())));
-        Self::serve_router(address, token, router).await
+        let tokens = token.map(|full| AdminTokens {
+            full,
+            read_only: None,
+        });
+        Self::serve_router(address, tokens, router).await
     }
 
     async fn serve_router(
         address: &AdminAddress,
-        token: Option<AdminToken>,
+        tokens: Option<AdminTokens>,
         router: Router,
     ) -> io::Result<Self> {
-        let is_authenticated = token.is_some();
-        let router = router.layer(middleware::from_fn_with_state(token, check_access));
+        let is_authenticated = tokens.is_some();
+        let router = router.layer(middleware::from_fn_with_state(tokens, check_access));
         let server = match address {
             AdminAddress::Tcp(address) => {
                 let listener = TcpListener::bind(address).await?;

@@ -1,4 +1,4 @@
-//! The contents of `admin_token_file`.
+//! The contents of `admin_token_file` and `admin_read_token_file`.
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -8,6 +8,15 @@ use pumice_config::{ConfigError, load_secret_text};
 
 /// The minimum is 128 bits in hexadecimal.
 const TOKEN_LENGTH_RANGE: RangeInclusive<usize> = 32..=512;
+
+/// The tokens of an admin API that requires one.
+#[derive(Clone, Debug)]
+pub struct AdminTokens {
+    /// Allows every request.
+    pub full: AdminToken,
+    /// Allows the requests that change nothing.
+    pub read_only: Option<AdminToken>,
+}
 
 /// The bearer token (RFC 6750) of an admin API.
 #[derive(Clone)]

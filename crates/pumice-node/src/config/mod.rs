@@ -22,7 +22,7 @@ use pumice_gateway::{Access, Algorithm, Limits};
 use serde::{Deserialize, Serialize};
 
 pub use addresses::{AdminAddress, Prefix};
-pub use admin_token::AdminToken;
+pub use admin_token::{AdminToken, AdminTokens};
 pub use plain::{EgressConfig, PlainConfig};
 pub(crate) use settings::convert_settings_error;
 pub use shared::SharedSettings;
@@ -46,8 +46,10 @@ pub struct NodeConfig {
     pub anycast: Option<SocketAddr>,
     /// Where the admin API listens. Without it there is no admin API.
     pub admin: Option<AdminAddress>,
-    /// A file with the bearer token that every admin request must carry.
+    /// A file with the bearer token that admin requests must carry.
     pub admin_token_file: Option<PathBuf>,
+    /// A file with a second token, which allows only requests that change nothing.
+    pub admin_read_token_file: Option<PathBuf>,
     /// Control addresses of gateways to join through. This gateway's own is ignored.
     pub peers: Vec<SocketAddr>,
     /// The number of forwarding threads.
@@ -217,6 +219,7 @@ impl Default for NodeConfig {
             anycast: None,
             admin: None,
             admin_token_file: None,
+            admin_read_token_file: None,
             peers: Vec::new(),
             workers: 1,
             key_file: "keys.toml".into(),
@@ -300,7 +303,9 @@ impl NodeConfig {
                 flow_log.directory.push(".");
             }
         }
-        if let Some(token_path) = &mut config.admin_token_file {
+        for token_path in
+            (config.admin_token_file.iter_mut()).chain(&mut config.admin_read_token_file)
+        {
             *token_path = resolve_path(path, token_path);
         }
         if let Some(AdminAddress::Unix(socket_path)) = &mut config.admin {
@@ -309,10 +314,20 @@ impl NodeConfig {
         config
     }
 
-    /// Reads `admin_token_file`, if there is one.
-    pub fn load_admin_token(&self) -> Result<Option<AdminToken>, ConfigError> {
-        let path = self.admin_token_file.as_deref();
-        path.map(AdminToken::load).transpose()
+    /// Reads the token files, if there are any.
+    pub fn load_admin_tokens(&self) -> Result<Option<AdminTokens>, ConfigError> {
+        let Some(path) = &self.admin_token_file else {
+            return Ok(None);
+        };
+        let (full, mut read_only) = (AdminToken::load(path)?, None);
+        if let Some(path) = &self.admin_read_token_file {
+            let token = read_only.insert(AdminToken::load(path)?);
+            if full.is_presented_by(&token.format_authorization()) {
+                let cause = "expected another token than that of `admin_token_file`";
+                return Err(ConfigError::for_file(path, cause));
+            }
+        }
+        Ok(Some(AdminTokens { full, read_only }))
     }
 
     /// Writes this configuration to `path`, without comments.

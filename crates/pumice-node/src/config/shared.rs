@@ -35,6 +35,7 @@ impl SharedSettings {
             control: _,
             admin: _,
             admin_token_file: _,
+            admin_read_token_file: _,
             peers: _,
             workers: _,
             key_file: _,

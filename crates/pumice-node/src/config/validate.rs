@@ -125,6 +125,12 @@ impl NodeConfig {
                 );
             }
         }
+        if self.admin_read_token_file.is_some() && self.admin_token_file.is_none() {
+            return refuse(
+                "admin_read_token_file",
+                "it needs `admin_token_file`, without which a request needs no token",
+            );
+        }
         match self.admin {
             Some(AdminAddress::Tcp(address))
                 if !address.ip().is_loopback() && self.admin_token_file.is_none() =>
