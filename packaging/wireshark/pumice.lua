@@ -387,7 +387,6 @@ local frames = {
     [75] = { "ResealRequest", { define_address("data address"), read_key_id, define_hex("replaced_key_check", 2) } },
     [82] = { "PlanBackup", { define_hex("digest", 8), define_rest("plan_backup", "bytes") } },
     [83] = { "PlanBackupRequest", { define_address("data address") } },
-    [84] = { "MigrationRecord", { read_session_id, define_rest("migration_record", "bytes") } },
     [85] = { "IdleTimeQuery", { read_session_id } },
     [86] = { "IdleTime", { read_session_id, define_integer("idle_millis", 8) } },
     [94] = { "RoutedFlowsRequest", { define_address("data address"), read_ip } },

@@ -353,9 +353,6 @@ frames! {
     /// Behind a [`Frame::Heartbeat`] that only names the sender: for each destination from `first_ip` and below
     /// `next_ip`, the [`Backup`] of one flow to an outside acceptor.
     RoutedFlows = 95 { first_ip: core::net::IpAddr, next_ip: Option<core::net::IpAddr>, backups: &'a [u8] }
-    /// Between data addresses: log that the session with the unsealed `record` has migrated, since the
-    /// sender cannot.
-    MigrationRecord = 84 { session_id: SessionId, record: &'a [u8] }
     /// Gateway to a segment's sender: another process than its record names has denied the session.
     IdleTimeQuery = 85 { session_id: SessionId }
     /// The answer: the flow's peer was last heard `idle_millis` ago, so that process had started by then.

@@ -248,7 +248,6 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlanBackupRequest { gateway: address },
         Frame::RoutedFlowsRequest { gateway: address, first_ip: tuple.source.ip },
         Frame::RoutedFlows { first_ip: tuple.source.ip, next_ip: Some(tuple.destination.ip), backups: &[2, 1, 2] },
-        Frame::MigrationRecord { session_id, record: &[1, 2, 3] },
         Frame::IdleTimeQuery { session_id },
         Frame::IdleTime { session_id, idle_millis: 0x0102 },
         Frame::CookieReject { reason: RejectReason::NotListening, attempt: 1, cookie: 0x0102_0304, packet },
@@ -264,7 +263,15 @@ fn every_frame_type_has_its_bytes() {
         let key = peer.credential.as_ref().unwrap().endpoint_key;
         assert!(key.verify(&datagram) || !frame.requires_authentication());
     }
-    assert!(text == FRAMES, "frames.txt differs from:\n{text}");
+    // The line of a deleted frame type stays in the file.
+    let is_current = |line: &&str| {
+        let datagram = hex::decode(line.split_once(' ').unwrap().1).unwrap();
+        Frame::parse(datagram[8], &[]) != Err(ParseError::UnknownFrame)
+    };
+    assert!(
+        text.lines().eq(FRAMES.lines().filter(is_current)),
+        "frames.txt differs from:\n{text}"
+    );
     let is_known =
         |&frame_type: &u8| Frame::parse(frame_type, &[]) != Err(ParseError::UnknownFrame);
     assert_eq!(
