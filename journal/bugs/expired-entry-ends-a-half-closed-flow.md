@@ -1,4 +1,4 @@
-# A half-closed socket loses its flow when its NAT entry expires (open)
+# A half-closed socket loses its flow when its NAT entry expires
 
 **Found by** an independent model tester, who compared late transfers on half-closed connections with Linux alone behind the same NAT.
 
@@ -16,10 +16,7 @@
 The agent's periodic check then finds neither a socket nor an entry. It [keeps such a flow](lost-tracking-entry-resets-a-flow.md) only while the socket's own stream is incomplete (`may_have_untracked_socket`), and releases one whose FIN is acknowledged, although the socket can still receive.
 Without agents, the client's next segment recreates the entry in both rows. The test shows this cause for the first row: its request arrives if no check runs. For the second row it is inferred from the code and the entry's expiry.
 
-**Workaround.** Raise `net.netfilter.nf_conntrack_tcp_timeout_close_wait` above the longest pause of a half-closed connection. That also prevents the loss in the third row.
+**Fix.** The check keeps such a flow whether or not its FIN is acknowledged. The flow of a translated socket that has closed for good then lasts until its peer closes, sends or is probed, since the host answers each with an RST.
+The third row is Linux's own loss. Raising `net.netfilter.nf_conntrack_tcp_timeout_close_wait` prevents it.
 
-**Test.** `known_issue_half_closed_socket_receives_data_after_its_nat_entry_expires`, for the first row.
-
-## Status
-
-No fix was tried, since the bug was found after the last change to the product's code. The check could keep such a flow until the peer's FIN, as it does before the socket's own. That would also keep the flow of every translated socket that has closed while its peer stays open, which was not measured.
+**Test.** `half_closed_socket_receives_data_after_its_nat_entry_expires`, for the first row.

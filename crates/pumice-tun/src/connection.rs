@@ -321,7 +321,7 @@ impl Connection {
     /// connection, which the socket's next segment recreates. If it is gone, the peer's next segment draws an RST.
     pub fn may_have_untracked_socket(&self) -> bool {
         !self.has_listed_socket
-            && self.is_stream_incomplete()
+            && matches!(self.stage, Stage::Unconfirmed | Stage::Established)
             && (self.position.is_some() || self.is_untracked)
             && self.pending_reset.is_none()
             && self.unacknowledged_segment.is_none()

@@ -144,8 +144,7 @@ fn known_issue_idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs() 
 
 /// Without agents, the client's next segment recreates the entry, and the server receives it.
 #[test]
-fn known_issue_half_closed_socket_receives_data_after_its_nat_entry_expires() {
-    const MESSAGE: &str = "the half-closed server did not receive the request";
+fn half_closed_socket_receives_data_after_its_nat_entry_expires() {
     let Some(network) = Network::start(&["nft"]) else {
         return;
     };
@@ -173,11 +172,7 @@ fn known_issue_half_closed_socket_receives_data_after_its_nat_entry_expires() {
         agent.get_status().active_flows == 1
     });
     client.write_all(b"request").unwrap();
-    server
-        .set_read_timeout(Some(Duration::from_secs(3)))
-        .unwrap();
-    let is_received = server.read_exact(&mut [0; 7]).is_ok();
-    expect_failure(MESSAGE, || assert!(is_received, "{MESSAGE}"));
+    server.read_exact(&mut [0; 7]).unwrap();
 }
 
 #[test]
