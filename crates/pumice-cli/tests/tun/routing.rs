@@ -156,6 +156,27 @@ fn default_route_leaves_another_tunnel_its_prefixes() {
 }
 
 #[test]
+fn default_route_leaves_out_link_local_servers() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let (host, router) = (&network.client, &network.router);
+    // The host has no specific route for either address.
+    router.run("ip address add 169.254.77.7/32 dev client");
+    router.run("ip address add fe80:77::7/128 dev client nodad");
+    let old_rules = host.run("ip rule") + &host.run("ip -6 rule");
+    let mut agent = start_default_route_agent(&network);
+    agent.restart(host);
+    let (client, server) = open_direct_pair(host, router, "169.254.77.7");
+    exchange_messages(&client, &server);
+    let route = host.run("ip route get fe80:77::7 ipproto tcp");
+    assert!(route.contains("dev eth0"), "{route}");
+    drop((client, server));
+    agent.stop();
+    assert_eq!(host.run("ip rule") + &host.run("ip -6 rule"), old_rules);
+}
+
+#[test]
 fn route_that_would_shadow_a_static_route_is_refused() {
     let Some(network) = Network::start(&[]) else {
         return;

@@ -22,15 +22,20 @@ const DEFAULT_PRIORITY: u32 = 32_765;
 /// The source ports that a rule can select.
 const SOURCE_PORTS: RulePortRange = RulePortRange::new(1, u16::MAX - 1);
 
+/// No gateway forwards to these prefixes (RFC 3927, RFC 4291), so a default route leaves them to the host.
+const LINK_LOCAL_IPV4: IpNet = IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(169, 254, 0, 0)), 16);
+const LINK_LOCAL_IPV6: IpNet =
+    IpNet::new_assert(IpAddr::V6(Ipv6Addr::from_bits(0xfe80 << 112)), 10);
+
 /// The rules of a default route, at four consecutive priorities that end with the address rule's. A
 /// route in the main table would also take the agent's datagrams, other UDP, and the replies of the
 /// host's own servers. Only `connect` routes without a source address, and the device's address that
 /// it then gets selects the address rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum DefaultRouteStep {
-    /// Skips the next two steps for a packet with a source port. IPv6 rules cannot select the lack
-    /// of a source address, so there it also skips them for a packet with one.
-    SkipBoundSockets,
+    /// Skips the next two steps for a packet with a source port or a link-local destination. IPv6 rules
+    /// cannot select the lack of a source address, so there it also skips them for a packet with one.
+    Skip,
     /// Uses the table of a later rule for TCP, without its default route.
     UseSpecificRoutes,
     /// Uses the device's table for TCP.
@@ -74,7 +79,7 @@ impl Rule {
             _ if header.action == RuleAction::Nop => Some(DefaultRouteStep::End),
             FIRST_TABLE.. if is_tcp => Some(DefaultRouteStep::UseDevice),
             _ if is_tcp => Some(DefaultRouteStep::UseSpecificRoutes),
-            _ => skips_two_steps.then_some(DefaultRouteStep::SkipBoundSockets),
+            _ => skips_two_steps.then_some(DefaultRouteStep::Skip),
         };
         rule
     }
@@ -89,10 +94,11 @@ impl Rule {
         ];
         let tcp = RuleAttribute::IpProtocol(IpProtocol::Tcp);
         message.attributes.extend(match self.default_route_step {
-            Some(DefaultRouteStep::SkipBoundSockets) => {
+            Some(DefaultRouteStep::Skip) => {
                 message.header.action = RuleAction::Goto;
-                let ports = (self.source.is_none_or(|prefix| prefix.addr().is_ipv4()))
-                    .then_some(RuleAttribute::SourcePortRange(SOURCE_PORTS));
+                let ports = (self.destination.is_none()
+                    && self.source.is_none_or(|prefix| prefix.addr().is_ipv4()))
+                .then_some(RuleAttribute::SourcePortRange(SOURCE_PORTS));
                 Vec::from_iter(
                     ports
                         .into_iter()
@@ -227,7 +233,7 @@ fn build_default_route_rules(
     is_ipv4: bool,
     lookups: impl Iterator<Item = (Option<IpNet>, u32)>,
 ) -> Vec<Rule> {
-    use DefaultRouteStep::{End, SkipBoundSockets, UseDevice, UseSpecificRoutes};
+    use DefaultRouteStep::{End, Skip, UseDevice, UseSpecificRoutes};
     let no_source = is_ipv4.then(|| IpNet::from(IpAddr::from(Ipv4Addr::UNSPECIFIED)));
     let build_rule = |step, source, (destination, table)| Rule {
         priority: address_rule.priority.saturating_sub(3) + step as u32,
@@ -237,15 +243,21 @@ fn build_default_route_rules(
         has_kernel_protocol: true,
         default_route_step: Some(step),
     };
+    let link_local = if is_ipv4 {
+        LINK_LOCAL_IPV4
+    } else {
+        LINK_LOCAL_IPV6
+    };
     let mut rules = vec![
         build_rule(End, None, (None, 0)),
-        build_rule(SkipBoundSockets, no_source, (None, 0)),
+        build_rule(Skip, no_source, (None, 0)),
+        build_rule(Skip, no_source, (Some(link_local), 0)),
     ];
     if !is_ipv4 {
         // A rule for `::/0` would also match the lack of an address.
         rules.extend([0, 1 << 127].map(|bits| {
             let half = IpNet::new_assert(Ipv6Addr::from_bits(bits).into(), 1);
-            build_rule(SkipBoundSockets, Some(half), (None, 0))
+            build_rule(Skip, Some(half), (None, 0))
         }));
     }
     for lookup in lookups {
