@@ -13,7 +13,7 @@ use pumice_wire::EnrollmentError;
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
-use super::endpoint_runtime::{run_with_stop_count, wait_for_signals};
+use super::endpoint_runtime::{notify_ready, run_with_stop_count, wait_for_signals};
 use super::offer_arguments::OfferArguments;
 use crate::ArgumentError;
 
@@ -165,6 +165,7 @@ fn run_agent(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
         };
         let _metrics_server = metrics.start_server(agent.create_status_reader()).await?;
+        notify_ready();
         Ok(agent.run(stop_count).await?)
     })
 }

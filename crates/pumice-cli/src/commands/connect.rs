@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpSocket};
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
-use super::endpoint_runtime::{run_proxy, wait_for_signals};
+use super::endpoint_runtime::{notify_ready, run_proxy, wait_for_signals};
 use crate::ArgumentError;
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -56,6 +56,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .metrics
             .start_proxy_server(&proxy.endpoint)
             .await?;
+        notify_ready();
         (proxy.run(wait_for_signals(stop_count, 1)).await).map_err(|error| match error.kind() {
             // The credential has no address with the IP version of `--to`.
             ErrorKind::AddrNotAvailable => ArgumentError::from_cause(error).into(),

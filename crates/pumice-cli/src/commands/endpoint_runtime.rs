@@ -43,6 +43,14 @@ pub fn run_with_stop_count(
     result
 }
 
+/// Lets the service manager start the units that are ordered after this one. It does nothing unless
+/// `NOTIFY_SOCKET` is set.
+pub fn notify_ready() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot send READY=1 to NOTIFY_SOCKET");
+    }
+}
+
 /// Completes once `stop_count` has reached `expected_count`.
 pub async fn wait_for_signals(mut stop_count: watch::Receiver<u8>, expected_count: u8) {
     // The senders are dropped only with the runtime.

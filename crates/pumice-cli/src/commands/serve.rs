@@ -11,7 +11,7 @@ use pumice_config::ConfigDuration;
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
-use super::endpoint_runtime::{run_proxy, wait_for_signals};
+use super::endpoint_runtime::{notify_ready, run_proxy, wait_for_signals};
 use super::offer_arguments::OfferArguments;
 use crate::ArgumentError;
 
@@ -95,6 +95,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             offer: offer.spawn(),
             drain_timeout: arguments.drain_timeout.0,
         };
+        notify_ready();
         Ok(proxy.run(wait_for_signals(stop_count, 1)).await?)
     })
 }

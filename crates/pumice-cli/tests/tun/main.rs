@@ -20,6 +20,7 @@ mod network;
 mod offers;
 mod operation;
 mod programs;
+mod readiness;
 mod restart;
 mod routing;
 mod slow_downlink;
