@@ -119,6 +119,4 @@ The product keeps its [assumption](../docs/guarantees.md#assumptions) that both 
 
 A [dropped list watch](bugs/gateway-restart-drops-a-list-watch.md) does not explain all of that tester's runs on `2ae139a6`.
 
-**Untraced: busy devices also stalled after an earlier replacement, without a restart.** From reading only: a busy device sends no keepalive, so it may keep a dead `nat.gateway`, to which `watch_list` sends nothing.
-
 **Untraced: 1 or 2 of 6 idle devices stalled although a keepalive was due between the restart and the old gateways' end.** That showed in four cases, each run once. The simulator's idle device renewed its watch and kept its flow.

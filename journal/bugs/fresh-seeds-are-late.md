@@ -24,6 +24,9 @@ No ACK reaches the backend, which times out at its `user_timeout` of 10.9 s. A t
 
 This is a regression. That rule is part of [the fix for slow links](migration-livelock-on-a-slow-link.md), and `e52f8e1` answers the same challenges at 4.8 s.
 
+**Fixed.** The device answers another gateway's challenge once it has counted six duplicates, which is the condition under which it copies its ACKs to that gateway. The slow link's livelock has no duplicates, so its rule stays.
+Two scripted tests passed without the fix: a download makes the device probe, and with one short push or a round trip of 40 ms the challenge arrives before the next duplicate takes the flow back. `receiving_device_migrates_if_it_hears_its_gateway_but_cannot_reach_it` fails without it at 20 pushes and a round trip of 600 ms.
+
 ## Resends to failed gateways
 
 The sender's anycast gateway works, but routers still send the peer's ACKs to a failed one, for 0.7 to 1 s. The sender cannot tell which direction fails, so it leaves the anycast address and tries gateways directly.
@@ -31,5 +34,5 @@ When the routers have converged, its next resend goes to a failed gateway, and i
 
 ## Status
 
-No fix was tried: the sweep ran after the last change to the product. The four `known_issue_` tests in the module `seeds` replay the P1 and P4 seeds, so a change of a timer or of the generator can make them pass without a fix.
+No fix was tried for the other seeds: the sweep ran after the last change to the product. The three `known_issue_` tests in the module `seeds` replay the P4 seeds, so a change of a timer or of the generator can make them pass without a fix.
 The P5 seeds are covered by the two `known_issue_process_whose_clock_was_set_back_` tests.

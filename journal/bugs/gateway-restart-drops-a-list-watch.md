@@ -28,12 +28,21 @@ The simulator confirms this for the restart, with an overlap of 5 s and one run 
 | idle | 10, 40, 100 or 1,000 s | 1 | continued |
 | busy or idle | the same times, without the restart | 0 | continued |
 
-The earlier replacement, and the idle devices that stalled after a keepalive was due, are [not traced](../suspicions.md#devices-that-miss-new-gateways).
+## Fix
 
-Test: `known_issue_nat_device_survives_a_replacement_of_every_gateway_after_their_restart`. Its assertion holds with the restart left out.
+A busy device renews its watch whenever its NAT timer expires, in place of the keepalive that it does not need. If no flow uses `nat.gateway`, it first takes a flow's gateway for that.
+The test now has 40 cases: two kinds of NAT, a restart or a replacement, a busy or an idle device, and gaps of 37 to 400 s.
 
-## Status
+| change | cases that fail |
+|---|---|
+| none | 19, all of busy devices, nine of them after a replacement |
+| Renew with each list refresh | Not built. A refresh follows 256 frames, which is two minutes at one request a second, so the bound would depend on the traffic. |
+| Renew at the timer, at the gateway of the flow that was heard last | 6, all after a replacement |
+| **Renew at the timer, and move `nat.gateway` to a gateway in use** | 0 |
 
-No fix was tried: the bug was found after the last change to the product's code.
-The likely fix is to renew the watch with each list refresh of a busy device, at a usable gateway if `nat.gateway` is not one, for one more frame in each refresh.
-Until then, DNS, `anycast` or an overlap of `refresh_interval` [avoids it](../../docs/endpoints.md#limits).
+The second trial confirms the guess about the untraced replacements: a busy device kept a dead `nat.gateway`. Its watch was answered at once, since its list was old, and the refresh that followed sent the next watch to the dead gateway.
+
+The cost is one frame of 15 bytes every 28 s from a device that is sending anyway. A device still needs one keepalive interval between a restart and a replacement of every gateway, since nothing tells it of the restart sooner.
+The real idle devices that stalled after a keepalive was due did not reproduce in the simulator's 20 idle cases.
+
+Test: `nat_device_survives_a_replacement_of_every_gateway_after_their_restart_or_replacement`.

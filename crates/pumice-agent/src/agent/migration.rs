@@ -6,6 +6,7 @@ use std::time::Duration;
 use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SegmentHeader, SessionId};
 
 use super::input::DropReason;
+use super::steering::MIN_LOST_ANSWER_COUNT;
 use super::{Agent, Arrival, SavedFlow};
 use crate::failover::{Evidence, MIN_RESEND_INTERVAL};
 use crate::flow::{CoarseTime, Phase, ReturnPath};
@@ -44,11 +45,11 @@ impl Agent {
             return Ok(());
         }
         // The challenge is for a resend whose original has been answered. On a slow link, the probe after
-        // a proof would be resent too, and draw the next challenge.
-        if !flow.sequences.is_waiting()
-            && self.config.anycast.is_none()
-            && arrival.key != flow.gateway
-        {
+        // a proof would be resent too, and draw the next challenge. A flow whose ACKs are lost copies them
+        // to other gateways instead of resending.
+        let needs_other_path =
+            flow.sequences.is_waiting() || flow.sequences.duplicate_count >= MIN_LOST_ANSWER_COUNT;
+        if !needs_other_path && self.config.anycast.is_none() && arrival.key != flow.gateway {
             return Ok(());
         }
         // The segment may have overtaken its proof, which takes longer if the holder must open the backup.

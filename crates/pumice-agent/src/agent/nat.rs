@@ -178,6 +178,7 @@ impl Agent {
             let is_awaiting_reply = nat.is_awaiting_reply();
             self.check_downloads(now, host_index);
             if !is_awaiting_reply && !self.select_keepalive_gateway(now, host_index) {
+                self.renew_watch_of_busy_host(now, host_index);
                 return self.schedule_download_check(now, host_index);
             }
         }

@@ -10,7 +10,7 @@ use crate::link::Target;
 use crate::sequence_tracker::{DUPLICATE_BURST_GAP, Observation};
 
 /// A queue causes fewer consecutive duplicates than this.
-const MIN_LOST_ANSWER_COUNT: u8 = 6;
+pub(super) const MIN_LOST_ANSWER_COUNT: u8 = 6;
 /// A plain flow's move costs no recovery, and its peer doubles the interval between duplicates.
 const MIN_PLAIN_LOST_ANSWER_COUNT: u8 = 2;
 

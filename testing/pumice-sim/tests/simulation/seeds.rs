@@ -96,8 +96,7 @@ fn assert_seeds_pass(seeds: &[u64]) {
 // journal/bugs/fresh-seeds-are-late.md has the schedule and the cause of each seed below.
 
 #[test]
-#[should_panic(expected = "timed out although both endpoints survived")]
-fn known_issue_receiving_device_behind_a_symmetric_nat_outlives_a_one_way_loss() {
+fn receiving_device_behind_a_symmetric_nat_outlives_a_one_way_loss() {
     assert_seeds_pass(&[4_830_073_906]);
 }
 

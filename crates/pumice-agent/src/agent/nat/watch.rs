@@ -7,6 +7,7 @@ use std::time::Duration;
 use pumice_wire::{DatagramFlags, Frame, Instant};
 use rand::Rng;
 
+use super::is_device_flow;
 use crate::agent::input::DropReason;
 use crate::agent::{Agent, Arrival};
 use crate::discovery::GatewayKey;
@@ -62,6 +63,28 @@ impl Agent {
                 },
             );
         }
+    }
+
+    /// A host without idle flows sends no keepalive, whose reply would show that its gateway has lost the
+    /// watch or is gone. So it renews the watch in place of each keepalive, at a gateway that a flow uses.
+    pub(super) fn renew_watch_of_busy_host(&mut self, now: Instant, host_index: u32) {
+        if host_index != LOCAL_HOST || self.config.anycast.is_some() {
+            return;
+        }
+        let min_age = self.get_min_idle_time(host_index);
+        let nat = &mut self.hosts[host_index as usize].nat;
+        let mut used_gateways = (0..self.flows.index_limit)
+            .filter_map(|index| self.flows.get(index))
+            .filter(|flow| is_device_flow(flow, host_index))
+            .map(|flow| flow.gateway);
+        if !used_gateways.clone().any(|key| key == nat.gateway)
+            && let Some(gateway) = used_gateways.next()
+        {
+            nat.gateway = gateway;
+            nat.forget_mapping();
+        }
+        (self.list_watch).take_if(|watch| now - watch.send_time >= min_age);
+        self.watch_list(now, host_index);
     }
 
     pub(in crate::agent) fn handle_list_watch(

@@ -227,34 +227,60 @@ fn idle_device_behind_a_filtering_nat_survives_a_quick_replacement_of_every_gate
     }
 }
 
-#[test]
-#[should_panic(expected = "the device did not find the new gateways")]
-fn known_issue_nat_device_survives_a_replacement_of_every_gateway_after_their_restart() {
+/// Whether a device's flow outlives a quick replacement of all gateways, `gap_seconds` after those were restarted
+/// or have themselves replaced others. The device sends every second if it `is_busy`.
+fn survives_second_change(
+    kind: NatKind,
+    is_restart: bool,
+    is_busy: bool,
+    gap_seconds: u64,
+) -> bool {
     let mut cluster = TestCluster::new();
-    let gateways = cluster.add_gateways::<2>();
-    let flow = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1)[0];
-    cluster.run_for(100 * SECOND);
-    // The restart drops the device's `ListWatch`.
-    let gateways = gateways.map(|gateway| cluster.restart_gateway(gateway));
-    // A busy device sends no keepalive, whose reply would show the restart.
-    for _ in 0..100 {
-        cluster.send(flow.opener, b"x");
-        cluster.run_for(SECOND);
-    }
-    cluster.add_gateways::<2>();
-    cluster.run_for(5 * SECOND);
-    for gateway in gateways {
-        cluster.kill(gateway);
-    }
-    cluster.update_membership();
-    cluster.run_for(20 * SECOND);
+    let gateways = cluster.add_gateways::<3>();
+    let flow = open_translated_flows(&mut cluster, kind, 1)[0];
+    let run_device = |cluster: &mut TestCluster, seconds| {
+        for _ in 0..seconds {
+            if is_busy {
+                cluster.send(flow.opener, b"x");
+            }
+            cluster.run_for(SECOND);
+        }
+    };
+    let replace_gateways = |cluster: &mut TestCluster, old_gateways: [_; 3]| {
+        let new_gateways = cluster.add_gateways::<3>();
+        run_device(cluster, 2);
+        for gateway in old_gateways {
+            cluster.kill(gateway);
+        }
+        cluster.update_membership();
+        new_gateways
+    };
+    run_device(&mut cluster, 100);
+    let gateways = match is_restart {
+        true => gateways.map(|gateway| cluster.restart_gateway(gateway)),
+        false => replace_gateways(&mut cluster, gateways),
+    };
+    run_device(&mut cluster, gap_seconds);
+    replace_gateways(&mut cluster, gateways);
+    run_device(&mut cluster, 20);
     cluster.send(flow.opener, b"last request");
     cluster.run_for(60 * SECOND);
-    let received = &cluster.get_flow(flow.acceptor).received;
-    assert!(
-        received.ends_with(b"last request"),
-        "the device did not find the new gateways"
-    );
+    (cluster.get_flow(flow.acceptor).received).ends_with(b"last request")
+}
+
+#[test]
+fn nat_device_survives_a_replacement_of_every_gateway_after_their_restart_or_replacement() {
+    let mut failed_cases = Vec::new();
+    for kind in [NatKind::PortRestricted, NatKind::Symmetric] {
+        for (is_restart, is_busy) in [(true, true), (true, false), (false, true), (false, false)] {
+            for gap_seconds in [37, 45, 60, 100, 400] {
+                if !survives_second_change(kind, is_restart, is_busy, gap_seconds) {
+                    failed_cases.push((kind, is_restart, is_busy, gap_seconds));
+                }
+            }
+        }
+    }
+    assert_eq!(failed_cases, []);
 }
 
 #[test]

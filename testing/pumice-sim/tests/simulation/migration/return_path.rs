@@ -296,6 +296,39 @@ fn known_issue_push_to_an_idle_nat_device_is_late_after_its_gateway_dies() {
 }
 
 #[test]
+fn receiving_device_migrates_if_it_hears_its_gateway_but_cannot_reach_it() {
+    for (push_count, latency) in [
+        (1, LATENCY),
+        (20, LATENCY),
+        (1, 15 * LATENCY),
+        (20, 15 * LATENCY),
+    ] {
+        let (mut cluster, _) = create_cluster::<2>();
+        cluster.network.latency = latency;
+        cluster.agent_config.user_timeout = std::time::Duration::from_secs(15);
+        let Connection { opener, acceptor } =
+            open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+        cluster.run_for(10 * SECOND);
+        let gateway_address = cluster.get_address(cluster.find_gateway(opener).unwrap());
+        let device_ip = cluster.create_address(7, 1).ip();
+        (cluster.network).add_filter(FilterAction::Drop, move |sent| {
+            sent.source.ip() == device_ip && sent.destination == gateway_address
+        });
+        // A short push is no download, so the device sends only ACKs.
+        for _ in 0..push_count {
+            cluster.send(acceptor, b"push");
+            cluster.run_for(SECOND / 10);
+        }
+        cluster.run_for(30 * SECOND);
+        assert_eq!(
+            cluster.get_flow(acceptor).error,
+            None,
+            "{push_count}, {latency}"
+        );
+    }
+}
+
+#[test]
 fn close_completes_although_the_last_ack_is_lost_as_the_device_moves() {
     for offline_time in [SECOND / 10, 30 * SECOND] {
         let (mut cluster, _) = create_cluster::<2>();
