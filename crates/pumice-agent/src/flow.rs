@@ -72,6 +72,8 @@ pub(crate) enum Phase {
     Opening {
         cookie: u64,
         syn_count: u8,
+        /// The transport's differentiated services codepoint, in case the server is plain.
+        dscp: u8,
     },
     /// The acceptor waits for the final ACK.
     Accepting {

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Backup, DatagramFlags, DatagramHeader, DatagramToken, Frame, Instant, LinkToken, MacKey,
-    Outbox, PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer, TcpFlags,
+    Backup, DatagramFlags, DatagramHeader, DatagramToken, Frame, Instant, IpFields, LinkToken,
+    MacKey, Outbox, PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer, TcpFlags,
 };
 
 use crate::nat_keepalive::AnycastCheck;
@@ -188,6 +188,7 @@ impl Link {
         &mut self,
         target: Target,
         token: LinkToken,
+        fields: IpFields,
         packet: &PacketBuilder<'_>,
     ) {
         let (route, length) = (
@@ -202,7 +203,7 @@ impl Link {
             .outbox
             .allocate_body(&route, is_single, PLAIN_FRAME_TYPE, length);
         token.write(&mut body);
-        packet.write(body);
+        packet.write_with_fields(fields, body);
     }
 
     /// Sends `backup` ahead of the packet, in the same datagram if both fit.

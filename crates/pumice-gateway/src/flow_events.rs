@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Instant, SegmentHeader, TcpFlags, Tuple};
+use pumice_wire::{Instant, IpFields, SegmentHeader, TcpFlags, Tuple};
 
 use crate::Session;
 use crate::record::{Record, Side};
@@ -82,7 +82,7 @@ pub(crate) struct FlowEvents {
 pub(crate) enum DeferredSegment {
     /// With the acceptor's backup.
     Accept(Record, SegmentHeader, Vec<u8>),
-    Plain(Tuple, SegmentHeader),
+    Plain(Tuple, SegmentHeader, IpFields),
 }
 
 impl FlowEvents {
@@ -112,7 +112,7 @@ impl FlowEvents {
             move |(time, mut segment)| {
                 // With the echo, a plain client would take the delay for the round trip, and wait three times
                 // as long before a retransmission. An echo of 0 gives no sample.
-                if let DeferredSegment::Plain(_, header) = &mut segment
+                if let DeferredSegment::Plain(_, header, _) = &mut segment
                     && let Some(timestamps) = &mut header.timestamps
                     && now - time >= MAX_SAMPLED_DELAY
                 {
@@ -164,10 +164,14 @@ mod tests {
         };
         for (delay_millis, echo) in [(10, 7), (2500, 0)] {
             let mut events = FlowEvents::default();
-            events.defer_segment(Instant::ZERO, DeferredSegment::Plain(tuple, header.clone()));
+            events.defer_segment(
+                Instant::ZERO,
+                DeferredSegment::Plain(tuple, header.clone(), IpFields::default()),
+            );
             events.close_batch();
             let now = Instant::ZERO + Duration::from_millis(delay_millis);
-            let Some(DeferredSegment::Plain(_, sent)) = events.take_closed_batch(now).next() else {
+            let Some(DeferredSegment::Plain(_, sent, _)) = events.take_closed_batch(now).next()
+            else {
                 panic!("the SYN-ACK is lost");
             };
             assert_eq!(sent.timestamps, Some(Timestamps { value: 5, echo }));

@@ -75,7 +75,7 @@ pub use key_report::{
 #[cfg(feature = "std")]
 pub use outbox::{Outbox, Route, Transmit};
 pub use packet::{
-    Packet, PacketBuilder, SessionOption, get_base_header_length, sum_valid_packet,
+    IpFields, Packet, PacketBuilder, SessionOption, get_base_header_length, sum_valid_packet,
     translate_packet,
 };
 pub use plain::{

@@ -39,6 +39,15 @@ wire_struct! {
     }
 }
 
+/// The fields of the IP header that belong to a flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IpFields {
+    /// The differentiated services codepoint (RFC 2474), below 64.
+    pub dscp: u8,
+    /// IPv4 only. It tells the fragments of different packets apart if a router clears DF.
+    pub identification: u16,
+}
+
 /// The IP and TCP headers and the session option of a segment without other options.
 pub const fn get_base_header_length(is_ipv4: bool) -> usize {
     get_ip_header_length(is_ipv4) + TCP_HEADER_LENGTH + SESSION_OPTION_LENGTH
@@ -144,6 +153,14 @@ impl<'a> Packet<'a> {
     #[inline]
     pub fn as_bytes(&self) -> &'a [u8] {
         self.bytes
+    }
+
+    /// The differentiated services codepoint.
+    #[inline]
+    pub fn get_dscp(&self) -> u8 {
+        let first_word = u16::from_be_bytes([self.bytes[0], self.bytes[1]]);
+        let shift = if self.tuple.source.ip.is_ipv4() { 2 } else { 6 };
+        (first_word >> shift) as u8 & 0x3f
     }
 
     /// The TCP control bits.
@@ -334,11 +351,17 @@ impl<'a> PacketBuilder<'a> {
     }
 
     /// Writes the packet, with checksums, to `packet`, whose length is [`Self::get_length`].
+    #[inline]
     pub fn write(&self, packet: &mut [u8]) {
+        self.write_with_fields(IpFields::default(), packet);
+    }
+
+    /// Like [`Self::write`], with `fields` in the IP header.
+    pub fn write_with_fields(&self, fields: IpFields, packet: &mut [u8]) {
         let is_ipv4 = self.tuple.source.ip.is_ipv4();
         let packet_length = packet.len() as u16;
         let output = &mut &mut *packet;
-        self.write_headers(packet_length, output);
+        self.write_headers(fields, packet_length, output);
         write_bytes(output, self.payload[0]);
         write_bytes(output, self.payload[1]);
         let checksum = finish_checksum(sum_segment(packet, is_ipv4));
@@ -349,19 +372,20 @@ impl<'a> PacketBuilder<'a> {
     /// checksum field gets the sum of the pseudo-header, as checksum offload expects.
     pub fn write_offloaded_headers(&self, packet: &mut [u8]) {
         let is_ipv4 = self.tuple.source.ip.is_ipv4();
-        self.write_headers(packet.len() as u16, &mut &mut *packet);
+        self.write_headers(IpFields::default(), packet.len() as u16, &mut &mut *packet);
         let sum = sum_pseudo_header(packet, is_ipv4);
         write_checksums(packet, is_ipv4, finish_checksum(sum).map(|byte| !byte));
     }
 
     #[inline]
-    fn write_headers(&self, packet_length: u16, output: &mut &mut [u8]) {
+    fn write_headers(&self, fields: IpFields, packet_length: u16, output: &mut &mut [u8]) {
         if self.tuple.source.ip.is_ipv4() {
-            ([0x45, 0], packet_length).write(output);
-            (0u16, DONT_FRAGMENT).write(output);
+            ([0x45, fields.dscp << 2], packet_length).write(output);
+            (fields.identification, DONT_FRAGMENT).write(output);
             [HOP_LIMIT, PROTOCOL_TCP, 0, 0].write(output);
         } else {
-            ([0x60, 0, 0, 0], packet_length - IPV6_HEADER_LENGTH as u16).write(output);
+            let first_word = [0x60 | fields.dscp >> 2, fields.dscp << 6, 0, 0];
+            (first_word, packet_length - IPV6_HEADER_LENGTH as u16).write(output);
             [PROTOCOL_TCP, HOP_LIMIT].write(output);
         }
         write_addresses(&self.tuple, output);

@@ -100,6 +100,7 @@ impl Agent {
         let phase = Phase::Opening {
             cookie: 0,
             syn_count: 0,
+            dscp: 0,
         };
         let mut flow = Flow::new(now, phase, tuple, nonce);
         flow.token = token;

@@ -11,7 +11,7 @@ use super::{Agent, Arrival, Delivery};
 use crate::flow::Phase;
 use crate::link::Target;
 use crate::plain::{CookieMatch, Direction, Match, PlainFlow};
-use crate::{Ending, FlowError};
+use crate::{Ending, FlowError, FlowId};
 
 /// ICMP errors cannot lower the path MTU below this (RFC 5927, 7.2). IPv6 packets never exceed
 /// its minimum of 1,280 unless `path_mtu` is raised.
@@ -333,14 +333,14 @@ impl Agent {
             && self.flows[index].is_active()
         {
             let packet = PacketBuilder::for_plain_header(tuple, &final_ack);
-            self.io.link.push_plain_packet(target, token, &packet);
+            (self.io.link).push_plain_packet(target, token, flow.take_ip_fields(), &packet);
         }
         let segment = PacketBuilder {
             payload,
             ..PacketBuilder::for_plain_header(tuple, &header)
         };
         segment.split_segment(flow.path_mtu.into(), |part| {
-            self.io.link.push_plain_packet(target, token, part);
+            (self.io.link).push_plain_packet(target, token, flow.take_ip_fields(), part);
         });
     }
 
@@ -352,9 +352,26 @@ impl Agent {
         header: &SegmentHeader,
     ) {
         let packet = PacketBuilder::for_plain_header(outer_tuple, header);
-        self.io
-            .link
-            .push_plain_packet(target, self.plain.token.unwrap_or_default(), &packet);
+        let index = self.plain.find(&outer_tuple).map(|(index, _)| index);
+        let fields = index.and_then(|index| Some(self.plain.get_mut(index)?.take_ip_fields()));
+        let token = self.plain.token.unwrap_or_default();
+        (self.io.link).push_plain_packet(target, token, fields.unwrap_or_default(), &packet);
+    }
+
+    /// Sets the differentiated services codepoint of the later packets of the flow `id`, if its peer is plain.
+    #[inline]
+    pub fn set_dscp(&mut self, id: FlowId, dscp: u8) {
+        if self.flows.get_by_id(id).is_none() {
+            return;
+        }
+        match (
+            self.plain.get_mut(id.index),
+            &mut self.flows[id.index].phase,
+        ) {
+            (Some(flow), _) => flow.ip_fields.dscp = dscp & 0x3f,
+            (None, Phase::Opening { dscp: stored, .. }) => *stored = dscp,
+            (None, _) => {}
+        }
     }
 
     /// Stores the record of the plain flow at `index` as its backup, which a transport may save.

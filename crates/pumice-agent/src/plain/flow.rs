@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    AddressCounter, Backup, BackupContents, InnerAddress, Instant, KeyId, MAX_BACKUP_LENGTH,
-    SegmentHeader, SequenceNumber, ServiceId, SessionId, TcpFlags, Threshold, Timestamps, Tuple,
-    wire_struct,
+    AddressCounter, Backup, BackupContents, InnerAddress, Instant, IpFields, KeyId,
+    MAX_BACKUP_LENGTH, SegmentHeader, SequenceNumber, ServiceId, SessionId, TcpFlags, Threshold,
+    Timestamps, Tuple, wire_struct,
 };
 
 use super::claim_window::ClaimWindow;
@@ -121,6 +121,8 @@ pub(crate) struct PlainFlow {
     pub path_mtu: u16,
     pub return_route: ReturnRoute,
     pub duplicate_acks: DuplicateAcks,
+    /// The transport's DSCP, and the identification of the latest packet.
+    pub ip_fields: IpFields,
     last_window: u16,
     last_timestamps: Option<Timestamps>,
 }
@@ -136,9 +138,17 @@ impl PlainFlow {
             path_mtu: u16::MAX,
             return_route: ReturnRoute::UNKNOWN,
             duplicate_acks: DuplicateAcks::default(),
+            ip_fields: IpFields::default(),
             last_window: 0,
             last_timestamps: None,
         }
+    }
+
+    /// The IP fields of the next packet to the peer.
+    #[inline]
+    pub fn take_ip_fields(&mut self) -> IpFields {
+        self.ip_fields.identification = self.ip_fields.identification.wrapping_add(1);
+        self.ip_fields
     }
 
     /// Joins the transport's connection, which sent `local_syn_ack`, to the one that the peer has.

@@ -46,6 +46,8 @@ pub(crate) struct PlainTable {
     /// When to resend each SYN-ACK. An entry outlives its handshake by up to one interval.
     resend_times: BinaryHeap<Reverse<(Instant, FlowId)>>,
     port_cursors: Vec<u32>,
+    /// The number of flows ever added.
+    insertion_count: u64,
 }
 
 impl PlainTable {
@@ -66,6 +68,7 @@ impl PlainTable {
             hash_seed: key.compute_hash(&[]),
             resend_times: BinaryHeap::new(),
             port_cursors: Vec::new(),
+            insertion_count: 0,
         }
     }
 
@@ -113,7 +116,12 @@ impl PlainTable {
     }
 
     /// Adds `flow`, whose outer tuple is free.
-    pub fn insert(&mut self, index: u32, flow: PlainFlow) {
+    pub fn insert(&mut self, index: u32, mut flow: PlainFlow) {
+        // Flows to one address need different identifications, and a shared counter would reveal the
+        // other flows' traffic (RFC 7739).
+        self.insertion_count += 1;
+        let hash = (self.cookies.key).compute_hash(&self.insertion_count.to_be_bytes());
+        flow.ip_fields.identification = hash as u16;
         if let Some(threshold) = flow.record.threshold {
             self.thresholds.add_flow(threshold);
         }

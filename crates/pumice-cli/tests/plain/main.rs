@@ -5,6 +5,7 @@ mod cookie_timestamps;
 mod device;
 mod fixture;
 mod inbound;
+mod ip_fields;
 mod outbound;
 mod pauses;
 mod programs;

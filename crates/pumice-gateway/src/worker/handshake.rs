@@ -227,7 +227,9 @@ impl<'a> Turn<'a> {
                         self.send_accept(&route, &record, &header, Backup(&backup));
                     }
                 }
-                DeferredSegment::Plain(tuple, header) => self.send_to_peer(tuple, &header),
+                DeferredSegment::Plain(tuple, header, fields) => {
+                    self.send_with_fields(tuple, &header, fields)
+                }
             }
         }
     }

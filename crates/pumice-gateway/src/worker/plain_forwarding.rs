@@ -3,9 +3,9 @@
 use std::net::IpAddr;
 
 use pumice_wire::{
-    AddressCounter, EndpointId, Frame, IcmpError, InnerAddress, Instant, LinkToken, Packet,
-    PacketBuilder, ParseError, SegmentHeader, SegmentSummary, ServiceId, SessionFlags, SessionId,
-    TcpFlags, Tuple, get_max_plain_packet_length,
+    AddressCounter, EndpointId, Frame, IcmpError, InnerAddress, Instant, IpFields, LinkToken,
+    Packet, PacketBuilder, ParseError, SegmentHeader, SegmentSummary, ServiceId, SessionFlags,
+    SessionId, TcpFlags, Tuple, get_max_plain_packet_length,
 };
 
 use super::input::{Input, Sender};
@@ -308,10 +308,16 @@ impl<'a> Turn<'a> {
                 self.record_accepted_flow(endpoint, &packet.tuple.reverse());
             }
             self.log_plain_flow(FlowEventKind::Opened, endpoint, side, packet.tuple);
+            let fields = IpFields {
+                dscp: packet.get_dscp(),
+                ..IpFields::default()
+            };
             match self.state.flow_events.mode {
-                FlowLogMode::Deferred => (self.state.flow_events)
-                    .defer_segment(self.now, DeferredSegment::Plain(packet.tuple, header)),
-                _ => self.send_to_peer(packet.tuple, &header),
+                FlowLogMode::Deferred => (self.state.flow_events).defer_segment(
+                    self.now,
+                    DeferredSegment::Plain(packet.tuple, header, fields),
+                ),
+                _ => self.send_with_fields(packet.tuple, &header, fields),
             }
             if side == Side::Opener {
                 self.count_event(Event::SynForwarded);
@@ -371,6 +377,16 @@ impl<'a> Turn<'a> {
     }
 
     pub(super) fn send_to_peer(&mut self, tuple: Tuple, header: &SegmentHeader) {
+        self.send_with_fields(tuple, header, IpFields::default());
+    }
+
+    /// Like [`Self::send_to_peer`], with `fields` in the IP header.
+    pub(super) fn send_with_fields(
+        &mut self,
+        tuple: Tuple,
+        header: &SegmentHeader,
+        fields: IpFields,
+    ) {
         let PlainState {
             output_bytes,
             output_lengths,
@@ -382,7 +398,7 @@ impl<'a> Turn<'a> {
         );
         output_lengths.push(packet.get_length());
         output_bytes.resize(start + packet.get_length(), 0);
-        packet.write(&mut output_bytes[start..]);
+        packet.write_with_fields(fields, &mut output_bytes[start..]);
     }
 
     /// Logs a segment that `endpoint` sent with `tuple`. A peer's FIN or RST is not logged, since

@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 use pumice_agent::{ConnectError, FlowId};
 use pumice_memory::prefetch::BATCH_LENGTH;
-use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Timestamps, Tuple};
+use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Timestamps};
 
 use super::Bridge;
 use crate::added_timestamps::AddedTimestamps;
@@ -63,6 +63,7 @@ impl Bridge {
         let id = self.agent.find_flow_by_tuple(&packet.tuple);
         let mut connection = id.and_then(|id| self.connections.get_mut(id));
         if let Some(connection) = &mut connection {
+            self.agent.set_dscp(connection.id, packet.get_dscp());
             connection.queue_index = queue_index;
             let previous_time = std::mem::replace(&mut connection.last_send_time, now);
             self.moderator
@@ -83,7 +84,7 @@ impl Bridge {
             }
         }
         let is_handled = match flow {
-            _ if is_new => self.open_connection(now, packet.tuple, header.clone(), id, queue_index),
+            _ if is_new => self.open_connection(now, packet, header.clone(), id, queue_index),
             // A packet from another address is misrouted or untranslated, and its socket may be healthy.
             None => !self.device_addresses.contains(&packet.tuple.source.ip),
             Some((_, Stage::Aborting | Stage::Released)) => false,
@@ -212,11 +213,12 @@ impl Bridge {
     fn open_connection(
         &mut self,
         now: Instant,
-        tuple: Tuple,
+        packet: &Packet<'_>,
         mut syn: SegmentHeader,
         old_id: Option<FlowId>,
         queue_index: u8,
     ) -> bool {
+        let tuple = packet.tuple;
         if let Some(old_id) = old_id {
             if (self.connections.get_mut(old_id))
                 .is_some_and(|old| old.is_stream_incomplete() || old.stage == Stage::Aborting)
@@ -243,6 +245,7 @@ impl Bridge {
             // Under overload the SYN is dropped, and the kernel repeats it with backoff.
             Err(error) => return matches!(error, ConnectError::Overloaded),
         };
+        self.agent.set_dscp(id, packet.get_dscp());
         let added_timestamps = (syn.timestamps.is_none())
             .then(|| AddedTimestamps::new(Timestamps::compute_initial_value(now), 0));
         syn.timestamps = (syn.timestamps).or(added_timestamps.map(|added| added.option));

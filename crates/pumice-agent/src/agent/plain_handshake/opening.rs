@@ -32,6 +32,9 @@ impl Agent {
         match self.plain.allocate_port(tuple, ports.0..=ports.1) {
             Some(outer_tuple) => {
                 self.open_plain_flow(index, outer_tuple);
+                if let Phase::Opening { dscp, .. } = self.flows[index].phase {
+                    self.set_dscp(self.flows[index].get_id(index), dscp);
+                }
                 self.request_resend(index);
             }
             None => self.fail_flow(index, FlowError::Refused(RefuseReason::PortsExhausted)),
