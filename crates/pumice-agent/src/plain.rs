@@ -7,6 +7,7 @@ mod claim_window;
 mod cookies;
 mod duplicate_acks;
 mod flow;
+mod path_mtu_cache;
 mod segment_size_cache;
 mod table;
 mod thresholds;

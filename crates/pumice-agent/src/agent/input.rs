@@ -172,7 +172,7 @@ impl Agent {
                 self.handle_plain_query(arrival, lookup_id, &segment, deliver);
                 Ok(())
             }
-            Frame::PlainError { error } => self.handle_icmp_error(&error),
+            Frame::PlainError { error } => self.handle_icmp_error(arrival.now, &error),
             Frame::PlainGrant {
                 nonce,
                 public_ip,

@@ -135,7 +135,7 @@ impl Agent {
                 self.guard_resent_bytes(now, index, header.sequence);
             }
             for target in alternative.into_iter().chain([target]) {
-                self.push_plain_segment(index, target, header, payload);
+                self.push_plain_segment(now, index, target, header, payload);
                 self.count_duplicate_acks(now, index, Direction::Sent, header, length);
             }
             return self

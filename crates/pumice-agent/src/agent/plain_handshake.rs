@@ -378,14 +378,14 @@ impl Agent {
             return;
         };
         let Some(handshake) = &mut flow.handshake else {
-            return self.push_plain_segment(index, target, header, [&[], &[]]);
+            return self.push_plain_segment(now, index, target, header, [&[], &[]]);
         };
         let syn_ack = handshake
             .syn_ack
             .get_or_insert_with(|| header.clone())
             .clone();
         let Some(early_packets) = handshake.early_packets.take() else {
-            return self.push_plain_segment(index, target, header, [&[], &[]]);
+            return self.push_plain_segment(now, index, target, header, [&[], &[]]);
         };
         flow.splice_handshakes(&syn_ack, header);
         let tuple = flow.record.outer_tuple.reverse();
@@ -408,7 +408,7 @@ impl Agent {
             timestamps: header.timestamps,
             ..SegmentHeader::default()
         };
-        self.push_plain_segment(index, target, &window_update, [&[], &[]]);
+        self.push_plain_segment(now, index, target, &window_update, [&[], &[]]);
     }
 
     /// Sends the `syn` that the transport has refused on to another backend. An established

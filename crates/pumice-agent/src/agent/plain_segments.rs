@@ -284,7 +284,11 @@ impl Agent {
 
     /// An error counts only if it quotes unacknowledged data. "Unreachable" ends only a connection
     /// attempt, since routers also send it while they converge (RFC 5927, 4.1 and 5.2).
-    pub(super) fn handle_icmp_error(&mut self, error: &IcmpError) -> Result<(), DropReason> {
+    pub(super) fn handle_icmp_error(
+        &mut self,
+        now: Instant,
+        error: &IcmpError,
+    ) -> Result<(), DropReason> {
         let (index, _) = (self.plain.find(&error.tuple))
             .filter(|(_, flow)| {
                 flow.window.classify_segment(&error.get_summary()) == Match::Current
@@ -296,6 +300,7 @@ impl Agent {
         ) {
             (Some(mtu), Some(flow)) if mtu < flow.path_mtu.into() => {
                 flow.path_mtu = mtu as u16;
+                (self.plain.path_mtus).insert(now, error.tuple.destination.ip, mtu as u16);
                 self.request_resend(index);
             }
             (None, _) if self.flows[index].is_opening() => {
@@ -310,11 +315,15 @@ impl Agent {
     #[inline]
     pub(super) fn push_plain_segment(
         &mut self,
+        now: Instant,
         index: u32,
         target: Target,
         header: &SegmentHeader,
         payload: [&[u8]; 2],
     ) {
+        // The transport's tuple has the peer's own IP address.
+        let cached_mtu =
+            (self.plain.path_mtus).get_mtu(now, self.flows[index].tuple.destination.ip);
         let (Some(token), Some(flow)) = (self.plain.token, self.plain.get_mut(index)) else {
             return;
         };
@@ -339,7 +348,7 @@ impl Agent {
             payload,
             ..PacketBuilder::for_plain_header(tuple, &header)
         };
-        segment.split_segment(flow.path_mtu.into(), |part| {
+        segment.split_segment(flow.path_mtu.min(cached_mtu).into(), |part| {
             (self.io.link).push_plain_packet(target, token, flow.take_ip_fields(), part);
         });
     }

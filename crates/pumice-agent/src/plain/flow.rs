@@ -117,7 +117,7 @@ pub(crate) struct PlainFlow {
     /// A server that uses SYN cookies has no state before that ACK, and resets any later segment.
     pub final_ack_sequence: Option<SequenceNumber>,
     pub replay_guard: Option<Box<ReplayGuard>>,
-    /// Lowered by ICMP errors.
+    /// Lowered by the ICMP errors that quote this flow, each of which causes one resend.
     pub path_mtu: u16,
     pub return_route: ReturnRoute,
     pub duplicate_acks: DuplicateAcks,

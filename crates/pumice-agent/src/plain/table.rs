@@ -13,6 +13,7 @@ use pumice_wire::{
 };
 
 use super::cookies::MAX_COOKIE_AGE;
+use super::path_mtu_cache::PathMtuCache;
 use super::thresholds::Thresholds;
 use super::{CookieJar, PlainFlow, ReplayGuard};
 use crate::FlowId;
@@ -28,6 +29,7 @@ pub(crate) struct PlainTable {
     pub thresholds: Thresholds,
     /// The number of flows of each [own address](super::PlainRecord::get_own_address) that has any.
     address_counts: BTreeMap<(InnerAddress, Option<ServiceId>), usize>,
+    pub path_mtus: PathMtuCache,
     pub cookies: CookieJar,
     /// The cookies that have opened a flow, for at least as long as they are valid.
     pub spent_cookies: Tombstones,
@@ -57,6 +59,7 @@ impl PlainTable {
             token,
             thresholds: Thresholds::default(),
             address_counts: BTreeMap::new(),
+            path_mtus: PathMtuCache::default(),
             cookies: CookieJar::new(key),
             spent_cookies: Tombstones::new(MAX_COOKIE_AGE, key.compute_hash(&[0])),
             handshake_count: 0,

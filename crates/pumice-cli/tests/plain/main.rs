@@ -7,6 +7,7 @@ mod fixture;
 mod inbound;
 mod ip_fields;
 mod outbound;
+mod path_mtu;
 mod pauses;
 mod programs;
 mod restarts;
