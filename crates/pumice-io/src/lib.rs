@@ -41,6 +41,7 @@ mod send_deadline;
 mod send_queue;
 mod socket;
 mod socket_group;
+mod thread_clock;
 pub mod tun;
 #[cfg(feature = "xdp")]
 pub mod xdp;
@@ -54,8 +55,9 @@ pub use poll::{Poller, Waker, wait_readable};
 pub use port_change::{bind_changeable_port, change_port};
 pub use port_reservation::PortReservation;
 pub use process::{
-    ResourceUsage, Signal, get_resource_usage, kill_on_parent_exit, raise_open_file_limit,
-    release_free_memory, send_signal, set_realtime_priority, set_shortest_time_slice,
+    ResourceUsage, Signal, get_resource_usage, ignore_signal, kill_on_parent_exit,
+    raise_open_file_limit, release_free_memory, send_signal, set_realtime_priority,
+    set_shortest_time_slice,
 };
 #[cfg(feature = "tokio")]
 pub use readiness::ReadReadiness;
@@ -69,4 +71,5 @@ pub use send_deadline::{SendDeadline, write_before_deadline};
 pub use send_queue::get_send_queue_length;
 pub use socket::{ReceiveQueueStatus, SocketOptions, SourceTable, UdpSocket};
 pub use socket_group::{MAX_WORKER_COUNT, SocketGroup, Steering, WorkerSockets, bind_socket_group};
+pub use thread_clock::ThreadClock;
 pub use xsk::FrameReceiver;

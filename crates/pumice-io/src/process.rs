@@ -42,6 +42,12 @@ pub fn send_signal(child: &mut Child, signal: Signal) -> io::Result<()> {
     Ok(())
 }
 
+/// Makes this process ignore `signal`.
+pub fn ignore_signal(signal: Signal) {
+    // SAFETY: no handler is installed. The call fails only for a signal that cannot be ignored.
+    unsafe { libc::signal(signal.as_raw(), libc::SIG_IGN) };
+}
+
 /// Makes thread `thread_id`, or the calling thread if it is 0, preempt every ordinary thread.
 pub fn set_realtime_priority(thread_id: u32) -> io::Result<()> {
     let parameters = libc::sched_param { sched_priority: 1 };

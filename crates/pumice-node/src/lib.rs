@@ -6,6 +6,7 @@
 pub mod admin;
 pub mod config;
 mod error;
+mod failover;
 mod flow_description;
 pub mod flow_log;
 pub mod keys;
@@ -18,6 +19,7 @@ mod reports;
 mod runtime;
 
 pub use error::NodeError;
+pub use failover::{WATCHDOG_COMMAND, run_watchdog};
 pub use flow_description::{FlowDescription, FlowEnd};
 pub use lifecycle::run_gateway;
 pub use reload::ReloadOutcome;

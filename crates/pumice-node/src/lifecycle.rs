@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::NodeError;
 use crate::admin::AdminServer;
 use crate::config::NodeConfig;
+use crate::failover::run_failover;
 use crate::flow_log::FlowLogWriter;
 use crate::monitor::run_monitor;
 use crate::reload::reload_files;
@@ -59,6 +60,7 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
             None => None,
         };
         tokio::spawn(reload_on_signal(node.clone(), hangups));
+        tokio::spawn(run_failover(node.clone()));
         tokio::spawn(notify_when_ready(node.clone()));
         tokio::select! {
             Some(thread_name) = exits.recv() => Err(NodeError::ThreadFailed(thread_name)),

@@ -11,8 +11,10 @@
 //! left.run("ping -c 1 10.1.0.2");
 //! ```
 
+mod bird;
 mod cores;
 pub mod cpu;
+mod failover_site;
 mod filter;
 mod namespace;
 mod process;
@@ -24,7 +26,9 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+pub use bird::{Bird, apply_router_sysctls};
 pub use cores::CoreReservation;
+pub use failover_site::{FailoverSettings, FailoverSite};
 pub use filter::{FilterAction, LinkFilter};
 pub use namespace::{Namespace, NamespaceGuard};
 pub use process::Process;

@@ -22,3 +22,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     pumice_node::run_gateway(&arguments.config)?;
     Ok(ExitCode::SUCCESS)
 }
+
+pub fn run_watchdog() -> anyhow::Result<ExitCode> {
+    pumice_node::run_watchdog()?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -18,6 +18,7 @@ mod key;
 mod lab;
 mod offer_arguments;
 mod reload;
+mod resilient_routes;
 mod serve;
 mod sim;
 mod status;
@@ -32,6 +33,11 @@ pub enum Command {
     Init(init::Arguments),
     /// Run a gateway
     Gateway(gateway::Arguments),
+    /// Hold the routes of a gateway's `[announce]` table. The gateway starts this itself
+    #[command(name = pumice_node::WATCHDOG_COMMAND, hide = true)]
+    Watchdog,
+    /// On a Linux router, keep other gateways' flows where they are when one gateway leaves
+    ResilientRoutes(resilient_routes::Arguments),
     /// Run a local cluster to try the proxy pair with
     Up(up::Arguments),
     /// Carry local TCP connections through the cluster
@@ -77,6 +83,8 @@ impl Command {
         match self {
             Self::Init(arguments) => init::run(arguments),
             Self::Gateway(arguments) => gateway::run(arguments),
+            Self::Watchdog => gateway::run_watchdog(),
+            Self::ResilientRoutes(arguments) => resilient_routes::run(arguments),
             Self::Up(arguments) => up::run(arguments),
             Self::Connect(arguments) => connect::run(arguments),
             Self::Serve(arguments) => serve::run(arguments),

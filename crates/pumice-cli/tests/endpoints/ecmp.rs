@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::path::Path;
-use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use pumice::{Endpoint, EndpointConfig, Stream};
 use pumice_io::Signal;
-use pumice_testbed::{Namespace, check_requirements, wait_until};
+use pumice_node::config::AnnounceConfig;
+use pumice_testbed::{Bird, Namespace, check_requirements, wait_until};
 use pumice_wire::GatewayState;
 use tokio::runtime::Runtime;
 
@@ -27,7 +26,6 @@ const MIN_STALL: Duration = Duration::from_millis(300);
 /// Longer than a gateway goes on relaying after a holder's silence.
 const RELAY_DURATION: Duration = Duration::from_millis(2100);
 const MAX_ROUND_COUNT: usize = 3;
-const EXAMPLE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/bird");
 
 struct Network {
     /// Each client's flows are adjacent.
@@ -87,8 +85,12 @@ fn measure_stall(action: impl FnOnce()) -> Duration {
 }
 
 impl Network {
-    /// The router has no route to the anycast address yet.
     fn start() -> Self {
+        Self::start_with(None)
+    }
+
+    /// The router has no route to the anycast address yet.
+    fn start_with(announce: Option<AnnounceConfig>) -> Self {
         let router = Namespace::create("router");
         router.enable_forwarding();
         // Policy 1 would reuse the sending socket's hash, which a real router never sees.
@@ -96,7 +98,7 @@ impl Network {
         router.set_sysctl("net/ipv4/fib_multipath_hash_policy", "3");
         let anycast = format!("{ANYCAST_IP}:7400").parse().ok();
         let mut fixture = Fixture::start_with(0, |config| {
-            (config.anycast, config.workers) = (anycast, 2);
+            (config.anycast, config.announce, config.workers) = (anycast, announce, 2);
             config.drain_timeout = Duration::from_secs(3600).into();
             config.drain_quiet_period = config.drain_timeout;
         });
@@ -322,37 +324,15 @@ fn flows_survive_a_full_rehash_and_a_withdrawn_next_hop() {
 
 #[test]
 fn bird_announces_the_address_while_a_gateway_is_ready() {
-    if !check_requirements(&["bird", "birdc", "curl"]) {
+    if !check_requirements(&["bird", "birdc"]) {
         return;
     }
-    let mut network = Network::start();
-    let (examples, directory) = (Path::new(EXAMPLE_DIRECTORY), tempfile::tempdir().unwrap());
-    let start_bird = |host: &Namespace, example: &str, subnet: &str| {
-        let path = directory.path().join(host.get_name());
-        let text = std::fs::read_to_string(examples.join(example)).unwrap();
-        std::fs::write(&path, text.replace("10.1.1.", &format!("{subnet}."))).unwrap();
-        let socket = path.with_extension("ctl");
-        (
-            host.spawn(
-                Command::new("bird")
-                    .arg("-fc")
-                    .arg(path)
-                    .arg("-s")
-                    .arg(&socket),
-            ),
-            socket,
-        )
-    };
-    let (_router_bird, router_socket) = start_bird(&network.router, "router.conf", &get_subnet(0));
-    let mut processes = Vec::from_iter(network.gateways.iter().enumerate().map(|(index, host)| {
-        let (bird, bird_socket) = start_bird(host, "gateway.conf", &get_subnet(index));
-        let admin_socket = network
-            .fixture
-            .cluster
-            .get_config_path(index)
-            .with_extension("sock");
-        let mut command = Command::new(examples.join("announce-when-ready"));
-        (host.spawn(command.arg(admin_socket).arg(bird_socket)), bird)
+    let mut network = Network::start_with(Some(AnnounceConfig::default()));
+    let directory = tempfile::tempdir().unwrap();
+    let router_bird = Bird::start_router(&network.router, directory.path());
+    let mut birds = Vec::from_iter(network.gateways.iter().enumerate().map(|(index, host)| {
+        let [router_ip, ip] = [1, 2].map(|number| format!("{}.{number}", get_subnet(index)));
+        Bird::start_gateway(host, directory.path(), &ip, &router_ip)
     }));
     network.wait_for_next_hops(&[0, 1, 2]);
     network.streams = network.open_flows(FLOWS_PER_CLIENT);
@@ -369,14 +349,10 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
     network.wait_for_next_hops(&[0, 1, 2]);
     network.check_flows();
 
-    // The router's hold timer expires, as after a link failure. By default it then refuses the
-    // session for a minute.
-    processes[0].1.send_signal(Signal::STOP);
+    // The session fails, as after a link failure. By default the router then refuses it for a minute.
+    birds[0].process.send_signal(Signal::STOP);
     network.wait_for_next_hops(&[1, 2]);
-    let protocols = (network.router).run(&format!(
-        "birdc -s {} show protocols all",
-        router_socket.display()
-    ));
+    let protocols = router_bird.run_command("show protocols all");
     for line in protocols
         .lines()
         .filter(|line| line.contains("Error wait:"))
@@ -384,7 +360,7 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
         let wait_seconds: f64 = line.rsplit('/').next().unwrap().parse().unwrap();
         assert!(wait_seconds <= 10.0, "{line}");
     }
-    processes[0].1.send_signal(Signal::CONT);
+    birds[0].process.send_signal(Signal::CONT);
     network.wait_for_next_hops(&[0, 1, 2]);
     network.check_flows();
 
@@ -403,8 +379,7 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
     );
     network.check_flows();
 
-    // The script leaves no announcement behind that nothing would withdraw.
-    processes[2].0.send_signal(Signal::TERM);
+    birds[2].process.send_signal(Signal::TERM);
     network.wait_for_next_hops(&[0]);
     network.check_flows();
 
@@ -424,99 +399,4 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
     // It may be the last one, which a backend must be able to reach through the anycast address.
     network.fixture.cluster.kill_gateway(0).unwrap();
     network.wait_for_next_hops(&[1]);
-
-    // A ready gateway has the same header if it has no peer and half of its endpoints have died.
-    let config_path = network.fixture.cluster.get_config_path(0);
-    serve_ready_last_resort(&config_path.with_extension("sock"));
-    network.wait_for_next_hops(&[0]);
-}
-
-/// Replaces the admin socket at `path`, and answers every request with 200 and `pumice-last-resort`.
-fn serve_ready_last_resort(path: &Path) {
-    use std::io::{Read, Write};
-
-    let _ = std::fs::remove_file(path);
-    let listener = std::os::unix::net::UnixListener::bind(path).unwrap();
-    let answer = b"HTTP/1.1 200 OK\r\npumice-last-resort: true\r\ncontent-length: 0\r\n\r\n";
-    std::thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let _ = (stream.read(&mut [0; 1024])).and_then(|_| stream.write_all(answer));
-        }
-    });
-}
-
-#[test]
-fn announcer_withdraws_the_address_at_each_signal_that_stops_it() {
-    for signal in ["HUP", "INT", "TERM"] {
-        // The shell replaces both programs, and signals itself once the address is announced.
-        let script = format!(
-            r#"curl() {{ echo 'HTTP/1.1 200 OK'; }}
-            birdc() {{ echo "$3 $4" >&2; }}
-            sleep() {{ kill -s {signal} $$; }}
-            . {EXAMPLE_DIRECTORY}/announce-when-ready"#
-        );
-        // A shell cannot trap a signal that its parent ignores.
-        let output = (Command::new("env").args(["--default-signal", "sh", "-c", &script]))
-            .output()
-            .unwrap();
-        let commands = String::from_utf8(output.stderr).unwrap();
-        assert!(
-            commands.starts_with("enable anycast\n") && commands.contains("disable anycast\n"),
-            "SIG{signal}: {commands}"
-        );
-    }
-}
-
-#[test]
-fn announcer_ignores_a_trailing_slash_of_the_admin_url() {
-    // The shell replaces both programs, and exits after the first round.
-    let script = format!(
-        r#"curl() {{ echo "$@" >&2; }}
-        birdc() {{ :; }}
-        sleep() {{ exit; }}
-        set -- http://127.0.0.1:7402/
-        . {EXAMPLE_DIRECTORY}/announce-when-ready"#
-    );
-    let output = Command::new("sh").args(["-c", &script]).output().unwrap();
-    let arguments = String::from_utf8(output.stderr).unwrap();
-    assert!(
-        arguments.ends_with(" http://127.0.0.1:7402/ready\n"),
-        "{arguments}"
-    );
-}
-
-#[test]
-fn announcer_presents_the_admin_token_at_a_tcp_address() {
-    use std::io::{BufRead, BufReader, Write};
-
-    if !pumice_testbed::check_requirements(&["curl"]) {
-        return;
-    }
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, token_file) = (
-        listener.local_addr().unwrap(),
-        tempfile::NamedTempFile::new().unwrap(),
-    );
-    std::fs::write(&token_file, "0123456789abcdef\r\n").unwrap();
-    std::thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
-            let lines = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-            if lines.contains(&"Authorization: Bearer 0123456789abcdef".into()) {
-                let _ = stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n");
-            }
-        }
-    });
-    // The shell replaces `birdc`, and exits after the first round.
-    let script = format!(
-        r#"birdc() {{ echo "$3 $4" >&2; }}
-        sleep() {{ exit; }}
-        set -- http://{address} unused.ctl {}
-        . {EXAMPLE_DIRECTORY}/announce-when-ready"#,
-        token_file.path().display()
-    );
-    pumice_testbed::wait_until("the address is announced", || {
-        let output = Command::new("sh").args(["-c", &script]).output().unwrap();
-        output.stderr.starts_with(b"enable anycast\n")
-    });
 }

@@ -1,8 +1,10 @@
 //! Peers without an agent, on Linux's TCP, behind a router with ECMP. Each test needs root.
 
+mod announce;
 mod cookie_servers;
 mod cookie_timestamps;
 mod device;
+mod failover_fixture;
 mod fixture;
 mod inbound;
 mod ip_fields;

@@ -347,7 +347,7 @@ fn filter_routes(
 }
 
 /// The prefix of `route`, unless it is a default route.
-fn get_destination(route: &RouteMessage) -> Option<IpNet> {
+pub(super) fn get_destination(route: &RouteMessage) -> Option<IpNet> {
     route.attributes.iter().find_map(|attribute| {
         let ip: IpAddr = match *attribute {
             RouteAttribute::Destination(RouteAddress::Inet(ip)) => ip.into(),
@@ -400,7 +400,7 @@ pub fn find_routed_prefix(prefixes: &[IpNet]) -> io::Result<Option<IpNet>> {
 }
 
 /// An address of one of the host's devices.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HostAddress {
     /// The interface index.
     pub device_index: u32,

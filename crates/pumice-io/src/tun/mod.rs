@@ -3,20 +3,29 @@
 
 mod conntrack;
 mod device;
+mod interface;
 mod netlink;
 mod next_hop;
+mod next_hop_objects;
 mod policy_rules;
 mod queue;
+mod resilient_routes;
+mod routes;
 mod settings;
 mod socket_diagnostics;
+mod transient_device;
 
 pub use conntrack::list_translated_tuples;
 pub use device::{
     Device, HostAddress, RoutingMonitor, find_routed_prefix, get_namespace_cookie,
     list_host_addresses,
 };
+pub use interface::Interface;
 pub use next_hop::NextHops;
 pub use policy_rules::find_former_device_index;
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
+pub use resilient_routes::{copy_resilient_routes, delete_resilient_routes};
+pub use routes::RoutePath;
 pub use settings::DeviceSettings;
 pub use socket_diagnostics::{RetransmissionTimer, SocketDiagnostics, SocketInfo, SocketState};
+pub use transient_device::{DeviceRoute, TransientDevice};

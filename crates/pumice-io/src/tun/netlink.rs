@@ -118,6 +118,11 @@ impl<M: Message> Netlink<M> {
         })
     }
 
+    /// Makes the kernel apply the fields of a dump request as filters.
+    pub fn enable_dump_filters(&self) -> io::Result<()> {
+        self.socket.set_netlink_strict_chk(true)
+    }
+
     /// Sends one request, and returns its replies.
     pub fn send_request(&mut self, request: M, flags: u16) -> io::Result<Vec<M>> {
         let mut replies = Vec::new();

@@ -7,6 +7,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteFlags, RouteMessage};
 use netlink_packet_route::{IpProtocol, RouteNetlinkMessage};
 
 use super::netlink::Netlink;
+use super::routes::{RoutePath, list_paths};
 use super::settings::get_family;
 
 /// The devices and routers of one route. Values are equal while the path is the same.
@@ -34,5 +35,10 @@ impl NextHops {
             matches!(attribute, Gateway(_) | MultiPath(_) | Oif(_) | Via(_))
         };
         Ok(Self(attributes.filter(is_next_hop).collect()))
+    }
+
+    /// The route's paths.
+    pub fn list_paths(&self) -> Vec<RoutePath> {
+        list_paths(&self.0)
     }
 }

@@ -1,7 +1,6 @@
 //! The routes of the admin API.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -9,7 +8,6 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use pumice_wire::GatewayState;
-use tokio::time::timeout;
 
 use super::error::ApiError;
 use super::operations::{get_keys, post_key_confirmation, post_reload};
@@ -18,9 +16,6 @@ use crate::config::SharedSettings;
 use crate::monitor::{Status, collect_status};
 use crate::runtime::{ControlLoop, Node};
 
-/// How long `/ready` waits for the workers. One that hangs, for example on its flow log, forwards nothing.
-/// The answer must reach a probe whose own timeout is 1 s.
-const WORKER_TIMEOUT: Duration = Duration::from_millis(800);
 /// On an answer to `/ready`, it asks for a route that routers use only if they have no other.
 const LAST_RESORT_HEADER: &str = "pumice-last-resort";
 
@@ -57,20 +52,13 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
         )
     };
     let (state, cause, is_last_resort) = node.control.call(read_state).await?;
-    if state == GatewayState::Ready {
-        // Either failure may be common to all gateways, and each may still carry most flows.
+    if state == GatewayState::Ready
+        && let Some(failure) = node.find_host_failure()
+    {
+        // The failure may be common to all gateways, and each may still carry most flows.
         let headers = Some([(LAST_RESORT_HEADER, "true")]);
-        if let Some(failure) = node.find_host_failure() {
-            let text = format!("starting\n{failure}\n");
-            return Ok((StatusCode::SERVICE_UNAVAILABLE, headers, text));
-        }
-        match timeout(WORKER_TIMEOUT, node.call_workers(|_| ())).await {
-            Ok(results) => drop(results?),
-            Err(_) => {
-                let text = format!("starting\na worker has not answered for {WORKER_TIMEOUT:?}\n");
-                return Ok((StatusCode::SERVICE_UNAVAILABLE, headers, text));
-            }
-        }
+        let text = format!("starting\n{failure}\n");
+        return Ok((StatusCode::SERVICE_UNAVAILABLE, headers, text));
     }
     let (status, text) = match state {
         GatewayState::Starting => {
@@ -97,12 +85,14 @@ async fn get_settings(State(node): State<Arc<Node>>) -> Json<SharedSettings> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::{Duration, Instant};
+
     use super::*;
     use crate::config::NodeConfig;
     use crate::keys::{generate_keys, save_keys};
 
     #[tokio::test]
-    async fn gateway_is_unready_while_a_worker_hangs() {
+    async fn gateway_is_unready_while_a_worker_hangs_and_not_while_it_is_late() {
         let directory = tempfile::tempdir().unwrap();
         let config = NodeConfig {
             listen: ([127, 0, 0, 1], 0).into(),
@@ -127,15 +117,32 @@ mod tests {
             )
         };
 
-        let (release_sender, release) = std::sync::mpsc::channel::<()>();
-        // `biased` queues the blocking request first.
+        let wait_for_status = async |expected| {
+            let deadline = Instant::now() + Duration::from_secs(60);
+            while fetch_status().await.0 != expected {
+                assert!(Instant::now() < deadline, "/ready is never {expected:?}");
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let (ready, hung) = (StatusCode::OK, StatusCode::SERVICE_UNAVAILABLE);
+        wait_for_status(ready).await;
+
+        let compute_for_two_seconds = |_: &mut _| {
+            let start = Instant::now();
+            while start.elapsed() < Duration::from_secs(2) {}
+        };
         tokio::select! {
-            biased;
-            _ = node.workers[1].call(move |_| release.recv()) => panic!("the worker returned"),
-            status = fetch_status() => assert_eq!(status, (StatusCode::SERVICE_UNAVAILABLE, true)),
+            result = node.workers[1].call(compute_for_two_seconds) => result.unwrap(),
+            () = wait_for_status(hung) => panic!("a busy worker counts as hung"),
         }
+
+        let (release_sender, release) = std::sync::mpsc::channel::<()>();
+        tokio::select! {
+            _ = node.workers[1].call(move |_| release.recv()) => panic!("the worker returned"),
+            () = wait_for_status(hung) => {}
+        }
+        assert_eq!(fetch_status().await, (hung, true));
         drop(release_sender);
-        node.call_workers(|_| ()).await.unwrap();
-        assert_eq!(fetch_status().await.0, StatusCode::OK);
+        wait_for_status(ready).await;
     }
 }

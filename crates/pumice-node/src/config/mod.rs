@@ -2,6 +2,7 @@
 
 mod addresses;
 mod admin_token;
+mod failover;
 mod plain;
 mod settings;
 mod shared;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use addresses::{AdminAddress, Prefix};
 pub use admin_token::{AdminToken, AdminTokens};
+pub use failover::{AnnounceConfig, check_routing_table};
 pub use plain::{EgressConfig, PlainConfig};
 pub(crate) use settings::convert_settings_error;
 pub use shared::SharedSettings;
@@ -80,6 +82,8 @@ pub struct NodeConfig {
     pub flow_log: Option<FlowLogConfig>,
     /// Peers without an agent. Without it there are none.
     pub plain: Option<PlainConfig>,
+    /// Failover through a routing daemon.
+    pub announce: Option<AnnounceConfig>,
     /// In-kernel forwarding.
     pub xdp: XdpConfig,
     /// The source addresses and ports of translated flows.
@@ -232,6 +236,7 @@ impl Default for NodeConfig {
             drained_endpoints: Vec::new(),
             cache: CacheConfig::default(),
             flow_log: None,
+            announce: None,
             xdp: XdpConfig::default(),
             public: PublicPoolConfig::default(),
             services: Vec::new(),

@@ -44,6 +44,7 @@ impl SharedSettings {
             drain_timeout: _,
             drain_quiet_period: _,
             cache: _,
+            announce: _,
             xdp: _,
         } = config;
         let mut settings = Self::default();

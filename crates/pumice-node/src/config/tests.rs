@@ -65,6 +65,13 @@ fn saved_file_loads_with_paths_relative_to_its_directory() {
 #[test]
 fn each_invalid_value_names_its_key_and_cause() {
     let cases = [
+        ("announce.table = 254", "announce.table", "reserves"),
+        ("announce.timeout = '1ms'", "announce.timeout", "30ms"),
+        (
+            "announce.prefixes = ['0.0.0.0/0']",
+            "announce.prefixes[0]",
+            "contains the gateway",
+        ),
         ("listen = '0.0.0.0:7400'", "listen", "specific unicast"),
         ("listen = '[::ffff:127.0.0.1]:1'", "listen", "IPv4-mapped"),
         ("listen = '127.0.0.1'", "listen", "invalid socket address"),

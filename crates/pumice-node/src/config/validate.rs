@@ -26,9 +26,9 @@ const FLOW_LOG_AGE_RANGE: RangeInclusive<ConfigDuration> =
 const FLOW_LOG_SIZE_RANGE: RangeInclusive<ConfigSize> = ConfigSize(1 << 20)..=ConfigSize(1 << 50);
 
 /// The key and the cause.
-type Check = Result<(), (String, String)>;
+pub(super) type Check = Result<(), (String, String)>;
 
-fn refuse(key: impl Display, cause: impl Display) -> Check {
+pub(super) fn refuse(key: impl Display, cause: impl Display) -> Check {
     Err((key.to_string(), cause.to_string()))
 }
 
@@ -39,6 +39,7 @@ impl NodeConfig {
         (self.check_limits())
             .and_then(|()| self.check_sockets())
             .and_then(|()| self.check_xdp())
+            .and_then(|()| super::failover::check_failover(self))
             .and_then(|()| self.check_public_pool())
             .and_then(|()| self.check_services())
             .and_then(|()| self.check_routes())
@@ -259,7 +260,11 @@ pub fn parse_service_name(name: &str) -> Result<String, String> {
     ))
 }
 
-fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Check {
+pub(super) fn check_range<T: PartialOrd + Display>(
+    key: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Check {
     pumice_config::check_range(value, range).or_else(|cause| refuse(key, cause))
 }
 

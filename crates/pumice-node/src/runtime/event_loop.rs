@@ -4,11 +4,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
-use pumice_io::Waker;
+use pumice_io::{ThreadClock, Waker};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
+
+use crate::failover::ProgressSample;
 
 /// The most queued requests of one thread. Further callers wait.
 const MAX_REQUEST_COUNT: usize = 16;
@@ -33,10 +36,39 @@ pub(crate) struct RequestError {
 
 /// The access to an [`EventLoop`]'s thread, which ends when this is dropped.
 pub(crate) struct LoopHandle<T> {
-    thread_name: String,
+    progress: LoopProgress,
     requests: mpsc::Sender<Request<T>>,
     /// Dropped after `requests`, so the thread wakes to a closed channel.
     waker: WakeOnDrop,
+}
+
+/// Lets another thread see whether an [`EventLoop`] runs.
+#[derive(Clone)]
+pub(crate) struct LoopProgress {
+    thread_name: String,
+    turn_count: Arc<AtomicU64>,
+    /// Absent if the thread ended at once.
+    clock: Option<ThreadClock>,
+    waker: Arc<Waker>,
+    sampled_turn_count: u64,
+}
+
+impl LoopProgress {
+    pub(crate) fn get_name(&self) -> &str {
+        &self.thread_name
+    }
+
+    /// Wakes the thread if it has had no turn since the last call, so that an idle one has the next.
+    pub(crate) fn take_sample(&mut self) -> ProgressSample {
+        let turn_count = self.turn_count.load(Ordering::Relaxed);
+        if std::mem::replace(&mut self.sampled_turn_count, turn_count) == turn_count {
+            self.waker.wake();
+        }
+        ProgressSample {
+            turn_count,
+            cpu_time: self.clock.and_then(ThreadClock::read).unwrap_or_default(),
+        }
+    }
 }
 
 struct WakeOnDrop(Arc<Waker>);
@@ -69,19 +101,31 @@ impl<T: EventLoop> LoopHandle<T> {
             waker.clone(),
             ExitGuard(exit_sender.clone(), thread_name.clone()),
         );
-        thread::Builder::new()
+        let turn_count = Arc::new(AtomicU64::new(0));
+        let thread_turn_count = turn_count.clone();
+        let thread = thread::Builder::new()
             .name(thread_name.clone())
             .spawn(move || {
                 let guard = guard;
-                if let Err(error) = run_loop(state, receiver, &thread_waker) {
+                if let Err(error) = run_loop(state, receiver, &thread_waker, &thread_turn_count) {
                     tracing::error!(thread = guard.1, %error, "event loop failed");
                 }
             })?;
         Ok(Self {
-            thread_name,
+            progress: LoopProgress {
+                thread_name,
+                turn_count,
+                clock: ThreadClock::find(&thread).ok(),
+                waker: waker.clone(),
+                sampled_turn_count: 0,
+            },
             requests,
             waker: WakeOnDrop(waker),
         })
+    }
+
+    pub(crate) fn get_progress(&self) -> LoopProgress {
+        self.progress.clone()
     }
 
     /// Runs `request` on the thread. It delays that thread's packets, so it must be short.
@@ -95,7 +139,7 @@ impl<T: EventLoop> LoopHandle<T> {
         let _ = self.requests.send(request).await;
         self.waker.0.wake();
         result.await.map_err(|_| RequestError {
-            thread_name: self.thread_name.clone(),
+            thread_name: self.progress.thread_name.clone(),
         })
     }
 }
@@ -104,6 +148,7 @@ fn run_loop<T: EventLoop>(
     mut state: T,
     mut requests: mpsc::Receiver<Request<T>>,
     waker: &Waker,
+    turn_count: &AtomicU64,
 ) -> io::Result<()> {
     loop {
         match requests.try_recv() {
@@ -116,6 +161,7 @@ fn run_loop<T: EventLoop>(
             Err(TryRecvError::Disconnected) => return Ok(()),
         }
         state.run_turn(waker)?;
+        turn_count.fetch_add(1, Ordering::Relaxed);
     }
 }
 

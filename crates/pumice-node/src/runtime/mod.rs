@@ -12,6 +12,7 @@ mod worker_loop;
 mod xdp;
 
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -23,7 +24,7 @@ use pumice_wire::Instant;
 use tokio::sync::watch;
 
 pub(crate) use control_loop::ControlLoop;
-pub(crate) use event_loop::{ExitSender, LoopHandle, RequestError};
+pub(crate) use event_loop::{EventLoop, ExitSender, LoopHandle, LoopProgress, RequestError};
 pub(crate) use plain_device::list_plain_prefixes;
 use plain_routes::PlainRoutes;
 pub(crate) use socket_io::SocketCounters;
@@ -31,6 +32,7 @@ pub(crate) use worker_loop::WorkerLoop;
 
 use crate::NodeError;
 use crate::config::{NodeConfig, convert_settings_error};
+use crate::failover::Failover;
 use crate::flow_log::{FlowLogWriter, Retention};
 use crate::reload::ReloadQueue;
 use crate::reports::TrafficTotals;
@@ -63,6 +65,7 @@ pub(crate) struct Node {
     pub(crate) flow_log_retention: Option<Retention>,
     /// Present if the gateway serves plain peers.
     pub(crate) plain_routes: Option<PlainRoutes>,
+    pub(crate) failover: Failover,
     pub(crate) config_path: PathBuf,
     pub(crate) start_time: Instant,
     /// The configuration in force.
@@ -139,6 +142,9 @@ impl Node {
             .map(|_| PlainRoutes::start(Arc::new(config.clone()), exit_sender))
             .transpose()
             .map_err(|error| ConfigError::for_key(config_path, "plain", error))?;
+        let probe_queue = (plain_queues.first())
+            .map(|queue| queue.as_fd().try_clone_to_owned())
+            .transpose()?;
         let mut workers = Vec::new();
         for (index, (worker, data_sockets)) in worker_states
             .into_iter()
@@ -175,8 +181,12 @@ impl Node {
             &config.peers,
             now,
         );
+        let control = LoopHandle::spawn("control".into(), control_loop, exit_sender)?;
+        let threads =
+            (workers.iter().map(LoopHandle::get_progress)).chain([control.get_progress()]);
         Ok(Self {
-            control: LoopHandle::spawn("control".into(), control_loop, exit_sender)?,
+            failover: Failover::start(config, config_path, threads, probe_queue, exit_sender)?,
+            control,
             workers,
             flow_log_retention,
             plain_routes,
@@ -192,8 +202,13 @@ impl Node {
         self.config.borrow().clone()
     }
 
-    /// What the host lacks for the gateway's traffic, as a sentence.
+    /// What keeps the host from carrying the gateway's traffic, as a sentence.
     pub(crate) fn find_host_failure(&self) -> Option<String> {
+        (self.find_routing_failure()).or_else(|| self.failover.get_failure())
+    }
+
+    /// The route or address that the host lacks, as a sentence.
+    pub(crate) fn find_routing_failure(&self) -> Option<String> {
         if let Some(failure) = (self.plain_routes.as_ref()).and_then(|routes| routes.get_failure())
         {
             return Some(format!("plain peers cannot be served: {failure}"));

@@ -1,0 +1,172 @@
+//! Makes the network send traffic only to gateways that can carry it. `docs/ecmp.md` describes the behaviour.
+//!
+//! | part | runs on | job |
+//! |---|---|---|
+//! | [`run_failover`] | the admin runtime | passes the controller's state and the settings in force to the threads |
+//! | [`health`] | its own thread | finds stalled threads, and a host that does not forward |
+//! | [`liveness`] | a real-time thread | publishes the gateway's [`Rank`] several times in each `timeout` |
+//! | [`watchdog`] | a child process | holds the routes of `[announce]` |
+
+mod announcer;
+mod channel;
+mod forward_probe;
+mod health;
+mod host_links;
+mod liveness;
+mod rank;
+mod stall_detector;
+mod watchdog;
+
+use std::net::IpAddr;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use parking_lot::Mutex;
+use pumice_config::ConfigError;
+use pumice_gateway::Settings;
+use pumice_wire::GatewayState;
+
+pub(crate) use stall_detector::ProgressSample;
+pub use watchdog::{WATCHDOG_COMMAND, run_watchdog};
+
+use self::announcer::Announcer;
+use self::forward_probe::ForwardProbe;
+use self::health::{Health, HealthLoop, PathCheck};
+use self::liveness::{LivenessLoop, Publisher};
+use self::rank::Rank;
+use crate::NodeError;
+use crate::config::NodeConfig;
+use crate::runtime::{ControlLoop, ExitSender, LoopHandle, LoopProgress, Node, RequestError};
+
+/// The longest that a drain or a change of settings waits to be published.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+/// A rolling restart drains the next gateway as soon as this one is ready, so that must be published at once.
+const STARTING_UPDATE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What a [`Publisher`] derives its output from.
+struct Inputs {
+    rank: Rank,
+    config: Arc<NodeConfig>,
+    /// The service and egress addresses in force, if the gateway serves plain peers.
+    plain_prefixes: Vec<IpNet>,
+}
+
+/// What a [`Publisher`] tells the operator.
+#[derive(Clone, Default)]
+struct PublisherStatus {
+    /// Why it does not attract all the traffic that it should, as a sentence.
+    failure: Option<String>,
+}
+
+/// The access to the threads. They end when this is dropped.
+pub(crate) struct Failover {
+    health: Arc<Health>,
+    health_thread: LoopHandle<HealthLoop>,
+    /// Present if the configuration has a table for failover.
+    liveness_thread: Option<LoopHandle<LivenessLoop>>,
+    status: Mutex<PublisherStatus>,
+}
+
+impl Failover {
+    /// Starts to watch `threads`. `plain_queue` is a queue of the plain device, if there is one.
+    pub(crate) fn start(
+        config: &NodeConfig,
+        config_path: &Path,
+        threads: impl Iterator<Item = LoopProgress>,
+        plain_queue: Option<OwnedFd>,
+        exit_sender: &ExitSender,
+    ) -> Result<Self, NodeError> {
+        let publisher = start_publisher(config, config_path)?;
+        let health = Arc::new(Health::default());
+        // A firewall may pass a site's flows and drop the probe, so only a gateway with a table sends it.
+        let path_check = match publisher {
+            Some(_) => {
+                let probe = plain_queue.map(ForwardProbe::open).transpose()?;
+                Some(PathCheck::new(config.listen.ip(), probe)?)
+            }
+            None => None,
+        };
+        let health_loop = HealthLoop::new(health.clone(), threads, path_check);
+        let liveness_thread = publisher.map(|publisher| {
+            let state = LivenessLoop::new(publisher, health.clone());
+            LoopHandle::spawn("liveness".into(), state, exit_sender)
+        });
+        Ok(Self {
+            health_thread: LoopHandle::spawn("health".into(), health_loop, exit_sender)?,
+            liveness_thread: liveness_thread.transpose()?,
+            health,
+            status: Mutex::default(),
+        })
+    }
+
+    /// What keeps the gateway from getting or carrying its traffic, as a sentence.
+    pub(crate) fn get_failure(&self) -> Option<String> {
+        (self.health.failure.lock().clone()).or_else(|| self.status.lock().failure.clone())
+    }
+}
+
+fn start_publisher(
+    config: &NodeConfig,
+    config_path: &Path,
+) -> Result<Option<Box<dyn Publisher>>, ConfigError> {
+    if let Some(announce) = &config.announce {
+        let announcer = Announcer::start(announce)
+            .map_err(|error| ConfigError::for_key(config_path, "announce", error))?;
+        return Ok(Some(Box::new(announcer)));
+    }
+    Ok(None)
+}
+
+/// Keeps the inputs of the threads current, until one of them ends.
+pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
+    let failover = &node.failover;
+    let Some(liveness_thread) = &failover.liveness_thread else {
+        return Ok(());
+    };
+    let mut probe_sources = Vec::new();
+    loop {
+        let (config, has_failure) = (node.get_config(), node.find_routing_failure().is_some());
+        let read_inputs = move |control: &mut ControlLoop| {
+            let (controller, state) = (&control.controller, control.controller.get_state());
+            let inputs = Inputs {
+                rank: Rank::from_state(state, controller.is_last_resort()).demote_if(has_failure),
+                plain_prefixes: list_plain_prefixes(&config, controller.get_settings()),
+                config,
+            };
+            (state, inputs)
+        };
+        let (state, inputs) = node.control.call(read_inputs).await?;
+        let sources = select_probe_sources(&inputs.plain_prefixes);
+        if sources != probe_sources {
+            probe_sources = sources.clone();
+            let request = |thread: &mut HealthLoop| thread.set_probe_sources(sources);
+            failover.health_thread.call(request).await?;
+        }
+        let apply_inputs = move |thread: &mut LivenessLoop| thread.apply_inputs(&inputs);
+        let status = liveness_thread.call(apply_inputs).await?;
+        *failover.status.lock() = status;
+        tokio::time::sleep(match state {
+            GatewayState::Starting => STARTING_UPDATE_INTERVAL,
+            _ => UPDATE_INTERVAL,
+        })
+        .await;
+    }
+}
+
+fn list_plain_prefixes(config: &NodeConfig, settings: &Settings) -> Vec<IpNet> {
+    Vec::from_iter(
+        settings
+            .iter_plain_prefixes()
+            .filter(|_| config.plain.is_some()),
+    )
+}
+
+/// An address of each IP version that `prefixes` have.
+fn select_probe_sources(prefixes: &[IpNet]) -> Vec<IpAddr> {
+    let find_source =
+        |is_ipv4| (prefixes.iter().map(IpNet::addr)).find(|ip| ip.is_ipv4() == is_ipv4);
+    [true, false].into_iter().filter_map(find_source).collect()
+}

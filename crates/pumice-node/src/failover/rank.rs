@@ -1,0 +1,67 @@
+//! How much a gateway is preferred.
+
+use pumice_wire::GatewayState;
+use serde::{Deserialize, Serialize};
+
+/// Traffic goes to the gateways with the lowest rank, so a fault that all of them have moves nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Rank {
+    Ready,
+    /// Ready, but possibly on the small side of a partition.
+    ReadyLastResort,
+    /// Isolated, or on a host that fails some of its traffic.
+    LastResort,
+    /// Starting, draining or hung. It gets no traffic.
+    #[default]
+    Withdrawn,
+}
+
+impl Rank {
+    /// The rank of a gateway whose host has no failure.
+    pub(super) fn from_state(state: GatewayState, is_last_resort: bool) -> Self {
+        match (state, is_last_resort) {
+            (GatewayState::Ready, false) => Self::Ready,
+            (GatewayState::Ready, true) => Self::ReadyLastResort,
+            (GatewayState::Starting, true) => Self::LastResort,
+            (GatewayState::Starting, false) | (GatewayState::Draining, _) => Self::Withdrawn,
+        }
+    }
+
+    /// A failure never withdraws a gateway, since every other one may have it too.
+    pub(super) fn demote_if(self, has_failure: bool) -> Self {
+        match has_failure {
+            true => self.max(Self::LastResort),
+            false => self,
+        }
+    }
+
+    /// The metric of the announced routes, from which the routing daemon derives its preference.
+    pub(super) fn get_metric(self) -> Option<u32> {
+        match self {
+            Self::Ready => Some(1),
+            Self::ReadyLastResort => Some(2),
+            Self::LastResort => Some(3),
+            Self::Withdrawn => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn metric_follows_the_state_and_the_failure() {
+        for (state, is_last_resort, expected) in [
+            (GatewayState::Ready, false, [Some(1), Some(3)]),
+            (GatewayState::Ready, true, [Some(2), Some(3)]),
+            (GatewayState::Starting, true, [Some(3), Some(3)]),
+            (GatewayState::Starting, false, [None, None]),
+            (GatewayState::Draining, false, [None, None]),
+        ] {
+            let rank = Rank::from_state(state, is_last_resort);
+            let metrics = [false, true].map(|has_failure| rank.demote_if(has_failure).get_metric());
+            assert_eq!(metrics, expected, "{state:?}, {is_last_resort}");
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The child process that holds the routes of `[announce]`, and withdraws them when the gateway is silent.
+//!
+//! The gateway cannot do that itself when it is stopped, and a killed one closes its descriptors only
+//! after it has freed its memory. The routes belong to a device that ends with this process.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use pumice_io::tun::{DeviceRoute, RoutingMonitor, TransientDevice};
+use pumice_io::{Signal, ignore_signal, read_clock, wait_readable};
+use serde::{Deserialize, Serialize};
+
+use super::channel::Channel;
+use super::liveness::{INTERVALS_PER_TIMEOUT, raise_thread_priority};
+use super::rank::Rank;
+use crate::config::AnnounceConfig;
+
+/// The argument with which the gateway's program must call [`run_watchdog`].
+pub const WATCHDOG_COMMAND: &str = "announce-watchdog";
+/// The least time between two attempts to restore routes that another program has deleted.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
+/// Any other route of the main table for the same prefix is preferred.
+const DISCARD_METRIC: u32 = i32::MAX as u32;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    Settings(WatchdogSettings),
+    Rank(Rank),
+}
+
+/// The answer to one or more requests: the reason why a route is missing, if one is.
+pub(super) type Reply = Option<String>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct WatchdogSettings {
+    pub timeout: Duration,
+    table: u32,
+    prefixes: Vec<IpNet>,
+}
+
+impl WatchdogSettings {
+    pub fn new(config: &AnnounceConfig, prefixes: Vec<IpNet>) -> Self {
+        Self {
+            timeout: config.timeout.0,
+            table: config.table,
+            prefixes,
+        }
+    }
+
+    /// The routes of the main table discard packets for unused addresses, which the default route
+    /// would return to the router.
+    fn build_routes(&self, rank: Rank) -> BTreeSet<DeviceRoute> {
+        let routes = self.prefixes.iter().flat_map(|&prefix| {
+            let announced = rank.get_metric().map(|metric| DeviceRoute {
+                table: self.table,
+                prefix,
+                metric,
+            });
+            announced
+                .into_iter()
+                .chain([DeviceRoute::in_main_table(prefix, DISCARD_METRIC)])
+        });
+        routes.collect()
+    }
+}
+
+/// Serves the gateway whose socket is standard input, until it closes that.
+pub fn run_watchdog() -> io::Result<()> {
+    // A service manager signals every process of a unit, and a draining gateway still needs this one.
+    for signal in [Signal::HUP, Signal::INT, Signal::TERM] {
+        ignore_signal(signal);
+    }
+    // The gateway warns if its own priority is refused.
+    let _ = raise_thread_priority();
+    let mut channel = Channel::new(io::stdin().as_fd().try_clone_to_owned()?.into())?;
+    let Err(error) = serve_gateway(&mut channel);
+    channel.queue_message(&Reply::Some(error.to_string()));
+    // The usual error is that the gateway has exited.
+    let _ = channel.flush_output();
+    Ok(())
+}
+
+fn serve_gateway(channel: &mut Channel) -> io::Result<std::convert::Infallible> {
+    let (mut routes, monitor) = (InstalledRoutes::create()?, RoutingMonitor::open()?);
+    let mut settings = WatchdogSettings::new(&AnnounceConfig::default(), Vec::new());
+    let (mut rank, mut silent_count, mut next_repair_time) = (Rank::Withdrawn, 0, read_clock());
+    loop {
+        let interval = settings.timeout / INTERVALS_PER_TIMEOUT;
+        let [is_readable] = wait_readable([channel.as_fd()], Some(interval))?;
+        let (previous_rank, mut has_new_settings) = (rank, false);
+        for request in channel.receive_messages()? {
+            match request {
+                Request::Settings(value) => (settings, has_new_settings) = (value, true),
+                Request::Rank(value) => rank = value,
+            }
+        }
+        // Intervals are counted instead of timed, so a pause of the whole host uses up only one.
+        silent_count = if is_readable { 0 } else { silent_count + 1 };
+        if silent_count == INTERVALS_PER_TIMEOUT {
+            (rank, silent_count) = (Rank::Withdrawn, 0);
+            if previous_rank != rank {
+                tracing::warn!(timeout = ?settings.timeout, "the gateway is silent, so its routes are withdrawn");
+            }
+        }
+        if has_new_settings || rank != previous_rank {
+            routes.replace_routes(settings.build_routes(rank));
+        }
+        if read_clock() >= next_repair_time {
+            if monitor.take_changes() || routes.failure.is_some() {
+                routes.repair_routes()?;
+            }
+            next_repair_time = read_clock() + REPAIR_INTERVAL;
+        }
+        if is_readable {
+            channel.queue_message(&routes.failure);
+            channel.flush_output()?;
+        }
+    }
+}
+
+struct InstalledRoutes {
+    device: TransientDevice,
+    routes: BTreeSet<DeviceRoute>,
+    failure: Reply,
+}
+
+impl InstalledRoutes {
+    fn create() -> io::Result<Self> {
+        let device = TransientDevice::create("pumice-route").map_err(|error| {
+            io::Error::other(format!(
+                "cannot create a TUN device, which needs CAP_NET_ADMIN: {error}"
+            ))
+        })?;
+        Ok(Self {
+            device,
+            routes: BTreeSet::new(),
+            failure: None,
+        })
+    }
+
+    /// Adds before it deletes, so that a prefix whose metric changes always has a route.
+    fn replace_routes(&mut self, routes: BTreeSet<DeviceRoute>) {
+        let old_routes = std::mem::replace(&mut self.routes, routes);
+        let failure = add_routes(&mut self.device, self.routes.difference(&old_routes));
+        self.failure = failure.or(self.failure.take());
+        for &route in old_routes.difference(&self.routes) {
+            if let Err(error) = self.device.delete_route(route) {
+                tracing::error!(?route, %error, "cannot delete a route");
+            }
+        }
+    }
+
+    /// Fails if the device has been deleted.
+    fn repair_routes(&mut self) -> io::Result<()> {
+        self.device.set_up()?;
+        self.failure = add_routes(&mut self.device, self.routes.iter());
+        Ok(())
+    }
+}
+
+/// Continues after a failure, since a host without IPv6 must still announce its IPv4 prefixes.
+fn add_routes<'a>(
+    device: &mut TransientDevice,
+    routes: impl Iterator<Item = &'a DeviceRoute>,
+) -> Reply {
+    let mut failure = None;
+    for &route in routes {
+        if let Err(error) = device.add_route(route) {
+            failure = Some(format!(
+                "{} in table {}: {error}",
+                route.prefix, route.table
+            ));
+        }
+    }
+    failure
+}
