@@ -347,7 +347,10 @@ impl Plan {
                 let port = 1024 + (number >> DEVICE_ADDRESS_BITS) % 64_000;
                 let profile = self.class_profiles[flow.class()];
                 match self.device_links[profile as usize].is_plain {
-                    true => self.get_plain_source(opener.target.index, profile, number),
+                    true => {
+                        let number = self.get_number_in_shard(flow);
+                        self.get_plain_source(opener.target.index, profile, number)
+                    }
                     false => (add_offset(DEVICE_PREFIX, offset), port as u16),
                 }
             }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use pumice_check::{
-    Endpoint, IdentityRecord, Record, Role, SECOND, Scenario, Schedule, Target,
+    Endpoint, FlowId, IdentityRecord, Record, Role, SECOND, Scenario, Schedule, Target,
     UnknownSessionRecord,
 };
 use pumice_wire::{
@@ -32,6 +32,10 @@ fn get_address(port: u32) -> SocketAddr {
 }
 
 fn create_plan(steering: &str, rest: &str) -> Plan {
+    create_sharded_plan(steering, rest, 1)
+}
+
+fn create_sharded_plan(steering: &str, rest: &str, device_shard_count: u32) -> Plan {
     let text = format!(
         "duration = '20s'\ncluster = {{ gateways = 4, backends = 1, steering = '{steering}' }}\n{rest}"
     );
@@ -43,7 +47,7 @@ fn create_plan(steering: &str, rest: &str) -> Plan {
     let options = PlanOptions {
         gateways: gateways.collect(),
         anycast: get_address(1),
-        device_shard_count: 1,
+        device_shard_count,
         sweep_rate: 1000,
     };
     Plan::new(schedule.unwrap(), options)
@@ -258,4 +262,19 @@ fn late_host_opens_no_flow_just_before_the_time_limit() {
         });
         assert_eq!(end_count, expected_count, "at {time} µs");
     }
+}
+
+#[test]
+fn plain_devices_of_a_large_run_have_distinct_sources() {
+    let class = "direction = 'inbound'\npeer = 'plain'\ncount = 16384000";
+    let classes = format!("[[flows]]\nname = 'a'\n{class}\n[[flows]]\nname = 'b'\n{class}");
+    let plan = create_sharded_plan("ecmp", &classes, 4);
+    let shard = Endpoint {
+        target: Target::new(Role::Device, 0),
+        generation: 0,
+    };
+    let flows = [0, 1].map(|class| [0, 4, 16_383_996].map(|index| FlowId::new(class, index)));
+    let sources =
+        (flows.as_flattened().iter()).map(|&flow| SocketAddr::from(plan.get_source(shard, flow)));
+    assert_eq!(BTreeSet::from_iter(sources).len(), 6);
 }

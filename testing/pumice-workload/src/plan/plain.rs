@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr};
 
-use pumice_check::Role;
+use pumice_check::{FlowId, Role};
 
 use super::{DEVICE_PREFIX, INSIDE_PREFIX, Plan, SocketId, add_offset};
 
@@ -34,6 +34,14 @@ impl Plan {
                     32 - DEVICE_HOST_BITS as u8,
                 ),
             })
+    }
+
+    /// Numbers the flows of one shard. A shard has 16 million sources, fewer than a large run has flows.
+    pub(super) fn get_number_in_shard(&self, flow: FlowId) -> u64 {
+        let shard_count = u64::from(self.options.device_shard_count);
+        let earlier_counts = (0..flow.class())
+            .map(|class| self.schedule.get_flow_count(class).div_ceil(shard_count));
+        earlier_counts.sum::<u64>() + flow.index() / shard_count
     }
 
     /// Returns the address and port of the flow `number` of a plain device shard.
