@@ -5,8 +5,11 @@ mod endpoint_table;
 mod ethtool;
 mod fin_reports;
 mod flow_table;
+mod interfaces;
+mod link;
 mod map_commands;
 mod mapped_array;
+mod netlink;
 mod next_hops;
 mod plain_tables;
 mod raw_sender;
@@ -19,9 +22,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use aya::maps::{Array, Map, MapData, PerCpuArray};
-use aya::programs::links::FdLink;
-use aya::programs::{Xdp, XdpMode};
+use aya::maps::{Array, Map, MapData, PerCpuArray, ProgramArray};
+use aya::programs::{ProgramError, Xdp};
+use aya::util::KernelVersion;
 use aya::{Ebpf, EbpfLoader};
 use pumice_wire::{DatagramFlags, DatagramToken, MacKey};
 use pumice_xdp::{
@@ -31,22 +34,25 @@ use pumice_xdp::{
 
 pub use self::chunks::ChunkDirectory;
 pub use self::endpoint_table::EndpointTable;
-pub use self::ethtool::disable_vlan_stripping;
 pub use self::fin_reports::FinReports;
 pub use self::flow_table::{FlowTable, FlowTableRoot};
+pub use self::interfaces::{InterfaceReport, InterfaceSet};
+pub use self::link::detach_programs;
 use self::mapped_array::MappedArray;
 pub use self::next_hops::{NextHopReader, NextHopTable, NextHops};
 pub use self::plain_tables::{HolderTable, PlainPrefixTable};
-pub use self::raw_sender::RawSender;
+pub use self::raw_sender::{RawSender, TransmitQueues};
 pub use self::receive_ring::ReceiveRing;
 pub use self::sealing_keys::SealingKeyTable;
 
 /// The verifier's log has a line for each instruction, and the cause is at its end.
 const VERIFIER_LINE_COUNT: usize = 10;
+/// It introduced frames of several buffers, and the helpers that copy a frame's bytes.
+const MIN_KERNEL_VERSION: (u8, u8) = (5, 18);
 
 static OBJECT: &[u8] = aya::include_bytes_aligned!(env!("PUMICE_XDP_OBJECT"));
 
-/// What [`attach_program`] needs to know of the gateway.
+/// What [`load_program`] needs to know of the gateway.
 #[derive(Clone, Debug)]
 pub struct XdpOptions<'a> {
     /// The interfaces on which the program receives, and the only ones through which it sends.
@@ -79,9 +85,9 @@ pub struct XdpOptions<'a> {
     pub holder_seed: u64,
 }
 
-/// The attached program. The kernel detaches it when this is dropped or the process dies.
+/// The loaded program. Its interfaces pass every frame once this is dropped or the process dies.
 pub struct XdpProgram {
-    _links: Vec<FdLink>,
+    _forwarder: ProgramArray<MapData>,
     flags: Array<MapData, u8>,
     priority_tokens: Array<MapData, [u32; 2]>,
     counters: PerCpuArray<MapData, u64>,
@@ -89,6 +95,8 @@ pub struct XdpProgram {
 
 /// The tables that the program reads. All are empty at first, so that it passes everything.
 pub struct XdpMaps {
+    /// The interfaces. Its first refresh attaches the program.
+    pub interfaces: InterfaceSet,
     /// The flows whose inner and underlay addresses are all IPv4, by lane.
     pub ipv4_flows: Vec<FlowTable<Ipv4FlowEntry>>,
     /// The other flows, by lane.
@@ -132,9 +140,19 @@ struct Plain<T>(T);
 // SAFETY: the fields are integers without padding.
 unsafe impl aya::Pod for Plain<Parameters> {}
 
-/// Loads the program and attaches it to the interfaces. It needs `CAP_BPF`, `CAP_PERFMON` and
-/// `CAP_NET_ADMIN`.
-pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)> {
+/// Loads the program. It needs `CAP_BPF`, `CAP_PERFMON` and `CAP_NET_ADMIN`.
+pub fn load_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)> {
+    let (major, minor) = MIN_KERNEL_VERSION;
+    create_program(options).map_err(|error| match KernelVersion::current() {
+        // A distribution's older kernel may have the features, so the version only explains a failure.
+        Ok(version) if version < KernelVersion::new(major, minor, 0) => io::Error::other(format!(
+            "XDP needs Linux {major}.{minor} or later, and this is {version}: {error}"
+        )),
+        _ => error,
+    })
+}
+
+fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)> {
     let addresses = [Some(options.data_address), options.anycast_address]
         .map(|address| address.unwrap_or(options.data_address));
     let worker_count = u32::from(options.worker_count);
@@ -183,7 +201,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         .map_max_entries("HOLDERS", holder_bucket_count.max(1))
         .load(OBJECT)
         .map_err(io::Error::other)?;
-    let links = attach_to_interfaces(&mut object, options)?;
+    let (forwarder, interfaces) = load_functions(&mut object, options)?;
     let mut take_map = |name| object.take_map(name).expect("pumice-xdp defines the map");
     let is_ipv4 = options.data_address.is_ipv4();
     let ipv4_maps = ["IPV4_HEADS", "IPV4_CHUNKS"].map(&mut take_map);
@@ -195,6 +213,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
     let endpoint_slots = MappedArray::from_map(&take_map("ENDPOINTS"), endpoint_slot_count)?;
     let report_slots = MappedArray::from_map(&take_map("FIN_REPORTS"), report_slot_count)?;
     let maps = XdpMaps {
+        interfaces,
         ipv4_flows,
         wide_flows,
         flow_roots: [ipv4_root, wide_root],
@@ -221,10 +240,10 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
             true => ReceiveRing::create_all(&take_map("RINGS"), options.worker_count, is_ipv4)?,
             false => Vec::new(),
         },
-        next_hops: NextHopTable::new(take_map("NEXT_HOPS"), options.interfaces, is_ipv4)?,
+        next_hops: NextHopTable::new(take_map("NEXT_HOPS"), is_ipv4)?,
     };
     let program = XdpProgram {
-        _links: links,
+        _forwarder: forwarder,
         flags: convert_map(take_map("FLAGS"))?,
         priority_tokens: convert_map(take_map("PRIORITY_TOKENS"))?,
         counters: convert_map(take_map("COUNTERS"))?,
@@ -232,36 +251,42 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
     Ok((program, maps))
 }
 
-fn attach_to_interfaces(object: &mut Ebpf, options: &XdpOptions<'_>) -> io::Result<Vec<FdLink>> {
+/// Loads the forwarding program, and the entry program that calls it through the returned array.
+fn load_functions(
+    object: &mut Ebpf,
+    options: &XdpOptions<'_>,
+) -> io::Result<(ProgramArray<MapData>, InterfaceSet)> {
+    let [forwarder, mac_addresses] = ["FORWARDER", "MAC_ADDRESSES"]
+        .map(|name| object.take_map(name).expect("pumice-xdp defines the map"));
     let name = match options.data_address {
         SocketAddr::V4(_) => "pumice_ipv4",
         SocketAddr::V6(_) => "pumice_ipv6",
     };
+    let mut forwarder: ProgramArray<_> = convert_map(forwarder)?;
+    let descriptor = load_function(object, name)?.fd();
+    (forwarder.set(0, descriptor.map_err(io::Error::other)?, 0)).map_err(io::Error::other)?;
+    let entry = load_function(object, "pumice_entry")?;
+    Ok((forwarder, InterfaceSet::new(entry, mac_addresses, options)?))
+}
+
+fn load_function<'a>(object: &'a mut Ebpf, name: &str) -> io::Result<&'a Xdp> {
     let program = object.program_mut(name).expect("pumice-xdp defines it");
     let program: &mut Xdp = program.try_into().map_err(io::Error::other)?;
     program.load().map_err(|error| {
         let message = error.to_string();
         // Linux 7 appends statistics for each function, which would hide the cause.
         let lines = Vec::from_iter(message.lines().filter(|line| !line.starts_with("subprog ")));
-        io::Error::other(lines[lines.len().saturating_sub(VERIFIER_LINE_COUNT)..].join("\n"))
+        let message = lines[lines.len().saturating_sub(VERIFIER_LINE_COUNT)..].join("\n");
+        match error {
+            ProgramError::LoadError { io_error, .. }
+                if io_error.raw_os_error() == Some(libc::EPERM) =>
+            {
+                io_error
+            }
+            _ => io::Error::other(message),
+        }
     })?;
-    let mode = match options.is_generic {
-        true => XdpMode::Skb,
-        false => XdpMode::Driver,
-    };
-    let mut attach = |interface: &str| -> Result<FdLink, Box<dyn std::error::Error>> {
-        disable_vlan_stripping(interface)?;
-        let link_id = program.attach(interface, mode)?;
-        // This refuses the fallback to netlink, whose attachment would outlive the process.
-        Ok(program.take_link(link_id)?.try_into()?)
-    };
-    let attach_with_context = |interface: &String| {
-        attach(interface).map_err(|error| {
-            let cause = error.source().unwrap_or(&*error);
-            io::Error::other(format!("cannot attach to interface `{interface}`: {cause}"))
-        })
-    };
-    options.interfaces.iter().map(attach_with_context).collect()
+    Ok(program)
 }
 
 fn convert_map<T: TryFrom<Map, Error = aya::maps::MapError>>(map: Map) -> io::Result<T> {

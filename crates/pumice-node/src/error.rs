@@ -4,6 +4,18 @@ use std::io;
 
 use pumice_config::ConfigError;
 
+const XDP_CAPABILITIES: &str =
+    ", which needs CAP_BPF, CAP_PERFMON, CAP_NET_ADMIN, CAP_NET_RAW and CAP_IPC_LOCK";
+
+/// Whether the kernel's answer, at any depth of `error`, is `EPERM` or the like.
+fn is_permission_error(error: &io::Error) -> bool {
+    std::iter::successors(Some(error as &dyn std::error::Error), |error| {
+        error.source()
+    })
+    .filter_map(|error| error.downcast_ref::<io::Error>())
+    .any(|error| error.kind() == io::ErrorKind::PermissionDenied)
+}
+
 /// The error of [`run_gateway`](crate::run_gateway).
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -22,7 +34,8 @@ pub enum NodeError {
     },
     /// The kernel refused the XDP program or an interface.
     #[error(
-        "cannot start the XDP path (key `xdp.interfaces`), which needs CAP_BPF, CAP_PERFMON, CAP_NET_ADMIN, CAP_NET_RAW and CAP_IPC_LOCK"
+        "cannot start the XDP path (key `xdp.interfaces`){}",
+        if is_permission_error(.0) { XDP_CAPABILITIES } else { "" }
     )]
     Xdp(#[source] io::Error),
     /// The operating system refused a thread, a file descriptor or a signal handler.

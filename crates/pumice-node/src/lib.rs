@@ -23,3 +23,4 @@ pub use failover::{WATCHDOG_COMMAND, run_watchdog};
 pub use flow_description::{FlowDescription, FlowEnd};
 pub use lifecycle::run_gateway;
 pub use reload::ReloadOutcome;
+pub use runtime::clean_up_host;

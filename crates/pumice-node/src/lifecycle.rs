@@ -106,12 +106,33 @@ async fn reload_on_signal(node: Arc<Node>, mut hangups: Signal) {
 
 /// A rolling restart under systemd then moves on only after this gateway takes flows.
 async fn notify_when_ready(node: Arc<Node>) -> Result<(), RequestError> {
-    let get_state = |control: &mut ControlLoop| control.controller.get_state();
-    while node.control.call(get_state).await? == GatewayState::Starting {
+    let mut reported_cause = None;
+    while let Some(cause) = find_unready_cause(&node).await? {
+        if reported_cause.as_ref() != Some(&cause) {
+            tracing::info!(cause, "the start has not completed");
+        }
+        reported_cause = Some(cause);
         sleep(READY_POLL_INTERVAL).await;
     }
     notify_service_manager(NotifyState::Ready);
     Ok(())
+}
+
+/// A gateway whose link is down is [`GatewayState::Ready`] too, once it has waited for its peers.
+async fn find_unready_cause(node: &Node) -> Result<Option<String>, RequestError> {
+    let config = node.get_config();
+    let cause = node.control.call(move |control| {
+        let controller = &control.controller;
+        let own_address = controller.get_info().control_address;
+        let has_peers = config.peers.iter().any(|&peer| peer != own_address);
+        match controller.get_unready_cause() {
+            Some(cause) => Some(cause.to_string()),
+            None if controller.get_state() != GatewayState::Ready => Some("not ready".into()),
+            None => (has_peers && controller.is_last_resort())
+                .then(|| "it hears no peer and no inside endpoint".into()),
+        }
+    });
+    Ok(cause.await?.or_else(|| node.find_host_failure()))
 }
 
 /// Does nothing unless `NOTIFY_SOCKET` is set.

@@ -103,6 +103,15 @@ pub const ENDPOINT_HINT_COUNT: u32 = 1 << 18;
 /// The program has at most this many sealing keys, the newest.
 pub const SEALING_KEY_COUNT: u32 = 16;
 
+/// The table of MAC addresses has an entry for each remainder of an interface index by this.
+pub const MAC_SLOT_COUNT: u32 = 1 << 16;
+
+/// An entry of that table. No address gives the 0 of a vacant one.
+#[inline(always)]
+pub fn pack_mac_address([a, b, c, d, e, f]: [u8; 6]) -> u64 {
+    u64::from_ne_bytes([a, b, c, d, e, f, 1, 0])
+}
+
 /// Where the frames for a prefix go. It is the value of a longest-prefix-match map.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]

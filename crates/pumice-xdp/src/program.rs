@@ -4,6 +4,7 @@
 
 pub(crate) mod atomic;
 mod backups;
+mod entry;
 mod forwarding;
 mod maps;
 mod plain;
@@ -42,20 +43,24 @@ struct Dispatch {
     is_recovered: bool,
 }
 
-/// The entry point of a gateway with an IPv4 data address.
-#[xdp]
+/// The forwarding program of a gateway with an IPv4 data address.
+#[xdp(frags)]
 pub fn pumice_ipv4(context: XdpContext) -> u32 {
     handle_frame::<true>(&context)
 }
 
-/// The entry point of a gateway with an IPv6 data address.
-#[xdp]
+/// The forwarding program of a gateway with an IPv6 data address.
+#[xdp(frags)]
 pub fn pumice_ipv6(context: XdpContext) -> u32 {
     handle_frame::<false>(&context)
 }
 
+/// A frame of several buffers is passed, since its IP length exceeds the first buffer.
 #[inline(always)]
 fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
+    if !entry::is_for_this_host(context) {
+        return xdp_action::XDP_PASS;
+    }
     if Underlay::<IS_IPV4>::parse(context).is_none() {
         return plain::handle_peer_frame::<IS_IPV4>(context);
     }

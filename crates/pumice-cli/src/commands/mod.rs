@@ -15,16 +15,23 @@ mod flows;
 mod gateway;
 mod init;
 mod key;
+#[cfg(feature = "lab")]
 mod lab;
+#[cfg(not(feature = "lab"))]
+mod lab_program;
 mod offer_arguments;
 mod reload;
 mod resilient_routes;
 mod serve;
+#[cfg(feature = "lab")]
 mod sim;
 mod status;
 mod up;
 
 use std::process::ExitCode;
+
+#[cfg(not(feature = "lab"))]
+use self::{lab_program as lab, lab_program as sim};
 
 /// The command groups.
 #[derive(clap::Subcommand)]

@@ -423,3 +423,49 @@ fn kept_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
         std::thread::sleep(Duration::from_millis(100));
     }
 }
+
+#[test]
+fn cleanup_removes_only_the_device_and_the_routing_of_a_stopped_gateway() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let clean_up = |site: &Site, options: &str| {
+        let command_line = format!("{PROGRAM} gateway cleanup {options}");
+        let mut process = site.start_program(&site.gateway_hosts[0], &command_line);
+        (process.wait_for_exit().success(), process.read_output())
+    };
+    let (is_removed, output) = clean_up(&site, "");
+    assert!(!is_removed && output.contains("running"), "{output}");
+    site.kill_gateway(0);
+    let (is_removed, output) = clean_up(&site, "--device eth0");
+    assert!(!is_removed && output.contains("no gateway's"), "{output}");
+    for _ in 0..2 {
+        assert_eq!(clean_up(&site, ""), (true, String::new()));
+    }
+    let [used, _, unused] = [0, 1, 2].map(|index| &site.gateway_hosts[index]);
+    assert_eq!(list_routing(used), list_routing(unused));
+    assert!(!used.run("ip link").contains("pumice-plain"));
+}
+
+#[test]
+fn service_manager_hears_of_readiness_only_when_the_link_is_up() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    site.kill_gateway(0);
+    site.router.run("ip link set link10 down");
+    let path = site.get_path("notify.sock");
+    let manager = std::os::unix::net::UnixDatagram::bind(&path).unwrap();
+    manager.set_nonblocking(true).unwrap();
+    let is_notified = || {
+        let mut buffer = [0; 100];
+        manager.recv(&mut buffer).is_ok() && buffer.starts_with(b"READY=1")
+    };
+    let environment = format!("env NOTIFY_SOCKET={}", path.display());
+    let command_line = format!("{environment} {PROGRAM} gateway --config 0.toml");
+    let mut gateway = site.start_program(&site.gateway_hosts[0], &command_line);
+    gateway.wait_for_output("it hears no peer");
+    assert!(!is_notified());
+    site.router.run("ip link set link10 up");
+    wait_until("the gateway sends READY=1", is_notified);
+}

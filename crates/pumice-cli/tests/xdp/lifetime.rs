@@ -103,29 +103,6 @@ fn paused_gateway_forwards_until_the_lease_ends() {
 }
 
 #[test]
-fn killed_gateway_leaves_no_program_and_a_restart_attaches_a_new_one() {
-    let Some(mut fixture) = start_fixture() else {
-        return;
-    };
-    let count_programs = |fixture: &Fixture| {
-        (fixture.gateway_namespace.run("ip link"))
-            .matches("prog/xdp")
-            .count()
-    };
-    assert_eq!(count_programs(&fixture), 2);
-    fixture.cluster.kill_gateway(0).unwrap();
-    assert_eq!(count_programs(&fixture), 0);
-    (fixture
-        .gateway_namespace
-        .call(|| fixture.cluster.restart_gateway(0)))
-    .unwrap();
-    assert_eq!(fixture.get_metric("xdp.ipv4_flows"), 0);
-    fixture.renew_lease(0);
-    fixture.send(End::Backend, 0, &fixture.flow.accept);
-    fixture.wait_for_offload();
-}
-
-#[test]
 fn drain_sets_the_flag_and_waits_for_the_programs_traffic() {
     let Some(mut fixture) = start_fixture() else {
         return;

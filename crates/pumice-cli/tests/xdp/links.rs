@@ -93,13 +93,51 @@ fn vlan_tags_stay_in_the_frame_and_tagged_frames_are_not_forwarded() {
         .wait_for_exit();
     wait_until("the gateway has turned it off again", || !is_stripping());
 
+    let header = read_mac_address(gateway).into_iter().chain([2; 6]);
+    let header = Vec::from_iter(header.chain([0x81, 0, 0, 7]));
+    assert!(is_frame_ignored(&fixture, &header));
+}
+
+/// A switch floods such frames, and a veth receives them like a promiscuous interface.
+#[test]
+fn frames_for_another_mac_address_are_not_forwarded() {
+    let Some(fixture) = Fixture::start(Options::default(), |_| {}) else {
+        return;
+    };
+    let gateway = &fixture.gateway_namespace;
+    let mut header = [read_mac_address(gateway), [2; 6]];
+    let former_header = header;
+    header[0][5] ^= 1;
+    assert!(is_frame_ignored(&fixture, header.as_flattened()));
+    assert!(is_frame_ignored(&fixture, &[0; 12]));
+
+    gateway.run("ip link set outside address 02:00:00:00:00:77");
+    wait_until("the program takes only the new address", || {
+        let old_count = fixture.get_metric("xdp.forwarded");
+        is_frame_ignored(&fixture, former_header.as_flattened())
+            && fixture.get_metric("xdp.forwarded") == old_count + 1
+    });
+}
+
+fn read_mac_address(gateway: &Namespace) -> [u8; 6] {
+    let line = gateway.run("ip -brief link show outside");
+    let mut bytes = line.split_whitespace().nth(2).unwrap().split(':');
+    std::array::from_fn(|_| u8::from_str_radix(bytes.next().unwrap(), 16).unwrap())
+}
+
+/// Sends a packet of the device with `header` before its EtherType, and then one in a proper frame.
+fn is_frame_ignored(fixture: &Fixture, header: &[u8]) -> bool {
     let bind_socket = || PacketSocket::bind("outside", "outside", Fanout::Flow).unwrap();
     let socket = fixture.endpoint_namespace.call(bind_socket);
     let source = fixture.sockets[End::Device as usize].local_addr().unwrap();
     let addresses =
         [source, fixture.cluster.gateways()[0].config.listen].map(UnderlayAddress::from);
+    let proper_header = [read_mac_address(&fixture.gateway_namespace), [2; 6]];
     fixture.renew_lease(0);
-    for (tag, payload) in [(&[0x81, 0, 0, 7][..], b"vlan 7"), (&[], b"no tag")] {
+    for (header, payload) in [
+        (header, b"others"),
+        (proper_header.as_flattened(), b"proper"),
+    ] {
         let datagram = fixture.encode(End::Device, TcpFlags::ACK, payload);
         let mut headers = [0; Headers::<true>::LENGTH];
         let (length, sum) = (datagram.len() as u16, sum_bytes(&datagram));
@@ -110,11 +148,11 @@ fn vlan_tags_stay_in_the_frame_and_tagged_frames_are_not_forwarded() {
             length,
             sum,
         );
-        let frame = [&headers[..12], tag, &headers[12..], &datagram].concat();
+        let frame = [header, &headers[12..], &datagram].concat();
         assert_eq!(socket.send([&frame[..]].into_iter()).unwrap(), 1);
     }
     let (_, packet) = fixture.receive(End::Backend, select_packet);
-    assert!(packet.ends_with(b"no tag"));
+    packet.ends_with(b"proper")
 }
 
 /// The router's entry is permanent. The kernel would otherwise collect it, and so end the program's use of it.

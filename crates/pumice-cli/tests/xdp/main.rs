@@ -2,6 +2,7 @@
 
 mod faults;
 mod fixture;
+mod hosts;
 mod lab_run;
 mod lifetime;
 mod links;

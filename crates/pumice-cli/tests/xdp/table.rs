@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pumice_io::xdp::{XdpOptions, attach_program};
+use pumice_io::xdp::{XdpOptions, load_program};
 use pumice_testbed::wait_until;
 use pumice_wire::TcpFlags;
 use pumice_xdp::{CHUNK_BYTES, ChainLink, MAX_LOAD_FACTOR};
@@ -104,7 +104,7 @@ fn removed_entry_is_in_no_slot() {
     if !pumice_testbed::check_requirements(&[]) {
         return;
     }
-    let (_program, mut maps) = attach_program(&XdpOptions {
+    let (_program, mut maps) = load_program(&XdpOptions {
         holder_capacity: 0,
         holder_seed: 0,
         interfaces: &[],

@@ -16,10 +16,16 @@ const FEATURE_STRING_SET: u32 = 4;
 const WORDS_PER_STRING: usize = 8;
 const VLAN_STRIPPING_FEATURES: [&CStr; 2] = [c"rx-vlan-hw-parse", c"rx-vlan-stag-hw-parse"];
 
-/// Makes `interface` leave VLAN tags in received frames, and returns whether it stripped them.
-///
-/// The program cannot see a stripped tag, so it would accept the frames of every VLAN.
-pub fn disable_vlan_stripping(interface: &str) -> io::Result<bool> {
+/// Whether an interface removes the VLAN tags of received frames, which hides them from the program.
+pub(super) enum VlanStripping {
+    Off,
+    TurnedOff,
+    /// Its driver cannot turn it off.
+    Fixed,
+}
+
+/// Makes `interface` leave VLAN tags in received frames, if its driver can.
+pub(super) fn disable_vlan_stripping(interface: &str) -> io::Result<VlanStripping> {
     let socket = Socket::new(Domain::UNIX, Type::DGRAM, None)?;
     let device = Device { socket, interface };
     let names = device.read_feature_names()?;
@@ -30,18 +36,16 @@ pub fn disable_vlan_stripping(interface: &str) -> io::Result<bool> {
         masks[index / 32] |= u32::from(is_stripping) << (index % 32);
     }
     if !device.has_active_feature(&masks)? {
-        return Ok(false);
+        return Ok(VlanStripping::Off);
     }
     let mut request = vec![SET_FEATURES, masks.len() as u32];
     request.extend(masks.iter().flat_map(|&mask| [mask, 0]));
     // SAFETY: the command only reads the blocks that follow its header.
     unsafe { device.run_command(&request, 0) }?;
-    match device.has_active_feature(&masks)? {
-        true => Err(io::Error::other(
-            "its driver cannot turn off `rx-vlan-offload`, which hides VLAN tags from XDP",
-        )),
-        false => Ok(true),
-    }
+    Ok(match device.has_active_feature(&masks)? {
+        true => VlanStripping::Fixed,
+        false => VlanStripping::TurnedOff,
+    })
 }
 
 struct Device<'a> {

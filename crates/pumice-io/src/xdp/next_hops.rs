@@ -12,11 +12,11 @@ use foldhash::{HashMap, HashMapExt};
 use ipnet::IpNet;
 use pumice_xdp::{IPV6_WORD_COUNT, NextHop, PackedIp};
 
+use super::interfaces::InterfaceReport;
+use super::netlink::MAX_TABLE_LENGTH;
 use super::routing_table::{Route, RoutingTable};
 use super::{Plain, convert_map};
 
-/// The most routes, and the most neighbours. A host with more forwards through its workers.
-const MAX_TABLE_LENGTH: usize = 65_536;
 /// The map allocates only the entries that it has.
 pub(super) const MAX_PREFIX_COUNT: usize = 4 * MAX_TABLE_LENGTH;
 
@@ -71,17 +71,15 @@ pub struct NextHopTable {
     /// What `map` has.
     entries: HashMap<IpNet, NextHop>,
     reader: NextHopReader,
-    interface_names: Vec<String>,
     is_ipv4: bool,
 }
 
 impl NextHopTable {
-    pub(super) fn new(map: Map, interface_names: &[String], is_ipv4: bool) -> io::Result<Self> {
+    pub(super) fn new(map: Map, is_ipv4: bool) -> io::Result<Self> {
         Ok(Self {
             map: convert_map(map)?,
             entries: HashMap::new(),
             reader: NextHopReader::default(),
-            interface_names: interface_names.to_vec(),
             is_ipv4,
         })
     }
@@ -93,8 +91,8 @@ impl NextHopTable {
 
     /// Applies the kernel's changes since the last call. If its tables cannot be read, the map
     /// is emptied, so that the program passes everything.
-    pub fn refresh(&mut self) -> io::Result<()> {
-        let table = RoutingTable::read(&self.interface_names, self.is_ipv4, MAX_TABLE_LENGTH);
+    pub fn refresh(&mut self, interfaces: &InterfaceReport) -> io::Result<()> {
+        let table = RoutingTable::read(interfaces.usable.clone(), self.is_ipv4);
         let entries = table.as_ref().map(resolve_next_hops).unwrap_or_default();
         self.reader.store(Arc::new(NextHops::new(entries.clone())));
         let create_key =

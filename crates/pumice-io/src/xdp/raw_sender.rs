@@ -1,9 +1,10 @@
 //! Sends a worker's datagrams as whole frames, past the kernel's UDP, IP and neighbour layers.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use pumice_wire::checksum::sum_bytes;
@@ -13,18 +14,61 @@ use pumice_xdp::{
 };
 
 use super::XdpOptions;
+use super::interfaces::InterfaceReport;
 use super::next_hops::{NextHopReader, NextHops};
 use super::transmit_queue::TransmitQueue;
-use crate::packet_socket::find_interface_index;
 use crate::{SendBatch, SendReport, Transmit, UdpSocket};
 
 /// One batch in this period takes the UDP socket, since the kernel verifies only the neighbours that it sends to.
 const SOCKET_PERIOD: Duration = Duration::from_millis(250);
 
+/// Workers share a queue if its interface has too few.
+type SharedQueue = Arc<Mutex<TransmitQueue>>;
+
+/// Binds the queues of all [`RawSender`]s, also for an interface that returns with a new index.
+pub struct TransmitQueues {
+    by_interface: BTreeMap<u32, Vec<SharedQueue>>,
+    update_senders: Vec<mpsc::Sender<Vec<(u32, SharedQueue)>>>,
+}
+
+impl TransmitQueues {
+    /// Gives each sender a queue on each of `interfaces`. It needs `CAP_NET_RAW`.
+    pub fn refresh(&mut self, interfaces: &InterfaceReport) -> io::Result<()> {
+        (self.by_interface).retain(|index, _| interfaces.indexes.contains(index));
+        for &interface_index in interfaces.usable.keys() {
+            if self.by_interface.contains_key(&interface_index) {
+                continue;
+            }
+            let mut queues = Vec::new();
+            for number in 0..self.update_senders.len() as u32 {
+                match TransmitQueue::bind(interface_index, number) {
+                    Ok(queue) => queues.push(Arc::new(Mutex::new(queue))),
+                    Err(error) if number > 0 && error.kind() == io::ErrorKind::InvalidInput => {
+                        break;
+                    }
+                    Err(error) => {
+                        let message = format!("cannot bind AF_XDP for `xdp.raw_send`: {error}");
+                        return Err(io::Error::new(error.kind(), message));
+                    }
+                }
+            }
+            self.by_interface.insert(interface_index, queues);
+            for (lane, sender) in self.update_senders.iter().enumerate() {
+                let queues = (self.by_interface.iter())
+                    .map(|(&index, queues)| (index, queues[lane % queues.len()].clone()));
+                // A worker that has ended stops the gateway.
+                let _ = sender.send(queues.collect());
+            }
+        }
+        Ok(())
+    }
+}
+
 /// One worker's queue on each of the program's interfaces. It uses the program's next hops.
 pub struct RawSender {
-    /// Each with its interface index. Workers share a queue if the interface has too few.
-    queues: Vec<(u32, Arc<Mutex<TransmitQueue>>)>,
+    /// Each with its interface index.
+    queues: Vec<(u32, SharedQueue)>,
+    queue_updates: mpsc::Receiver<Vec<(u32, SharedQueue)>>,
     next_hops: NextHopReader,
     source: SocketAddr,
     path_mtu: usize,
@@ -33,36 +77,30 @@ pub struct RawSender {
 }
 
 impl RawSender {
-    /// The senders of all workers, which add the frames that they send to `sent_count`. It needs `CAP_NET_RAW`.
+    /// The senders of all workers, which add the frames that they send to `sent_count`.
     pub fn create_all(
         options: &XdpOptions<'_>,
         next_hops: &NextHopReader,
         sent_count: &Arc<AtomicU64>,
-    ) -> io::Result<Vec<Self>> {
-        let create_sender = |_| Self {
+    ) -> (Vec<Self>, TransmitQueues) {
+        let create_sender = |queue_updates| Self {
             queues: Vec::new(),
+            queue_updates,
             next_hops: next_hops.clone(),
             source: options.data_address,
             path_mtu: options.path_mtu.into(),
             next_socket_time: Instant::ZERO,
             sent_count: sent_count.clone(),
         };
-        let mut senders: Vec<_> = (0..options.worker_count).map(create_sender).collect();
-        for name in options.interfaces {
-            let (interface_index, mut queues) = (find_interface_index(name)?, Vec::new());
-            for number in 0..options.worker_count {
-                match TransmitQueue::bind(interface_index, number.into()) {
-                    Err(error) if number > 0 && error.kind() == io::ErrorKind::InvalidInput => {
-                        break;
-                    }
-                    result => queues.push((interface_index, Arc::new(Mutex::new(result?)))),
-                }
-            }
-            for (sender, queue) in senders.iter_mut().zip(queues.into_iter().cycle()) {
-                sender.queues.push(queue);
-            }
-        }
-        Ok(senders)
+        let channels = (0..options.worker_count).map(|_| mpsc::channel());
+        let (senders, update_senders) = channels
+            .map(|(sender, receiver)| (create_sender(receiver), sender))
+            .unzip();
+        let queues = TransmitQueues {
+            by_interface: BTreeMap::new(),
+            update_senders,
+        };
+        (senders, queues)
     }
 
     /// Like [`SendBatch::send`] from the data address, which is `socket`'s. That takes the
@@ -74,7 +112,8 @@ impl RawSender {
         transmits: impl Iterator<Item = Transmit<'a>>,
     ) -> SendReport {
         let mut transmits = transmits.peekable();
-        let uses_socket = transmits.peek().is_some() && now >= self.next_socket_time;
+        let is_due = now >= self.next_socket_time;
+        let uses_socket = is_due && transmits.peek().is_some();
         if uses_socket {
             self.next_socket_time = now + SOCKET_PERIOD;
         }
@@ -88,6 +127,9 @@ impl RawSender {
         });
         let report = batch.send(socket, rest);
         (self.queues.iter()).for_each(|(_, queue)| queue.lock().unwrap().flush(&mut raw_report));
+        if is_due && let Some(queues) = self.queue_updates.try_iter().last() {
+            self.queues = queues;
+        }
         self.sent_count
             .fetch_add(raw_report.sent_count as u64, Relaxed);
         SendReport {

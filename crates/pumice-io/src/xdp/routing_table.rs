@@ -1,36 +1,30 @@
-//! Reads the kernel's links, neighbours and routes over netlink.
+//! Reads the kernel's neighbours and routes over netlink.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
-use netlink_packet_core::{
-    Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
-};
-use netlink_packet_route::link::{LinkAttribute, LinkMessage};
 use netlink_packet_route::neighbour::{
     NeighbourAddress, NeighbourAttribute, NeighbourFlags, NeighbourMessage, NeighbourState,
 };
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteMetric,
-    RouteMetricLock, RouteNextHopAttribute, RouteNextHopFlags, RouteType,
+    RouteMetricLock, RouteNextHopAttribute, RouteNextHopFlags, RouteType, RouteVia,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
-use netlink_sys::Socket;
 
-/// The kernel fills at most this much of a buffer with one part of a dump.
-const DUMP_BUFFER_BYTES: usize = 32 << 10;
+use super::link::MacAddress;
+use super::netlink::{dump_table, open_socket, send_request};
+
 /// The default of `gc_thresh1`, below which the kernel collects no neighbour entry.
 const MAX_SMALL_TABLE_LENGTH: usize = 128;
-
-pub(super) type MacAddress = [u8; 6];
 
 /// What decides the link-layer header of a datagram of one IP version.
 #[derive(Debug, Default)]
 pub(super) struct RoutingTable {
     /// The address and the MTU of each of the program's interfaces, by index.
-    pub interfaces: HashMap<u32, (MacAddress, u32)>,
+    pub interfaces: BTreeMap<u32, (MacAddress, u32)>,
     /// The resolved neighbours, by interface index and IP address.
     pub neighbours: HashMap<(u32, IpAddr), MacAddress>,
     /// The routes of the tables `local` and `main`, with the exceptions that ICMP has created.
@@ -52,25 +46,24 @@ pub(super) struct Route {
 }
 
 impl RoutingTable {
-    /// Fails if one table has more than `max_count` entries.
-    pub fn read(interface_names: &[String], is_ipv4: bool, max_count: usize) -> io::Result<Self> {
-        let (mut neighbour, mut route) = (NeighbourMessage::default(), RouteMessage::default());
-        neighbour.header.family = match is_ipv4 {
+    /// Reads the routes of one IP version through `interfaces`.
+    pub fn read(interfaces: BTreeMap<u32, (MacAddress, u32)>, is_ipv4: bool) -> io::Result<Self> {
+        let mut route = RouteMessage::default();
+        route.header.address_family = match is_ipv4 {
             true => AddressFamily::Inet,
             false => AddressFamily::Inet6,
         };
-        route.header.address_family = neighbour.header.family;
         let requests = [
-            RouteNetlinkMessage::GetLink(LinkMessage::default()),
-            RouteNetlinkMessage::GetNeighbour(neighbour),
+            // An IPv4 route may have an IPv6 router (RFC 8950), so this names no version.
+            RouteNetlinkMessage::GetNeighbour(NeighbourMessage::default()),
             RouteNetlinkMessage::GetRoute(route),
         ];
-        let (socket, mut table) = (Socket::new(libc::NETLINK_ROUTE)?, Self::default());
+        let mut table = Self {
+            interfaces,
+            ..Self::default()
+        };
         for request in requests {
-            dump_table(&socket, request, max_count, |message| match message {
-                RouteNetlinkMessage::NewLink(link) => {
-                    table.interfaces.extend(parse_link(&link, interface_names));
-                }
+            dump_table(request, |message| match message {
                 RouteNetlinkMessage::NewNeighbour(neighbour) => {
                     let entry = parse_neighbour(&neighbour);
                     // Another flag marks an entry that a daemon maintains, and a request would clear it.
@@ -84,26 +77,29 @@ impl RoutingTable {
                 _ => {}
             })?;
         }
-        if table.neighbours.len() > MAX_SMALL_TABLE_LENGTH {
-            table.remove_stale_hosts();
-        }
+        table.remove_unused_hosts(is_ipv4);
         Ok(table)
     }
 
-    /// Leaves the stale neighbours that are not routers to the kernel, which verifies those in use and
-    /// collects the others. It cannot collect one that [`Self::verify_stale_neighbours`] keeps fresh.
-    fn remove_stale_hosts(&mut self) {
+    /// Among the neighbours that are not routers, removes those of the other IP version. From a large table
+    /// it also removes the stale ones, since the kernel cannot collect an entry that
+    /// [`Self::verify_stale_neighbours`] keeps fresh.
+    fn remove_unused_hosts(&mut self, is_ipv4: bool) {
         let paths = self.routes.iter().flat_map(|route| &route.paths);
         let routers: HashSet<_> = (paths.filter_map(|&(index, ip)| Some((index, ip?)))).collect();
-        for key in (self.stale_neighbours).extract_if(.., |key| !routers.contains(key)) {
-            self.neighbours.remove(&key);
+        (self.neighbours).retain(|key, _| key.1.is_ipv4() == is_ipv4 || routers.contains(key));
+        if self.neighbours.len() > MAX_SMALL_TABLE_LENGTH {
+            for key in (self.stale_neighbours.iter()).filter(|key| !routers.contains(key)) {
+                self.neighbours.remove(key);
+            }
         }
+        (self.stale_neighbours).retain(|key| self.neighbours.contains_key(key));
     }
 
     /// Makes the kernel verify the stale neighbours on the program's interfaces. It does not see the
     /// frames that are sent to them.
     pub fn verify_stale_neighbours(&self) -> io::Result<()> {
-        let socket = Socket::new(libc::NETLINK_ROUTE)?;
+        let socket = open_socket()?;
         for &(interface_index, ip) in &self.stale_neighbours {
             if !self.interfaces.contains_key(&interface_index) {
                 continue;
@@ -123,53 +119,6 @@ impl RoutingTable {
         }
         Ok(())
     }
-}
-
-fn send_request(socket: &Socket, request: RouteNetlinkMessage, flags: u16) -> io::Result<()> {
-    let mut header = NetlinkHeader::default();
-    header.flags = NLM_F_REQUEST | flags;
-    let mut buffer = Vec::new();
-    (NetlinkMessage::new(header, request.into()).emit(&mut buffer)).map_err(io::Error::other)?;
-    socket.send(&buffer, 0).map(drop)
-}
-
-fn dump_table(
-    socket: &Socket,
-    request: RouteNetlinkMessage,
-    max_count: usize,
-    mut handle_message: impl FnMut(RouteNetlinkMessage),
-) -> io::Result<()> {
-    send_request(socket, request, NLM_F_DUMP)?;
-    let (mut buffer, mut unread) = (vec![0; DUMP_BUFFER_BYTES], 0..0);
-    for _ in 0..=max_count {
-        if unread.is_empty() {
-            unread = 0..socket.recv(&mut buffer, 0)?.min(buffer.len());
-        }
-        let message = NetlinkMessage::deserialize(&buffer[unread.clone()]);
-        let (header, payload) = message.map_err(io::Error::other)?.into_parts();
-        unread.start += (header.length as usize).next_multiple_of(4);
-        match payload {
-            NetlinkPayload::InnerMessage(message) => handle_message(message),
-            NetlinkPayload::Error(error) => return Err(error.to_io()),
-            NetlinkPayload::Done(_) => return Ok(()),
-            _ => {}
-        }
-    }
-    let message = format!("more than {max_count} links, neighbours or routes");
-    Err(io::Error::other(message))
-}
-
-fn parse_link(link: &LinkMessage, interface_names: &[String]) -> Option<(u32, (MacAddress, u32))> {
-    let (mut is_listed, mut mac, mut mtu) = (false, None, None);
-    for attribute in &link.attributes {
-        match attribute {
-            LinkAttribute::IfName(name) => is_listed = interface_names.contains(name),
-            LinkAttribute::Mtu(value) => mtu = Some(*value),
-            LinkAttribute::Address(bytes) => mac = bytes.as_slice().try_into().ok(),
-            _ => {}
-        }
-    }
-    is_listed.then_some((link.header.index, (mac?, mtu?)))
 }
 
 /// The kernel reports a link-layer address only while it would use it.
@@ -221,6 +170,7 @@ fn parse_route(route: &RouteMessage) -> Option<Route> {
             RouteAttribute::Oif(index) => interface_index = Some(*index),
             RouteAttribute::Gateway(address) => router = convert_address(address),
             RouteAttribute::Priority(value) => priority = *value,
+            RouteAttribute::Via(RouteVia::Inet6(ip)) => router = Some((*ip).into()),
             RouteAttribute::Via(_) | RouteAttribute::Encap(_) => is_plain = false,
             RouteAttribute::MultiPath(hops) => {
                 let unusable = RouteNextHopFlags::Dead | RouteNextHopFlags::LinkDown;
@@ -228,6 +178,9 @@ fn parse_route(route: &RouteMessage) -> Option<Route> {
                 paths.extend(live_hops.filter_map(|hop| match &hop.attributes[..] {
                     [RouteNextHopAttribute::Gateway(address)] => {
                         Some((hop.interface_index, Some(convert_address(address)?)))
+                    }
+                    [RouteNextHopAttribute::Via(RouteVia::Inet6(ip))] => {
+                        Some((hop.interface_index, Some((*ip).into())))
                     }
                     _ => None,
                 }));

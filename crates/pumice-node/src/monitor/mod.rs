@@ -7,6 +7,7 @@ mod status;
 mod storm;
 mod summary;
 mod upgrade_check;
+mod xdp_check;
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use self::memory::ShrinkDetector;
 use self::storm::StormDetector;
 use self::summary::Reporter;
 use self::upgrade_check::UpgradeCheck;
+use self::xdp_check::XdpCheck;
 use crate::reports::{Problem, ProblemKind};
 use crate::runtime::{Node, RequestError};
 
@@ -37,6 +39,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut reporter = Reporter::default();
     let mut diagnosis = Diagnosis::default();
+    let mut xdp_check = XdpCheck::default();
     let mut storm = StormDetector::default();
     let mut cache_size = ShrinkDetector::default();
     let mut upgrade_check = UpgradeCheck::default();
@@ -54,6 +57,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
         let mut summary = summary::build_summary(node, &previous, &status).await?;
         summary.problems.extend(diagnosis.find_problems(&status));
         summary.problems.extend(apply_start_refusal(node).await?);
+        (summary.problems).extend(xdp_check.find_problem(node, &status).await?);
         if let Some(failure) = node.find_host_failure() {
             let info = (node.control.call(|control| control.controller.get_info())).await?;
             (summary.problems).push(Problem::new(

@@ -64,6 +64,8 @@ pub enum ProblemKind {
     SlowBackend,
     /// A backend offers a service that the configuration lacks.
     UnknownService,
+    /// A gateway has `xdp.interfaces`, but its workers do the forwarding.
+    XdpUnused,
     /// A kind that only a later version knows.
     #[serde(other)]
     Other,

@@ -1,5 +1,6 @@
 //! The sockets and threads of a running gateway.
 
+mod cleanup;
 mod control_loop;
 mod event_log;
 mod event_loop;
@@ -23,6 +24,7 @@ use pumice_io::{SocketOptions, UdpSocket, WorkerSockets, bind_socket_group, read
 use pumice_wire::Instant;
 use tokio::sync::watch;
 
+pub use cleanup::clean_up_host;
 pub(crate) use control_loop::ControlLoop;
 pub(crate) use event_loop::{EventLoop, ExitSender, LoopHandle, LoopProgress, RequestError};
 pub(crate) use plain_device::list_plain_prefixes;
@@ -45,6 +47,8 @@ const MIN_ADVISED_QUEUE_BYTES: u32 = 8 << 20;
 /// The XDP program's counters and gauges, each a family, a label and a value.
 #[derive(Default)]
 pub(crate) struct XdpSamples {
+    /// Why the program cannot forward on some interface.
+    pub(crate) failure: Option<String>,
     pub(crate) forwarded_count: u64,
     pub(crate) counters: Vec<(&'static str, &'static str, u64)>,
     pub(crate) gauges: Vec<(&'static str, &'static str, u64)>,

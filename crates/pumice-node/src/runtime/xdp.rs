@@ -1,6 +1,7 @@
 //! Connects the controller and the workers to the XDP program's maps.
 
 mod flow_store;
+mod link_loop;
 mod miss_queue;
 mod recoveries;
 mod slot_window;
@@ -10,19 +11,20 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use pumice_gateway::{ClusterKeys, Controller, HolderCache, Worker};
-pub(super) use pumice_io::xdp::RawSender;
 use pumice_io::xdp::{
-    EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, PlainPrefixTable, SealingKeyTable,
-    XdpOptions, XdpProgram, attach_program, disable_vlan_stripping,
+    EndpointTable, FlowTableRoot, NextHopReader, PlainPrefixTable, SealingKeyTable, XdpOptions,
+    XdpProgram, load_program,
 };
-use pumice_io::{Waker, read_clock, wait_readable};
+pub(super) use pumice_io::xdp::{RawSender, detach_programs};
+use pumice_io::{Waker, wait_readable};
 use pumice_wire::{DatagramFlags, Instant};
 use pumice_xdp::{EndpointEntry, EndpointKeys, Outcome, PackedIp};
+use tokio::sync::watch;
 
 use self::flow_store::{FlowStore, LaneFinReports};
+use self::link_loop::LinkLoop;
 pub(super) use self::miss_queue::ReceiveRing;
 pub(super) use self::recoveries::ProgramRecoveries;
 use super::event_loop::{EventLoop, LoopHandle};
@@ -34,11 +36,6 @@ use crate::config::NodeConfig;
 const SLOTS_PER_ENDPOINT: u32 = 4;
 /// For the rings of one class together: 500,000 short requests. Further misses go to the workers' own queues.
 const MAX_MISS_QUEUE_BYTES: usize = 128 << 20;
-/// The bounds of the time between two readings of the kernel's routes and neighbours.
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// Within those bounds, the readings take this fraction of a core.
-const REFRESH_TIME_DIVISOR: u32 = 200;
 
 /// The attached program, which the control thread owns.
 pub(crate) struct XdpPath {
@@ -59,7 +56,8 @@ pub(crate) struct XdpPath {
     rings: std::vec::IntoIter<[ReceiveRing; 3]>,
     recoveries: std::vec::IntoIter<ProgramRecoveries>,
     raw_sent_count: Arc<AtomicU64>,
-    _next_hop_thread: LoopHandle<NextHopLoop>,
+    failure: watch::Receiver<Option<String>>,
+    _link_thread: LoopHandle<LinkLoop>,
     _chunk_thread: LoopHandle<ChunkLoop>,
 }
 
@@ -96,22 +94,21 @@ impl XdpPath {
                 .map_or(0, |_| config.cache.capacity as u32),
             holder_seed: rand::random(),
         };
-        let (program, maps) = attach_program(&options).map_err(NodeError::Xdp)?;
+        let (program, maps) = load_program(&options).map_err(NodeError::Xdp)?;
         // The loader has parsed the kernel's type information, which takes 9 MB.
         pumice_io::release_free_memory();
-        tracing::info!(interfaces = ?options.interfaces, "XDP program attached");
         let (next_hops, raw_sent_count) =
             (maps.next_hops.get_reader(), Arc::<AtomicU64>::default());
-        let raw_senders = match config.xdp.raw_send {
-            true => RawSender::create_all(&options, &next_hops, &raw_sent_count)
-                .map_err(NodeError::Xdp)?,
-            false => Vec::new(),
+        let (raw_senders, queues) = (config.xdp.raw_send)
+            .then(|| RawSender::create_all(&options, &next_hops, &raw_sent_count))
+            .unzip();
+        let mut link_loop = LinkLoop {
+            interfaces: maps.interfaces,
+            next_hops: maps.next_hops,
+            queues,
+            failure: watch::Sender::default(),
         };
-        let next_hop_loop = NextHopLoop {
-            table: maps.next_hops,
-            interfaces: config.xdp.interfaces.clone(),
-            has_failed: false,
-        };
+        link_loop.attach_program().map_err(NodeError::Xdp)?;
         let (is_underlay_ipv4, reports) = (data_address.is_ipv4(), Arc::new(maps.fin_reports));
         let holders = HolderCache::from_slots(Arc::new(maps.holders), options.holder_seed);
         controller.set_holder_cache(holders.clone());
@@ -149,11 +146,12 @@ impl XdpPath {
             is_underlay_ipv4,
             flags: None,
             next_hops,
-            raw_senders,
+            raw_senders: raw_senders.unwrap_or_default(),
             rings: Vec::from_iter(rings).into_iter(),
             recoveries: recoveries.into_iter(),
             raw_sent_count,
-            _next_hop_thread: LoopHandle::spawn("next-hops".into(), next_hop_loop, exit_sender)?,
+            failure: link_loop.failure.subscribe(),
+            _link_thread: LoopHandle::spawn("next-hops".into(), link_loop, exit_sender)?,
             _chunk_thread: LoopHandle::spawn("flow-chunks".into(), chunk_loop, exit_sender)?,
         })
     }
@@ -222,6 +220,7 @@ impl XdpPath {
             ("bytes", fixed_bytes),
         ];
         XdpSamples {
+            failure: self.failure.borrow().clone(),
             forwarded_count: read_counter(Outcome::Forwarded),
             counters: (Outcome::ALL.map(|(outcome, label)| ("xdp", label, read_counter(outcome))))
                 .into_iter()
@@ -257,34 +256,5 @@ impl EventLoop for ChunkLoop {
         wait_readable([waker.as_fd(), ipv4, wide], None)?;
         waker.reset();
         (self.0.iter()).try_for_each(|root| root.chunks.publish_updates())
-    }
-}
-
-/// A thread of its own, since a large routing table would delay heartbeats.
-struct NextHopLoop {
-    table: NextHopTable,
-    interfaces: Vec<String>,
-    has_failed: bool,
-}
-
-impl EventLoop for NextHopLoop {
-    fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
-        let start = read_clock();
-        for interface in &self.interfaces {
-            // It succeeded at the start, so it fails only for an interface that is gone.
-            if disable_vlan_stripping(interface).unwrap_or(false) {
-                tracing::warn!(interface, "turned `rx-vlan-offload` off again for XDP");
-            }
-        }
-        let result = self.table.refresh();
-        if let (Err(error), false) = (&result, self.has_failed) {
-            tracing::warn!(%error, "cannot copy the routes to the XDP program; workers forward instead");
-        }
-        self.has_failed = result.is_err();
-        let interval = ((read_clock() - start) * REFRESH_TIME_DIVISOR)
-            .clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL);
-        wait_readable([waker.as_fd()], Some(interval))?;
-        waker.reset();
-        Ok(())
     }
 }

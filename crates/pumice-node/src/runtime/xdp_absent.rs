@@ -12,6 +12,10 @@ use super::{ExitSender, RawPaths, XdpSamples};
 use crate::NodeError;
 use crate::config::NodeConfig;
 
+pub(super) fn detach_programs() -> io::Result<()> {
+    Ok(())
+}
+
 /// It has no value: [`NodeConfig::validate`] refuses `xdp.interfaces` in this build.
 pub(crate) enum XdpPath {}
 

@@ -88,6 +88,13 @@ impl Device {
 
     /// Deletes the device, which is called `name`, and the routes and rules that no other gateway uses.
     pub fn delete_transit_device(mut self, name: &str) -> io::Result<()> {
+        if self.link.header.link_layer_type != LinkLayerType::None
+            || !(self.link.attributes).contains(&LinkAttribute::Mtu(u16::MAX.into()))
+        {
+            return Err(io::Error::other(format!("`{name}` is no gateway's device")));
+        } else if self.has_carrier() {
+            return Err(io::Error::other(format!("a running gateway uses `{name}`")));
+        }
         self.delete_other_routes(&[])?;
         self.delete_input_rules(name, RuleAction::Goto)?;
         if filter_routes(&mut self.netlink, is_transit_route)?.is_empty() {
