@@ -28,8 +28,8 @@ After a restart beyond the limit, the bytes that follow the saved ones wait for 
 **What remains.** The agent changes no setting that the administrator has chosen, none in another network namespace, and none under a read-only `/proc/sys`. There, a socket whose agent is down from its write until Linux's limit loses its data.
 No process of Pumice runs in that time, the kernel has the only copy, and the device drops its retransmissions, so a later agent sees the same whatever the bytes were.
 A socket's own `TCP_USER_TIMEOUT` would override the limit, but setting it for another program needs `CAP_BPF` or `CAP_SYS_PTRACE`, which the agent does not have.
-Behind the NAT the same holds if the agent is down from before the 13th second until after the last retransmission, at 51 s, of an outage that outlasts the limit. [One retransmission suffices](one-retransmission-loses-a-closed-sockets-data.md).
-`known_issue_closed_socket_keeps_its_data_while_no_agent_runs` shows it with a limit that the administrator has set.
+Behind the NAT the same holds if the agent is down from before the 13th second until after the last retransmission, at 51 s, of an outage that outlasts the limit. One retransmission [does not suffice](../tun-socket-evidence.md).
+`peer_is_reset_if_linux_ends_a_closed_socket_while_no_agent_runs` shows it with a limit that the administrator has set.
 
 **Tests.** `agents_raise_the_default_limits_of_closed_sockets_until_the_last_has_stopped`, `closed_socket_behind_the_hosts_nat_keeps_its_data_through_a_late_restart` and `closed_socket_keeps_its_data_through_restarts_in_an_outage`.
 

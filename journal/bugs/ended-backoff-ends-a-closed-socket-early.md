@@ -1,4 +1,4 @@
-# A closed socket whose backoff was ended near its limit lost its data earlier (partly open)
+# A closed socket whose backoff was ended near its limit lost its data earlier
 
 **Found by** the author of [the fix that caused it](one-retransmission-loses-a-closed-sockets-data.md), and reproduced by an independent model tester.
 
@@ -19,9 +19,6 @@ It saves the segment's first bytes at once. The first early ACK waits for a quar
 **Cost.** The inference is wrong if RACK's reordering window exceeds 1 s, and the peer then stays silent for 25 s. The early ACK would discard bytes that the peer lacks, and the flow would time out.
 That window is normally a quarter of the minimum RTT. The bound was 2 s at first, which left out the tester's case, a restart 1.7 s before the retransmission. Either value is a judgment, not a measurement.
 
-**Tests.** `closed_socket_keeps_its_data_if_a_new_agent_sees_a_retransmission_near_the_limit` and `known_issue_closed_socket_with_one_segment_in_flight_keeps_its_data_near_the_limit`.
+**Tests.** `closed_socket_keeps_its_data_if_a_new_agent_sees_a_retransmission_near_the_limit` and `closed_socket_with_one_segment_in_flight_keeps_its_data_near_the_limit`.
 
-## Status
-
-Fixed for a socket with several segments in flight whose retransmission comes at least 1 s after the restart. In the other cases the agent sees the same packet from a timeout at `SND.UNA` as from a loss probe or RACK above it, and an early ACK would discard a live socket's data.
-Only another timeout separates them, and the agent cannot tell whether that would be past the limit. Causing it loses the data if the retransmission was within one base timeout of the limit; not causing it loses the data whenever the retransmission was the last and the outage goes on, so the errors stay.
+Both the errors and the inference [are gone](../tun-socket-evidence.md).

@@ -1,4 +1,4 @@
-# A restart reset an idle flow that had lost its tracking entry (partly open)
+# A restart reset an idle flow that had lost its tracking entry
 
 **Found by** an independent model tester, as the rest of [an earlier fix](lost-tracking-entry-resets-a-flow.md). The running agent kept a container's idle flow without its entry, and its successor reset it, however much later it started.
 
@@ -12,9 +12,6 @@ Recreating the entry from a saved tuple would undo an administrator's flush, and
 
 **Cost.** One trailing byte in the slot, and one write when an entry goes or returns. A restart no longer resets the peer of a marked flow whose socket is gone.
 
-**Tests.** `idle_flow_without_its_nat_entry_outlives_a_restart` and `known_issue_idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs`.
+**Tests.** `idle_flow_without_its_nat_entry_outlives_a_restart` and `idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs`.
 
-## Status
-
-Fixed once a running agent has seen the loss. Before that, a container's live socket without its entry and one that has timed out leave the same slot and the same empty tables, and only one of them must have its peer reset.
-The two designs that would separate or spare them were rejected on the grounds above, without code. A segment from the peer, also the answer to a probe, still draws the host's RST, as it does for plain TCP.
+The slot now [records every translated socket](../tun-socket-evidence.md), which also covers a loss while no agent runs.

@@ -8,7 +8,7 @@
 
 **What remains.** A flow still stalls if its peer has received more, is an agent of 0.3.0, or was itself restored behind its host's NAT. The built-in TCP accepts such data for the first 2.5 GiB.
 Accepting more would reopen the delivery of stale bytes: a segment without timestamps and its copy that arrives 4 GiB later are the same bytes at the same place in the window.
-A peer of 0.3.0 cannot be changed. `known_issue_flow_of_over_2_gibibytes_outlives_a_rollback_that_ends_its_timestamps` shows the drop.
+A peer of 0.3.0 cannot be changed. `data_without_timestamps_is_dropped_after_2_gibibytes_with_them` shows the drop.
 
 **Test.** `peer_may_stop_sending_timestamps_before_a_wrap`.
 

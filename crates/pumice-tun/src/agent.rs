@@ -297,12 +297,12 @@ impl TunAgent {
         let mut bridge = self.path.bridge.lock();
         match result {
             Ok(repair) => {
-                self.diagnostics.device_index = repair.device_index;
+                self.diagnostics.finder.device_index = repair.device_index;
+                if let Some(finder) = &mut bridge.socket_finder {
+                    finder.device_index = repair.device_index;
+                }
                 (bridge.host_addresses, bridge.host_error) = (repair.host_addresses, None);
                 bridge.counters.host_repairs += u64::from(repair.change_count > 0);
-                if repair.change_count > 0 {
-                    bridge.check_tracking_entries(read_clock());
-                }
                 drop(bridge);
                 if repair.change_count > 0 {
                     tracing::warn!(

@@ -1,4 +1,5 @@
-//! Joins the kernel's TCP to the [`Agent`]. After the start, its only I/O is the state file.
+//! Joins the kernel's TCP to the [`Agent`]. After the start, its only I/O is the state file, and
+//! one lookup of each new flow's socket.
 
 mod aborts;
 mod accept;
@@ -14,11 +15,12 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::net::IpAddr;
 
 use pumice_agent::{Agent, FlowId};
+use pumice_io::tun::SocketFinder;
 use pumice_memory::prefetch::prefetch_value;
 use pumice_wire::{Backup, Instant, Origin, Tuple, get_max_segment_size};
 use serde::{Deserialize, Serialize};
 
-use super::connection::{Connection, Stage};
+use super::connection::{Connection, SocketLocation, Stage};
 use super::moderation::Moderator;
 use super::orphan_limit::OrphanLimit;
 use super::records::{FlowRecord, FlowTrailer};
@@ -128,8 +130,8 @@ pub(super) struct Bridge {
     pub conflicting_slots: Vec<SavedSlot>,
     /// Each connection's `check_time`, if it has one.
     checks: BTreeSet<(Instant, FlowId)>,
-    /// When the flows were restored. No earlier process has given the kernel an ACK since.
-    restore_time: Instant,
+    /// Absent until the device is open.
+    pub socket_finder: Option<SocketFinder>,
     inherited_timeouts: inherited_timeouts::InheritedTimeouts,
     ack_timers: ack_prompts::AckTimers,
     /// When to see whether the kernel has answered each SYN, in order.
@@ -158,7 +160,7 @@ impl Bridge {
             connections: Connections::default(),
             conflicting_slots: Vec::new(),
             checks: BTreeSet::new(),
-            restore_time: Instant::ZERO,
+            socket_finder: None,
             inherited_timeouts: Default::default(),
             ack_timers: ack_prompts::AckTimers::default(),
             syn_timers: VecDeque::new(),
@@ -170,6 +172,19 @@ impl Bridge {
     pub fn find_origin(&mut self, tuple: &Tuple) -> Option<Origin> {
         let id = self.agent.find_flow_by_tuple(tuple)?;
         self.connections.get_mut(id)?.origin.as_deref().copied()
+    }
+
+    /// Sets the location of the new socket of `id`. It precedes the write of the slot, so that a successor
+    /// knows whether the lack of a socket on the tuple is evidence.
+    fn locate_socket(&mut self, id: FlowId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            let finder = self.socket_finder.as_mut();
+            connection.location = match finder.map(|finder| finder.has_socket(&connection.tuple)) {
+                Some(Ok(true)) => SocketLocation::Direct,
+                // The first check corrects this after a failed lookup.
+                _ => SocketLocation::Translated,
+            };
+        }
     }
 
     /// Marks the handshake as complete, and saves that. Returns `false` if the flow has failed.
@@ -214,7 +229,7 @@ impl Bridge {
             syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
             has_delivered_data: connection.has_delivered_data,
             is_window_closed: connection.is_window_closed,
-            is_untracked: connection.is_untracked,
+            is_translated: connection.location == SocketLocation::Translated,
             may_have_deferral_ack: connection.may_have_deferral_ack,
             replayed_window_scale: connection.replayed_window_scale,
             added_timestamps: (connection.added_timestamps)

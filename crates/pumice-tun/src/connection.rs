@@ -57,6 +57,27 @@ impl Stage {
     }
 }
 
+/// Where the socket of a flow is. It is looked up in the handshake, and saved in the flow's slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SocketLocation {
+    /// On the flow's tuple, so it is gone if `sock_diag` does not list it.
+    Direct,
+    /// Behind the host's NAT, and possibly in another network namespace. It can outlive its tracking
+    /// entry, which its next segment recreates, so a missing entry is no evidence.
+    Translated,
+}
+
+/// What this process knows of the past of a socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SocketHistory {
+    /// This process has seen the handshake, or has found the socket in the dump at its start.
+    Known,
+    /// The flow was restored without a socket on its tuple. The socket's timer may have backed off.
+    MayHaveBackoff,
+    /// Such a socket has since sent content, or its backoff has been ended.
+    Resumed,
+}
+
 /// The progress of one direction's close.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Fin {
@@ -181,14 +202,8 @@ pub(super) struct Connection {
     /// The sequence number of a reset that the kernel sent without a socket, until the next check, or of
     /// the one that waits in [`Stage::Aborting`].
     pub pending_reset: Option<SequenceNumber>,
-    /// Whether the flow was restored without a socket on its tuple, as behind the host's NAT.
-    pub is_socket_unlisted: bool,
-    /// Whether such a socket has sent no content since, so that its timer may have backed off.
-    pub may_have_backoff: bool,
-    /// Whether a check has found a socket on its tuple, so that the host's NAT does not translate it.
-    pub has_listed_socket: bool,
-    /// Whether the last check, of this process or an earlier one, relied on [`Self::may_have_untracked_socket`].
-    pub is_untracked: bool,
+    pub location: SocketLocation,
+    pub history: SocketHistory,
     /// Whether the flow was restored, and its socket's last timeout may be close.
     pub needs_early_check: bool,
     /// Present if the peer uses timestamps and the kernel does not.
@@ -210,6 +225,8 @@ pub(super) struct Connection {
     peer_position: Option<Position>,
     /// Whether the kernel has sent no segment since it was given the one of `peer_position`.
     is_kernel_silent: bool,
+    /// Whether that segment told the socket nothing, like the answer to a probe of the agent's.
+    is_peer_segment_redundant: bool,
     /// The byte that was last repeated to prompt an ACK.
     repeated_byte: Option<SequenceNumber>,
     pub has_ack_timer: bool,
@@ -251,10 +268,8 @@ impl Connection {
             may_have_deferral_ack: false,
             has_delivered_data: false,
             pending_reset: None,
-            is_socket_unlisted: false,
-            may_have_backoff: false,
-            has_listed_socket: false,
-            is_untracked: false,
+            location: SocketLocation::Direct,
+            history: SocketHistory::Known,
             needs_early_check: false,
             added_timestamps: None,
             replayed_window_scale: None,
@@ -267,6 +282,7 @@ impl Connection {
             position: None,
             peer_position: None,
             is_kernel_silent: false,
+            is_peer_segment_redundant: false,
             repeated_byte: None,
             has_ack_timer: false,
             is_time_wait_reset: false,
@@ -317,19 +333,25 @@ impl Connection {
             && self.peer_position.is_none_or(|peer| peer.window > 0)
     }
 
-    /// Whether the socket may exist although no check finds it. The host's NAT can lose the entry of an idle
-    /// connection, which the socket's next segment recreates. If it is gone, the peer's next segment draws an RST.
+    /// Whether the socket may exist although a check finds neither it nor a tracking entry. Without an entry,
+    /// the host resets any segment. That ends the flow, as it would without agents, unless the agent may
+    /// have prompted the segment and the socket can still send.
     pub fn may_have_untracked_socket(&self) -> bool {
-        !self.has_listed_socket
+        self.location == SocketLocation::Translated
             && matches!(self.stage, Stage::Unconfirmed | Stage::Established)
-            && (self.position.is_some() || self.is_untracked)
-            && self.pending_reset.is_none()
-            && self.unacknowledged_segment.is_none()
+            && (self.pending_reset.is_none()
+                || self.is_peer_segment_redundant && self.is_stream_incomplete())
+    }
+
+    /// Makes the next check end the flow, unless it finds the socket or its tracking entry.
+    pub fn record_unverified_reset(&mut self) {
+        self.pending_reset = Some(self.get_sequences().0);
+        self.is_peer_segment_redundant = false;
     }
 
     /// Takes the state of a restored connection from its socket, and returns `SND.UNA` if that shows it.
     pub fn restore_from_socket(&mut self, socket: &SocketInfo) -> Option<SequenceNumber> {
-        (self.is_socket_unlisted, self.may_have_backoff) = (false, false);
+        self.history = SocketHistory::Known;
         if socket.is_half_open {
             self.has_delivered_data = false;
         }
@@ -410,7 +432,10 @@ impl Connection {
         if end == header.sequence {
             return;
         }
-        (self.may_have_backoff, self.filled_gap) = (false, None);
+        if self.history == SocketHistory::MayHaveBackoff {
+            self.history = SocketHistory::Resumed;
+        }
+        self.filled_gap = None;
         match &mut self.unacknowledged_segment {
             Some(segment) if segment.is_pinned => {
                 // Restored bytes alone would draw no ACK that restarts the kernel.
@@ -536,14 +561,12 @@ impl Connection {
         match self.peer_position {
             _ if segment.discarded_length > 0 => Some(segment.sequence),
             Some(peer) => (peer.window > 0).then_some(peer.receive_next),
-            // Without an ACK, only a timeout repeats a retransmission, and it does so from `SND.UNA`.
-            None if segment.is_pinned
-                || self.is_socket_unlisted && segment.repetition_count > 1
-                || (self.blind_ack_timer).is_some_and(|timer| timer.0 == segment.sequence) =>
-            {
-                Some(segment.sequence)
+            None if segment.is_pinned => Some(segment.sequence),
+            None if self.history == SocketHistory::Known => {
+                Some(self.handshake.get_own_syn().get_end())
             }
-            None => (!self.is_socket_unlisted).then(|| self.handshake.get_own_syn().get_end()),
+            // Without an ACK, only a timeout repeats a retransmission, and it does so from `SND.UNA`.
+            None => (segment.repetition_count > 1).then_some(segment.sequence),
         }
     }
 
@@ -618,6 +641,12 @@ impl Connection {
         self.remote_fin.record_segment(header, payload.len());
         self.local_fin.record_acknowledgment(header);
         let peer = Position::from_segment(header, payload.len());
+        self.is_peer_segment_redundant = peer.send_next == header.sequence
+            && self.unacknowledged_segment.is_none()
+            && self.position.is_none_or(|own| {
+                (own.receive_next, own.send_next) == (header.sequence, header.acknowledgment)
+            })
+            && self.peer_position.is_none_or(|old| old.window > 0);
         self.is_gap_reported = (header.sack_blocks.iter())
             .any(|block| block.start.is_after(header.acknowledgment))
             || self.is_gap_reported
@@ -761,7 +790,7 @@ impl Connection {
         if self.position.is_some() {
             return false;
         }
-        if self.is_socket_unlisted && state == SocketState::Open {
+        if self.history != SocketHistory::Known && state == SocketState::Open {
             self.write_to_kernel(&self.handshake.build_challenge_request(), &[], output);
         } else {
             let headers = self.handshake.build_old_acks();
@@ -892,7 +921,7 @@ impl Connection {
     /// drops either if it acknowledges unsent data.
     pub fn reset_kernel(&self, output: &mut Coalescer) {
         // After a SYN, connection tracking takes an inexact reset too. The socket would survive its entry.
-        if self.is_socket_unlisted && self.position.is_none() {
+        if self.history != SocketHistory::Known && self.position.is_none() {
             return;
         }
         let (send_next, receive_next) = self.get_sequences();
@@ -1032,9 +1061,9 @@ mod tests {
         );
     }
 
+    /// It looks like a stale segment from before a wrap of the sequence numbers.
     #[test]
-    #[should_panic(expected = "the data after the rollback is dropped")]
-    fn known_issue_flow_of_over_2_gibibytes_outlives_a_rollback_that_ends_its_timestamps() {
+    fn data_without_timestamps_is_dropped_after_2_gibibytes_with_them() {
         let mut connection = create_connection();
         connection.handshake.syn_ack.timestamp = Some(1);
         let position = SequenceNumber(3 << 30);
@@ -1045,10 +1074,57 @@ mod tests {
             &build_header(SequenceNumber(1), position, TcpFlags::ACK),
             &[],
         );
-        let (mut output, mut packet_count) = (Coalescer::default(), 0);
-        header.timestamps = None;
-        connection.deliver_segment(&header, b"data", &mut output);
-        output.flush(|_, _| packet_count += 1);
-        assert_eq!(packet_count, 1, "the data after the rollback is dropped");
+        let packet_counts = [None, header.timestamps].map(|timestamps| {
+            let (mut output, mut packet_count) = (Coalescer::default(), 0);
+            header.timestamps = timestamps;
+            connection.deliver_segment(&header, b"data", &mut output);
+            output.flush(|_, _| packet_count += 1);
+            packet_count
+        });
+        assert_eq!(packet_counts, [0, 1]);
+    }
+
+    #[test]
+    fn hosts_reset_ends_a_translated_flow_unless_it_answers_a_redundant_ack() {
+        // The numbers, the payload and the previous window of the peer's segment.
+        let segments = [
+            (1, 100, "", 1),
+            (0, 100, "", 1),
+            (1, 99, "", 1),
+            (1, 100, "data", 1),
+            (1, 100, "", 0),
+        ];
+        let results = segments.map(|(sequence, acknowledgment, payload, window)| {
+            let (mut connection, output) = (create_connection(), &mut Coalescer::default());
+            connection.location = SocketLocation::Translated;
+            let previous = SegmentHeader {
+                window,
+                ..create_header(1, 100)
+            };
+            connection.deliver_segment(&previous, &[], output);
+            connection.record_sent(&create_header(100, 1), &[]);
+            connection.deliver_segment(
+                &create_header(sequence, acknowledgment),
+                payload.as_bytes(),
+                output,
+            );
+            assert!(connection.may_have_untracked_socket());
+            connection.pending_reset = Some(SequenceNumber(100));
+            connection.may_have_untracked_socket()
+        });
+        assert_eq!(results, [true, false, false, false, false]);
+    }
+
+    /// A loss probe or RACK can send the same segment from above `SND.UNA`.
+    #[test]
+    fn one_retransmission_of_a_restored_socket_does_not_show_its_oldest_byte() {
+        let mut connection = create_connection();
+        connection.history = SocketHistory::MayHaveBackoff;
+        connection.record_sent(&create_header(400, 1), &[]);
+        let sequences = [(); 2].map(|()| {
+            connection.record_sent(&create_header(200, 1), &[7; 100]);
+            connection.infer_send_unacknowledged()
+        });
+        assert_eq!(sequences, [None, Some(SequenceNumber(200))]);
     }
 }

@@ -325,8 +325,9 @@ wire_struct! {
         pub undiscarded_length: u8,
         /// Whether the FIN follows `pinned_bytes`.
         pub has_pinned_fin: bool,
-        /// Whether the last check has kept the flow although it found neither a socket nor a tracking entry.
-        pub is_untracked: bool,
+        /// Whether the socket is behind the host's NAT. Up to 0.3.1, it was set only once the tracking entry
+        /// was lost, and those releases too keep such a flow without an entry.
+        pub is_translated: bool,
         /// Whether the bridge may have written the ACK that ends `TCP_DEFER_ACCEPT`.
         pub may_have_deferral_ack: bool,
     }

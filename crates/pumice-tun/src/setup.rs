@@ -10,7 +10,8 @@ use pumice::{EndpointConfig, StartError};
 use pumice_agent::{Agent, AgentConfig, Identity, Listener};
 use pumice_io::read_clock;
 use pumice_io::tun::{
-    Device, SocketDiagnostics, TunQueue, find_former_device_index, get_namespace_cookie,
+    Device, SocketDiagnostics, SocketFinder, TunQueue, find_former_device_index,
+    get_namespace_cookie,
 };
 use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
 
@@ -225,6 +226,7 @@ pub(super) fn open_device(
     bridge.host_addresses = repair.host_addresses;
     bridge.device_addresses = repair.device_addresses;
     let diagnostics = SocketDiagnostics::open(repair.device_index).and_then(|mut diagnostics| {
+        bridge.socket_finder = Some(SocketFinder::open(repair.device_index)?);
         for backoff in bridge.reconcile_sockets(now, &mut diagnostics, &queues)? {
             // A failure only delays the retransmission.
             backoff.revert(|packet| _ = queues[0].write_packet(packet));

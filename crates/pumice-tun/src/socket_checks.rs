@@ -6,6 +6,7 @@ use pumice_io::read_clock;
 use pumice_io::tun::{SocketDiagnostics, SocketState};
 
 use crate::TunError;
+use crate::connection::SocketLocation;
 use crate::data_path::{DataPath, Output};
 
 /// Sockets are checked in batches of this length, so that the bridge's lock is held briefly.
@@ -54,19 +55,20 @@ pub(super) fn check_sockets(
             return Ok(());
         }
         let tuples: Vec<_> = checks.iter().map(|check| check.tuple).collect();
-        let mut states = (diagnostics.find_sockets(&tuples))
+        let mut states = (diagnostics.finder.find_sockets(&tuples))
             .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
-        let (mut listed_ids, mut translated_ids) = (Vec::new(), Vec::new());
+        let (mut locations, mut translated_ids) = (Vec::new(), Vec::new());
         for (check, state) in checks.iter().zip(&mut states) {
             if *state != SocketState::Absent {
-                listed_ids.push(check.id);
+                locations.push((check.id, SocketLocation::Direct));
             } else if check.needs_nat_lookup {
                 *state = match check.has_failed {
                     true => diagnostics.find_translated_connection(&check.tuple),
                     false => diagnostics.find_open_translated_connection(&check.tuple),
                 };
-                if check.is_unanswered && *state != SocketState::Absent {
-                    translated_ids.push(check.id);
+                if matches!(state, SocketState::Open | SocketState::TranslatedClosing) {
+                    locations.push((check.id, SocketLocation::Translated));
+                    translated_ids.extend(check.is_unanswered.then_some(check.id));
                 }
             }
         }
@@ -74,11 +76,11 @@ pub(super) fn check_sockets(
             .filter(|check| check.is_unanswered)
             .map(|check| (check.id, check.tuple))
             .unzip();
-        let sockets = (diagnostics.describe_sockets(&tuples))
+        let sockets = (diagnostics.finder.describe_sockets(&tuples))
             .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
         path.update_bridge(output, |bridge, now, packets| {
-            for id in listed_ids {
-                bridge.record_listed_socket(id);
+            for (id, location) in locations {
+                bridge.record_location(id, location);
             }
             for (check, state) in checks.iter().zip(states) {
                 bridge.handle_check_result(now, check.id, state, packets);

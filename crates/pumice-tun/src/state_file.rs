@@ -362,7 +362,7 @@ mod tests {
             pinned_bytes: Some((13, [14; MAX_PINNED_BYTE_COUNT].into())),
             undiscarded_length: 15,
             has_pinned_fin: true,
-            is_untracked: true,
+            is_translated: true,
             may_have_deferral_ack: true,
         }
     }

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::time::{Duration, Instant};
 
-use pumice_testbed::{Namespace, expect_failure, wait_until};
+use pumice_testbed::{Namespace, wait_until};
 
 use crate::fixture::{Network, SERVER_PORT, SERVICE_IPV4, SERVICE_IPV6};
 use crate::host::open_translated_flows;
@@ -240,10 +240,9 @@ fn agent_restores_the_default_limit_after_it_has_recreated_its_device() {
     assert_eq!(read_orphan_retries(host), "0");
 }
 
-/// An agent leaves the administrator's limit unchanged.
+/// An agent leaves the administrator's limit unchanged, and Linux then discards the only copy of the data.
 #[test]
-fn known_issue_closed_socket_keeps_its_data_while_no_agent_runs() {
-    const MESSAGE: &str = "the response was lost";
+fn peer_is_reset_if_linux_ends_a_closed_socket_while_no_agent_runs() {
     let Some(network) = start_network() else {
         return;
     };
@@ -253,15 +252,14 @@ fn known_issue_closed_socket_keeps_its_data_while_no_agent_runs() {
     agent.process.kill();
     server.write_all(b"response").unwrap();
     drop(server);
-    let _ = (0..60).any(|_| {
-        std::thread::sleep(Duration::from_millis(500));
+    wait_until("Linux has ended the socket", || {
         network.backend.run("ss -Htn").is_empty()
     });
     agent.restart(&network.backend);
-    let result = read_message(&client);
-    expect_failure(MESSAGE, || {
-        assert_eq!(result, Ok(b"response".to_vec()), "{MESSAGE}")
-    });
+    assert_eq!(
+        read_message(&client),
+        Err(std::io::ErrorKind::ConnectionReset)
+    );
 }
 
 /// Waits until `timeout_count` timeouts have passed for the closed socket of `host`, or it has ended.

@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
 use pumice_io::Signal;
-use pumice_testbed::{expect_failure, wait_for_value, wait_until};
+use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::fixture::{
     Agent, CLIENT_IP, Network, PROGRAM, SERVICE_IPV4, accept_stream, format_instance_options,
@@ -108,14 +108,7 @@ fn idle_flow_without_its_nat_entry_outlives_a_restart() {
         return;
     };
     assert!(try_request_without_entry(&network, |agent| {
-        let path = agent.instance.get_state_path();
-        // The first two slots hold no flow.
-        let read_flow_slots = || std::fs::read(&path).unwrap().split_off(2 * 512);
-        let old_slots = read_flow_slots();
         set_device_down(&network, agent);
-        wait_until("the agent has saved the loss of the entry", || {
-            read_flow_slots() != old_slots
-        });
         for _ in 0..2 {
             agent.restart(&network.client);
             std::thread::sleep(Duration::from_secs(1));
@@ -124,8 +117,7 @@ fn idle_flow_without_its_nat_entry_outlives_a_restart() {
 }
 
 #[test]
-fn known_issue_idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs() {
-    const MESSAGE: &str = "the flow was reset";
+fn idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs() {
     let Some(network) = Network::start(&["nft"]) else {
         return;
     };
@@ -134,12 +126,59 @@ fn known_issue_idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs() 
         network.client.run("ip link set client0 down");
         std::thread::sleep(Duration::from_secs(1));
         agent.restart(&network.client);
-        let _ = (0..100).any(|_| {
-            std::thread::sleep(Duration::from_millis(100));
-            agent.get_status().active_flows == 0
-        });
+        std::thread::sleep(Duration::from_secs(2));
     });
-    expect_failure(MESSAGE, || assert!(is_alive, "{MESSAGE}"));
+    assert!(is_alive);
+}
+
+#[test]
+fn idle_flow_without_its_nat_entry_outlives_its_agents_keepalives() {
+    for has_restart in [false, true] {
+        let Some(network) = Network::start(&["nft"]) else {
+            return;
+        };
+        let path = network.get_path("endpoint.toml");
+        let config = std::fs::read_to_string(&path).unwrap();
+        assert!(try_request_without_entry(&network, |agent| {
+            std::fs::write(&path, config + "keepalive_interval = '1s'").unwrap();
+            agent.restart(&network.client);
+            std::thread::sleep(Duration::from_secs(1));
+            set_device_down(&network, agent);
+            if has_restart {
+                agent.restart(&network.client);
+            }
+            std::thread::sleep(Duration::from_secs(4));
+        }));
+    }
+}
+
+#[test]
+fn peer_of_a_vanished_translated_socket_is_reset() {
+    for has_entry in [true, false] {
+        let Some(network) = Network::start(&["nft"]) else {
+            return;
+        };
+        let (_container, [mut agent, _backend_agent], mut pairs) = open_translated_flows(&network);
+        let (client, mut server) = pairs.remove(1);
+        wait_until("the client has acknowledged everything", || {
+            pumice_io::get_send_queue_length(&server).unwrap() == 0
+        });
+        agent.process.kill();
+        socket2::SockRef::from(&client)
+            .set_linger(Some(Duration::ZERO))
+            .unwrap();
+        drop(client);
+        if !has_entry {
+            network.client.run("ip link set client0 down");
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        agent.restart(&network.client);
+        // Only an entry that has seen the RST is evidence, so the peer must send without one.
+        if !has_entry {
+            server.write_all(b"late").unwrap();
+        }
+        assert_reset(&server);
+    }
 }
 
 /// Without agents, the client's next segment recreates the entry, and the server receives it.

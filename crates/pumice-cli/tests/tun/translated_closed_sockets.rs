@@ -1,11 +1,11 @@
 //! The data of a closed socket behind the host's NAT, whose agent is down for a part of a long outage.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use pumice_io::Signal;
-use pumice_testbed::{expect_failure, wait_until};
+use pumice_testbed::wait_until;
 
 use crate::fixture::Network;
 use crate::host::open_translated_flows;
@@ -13,14 +13,13 @@ use crate::streams::build_payload;
 
 /// Linux retransmits after 0.2, 0.6, 1.4, 3.0, 6.2 and 12.6 s, and ends a closed socket after 25.4 s.
 const ORPHAN_RETRY_COUNT: &str = "6";
-const OUTAGE_DURATION: Duration = Duration::from_secs(27);
 
-/// The first agent saves no bytes, and the second sees only the retransmission after 12.6 s.
-#[test]
-fn closed_socket_behind_the_hosts_nat_keeps_its_data_if_a_new_agent_sees_one_retransmission() {
-    let Some(network) = Network::start(&["nft", "ss"]) else {
-        return;
-    };
+/// Returns what the client reads of a response in an outage of `outage_duration`, or `None` if the test is
+/// skipped. The first agent saves no bytes, and the second sees only the retransmission after 12.6 s.
+fn read_response_after_one_retransmission(
+    outage_duration: Duration,
+) -> Option<Result<usize, ErrorKind>> {
+    let network = Network::start(&["nft", "ss"])?;
     let backend = &network.backend;
     backend.set_sysctl("net/ipv4/tcp_orphan_retries", ORPHAN_RETRY_COUNT);
     let (_container, [_client_agent, mut agent], mut pairs) = open_translated_flows(&network);
@@ -37,12 +36,27 @@ fn closed_socket_behind_the_hosts_nat_keeps_its_data_if_a_new_agent_sees_one_ret
         text.contains(",5)") || text.contains(",6)")
     });
     agent.restart(backend);
-    std::thread::sleep(OUTAGE_DURATION.saturating_sub(start_time.elapsed()));
+    std::thread::sleep(outage_duration.saturating_sub(start_time.elapsed()));
     network.router.enable_forwarding();
     let mut received = Vec::new();
     let result = client.read_to_end(&mut received);
-    assert_eq!(result.map_err(|error| error.kind()), Ok(message.len()));
-    assert!(received == message);
+    assert!(message.starts_with(&received));
+    Some(result.map_err(|error| error.kind()))
+}
+
+#[test]
+fn closed_socket_behind_the_hosts_nat_keeps_its_data_if_a_new_agent_sees_one_retransmission() {
+    if let Some(result) = read_response_after_one_retransmission(Duration::from_secs(20)) {
+        assert_eq!(result, Ok(20_000));
+    }
+}
+
+/// One retransmission does not show `SND.UNA`, without which an early ACK could discard a live socket's data.
+#[test]
+fn peer_is_reset_if_linux_ends_a_closed_socket_of_which_a_new_agent_saw_one_retransmission() {
+    if let Some(result) = read_response_after_one_retransmission(Duration::from_secs(30)) {
+        assert_eq!(result, Err(ErrorKind::ConnectionReset));
+    }
 }
 
 /// Linux retransmits after 2.5 and 7.5 s, and ends the socket at its first timeout after 8.7 s.
@@ -87,9 +101,6 @@ fn closed_socket_keeps_its_data_if_a_new_agent_sees_a_retransmission_near_the_li
 }
 
 #[test]
-fn known_issue_closed_socket_with_one_segment_in_flight_keeps_its_data_near_the_limit() {
-    const MESSAGE: &str = "the response is incomplete";
-    if let Some(is_complete) = try_response_near_the_limit(100) {
-        expect_failure(MESSAGE, || assert!(is_complete, "{MESSAGE}"));
-    }
+fn closed_socket_with_one_segment_in_flight_keeps_its_data_near_the_limit() {
+    assert_ne!(try_response_near_the_limit(100), Some(false));
 }

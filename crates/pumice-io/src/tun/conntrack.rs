@@ -76,7 +76,7 @@ impl ConnectionTracker {
                 .as_mut()?
                 .send_request(build_request(tuple, *zone), 0);
             match TranslatedEntry::from_reply(replies.ok()?.pop()?)?.tcp_state {
-                TCP_CONNTRACK_CLOSE => None,
+                TCP_CONNTRACK_CLOSE => Some(SocketState::TranslatedReset),
                 TCP_CONNTRACK_TIME_WAIT => Some(SocketState::TranslatedClosing),
                 _ => Some(SocketState::Open),
             }

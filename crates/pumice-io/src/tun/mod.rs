@@ -27,5 +27,7 @@ pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
 pub use resilient_routes::{copy_resilient_routes, delete_resilient_routes};
 pub use routes::RoutePath;
 pub use settings::DeviceSettings;
-pub use socket_diagnostics::{RetransmissionTimer, SocketDiagnostics, SocketInfo, SocketState};
+pub use socket_diagnostics::{
+    RetransmissionTimer, SocketDiagnostics, SocketFinder, SocketInfo, SocketState,
+};
 pub use transient_device::{DeviceRoute, TransientDevice};

@@ -47,6 +47,8 @@ pub enum SocketState {
     /// Connection tracking is in TIME_WAIT. It takes a retransmitted FIN for the peer's, so the
     /// socket may be only half-closed.
     TranslatedClosing,
+    /// Connection tracking has seen an RST, which it remembers for 10 s.
+    TranslatedReset,
 }
 
 /// One socket of [`SocketDiagnostics::list_sockets`].
@@ -91,22 +93,33 @@ pub struct RetransmissionTimer {
     pub timeout_count: u8,
 }
 
-/// Queries the TCP sockets of one network namespace. A tuple's source is its local end.
-pub struct SocketDiagnostics {
+/// Looks up TCP sockets by tuple, whose source is the local end.
+pub struct SocketFinder {
     netlink: Netlink<SockDiagMessage>,
-    tracker: ConnectionTracker,
     /// Lookups also find the sockets that are bound to this device.
     pub device_index: u32,
 }
 
-impl SocketDiagnostics {
-    /// Opens the netlink sockets in this thread's network namespace.
+impl std::fmt::Debug for SocketFinder {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("SocketFinder")
+            .finish_non_exhaustive()
+    }
+}
+
+impl SocketFinder {
+    /// Opens a netlink socket in this thread's network namespace.
     pub fn open(device_index: u32) -> io::Result<Self> {
         Ok(Self {
             netlink: Netlink::open()?,
-            tracker: ConnectionTracker::open(),
             device_index,
         })
+    }
+
+    /// Whether a socket other than a listener has `tuple`.
+    pub fn has_socket(&mut self, tuple: &Tuple) -> io::Result<bool> {
+        Ok(self.find_sockets(&[*tuple])? != [SocketState::Absent])
     }
 
     /// The state of each of `tuples`.
@@ -156,26 +169,46 @@ impl SocketDiagnostics {
         }
         results.into_iter().collect()
     }
+}
 
-    /// The state of the connection that the host's own NAT translates to `tuple`. Its socket has
-    /// another tuple, and may be in another network namespace.
-    pub fn find_translated_connection(&mut self, tuple: &Tuple) -> SocketState {
-        self.tracker.find_translated(tuple, false)
+/// Queries the TCP sockets of one network namespace, and the connections that its NAT translates.
+pub struct SocketDiagnostics {
+    /// Finds the sockets that are not translated.
+    pub finder: SocketFinder,
+    tracker: ConnectionTracker,
+}
+
+impl SocketDiagnostics {
+    /// Opens the netlink sockets in this thread's network namespace.
+    pub fn open(device_index: u32) -> io::Result<Self> {
+        Ok(Self {
+            finder: SocketFinder::open(device_index)?,
+            tracker: ConnectionTracker::open(),
+        })
     }
 
-    /// Like [`Self::find_translated_connection`], for a flow that has not ended. It also finds a
-    /// connection in a tracking zone that is new, for which it may read the whole table.
+    /// The state of the connection that the host's own NAT translates to `tuple`. Its socket has
+    /// another tuple, and may be in another network namespace. One that was reset is absent.
+    pub fn find_translated_connection(&mut self, tuple: &Tuple) -> SocketState {
+        match self.tracker.find_translated(tuple, false) {
+            SocketState::TranslatedReset => SocketState::Absent,
+            state => state,
+        }
+    }
+
+    /// Like [`Self::find_translated_connection`], for a flow that has not ended. It also reports a
+    /// reset, and finds a connection in a tracking zone that is new, for which it may read the whole table.
     pub fn find_open_translated_connection(&mut self, tuple: &Tuple) -> SocketState {
         self.tracker.find_translated(tuple, true)
     }
 
     /// All sockets that have received a segment. It fails on a kernel without TCP
-    /// diagnostics, where [`find_sockets`](Self::find_sockets) would find none.
+    /// diagnostics, where [`find_sockets`](SocketFinder::find_sockets) would find none.
     pub fn list_sockets(&mut self) -> io::Result<Vec<SocketInfo>> {
         let mut sockets = Vec::new();
         for id in [SocketId::new_v4(), SocketId::new_v6()] {
             let states = StateFlags::all() - StateFlags::LISTEN - StateFlags::SYN_SENT;
-            self.netlink.send_requests(
+            self.finder.netlink.send_requests(
                 [build_request(states, ExtensionFlags::INFO, id)],
                 NLM_F_DUMP,
                 |reply| match reply {
@@ -288,7 +321,7 @@ mod tests {
     #[test]
     fn connection_is_found_in_any_state_and_listener_is_not() {
         const LOOPBACK_INDEX: u32 = 1;
-        let mut diagnostics = SocketDiagnostics::open(LOOPBACK_INDEX).unwrap();
+        let mut finder = SocketFinder::open(LOOPBACK_INDEX).unwrap();
         // A machine may lack IPv6.
         for listener in ["127.0.0.1:0", "[::1]:0"]
             .iter()
@@ -306,7 +339,7 @@ mod tests {
             let repeat =
                 |state| [state, SocketState::Absent, SocketState::Absent].repeat(BATCH_LENGTH);
             assert_eq!(
-                diagnostics.find_sockets(&tuples).unwrap(),
+                finder.find_sockets(&tuples).unwrap(),
                 repeat(SocketState::Open)
             );
             drop(server);
@@ -314,7 +347,7 @@ mod tests {
             drop(client);
             let mut attempts = (0..1000).map(|_| {
                 std::thread::sleep(std::time::Duration::from_millis(10));
-                diagnostics.find_sockets(&tuples).unwrap()
+                finder.find_sockets(&tuples).unwrap()
             });
             assert!(attempts.any(|states| states == repeat(SocketState::TimeWait)));
         }

@@ -472,6 +472,7 @@ impl Bridge {
         payload: &[u8],
         output: &mut Coalescer,
     ) {
+        self.locate_socket(id);
         if !self.confirm_connection(now, id) {
             return;
         }

@@ -126,6 +126,7 @@ impl Bridge {
             connection.added_timestamps = (connection.added_timestamps.zip(header.timestamps))
                 .map(|(added, peer)| AddedTimestamps::new(added.option.value, peer.value));
         }
+        self.locate_socket(id);
         self.schedule_check(id, now + OPEN_CHECK_INTERVAL);
         if self.save_flow(now, id)
             && let Some(connection) = self.connections.get_mut(id)
@@ -185,6 +186,10 @@ impl Bridge {
         if connection.get_receive_next() == Some(header.sequence) {
             self.fail_connection(now, id);
         } else {
+            // Without a tracking entry, a restored socket can neither judge the reset nor show its numbers.
+            if connection.get_receive_next().is_none() {
+                connection.record_unverified_reset();
+            }
             self.agent.probe_flow(now, id);
             self.schedule_check(id, now);
         }

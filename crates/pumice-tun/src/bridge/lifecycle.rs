@@ -11,7 +11,7 @@ use super::Bridge;
 use super::accept::refresh_deferred_entry;
 use super::orphans::end_unlisted_backoff;
 use crate::coalescer::Coalescer;
-use crate::connection::{Connection, Stage};
+use crate::connection::{Connection, SocketHistory, SocketLocation, Stage};
 
 /// Finds the sockets that time out without sending a segment.
 pub(super) const OPEN_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -27,8 +27,6 @@ const MAX_BACKOFF_CHECK_COUNT: u8 = 24;
 const MIN_TIME_WAIT_CHECK_COUNT: u8 = 3;
 /// The interval between attempts to replace a flow's slot.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(2);
-/// Linux removes masqueraded entries in the background, normally within this time.
-const ENTRY_REMOVAL_DELAY: Duration = Duration::from_millis(200);
 
 /// A request to find the socket of a flow.
 pub(crate) struct SocketCheck {
@@ -155,10 +153,13 @@ impl Bridge {
             .any(|connection| connection.stage == Stage::Failed)
     }
 
-    /// Records that a check has found a socket on the tuple of `id`.
-    pub fn record_listed_socket(&mut self, id: FlowId) {
-        if let Some(connection) = self.connections.get_mut(id) {
-            connection.has_listed_socket = true;
+    /// Records where a check has found the socket of `id`. The slot of an earlier release may not say so.
+    pub fn record_location(&mut self, id: FlowId, location: SocketLocation) {
+        if let Some(connection) = self.connections.get_mut(id)
+            && matches!(connection.stage, Stage::Unconfirmed | Stage::Established)
+            && std::mem::replace(&mut connection.location, location) != location
+        {
+            connection.set_slot_stale(&mut self.agent, true);
         }
     }
 
@@ -191,9 +192,10 @@ impl Bridge {
         // Without an entry the host would answer with an RST, and each RST makes a check due.
         let may_refresh_entry = state == SocketState::Open && connection.pending_reset.is_none();
         let is_untracked = state == SocketState::Absent && connection.may_have_untracked_socket();
-        let state = match is_untracked {
-            true => SocketState::Open,
-            false => state,
+        let state = match state {
+            SocketState::Absent if is_untracked => SocketState::Open,
+            SocketState::TranslatedReset => SocketState::Absent,
+            state => state,
         };
         let stage = connection.stage;
         let interval = match stage {
@@ -235,7 +237,10 @@ impl Bridge {
                 return self.abort_connection(now, id);
             }
             // The host would answer a request for the sequence numbers with an RST.
-            Stage::Established if is_untracked => OPEN_CHECK_INTERVAL,
+            Stage::Established if is_untracked => {
+                connection.pending_reset = None;
+                OPEN_CHECK_INTERVAL
+            }
             Stage::Established if connection.get_receive_next().is_none() => {
                 // A reset makes a check due at once, so answering it with a request could loop.
                 if connection.pending_reset.take().is_none() {
@@ -243,10 +248,10 @@ impl Bridge {
                 }
                 advance_backoff(connection)
             }
-            Stage::Established if connection.may_have_backoff => {
+            Stage::Established if connection.history == SocketHistory::MayHaveBackoff => {
                 connection.pending_reset = None;
                 end_unlisted_backoff(&mut self.agent, now, connection, output);
-                match connection.may_have_backoff
+                match connection.history == SocketHistory::MayHaveBackoff
                     && connection.check_count < MAX_BACKOFF_CHECK_COUNT
                 {
                     true => advance_backoff(connection),
@@ -284,9 +289,7 @@ impl Bridge {
         if stage == Stage::Established && may_refresh_entry {
             refresh_deferred_entry(connection, output);
         }
-        let was_untracked = std::mem::replace(&mut connection.is_untracked, is_untracked);
-        let is_slot_stale =
-            connection.is_slot_stale || was_untracked != is_untracked && connection.slot.is_some();
+        let is_slot_stale = connection.is_slot_stale;
         self.schedule_check(id, deadline.min(now + interval));
         if is_slot_stale {
             self.rewrite_flow(now, id);
@@ -300,19 +303,6 @@ impl Bridge {
             let connection = self.connections.get_mut(id);
             let is_aborting = connection.is_some_and(|open| open.stage == Stage::Aborting);
             self.schedule_check(id, if is_aborting { time } else { now });
-        }
-    }
-
-    /// Checks the idle flows whose tracking entries may have gone with the device or its address, so that
-    /// their slots record that before a restart.
-    pub fn check_tracking_entries(&mut self, now: Instant) {
-        let ids = Vec::from_iter(
-            (self.connections.0.iter().flatten())
-                .filter(|connection| connection.may_have_untracked_socket())
-                .map(|connection| connection.id),
-        );
-        for id in ids {
-            self.advance_check(id, now + ENTRY_REMOVAL_DELAY);
         }
     }
 

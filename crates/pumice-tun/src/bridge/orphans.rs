@@ -5,7 +5,7 @@
 //! byte of the segment that it holds for resends. No program can observe that.
 //!
 //! A socket behind the host's NAT may be in another network namespace, where it cannot be queried. Whether
-//! closed or not, it gets such a *blind ACK* between any two late timeouts.
+//! closed or not, it gets such a *blind ACK* between any two late timeouts, if its `SND.UNA` is certain.
 //!
 //! The flow's slot keeps the start of that segment, since a restarted agent may see no further retransmission.
 
@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use pumice_agent::{Agent, FlowId};
 use pumice_io::tun::SocketInfo;
-use pumice_wire::{Instant, SegmentHeader, SequenceNumber};
+use pumice_wire::{Instant, SegmentHeader};
 
 use super::Bridge;
 use crate::backoff::Backoff;
 use crate::coalescer::Coalescer;
-use crate::connection::{Connection, Stage};
+use crate::connection::{Connection, SocketHistory};
 use crate::records::build_old_ack;
 use crate::socket_checks::TICK_INTERVAL;
 
@@ -29,9 +29,6 @@ const MAX_LEAD_DURATION: Duration = Duration::from_secs(5);
 const OLD_ACK_INTERVAL: Duration = Duration::from_millis(500);
 /// A timeout of 120 s has doubled at most this often, as long as `tcp_retries2` keeps its socket.
 const MAX_DOUBLING_COUNT: u8 = 16;
-/// An ACK causes retransmissions for at most this long: RACK's reordering window is normally a quarter of the
-/// minimum RTT (RFC 8985, 6.2).
-const MAX_LOSS_DETECTION_DELAY: Duration = Duration::from_secs(1);
 
 /// Ends the backoff of a restored socket behind the host's NAT, whose next timeout may be its last.
 /// The socket shows only `SND.NXT`, so the peer's ACK must show `SND.UNA`.
@@ -50,63 +47,21 @@ pub(super) fn end_unlisted_backoff(
         }
         return;
     };
-    connection.may_have_backoff = false;
+    connection.history = SocketHistory::Resumed;
     if acknowledgment.is_before(connection.get_sequences().0)
         && window > 0
         && !connection.has_discarded_bytes()
     {
-        revert_backoff(connection, acknowledgment, output);
+        let backoff = Backoff {
+            tuple: connection.tuple,
+            sequence: acknowledgment - connection.handshake.sequence_offset,
+            doubling_count: MAX_DOUBLING_COUNT,
+        };
+        backoff.revert(|packet| output.push_packet(connection.queue_index.into(), packet));
     }
-}
-
-/// Sends the ICMP errors that end the backoff of a socket whose `SND.UNA` is `sequence`.
-fn revert_backoff(connection: &Connection, sequence: SequenceNumber, output: &mut Coalescer) {
-    let backoff = Backoff {
-        tuple: connection.tuple,
-        sequence: sequence - connection.handshake.sequence_offset,
-        doubling_count: MAX_DOUBLING_COUNT,
-    };
-    backoff.revert(|packet| output.push_packet(connection.queue_index.into(), packet));
 }
 
 impl Bridge {
-    /// Takes the first content of the restored socket of `id`, with the kernel's `header` and `payload_length`
-    /// bytes. A retransmission while the peer is silent may be the socket's last, and a blind ACK needs `SND.UNA`.
-    #[cold]
-    pub(super) fn handle_first_content(
-        &mut self,
-        now: Instant,
-        id: FlowId,
-        (header, payload_length): (&SegmentHeader, usize),
-        output: &mut Coalescer,
-    ) {
-        let Some(connection) = self.connections.get_mut(id).filter(|connection| {
-            connection.stage == Stage::Established
-                && connection.get_peer_acknowledgment().is_none()
-                && !connection.has_pinned_bytes
-                && connection.get_receive_next().is_some()
-        }) else {
-            return;
-        };
-        let (offset, send_next) = (
-            connection.handshake.sequence_offset,
-            connection.get_sequences().0,
-        );
-        let sequence = header.sequence + offset;
-        // A loss probe ends at `SND.NXT`.
-        let is_timeout = (header.get_end_sequence(payload_length) + offset).is_before(send_next)
-            && self.restore_time + MAX_LOSS_DETECTION_DELAY <= now;
-        if is_timeout {
-            // The delay lets a slow peer show another `SND.UNA` first.
-            let due_time = now + self.orphan_limit.get_quarter_duration();
-            connection.blind_ack_timer = Some((sequence, due_time));
-            self.advance_check(id, now);
-        } else if sequence.is_before(send_next) {
-            // Linux repeats the segment if it starts at `SND.UNA`, or ends a socket that is past its limit by then.
-            revert_backoff(connection, sequence, output);
-        }
-    }
-
     /// Makes a check of the unanswered flow `id` precede the last timeout of its socket.
     pub(super) fn schedule_orphan_check(&mut self, now: Instant, id: FlowId) {
         let quarter_duration = self.orphan_limit.get_quarter_duration();
@@ -125,7 +80,8 @@ impl Bridge {
                 .filter(|timer| timer.0 == sequence))
             .unwrap_or((sequence, now + blind_ack_delay))
         });
-        let is_check_due = (!connection.is_socket_unlisted || connection.blind_ack_timer.is_some())
+        let is_check_due = (connection.history == SocketHistory::Known
+            || connection.blind_ack_timer.is_some())
             && std::mem::take(&mut connection.needs_early_check);
         let delay = if is_check_due {
             Duration::ZERO

@@ -8,7 +8,7 @@ use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Timestamps};
 use super::Bridge;
 use crate::added_timestamps::AddedTimestamps;
 use crate::coalescer::Coalescer;
-use crate::connection::{Connection, Stage};
+use crate::connection::{Connection, SocketHistory, Stage};
 use crate::records::{Handshake, SynFields};
 
 /// An IPv6 SYN cookie raises the kernel's MSS to this, whatever the path takes.
@@ -78,10 +78,6 @@ impl Bridge {
         let flow = (connection.as_ref()).map(|connection| (connection.id, connection.stage));
         if let Some(connection) = connection.filter(|_| !is_new) {
             connection.convert_options(&mut header);
-            if connection.may_have_backoff && !packet.payload.is_empty() {
-                let id = connection.id;
-                self.handle_first_content(now, id, (&header, packet.payload.len()), output);
-            }
         }
         let is_handled = match flow {
             _ if is_new => self.open_connection(now, packet, header.clone(), id, queue_index),
@@ -155,7 +151,7 @@ impl Bridge {
                 (self.agent).restore_sequences(id, header.sequence, header.acknowledgment);
                 return connection.record_sent(&header, &[]);
             }
-            may_be_probe = is_empty && !is_requested && connection.is_socket_unlisted;
+            may_be_probe = is_empty && !is_requested && connection.history != SocketHistory::Known;
         }
         let segment_size = connection.get_segment_size(limit, &header);
         // The kernel ignores an ACK or a SACK for a part of its segment, so all of it is kept for resends.

@@ -12,7 +12,7 @@ use pumice_wire::{Backup, Instant, Tuple};
 use super::{Bridge, Connections};
 use crate::added_timestamps::AddedTimestamps;
 use crate::backoff::Backoff;
-use crate::connection::{Connection, Stage};
+use crate::connection::{Connection, SocketHistory, SocketLocation, Stage};
 use crate::records::{FlowRecord, FlowTrailer, Handshake};
 use crate::saved_cookies::SavedCookies;
 use crate::slot_conflicts::{SavedSlot, resolve_conflicts};
@@ -49,12 +49,14 @@ fn restore_connection(
     (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
     connection.saved_key_id = agent.get_backup_key_id(id);
     connection.has_delivered_data = trailer.has_delivered_data;
-    (connection.is_socket_unlisted, connection.may_have_wrapped) = (true, true);
-    (connection.may_have_backoff, connection.needs_early_check) = (true, true);
+    connection.history = SocketHistory::MayHaveBackoff;
+    (connection.may_have_wrapped, connection.needs_early_check) = (true, true);
     connection.added_timestamps = trailer.added_timestamps.map(AddedTimestamps::restore);
     connection.replayed_window_scale = trailer.replayed_window_scale;
     connection.is_window_closed = trailer.is_window_closed;
-    connection.is_untracked = trailer.is_untracked;
+    if trailer.is_translated {
+        connection.location = SocketLocation::Translated;
+    }
     // The slot records that ACK only once the socket has answered.
     connection.may_have_deferral_ack = trailer.may_have_deferral_ack || stage.is_accepting();
     connection.restore_pinned_bytes(now, &trailer);
@@ -70,7 +72,6 @@ impl Bridge {
     /// Continues the flows of the state file. Slots that share a tuple wait for
     /// [`Self::reconcile_sockets`].
     pub fn restore_flows(&mut self, now: Instant) -> io::Result<()> {
-        self.restore_time = now;
         let list_tuples = |record: &FlowRecord, backup: Backup<'_>| {
             [record.tuple]
                 .into_iter()
