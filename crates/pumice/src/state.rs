@@ -202,7 +202,8 @@ impl State {
         wakers: &mut Vec<Waker>,
     ) -> Option<()> {
         self.check_open().ok()?;
-        let tuple = self.stack.get_flow_info(id)?.tuple;
+        let info = self.stack.get_flow_info(id)?;
+        let tuple = info.tuple;
         let (listener_index, _) = (self.listeners.iter())
             .filter(|(_, ListenerSlot { address, .. })| {
                 *address == tuple.source
@@ -218,7 +219,8 @@ impl State {
         listener.backlog.push_back(AcceptedFlow {
             index,
             local_address: tuple.source.into(),
-            peer_address: tuple.destination.into(),
+            // A plain client's inner port differs if it uses one port for two addresses of the service.
+            peer_address: info.plain_tuple.unwrap_or(tuple).destination.into(),
             origin,
         });
         wakers.extend(listener.waker.take());

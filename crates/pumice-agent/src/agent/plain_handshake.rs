@@ -153,9 +153,14 @@ impl Agent {
     /// Ends the linger of the ended flow that has `outer_tuple`, if there is one.
     fn free_outer_tuple(&mut self, outer_tuple: &Tuple) {
         if let Some((index, _)) = self.plain.find(outer_tuple) {
-            self.expire_flow(index);
-            self.notify(index, NoticeKind::Expired);
+            self.end_linger(index);
         }
+    }
+
+    /// Frees the tuples of the ended flow at `index`, and has the transport remove it.
+    fn end_linger(&mut self, index: u32) {
+        self.expire_flow(index);
+        self.notify(index, NoticeKind::Expired);
     }
 
     pub(super) fn open_plain_flow(&mut self, index: u32, outer_tuple: Tuple) {
@@ -181,8 +186,6 @@ impl Agent {
     ) -> Result<(), DropReason> {
         let outer_tuple = syn.packet.tuple.reverse();
         self.free_outer_tuple(&outer_tuple);
-        // The transport sees the client's own address. It sees another port only if the client uses
-        // this one for two addresses of the service.
         let (source, client) = (
             self.find_local_address(&outer_tuple, offer)?,
             outer_tuple.destination,
@@ -193,6 +196,12 @@ impl Agent {
         };
         let port = match self.flows.find_by_tuple(&make_tuple(client.port)) {
             None => client.port,
+            Some(index) if !self.flows[index].is_active() => {
+                self.end_linger(index);
+                client.port
+            }
+            // The client uses its port for two addresses of the service. Another port tells the flows apart,
+            // and a transport that would show it to the server rejects the flow.
             Some(_) => self
                 .flows
                 .find_free_port(&mut self.rng, 1..=u16::MAX, None, make_tuple)

@@ -68,7 +68,7 @@ pub fn flood_with_syns(site: &Site) {
 }
 
 /// A child that another test forks keeps a dropped socket open until its `exec`.
-fn wait_until_port_closed(site: &Site, port: u16) {
+pub fn wait_until_port_closed(site: &Site, port: u16) {
     wait_until("the client's sockets are closed", || {
         site.peer
             .run(&format!("ss -Htan sport = :{port}"))
@@ -212,7 +212,7 @@ fn gateway_that_never_saw_a_lost_flow_resets_it() {
 }
 
 #[test]
-fn client_may_reuse_its_port_after_a_reboot_and_for_two_addresses() {
+fn client_may_reuse_its_port_after_a_reboot() {
     for kind in HOST_KINDS {
         let Some(site) = Site::start(&[]) else {
             return;
@@ -223,9 +223,7 @@ fn client_may_reuse_its_port_after_a_reboot_and_for_two_addresses() {
         drop(forgotten);
         wait_until_port_closed(&site, 5000);
         site.route_through(&[0, 1]);
-        assert_echoes(
-            &[SERVICES[0], "192.0.2.2:80"].map(|address| connect_from_port(&site, 5000, address)),
-        );
+        assert_echoes(&[connect_from_port(&site, 5000, SERVICES[0])]);
         wait_until_port_closed(&site, 5000);
         assert_echoes(&[connect_from_port(&site, 5000, SERVICES[0])]);
     }

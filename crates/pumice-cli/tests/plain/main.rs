@@ -1,6 +1,7 @@
 //! Peers without an agent, on Linux's TCP, behind a router with ECMP. Each test needs root.
 
 mod announce;
+mod client_ports;
 mod cookie_servers;
 mod cookie_timestamps;
 mod device;

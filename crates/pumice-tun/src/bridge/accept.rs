@@ -138,6 +138,11 @@ impl Bridge {
             // The gateway then tries its other public addresses.
             return self.reject_flow(now, id, syn, RejectReason::Conflict);
         }
+        let plain_tuple = (self.agent.get_flow_info(id)).and_then(|info| info.plain_tuple);
+        if plain_tuple.is_some_and(|outer| outer.destination != tuple.destination) {
+            // A socket has the client's real port, and the server would see a false one.
+            return self.reject_flow(now, id, syn, RejectReason::Conflict);
+        }
         let handshake = Handshake {
             syn: SynFields::from_header(syn),
             ..Handshake::default()
