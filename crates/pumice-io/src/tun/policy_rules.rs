@@ -221,6 +221,8 @@ fn list_later_lookups(rules: &[(Rule, RuleMessage)], priority: u32) -> Vec<(Opti
     (rules.iter())
         .filter(|(rule, _)| (priority..=DEFAULT_PRIORITY).contains(&rule.priority))
         .filter(|(_, message)| message.header.action == RuleAction::ToTable)
+        // A gateway on this host has a table for the packets that it forwards.
+        .filter(|(rule, _)| rule.table < FIRST_TABLE)
         .filter_map(get_lookup)
         .chain([(None, MAIN_TABLE)])
         .collect()
