@@ -115,6 +115,17 @@ A run of all tests as `nobody` on two cores failed `endpoint_arguments_that_can_
 ## A rebooted lwIP client that reset its own handshake
 
 `lwip_connection_survives` failed once with XDP at a load average of 70: `serve` logged a reset of the first boot's flow, and 1 ms later one of the second boot's handshake. It then passed 30 of 30 runs, and as many with `cecdd6e`.
-The cause is inferred, without a capture. The first boot was killed before its delayed ACK, so the greeting was resent. lwIP answers both that and the challenge ACK with an RST, and the second RST has exactly the sequence number that the new handshake expects.
-The client then waited for an RST, which gateways that have just started withhold (a known issue). The test now lets the ACK leave before the kill.
-A second reader noted that this removed the reboot with unacknowledged data, and that a duplicated segment would log the same. `lwip_client_that_reboots_before_its_delayed_ack_is_served_or_reset` keeps that timing, with a short `holder_timeout`. It permits one reset after `connect` has returned, but no hang or refusal. It neither forces nor counts the second RST, so it is looser than the former test by that one outcome.
+The first boot was killed before its delayed ACK, so the greeting was resent. lwIP answers both that and the challenge ACK with an RST, and the second RST has exactly the sequence number that the new handshake expects.
+For a while the test accepted a reset, for a cause that was only inferred. The client now has an option that holds two segments, as a link's delay would, and captures at its device show the same against Linux's TCP, with no Pumice and no NAT, as against `serve`:
+
+| from | segment | Linux, ms | Pumice, ms |
+|---|---|---|---|
+| client | SYN 6509 | 0.0 | 0.0 |
+| server | challenge ACK of 6510 | 0.1 | 0.6 |
+| server | the resent greeting | 383.6 | 28.8 |
+| client | RST 6510, and SYN | 383.8 | 29.5 |
+| server | SYN-ACK | 384.0 | 31.0 |
+| client | RST 6510 for the greeting, SYN, and the ACK of that SYN-ACK | 384.1 | 31.3 |
+| server | RST | 384.2 | 31.6 |
+
+So it is a limit of TCP, which `second_reset_of_a_rebooted_lwip_client_ends_its_own_connection_as_on_linux` forces for both servers. `lwip_client_that_reboots_before_its_delayed_ack_is_served` forces the unacknowledged greeting, lets only the first RST pass, and requires a whole session.

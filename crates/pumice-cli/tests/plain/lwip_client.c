@@ -1,4 +1,5 @@
 // Connects lwIP on the TUN device lwip0 to the service, and joins it to standard input and output.
+// With --delay, it delays the first two segments that it receives.
 // It is C because lwIP's structures depend on the options that the installed library was built with.
 
 #include <lwip/api.h>
@@ -31,14 +32,42 @@ static err_t configure_interface(struct netif *netif) {
     return ERR_OK;
 }
 
-static void *read_packets(void *unused) {
+static struct pbuf *read_packet(void) {
     char bytes[1500];
-    for (ssize_t length; (length = read(device, bytes, sizeof bytes)) > 0;) {
-        struct pbuf *packet = pbuf_alloc(PBUF_RAW, length, PBUF_RAM);
-        REQUIRE(packet && pbuf_take(packet, bytes, length) == ERR_OK);
-        REQUIRE(tcpip_input(packet, &interface) == ERR_OK);
+    ssize_t length;
+    // The host also sends IPv6 router solicitations.
+    do {
+        REQUIRE((length = read(device, bytes, sizeof bytes)) > 0);
+    } while (bytes[0] != 0x45);
+    struct pbuf *packet = pbuf_alloc(PBUF_RAW, length, PBUF_RAM);
+    REQUIRE(packet && pbuf_take(packet, bytes, length) == ERR_OK);
+    return packet;
+}
+
+static void deliver_packet(struct pbuf *packet) {
+    REQUIRE(tcpip_input(packet, &interface) == ERR_OK);
+}
+
+// Acts as a link on which two segments are in flight at once, and a SYN-ACK follows the second.
+static void delay_two_packets(void) {
+    enum { TCP_FLAGS_OFFSET = 33, SYN_FLAG = 2 };
+    struct pbuf *first = read_packet(), *second = read_packet(), *syn_ack;
+    deliver_packet(first);
+    while (syn_ack = read_packet(), !(pbuf_get_at(syn_ack, TCP_FLAGS_OFFSET) & SYN_FLAG)) {
+        pbuf_free(syn_ack);
     }
-    return unused;
+    deliver_packet(second);
+    deliver_packet(syn_ack);
+}
+
+static void *read_packets(void *delay_option) {
+    if (delay_option) {
+        delay_two_packets();
+    }
+    for (;;) {
+        deliver_packet(read_packet());
+    }
+    return NULL;
 }
 
 static void *print_received(void *connection) {
@@ -52,7 +81,7 @@ static void *print_received(void *connection) {
     exit(1);
 }
 
-int main(void) {
+int main(int argument_count, char **arguments) {
     struct ifreq request = {.ifr_name = "lwip0", .ifr_flags = IFF_TUN | IFF_NO_PI};
     device = open("/dev/net/tun", O_RDWR);
     REQUIRE(device >= 0 && ioctl(device, TUNSETIFF, &request) == 0);
@@ -69,7 +98,7 @@ int main(void) {
     UNLOCK_TCPIP_CORE();
 
     pthread_t thread;
-    REQUIRE(pthread_create(&thread, NULL, read_packets, NULL) == 0);
+    REQUIRE(pthread_create(&thread, NULL, read_packets, argument_count > 1 ? arguments[1] : NULL) == 0);
     struct netconn *connection = netconn_new(NETCONN_TCP);
     REQUIRE(netconn_connect(connection, &service, 80) == ERR_OK);
     REQUIRE(pthread_create(&thread, NULL, print_received, connection) == 0);

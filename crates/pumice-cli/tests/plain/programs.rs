@@ -132,10 +132,10 @@ fn psql_session_survives() {
     server.wait_for_success();
 }
 
-/// Boots an lwIP client, and kills it `uptime` after its greeting. The next boot reuses its port and its
-/// initial sequence number. Returns `None` if the test is skipped.
-fn boot_and_kill_lwip(extra_config: &str, uptime: Duration) -> Option<(Site, InsideHost)> {
-    let site = Site::start_with(&["cc"], extra_config)?;
+/// Builds an lwIP client on the peer, whose boots all have one port and one initial sequence number.
+/// Returns `None` if the test is skipped.
+fn start_lwip_site(extra_config: &str) -> Option<Site> {
+    let site = Site::start_with(&["cc", "nft"], extra_config)?;
     if !Path::new("/usr/include/lwip").exists() {
         skip_test("liblwip-dev is not installed");
         return None;
@@ -157,50 +157,85 @@ fn boot_and_kill_lwip(extra_config: &str, uptime: Duration) -> Option<(Site, Ins
     }
     site.router
         .run(&format!("ip route add 10.9.2.2 via {}", PEER_IPS[0]));
-    let backend = site.add_echo_backend(1, HostKind::Proxy);
-    let (mut first_boot, _input) = start_interactive(&site, "./lwip_client");
-    first_boot.wait_for_output("1 127.0.0.1");
+    Some(site)
+}
+
+/// Boots the client, and kills it `uptime` after its greeting, which it acknowledges after up to 250 ms.
+fn boot_and_kill_lwip(site: &Site, uptime: Duration) {
+    let (mut first_boot, _input) = start_interactive(site, "./lwip_client");
+    first_boot.wait_for_output("\n");
     std::thread::sleep(uptime);
     first_boot.kill();
     fs::remove_file(site.get_path("input")).unwrap();
-    Some((site, backend))
+}
+
+/// Makes the router drop the client's segments that match `condition`, until its rules are flushed.
+fn drop_lwip_segments(site: &Site, condition: &str) {
+    site.router.run("nft add table ip lwip");
+    (site.router).run("nft add chain ip lwip losses { type filter hook forward priority 0 ; }");
+    (site.router).run(&format!(
+        "nft add rule ip lwip losses ip saddr 10.9.2.2 {condition} drop"
+    ));
+}
+
+/// Like [`boot_and_kill_lwip`], but the server is certain to resend its greeting.
+fn kill_lwip_before_its_ack(site: &Site) {
+    // Only the final ACK of the handshake passes.
+    drop_lwip_segments(site, "tcp flags == ack numgen inc mod 1000 != 0");
+    boot_and_kill_lwip(site, Duration::ZERO);
+    site.router.run("nft flush ruleset");
 }
 
 #[test]
 fn lwip_connection_survives() {
-    // lwIP acknowledges the greeting after up to 250 ms.
-    if let Some((mut site, _backend)) = boot_and_kill_lwip("", Duration::from_secs(1)) {
+    if let Some(mut site) = start_lwip_site("") {
+        let _backend = site.add_echo_backend(1, HostKind::Proxy);
+        boot_and_kill_lwip(&site, Duration::from_secs(1));
         assert_session_survives(&mut site, "./lwip_client", str::to_owned);
     }
 }
 
-/// A resent greeting can draw a second RST from the next boot, which matches that boot's own handshake.
 #[test]
-fn lwip_client_that_reboots_before_its_delayed_ack_is_served_or_reset() {
-    let Some((mut site, _backend)) = boot_and_kill_lwip("holder_timeout = '5s'", Duration::ZERO)
-    else {
-        return;
-    };
-    let (mut client, mut input) = start_interactive(&site, "./lwip_client");
-    // The write fails if the client has already exited at a reset.
-    let _ = writeln!(input, "payload");
-    wait_until("an echo or a reset", || {
-        client.read_output().contains("payload") || !client.is_running()
-    });
-    if client.is_running() {
-        return assert_lines_echo(&mut site, client, input, str::to_owned);
+fn lwip_client_that_reboots_before_its_delayed_ack_is_served() {
+    if let Some(mut site) = start_lwip_site("") {
+        let _backend = site.add_echo_backend(1, HostKind::Proxy);
+        kill_lwip_before_its_ack(&site);
+        // The next test has the RSTs after the first.
+        drop_lwip_segments(&site, "tcp flags & rst == rst numgen inc mod 1000 != 0");
+        assert_session_survives(&mut site, "./lwip_client", str::to_owned);
     }
-    // Only an established connection may be reset, which fails a read or a write.
-    assert_eq!(client.wait_for_exit().code(), Some(1));
-    let output = client.read_output();
-    assert!(
-        !output
-            .replace("failed: netconn_write", "")
-            .contains("failed:"),
-        "{output}"
-    );
-    fs::remove_file(site.get_path("input")).unwrap();
-    assert_session_survives(&mut site, "./lwip_client", str::to_owned);
+}
+
+/// The next boot answers each segment of the old connection with an RST and its SYN. All those RSTs have the
+/// sequence number that its own handshake expects, so the second ends the handshake that the first allowed.
+#[test]
+fn second_reset_of_a_rebooted_lwip_client_ends_its_own_connection_as_on_linux() {
+    for has_gateways in [false, true] {
+        let Some(site) = start_lwip_site("holder_timeout = '5s'") else {
+            return;
+        };
+        let _backend = has_gateways.then(|| site.add_echo_backend(1, HostKind::Proxy));
+        let linux_server = site.router.add_host("server", 30);
+        if !has_gateways {
+            start_echo_server(&linux_server, 1);
+            for command_line in [
+                "ip address add 192.0.2.1 dev lo",
+                "nft add table ip nat",
+                "nft add chain ip nat ports { type filter hook prerouting priority raw ; }",
+                "nft add rule ip nat ports tcp dport 80 tcp dport set 8000",
+                "nft add chain ip nat replies { type filter hook output priority raw ; }",
+                "nft add rule ip nat replies tcp sport 8000 tcp sport set 80",
+            ] {
+                linux_server.run(command_line);
+            }
+            site.router.run("ip route add 192.0.2.1 via 10.9.30.2");
+        }
+        kill_lwip_before_its_ack(&site);
+        let (mut client, _input) = start_interactive(&site, "./lwip_client --delay");
+        assert_eq!(client.wait_for_exit().code(), Some(1));
+        // A failed `netconn_connect` or a greeting would have printed a line.
+        assert_eq!(client.read_output(), "", "has_gateways={has_gateways}");
+    }
 }
 
 #[test]
