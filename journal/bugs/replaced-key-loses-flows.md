@@ -26,3 +26,5 @@ An unverified gateway had the same fault for its new flows, which were reset onc
 Tests: `flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_key_that_is_replaced_under_its_id`, `idle_flow_outlives_a_wrong_key_whose_gateway_has_met_a_peer`, `..._has_a_standby_secret`, `..._lacks_a_newer_key`,
 `flow_outlives_a_retired_key_whose_gateway_has_a_retired_secret`, `replaced_key_is_kept_only_if_it_was_activated`, the regression seeds,
 and `known_issue_flow_outlives_a_wrong_key_whose_gateway_stops_before_it_meets_a_peer`.
+
+The rest has since been closed by [deriving the sealing key from the cluster secret](../derived-sealing-key.md).

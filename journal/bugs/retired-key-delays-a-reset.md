@@ -15,3 +15,5 @@ Resealing the device's copy needs a device that is reachable during the rotation
 But a successor can run at a gateway that the old process has never known. Its live flow, whose sender's copy did not verify, was then reset by the old process's goodbye. Without the change it waits.
 
 Tests: `flow_with_a_retired_key_is_reset_after_its_backends_goodbye`, and `known_issue_gateway_that_never_had_a_retired_key_resets_its_flow_after_a_goodbye` for the rest.
+
+The rest has since been closed by [deriving the sealing key from the cluster secret](../derived-sealing-key.md).

@@ -24,3 +24,5 @@ that of [a wrong key](replaced-key-loses-flows.md). Five others failed, and it w
 Every single gateway would ignore its sealing key until its first rotation, to protect flows from a wrong file that is also lost. And a reload must still confirm a key, so a wrong key that arrives by reload would lose its flows as before.
 
 Tests: `flows_of_a_gateway_without_peers_and_with_a_retired_key_outlive_it`, and `known_issue_flows_of_a_gateway_with_a_retired_key_outlive_it_before_it_meets_a_peer`.
+
+The rest has since been closed by [deriving the sealing key from the cluster secret](../derived-sealing-key.md).

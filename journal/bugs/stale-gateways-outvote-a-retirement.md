@@ -37,3 +37,5 @@ Tests: `two_gateways_that_missed_a_rotation_do_not_outvote_the_endpoints`, `two_
 
 Fixed where most endpoints remember the rotation. Otherwise the gateways see a newcomer with a higher key that no endpoint knows, as they do when that one has the wrong file.
 Believing the newcomer was coded: it withdrew a healthy cluster, and did not save the flow.
+
+The rest has since been closed by [deriving the sealing key from the cluster secret](../derived-sealing-key.md).

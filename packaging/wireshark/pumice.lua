@@ -112,6 +112,22 @@ local function define_suffix(length, readers)
     end
 end
 
+local read_extension_tag = define_integer("extension.tag", 1)
+local read_extension_length = define_integer("extension.length", 1)
+local read_unknown_value = define_rest("extension.value", "bytes")
+
+-- `readers` is indexed by tag. Tag 0 starts the padding.
+local function define_extensions(readers)
+    return function(cursor, tree)
+        while count_remaining(cursor) > 0 and cursor.buffer(cursor.offset, 1):uint() ~= 0 do
+            local tag = read_extension_tag(cursor, tree):uint()
+            local length = read_extension_length(cursor, tree):uint()
+            local value = { buffer = take_bytes(cursor, length), offset = 0, limit = length }
+            read_all({ readers[tag] or read_unknown_value, read_unknown_value }, value, tree)
+        end
+    end
+end
+
 local read_ipv4, read_ipv6 = define_fixed("ipv4", 4, "ipv4"), define_fixed("ipv6", 16, "ipv6")
 
 local function read_ip(cursor, tree)
@@ -164,6 +180,9 @@ local read_member = define_list(define_group("member", { define_integer("group_i
 local read_public_key = define_fixed("public_key", 32, "bytes")
 local read_secret = define_hex("secret_fingerprint", 8)
 local read_key_usage = define_group("key usage", { read_key_id, define_integer("backup_count", 4) })
+local read_key_counts = define_list(define_group("key count", {
+    read_key_id, define_hex("counted_key_check", 2), define_integer("key_backup_count", 4),
+}))
 local read_key = define_group("key", { read_key_id, define_hex("fingerprint", 8) })
 local read_key_summary = define_group("keys", { define_integer("oldest_key_id", 2), read_key })
 
@@ -287,6 +306,7 @@ local frames = {
         define_suffix(8, { define_hex("digest", 8) }),
         define_suffix(8, { define_integer("uncontested_millis", 8) }),
         define_suffix(1, { define_list(define_hex("filter_word", 8)) }),
+        define_extensions({ [8] = read_key_counts }),
         define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {
@@ -384,7 +404,6 @@ local frames = {
     [63] = { "RareLeases", { define_address("data address"), define_rest("endpoint_ids", "bytes") } },
     [64] = { "SilentSockets", { read_token, define_rest("sockets", "bytes") } },
     [70] = { "Redirect", { read_session_id, define_address("data address") } },
-    [75] = { "ResealRequest", { define_address("data address"), read_key_id, define_hex("replaced_key_check", 2) } },
     [82] = { "PlanBackup", { define_hex("digest", 8), define_rest("plan_backup", "bytes") } },
     [83] = { "PlanBackupRequest", { define_address("data address") } },
     [85] = { "IdleTimeQuery", { read_session_id } },

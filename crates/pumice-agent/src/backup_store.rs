@@ -1,49 +1,17 @@
 //! A flow's backup, and the count of backups under each key.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU16;
-use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use pumice_wire::{Backup, KeyId, KeyUsage, MAX_BACKUP_LENGTH, MAX_KEY_USAGES, SessionId};
+use pumice_wire::{
+    Backup, BackupKey, KeySummary, KeyUsage, MAX_BACKUP_LENGTH, MAX_KEY_COUNTS, MAX_KEY_USAGES,
+    SessionId,
+};
 
-/// The key id of `backup`, if it is an intact backup of `session_id`.
-pub(crate) fn check_backup(backup: Backup<'_>, session_id: SessionId) -> Option<KeyId> {
+/// The key of `backup`, if it is an intact backup of `session_id`.
+pub(crate) fn check_backup(backup: Backup<'_>, session_id: SessionId) -> Option<BackupKey> {
     let contents = backup.parse().ok()?;
-    (contents.session_id == session_id).then_some(contents.key_id)
-}
-
-/// The two bytes before the CRC, which in a sealed backup are the key check. 0 reads as 1, which
-/// leaves `Option` a niche.
-fn read_key_check(backup: Backup<'_>) -> NonZeroU16 {
-    let check =
-        (backup.0.last_chunk()).map(|&[high, low, _, _, _, _]| u16::from_be_bytes([high, low]));
-    check.and_then(NonZeroU16::new).unwrap_or(NonZeroU16::MIN)
-}
-
-/// Selects backups by the key that has sealed them.
-#[derive(Clone, Debug)]
-pub(crate) enum KeyFilter {
-    Ids(Range<KeyId>),
-    /// One of several keys with the same id, by its key check.
-    Key(KeyId, NonZeroU16),
-}
-
-impl KeyFilter {
-    /// A `key_check` of 0 reads as 1, as in a stored backup.
-    pub fn for_key(key_id: KeyId, key_check: u16) -> Self {
-        Self::Key(
-            key_id,
-            NonZeroU16::new(key_check).unwrap_or(NonZeroU16::MIN),
-        )
-    }
-
-    fn is_match(&self, key_id: KeyId, key_check: Option<NonZeroU16>) -> bool {
-        match self {
-            Self::Ids(key_ids) => key_ids.contains(&key_id),
-            Self::Key(id, check) => (*id, Some(*check)) == (key_id, key_check),
-        }
-    }
+    (contents.session_id == session_id).then(|| contents.get_key())
 }
 
 /// One backup, stored inline.
@@ -51,10 +19,10 @@ impl KeyFilter {
 pub(crate) struct StoredBackup {
     bytes: [u8; MAX_BACKUP_LENGTH],
     length: u8,
-    /// The key under which [`KeyUsages`] counts this backup, and its key check on arrival. The seal
-    /// does not cover that check, and a gateway takes a copy that fails with another one for another
+    /// The key under which [`KeyUsages`] counts this backup, as it was on arrival. The seal
+    /// does not cover the key check, and a gateway takes a copy that fails with another one for another
     /// key's, which is no evidence. So only the holder can tell that it has changed.
-    key: Option<(KeyId, NonZeroU16)>,
+    key: Option<BackupKey>,
 }
 
 impl StoredBackup {
@@ -64,12 +32,8 @@ impl StoredBackup {
         key: None,
     };
 
-    pub fn get_key_id(&self) -> Option<KeyId> {
-        self.key.map(|(key_id, _)| key_id)
-    }
-
-    pub fn is_match(&self, filter: &KeyFilter) -> bool {
-        (self.key).is_some_and(|(key_id, check)| filter.is_match(key_id, Some(check)))
+    pub fn get_key(&self) -> Option<BackupKey> {
+        self.key
     }
 
     /// Replaces the bytes alone, truncated to the longest length.
@@ -86,38 +50,37 @@ impl StoredBackup {
     /// The backup, unless it is damaged.
     pub fn get_intact(&self, session_id: SessionId) -> Option<Backup<'_>> {
         Some(self.as_backup()).filter(|&backup| {
-            check_backup(backup, session_id).is_some()
-                && (self.key).is_none_or(|(_, check)| check == read_key_check(backup))
+            check_backup(backup, session_id)
+                .is_some_and(|key| self.key.is_none_or(|own| own == key))
         })
     }
 }
 
-/// How many stored backups each key has sealed, by its id and key check. A pinned key has no check.
+/// How many stored or pinned backups each key has sealed.
 #[derive(Debug, Default)]
-pub(crate) struct KeyUsages(BTreeMap<(KeyId, Option<NonZeroU16>), u32>);
+pub(crate) struct KeyUsages(BTreeMap<BackupKey, u32>);
 
 impl KeyUsages {
-    /// Replaces `stored` with `backup`, under `key_id`.
-    pub fn store(&mut self, stored: &mut StoredBackup, backup: Backup<'_>, key_id: Option<KeyId>) {
-        let key = key_id.map(|key_id| (key_id, read_key_check(backup)));
-        if let Some((old_key_id, check)) = std::mem::replace(&mut stored.key, key) {
-            self.decrement_count(old_key_id, Some(check));
+    /// Replaces `stored` with `backup`, under `key`.
+    pub fn store(&mut self, stored: &mut StoredBackup, backup: Backup<'_>, key: Option<BackupKey>) {
+        if let Some(old_key) = std::mem::replace(&mut stored.key, key) {
+            self.decrement_count(old_key);
         }
-        if let Some((key_id, check)) = key {
-            self.increment_count(key_id, Some(check));
+        if let Some(key) = key {
+            self.increment_count(key);
         }
         stored.set_bytes(backup.0);
     }
 
-    pub fn increment_count(&mut self, key_id: KeyId, key_check: Option<NonZeroU16>) {
-        *self.0.entry((key_id, key_check)).or_default() += 1;
+    pub fn increment_count(&mut self, key: BackupKey) {
+        *self.0.entry(key).or_default() += 1;
     }
 
-    pub fn decrement_count(&mut self, key_id: KeyId, key_check: Option<NonZeroU16>) {
-        if let Some(count) = self.0.get_mut(&(key_id, key_check)) {
+    pub fn decrement_count(&mut self, key: BackupKey) {
+        if let Some(count) = self.0.get_mut(&key) {
             *count -= 1;
             if *count == 0 {
-                self.0.remove(&(key_id, key_check));
+                self.0.remove(&key);
             }
         }
     }
@@ -126,24 +89,27 @@ impl KeyUsages {
         self.store(stored, Backup(&[]), None);
     }
 
-    pub fn has_match(&self, filter: &KeyFilter) -> bool {
-        (self.0.keys()).any(|&(key_id, check)| filter.is_match(key_id, check))
+    pub fn has_outdated_key(&self, summary: &KeySummary) -> bool {
+        self.0.keys().any(|&key| summary.is_outdated(key))
+    }
+
+    /// The counts of the first keys, which are the derived ones.
+    pub fn list_key_counts(&self) -> ArrayVec<(BackupKey, u32), MAX_KEY_COUNTS> {
+        let counts = self.0.iter().map(|(&key, &count)| (key, count));
+        counts.take(MAX_KEY_COUNTS).collect()
     }
 
     /// The counts of the lowest key ids, which are the ones that could retire.
     pub fn get_report(&self) -> ArrayVec<KeyUsage, MAX_KEY_USAGES> {
         let mut report = ArrayVec::<KeyUsage, MAX_KEY_USAGES>::new();
-        for (&(key_id, _), &backup_count) in &self.0 {
+        for (&BackupKey { key_id, .. }, &backup_count) in &self.0 {
             if let Some(usage) = report.last_mut().filter(|usage| usage.key_id == key_id) {
                 usage.backup_count += backup_count;
-            } else if report
-                .try_push(KeyUsage {
+            } else if report.len() < MAX_KEY_COUNTS {
+                report.push(KeyUsage {
                     key_id,
                     backup_count,
-                })
-                .is_err()
-            {
-                break;
+                });
             }
         }
         report

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::encode;
 use pumice_wire::{
-    Claims, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, KeySummary,
-    MAX_HEARTBEAT_ACK_LENGTH, Precedence, ServiceId, Verdict,
+    Claims, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, MAX_HEARTBEAT_ACK_LENGTH,
+    Precedence, ServiceId, Verdict,
 };
 use rand::Rng;
 
@@ -72,7 +72,6 @@ pub(crate) struct Registration {
     first_absence: Option<Instant>,
     /// The highest counter of a process that may have succeeded this one, and when a gateway first named it.
     possible_successor: Option<(u64, Instant)>,
-    cluster_keys: Option<KeySummary>,
 }
 
 impl Registration {
@@ -94,7 +93,6 @@ impl Registration {
             clock_check: ClockCheck::default(),
             first_absence: None,
             possible_successor: None,
-            cluster_keys: None,
         }
     }
 
@@ -252,11 +250,6 @@ impl Registration {
         self.deadline = now;
     }
 
-    /// Discards the key summary. A new credential may be for another cluster, whose key ids are unrelated.
-    pub fn clear_cluster_keys(&mut self) {
-        self.cluster_keys = None;
-    }
-
     /// Replaces heartbeats with goodbyes, from `time` on.
     pub fn start_leaving(&mut self, time: Instant) {
         self.is_leaving = true;
@@ -346,10 +339,6 @@ impl Registration {
                 lease.fenced_since = None;
                 if now - *self.first_accepted_at.get_or_insert(now) >= lease_duration {
                     self.rank.get_or_insert(self.counter);
-                }
-                // A gateway announces key 0 while nobody has confirmed its own keys.
-                if ack.gateway.state == GatewayState::Ready && ack.keys.sealing_key.key_id.0 != 0 {
-                    self.cluster_keys = Some(ack.keys);
                 }
             }
             Verdict::Challenge => lease.expedite_heartbeat(now),
@@ -465,7 +454,6 @@ impl Registration {
                 moved_at_millis: self.moved_at_millis,
                 is_leased: self.leases.values().any(|lease| lease.is_valid(now)),
             },
-            cluster_keys: self.cluster_keys,
             is_goodbye: self.is_leaving,
             ..Heartbeat::new(
                 self.claims.clone(),

@@ -7,7 +7,6 @@ mod captured_hosts;
 mod catch_up;
 mod former_routes;
 mod heartbeat;
-mod key_conflict;
 mod key_reports;
 mod leases;
 mod peers;
@@ -38,7 +37,6 @@ use pumice_wire::{
 
 use self::catch_up::CatchUp;
 pub(crate) use self::former_routes::DisputedRoutes;
-pub use self::key_conflict::KeyConflict;
 use self::key_reports::KeyReports;
 pub use self::leases::compute_min_lease;
 use self::peers::Peers;
@@ -146,7 +144,6 @@ impl Controller {
             first_lease_end.max(wait_deadline.unwrap_or(now) + config.heartbeat_period);
         let fill_end = now + config.heartbeat_period * u32::from(config.expects_peers);
         let lapse_counter = seed_hasher.hash(&1u64) as u16;
-        let key_reports = KeyReports::new(now, &policy.settings.keys, config.expects_peers);
         let mut controller = Self {
             publisher: Arc::new(Publisher::new(Snapshot {
                 directory: Default::default(),
@@ -154,7 +151,7 @@ impl Controller {
                 remote_services: BTreeSet::new(),
                 policy: Arc::clone(&policy),
                 plain: Arc::default(),
-                key_agreement: key_reports.agreement.clone(),
+                has_peer_with_old_key: false,
                 gateway_list: Arc::default(),
                 datagram_flags: DatagramFlags::empty(),
                 state,
@@ -175,7 +172,7 @@ impl Controller {
             former_routes: Default::default(),
             captured_hosts: Default::default(),
             retired_addresses: Default::default(),
-            key_reports,
+            key_reports: KeyReports::new(now),
             policy,
             registry: Registry::default(),
             peers: Peers::default(),
@@ -366,7 +363,8 @@ impl Controller {
             self.update_relay_groups(now);
             self.check_silent_sockets();
             self.publish_connection_counts(now);
-            self.check_keys(now);
+            self.expire_key_reports(now);
+            self.update_state(now);
             let period_fraction = interval.div_duration_f64(self.heartbeat_period);
             (self.registry).advance_weights(&self.policy.settings, period_fraction);
         }
@@ -408,7 +406,7 @@ impl Controller {
                 remote_services: self.peers.remote_services.clone(),
                 policy: Arc::clone(&self.policy),
                 plain: Arc::clone(&self.plain_snapshot),
-                key_agreement: self.key_reports.agreement.clone(),
+                has_peer_with_old_key: self.key_reports.has_peer_with_old_key,
                 gateway_list: Arc::clone(&self.gateway_list),
                 datagram_flags: flags,
                 state: self.state,
@@ -478,9 +476,7 @@ impl Controller {
         now: Instant,
         settings: Settings,
     ) -> Result<(), SettingsError> {
-        let old_keys = &self.policy.settings.keys;
-        let is_same_cluster = settings.keys.hash_secret == old_keys.hash_secret
-            && (settings.keys.iter_secrets()).any(|secret| *secret == old_keys.cluster_secret);
+        let is_same_cluster = self.policy.settings.keys.is_same_cluster(&settings.keys);
         if !is_same_cluster && !self.has_wrong_key_file() {
             return Err(SettingsError::ChangedClusterSecret);
         }
@@ -493,17 +489,16 @@ impl Controller {
         Ok(())
     }
 
-    fn replace_policy(&mut self, now: Instant, mut policy: Policy) {
-        policy.sealer.inherit_retired_keys(&self.policy.sealer);
-        let old_sealing_key_id = self.policy.settings.keys.sealing_key_id;
-        (policy.sealer).inherit_replaced_keys(&self.policy.sealer, old_sealing_key_id);
+    fn replace_policy(&mut self, now: Instant, policy: Policy) {
         let has_other_keys = policy.settings.keys != self.policy.settings.keys;
+        (self.key_reports).record_reload(now, &self.policy.settings.keys, &policy.settings.keys);
         self.mark_stale_holders(&policy);
         self.policy = Arc::new(policy);
         self.service_ids = collect_service_ids(&self.policy.settings);
         if has_other_keys {
             self.configured_peers.clear_rejections();
-            self.check_reloaded_keys(now);
+            self.compare_peer_keys();
+            self.update_state(now);
             self.rebuild_gateway_list();
         }
         self.next_status_at = now;

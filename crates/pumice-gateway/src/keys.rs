@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    Claims, Credential, DatagramToken, GroupClaims, GroupCredential, GroupMember, KeyFingerprint,
-    KeyId, MAX_BACKUP_LENGTH, MacKey,
+    BackupKey, Claims, Credential, DERIVED_KEY_ID, DatagramToken, GroupClaims, GroupCredential,
+    GroupMember, KeyFingerprint, KeyId, MAX_BACKUP_LENGTH, MacKey,
 };
 use siphasher::sip::SipHasher24;
 
@@ -26,10 +26,14 @@ pub struct ClusterKeys {
     /// The root of the hashes that outlast a rotation: session ids, placement and the cluster's
     /// identifier. It is the first cluster secret, and authenticates nothing.
     pub hash_secret: Secret,
-    /// The keys that open backups.
-    pub sealing_keys: BTreeMap<KeyId, Secret>,
-    /// The one of `sealing_keys` that seals new backups.
-    pub sealing_key_id: KeyId,
+    /// The keys with which version 0.3 seals. Here they only open backups.
+    pub numbered_keys: BTreeMap<KeyId, Secret>,
+    /// The one of `numbered_keys` with which version 0.3 seals. Backups under it are not resealed, since such
+    /// a gateway would undo that. The activation of a cluster secret removes it.
+    pub numbered_key_id: Option<KeyId>,
+    /// The keys that retirements have removed, oldest first. They may have leaked, so a record that
+    /// they open can only cause a reset.
+    pub reset_only_keys: Vec<(KeyId, Secret)>,
     /// The latest retirement took endpoints that were silent for this long to be dead.
     pub dead_endpoint_silence: Option<Duration>,
 }
@@ -84,26 +88,93 @@ pub(crate) fn derive_credential(
 }
 
 impl ClusterKeys {
-    /// The keys of a new cluster, with sealing key 1. `seed` must be random and secret.
+    /// The keys of a new cluster. `seed` must be random and secret.
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let seed = Secret(seed);
-        let sealing_key = seed.derive_secret("pumice v1 new sealing key");
+        let numbered_key = seed.derive_secret("pumice v1 new sealing key");
         Self::new(
             seed.derive_secret("pumice v1 new cluster secret"),
-            sealing_key,
+            numbered_key,
         )
     }
 
-    /// The keys of a cluster that has had no rotation.
-    pub fn new(cluster_secret: Secret, sealing_key: Secret) -> Self {
+    /// The keys of a cluster that has had no rotation. `numbered_key` lets it go back to version 0.3.
+    pub fn new(cluster_secret: Secret, numbered_key: Secret) -> Self {
         Self {
             hash_secret: cluster_secret.clone(),
             cluster_secret,
             standby_secret: None,
-            sealing_keys: [(KeyId(1), sealing_key)].into(),
-            sealing_key_id: KeyId(1),
+            numbered_keys: [(KeyId(1), numbered_key)].into(),
+            numbered_key_id: Some(KeyId(1)),
+            reset_only_keys: Vec::new(),
             dead_endpoint_silence: None,
         }
+    }
+
+    /// The first phase of a rotation, for keys without a standby secret. It takes the first result of
+    /// `generate_secret` whose key check differs from that of every derived key here.
+    pub fn add_secret(&mut self, generate_secret: impl FnMut() -> Secret) {
+        let own_key = self.cluster_secret.derive_backup_secret();
+        let is_distinct = |secret: &Secret| {
+            let check = secret.derive_backup_secret().compute_key_check();
+            let retired_keys = self.reset_only_keys.iter().map(|(_, key)| key);
+            (retired_keys.chain([&own_key])).all(|key| key.compute_key_check() != check)
+        };
+        let next = std::iter::repeat_with(generate_secret).find(is_distinct);
+        self.standby_secret = next.map(StandbySecret::Next);
+        self.dead_endpoint_silence = None;
+    }
+
+    /// The second phase: the next secret, if there is one, becomes the cluster secret.
+    pub fn activate_secret(&mut self) {
+        if let Some(StandbySecret::Next(next)) = &self.standby_secret {
+            let previous = std::mem::replace(&mut self.cluster_secret, next.clone());
+            self.standby_secret = Some(StandbySecret::Previous(previous));
+            self.numbered_key_id = None;
+        }
+    }
+
+    /// The third phase: removes the previous secret and the outdated numbered keys.
+    pub fn retire_outdated_keys(&mut self) {
+        let current_keys = self.numbered_keys.split_off(&self.get_oldest_current_id());
+        (self.reset_only_keys).extend(std::mem::replace(&mut self.numbered_keys, current_keys));
+        if let Some(previous) = self.get_previous_secret() {
+            (self.reset_only_keys).push((DERIVED_KEY_ID, previous.derive_backup_secret()));
+            self.standby_secret = None;
+        }
+    }
+
+    /// The secret that was the cluster secret until the latest activation, unless it is retired.
+    pub fn get_previous_secret(&self) -> Option<&Secret> {
+        match &self.standby_secret {
+            Some(StandbySecret::Previous(secret)) => Some(secret),
+            _ => None,
+        }
+    }
+
+    /// The numbered keys below this id are outdated.
+    pub fn get_oldest_current_id(&self) -> KeyId {
+        self.numbered_key_id.unwrap_or(KeyId(u16::MAX))
+    }
+
+    /// What [`KeyReport::get_keys_in_use`](pumice_wire::KeyReport::get_keys_in_use) gives for these keys.
+    pub(crate) fn get_keys_in_use(&self) -> (u64, KeyId) {
+        let key_id = self.numbered_key_id.unwrap_or(DERIVED_KEY_ID);
+        (self.cluster_secret.get_fingerprint(), key_id)
+    }
+
+    /// Whether these keys and `other` are phases of one cluster's rotations, at most one apart.
+    pub fn is_same_cluster(&self, other: &Self) -> bool {
+        let has_secret = |secret| other.iter_secrets().any(|own| own == secret);
+        self.hash_secret == other.hash_secret && self.iter_secrets().any(has_secret)
+    }
+
+    /// The keys that open backups: the derived one of each accepted secret, then the numbered ones, newest first.
+    pub fn iter_opening_keys(&self) -> impl Iterator<Item = (KeyId, Secret)> {
+        let numbered_keys = self.numbered_keys.iter().rev();
+        (self.iter_secrets())
+            .map(|secret| (DERIVED_KEY_ID, secret.derive_backup_secret()))
+            .chain(numbered_keys.map(|(&id, key)| (id, key.clone())))
     }
 
     /// The secrets whose credentials and peers are accepted, first `cluster_secret`.
@@ -119,9 +190,9 @@ impl ClusterKeys {
         hasher.hash(&0u8) as u32
     }
 
-    /// The fingerprints of the sealing keys, oldest first.
+    /// The fingerprints of the numbered keys, oldest first.
     pub fn iter_fingerprints(&self) -> impl DoubleEndedIterator<Item = KeyFingerprint> {
-        (self.sealing_keys.iter()).map(|(&key_id, key)| KeyFingerprint {
+        (self.numbered_keys.iter()).map(|(&key_id, key)| KeyFingerprint {
             key_id,
             fingerprint: key.derive_hasher("pumice v1 fingerprint").hash(&key_id),
         })
@@ -133,6 +204,15 @@ impl Secret {
     pub fn get_fingerprint(&self) -> u64 {
         self.derive_hasher("pumice v2 secret fingerprint")
             .hash(&0u8)
+    }
+
+    /// The secret from which the key of this cluster secret's backups expands. It reveals no credential.
+    pub fn derive_backup_secret(&self) -> Self {
+        self.derive_secret("pumice v2 fallback key")
+    }
+
+    fn compute_key_check(&self) -> BackupKey {
+        BackupKey::new(DERIVED_KEY_ID, self.derive_sealing_key().check)
     }
 
     /// The priority token of this cluster secret.
@@ -182,5 +262,46 @@ impl KeyedHasher {
 impl fmt::Debug for Secret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Secret(..)")
+    }
+}
+
+/// The name of the cluster secret with `fingerprint` in reports for operators.
+pub fn format_fingerprint(fingerprint: u64) -> String {
+    format!("{:04x}", fingerprint >> 48)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn next_secret_has_its_own_key_check() {
+        let mut keys = ClusterKeys::new(Secret([1; 32]), Secret([0; 32]));
+        let mut candidates = [1, 2, 1, 2, 3].into_iter().map(|byte| Secret([byte; 32]));
+        for expected_byte in [2, 3] {
+            keys.add_secret(|| candidates.next().unwrap());
+            keys.activate_secret();
+            keys.retire_outdated_keys();
+            assert_eq!(keys.cluster_secret.0, [expected_byte; 32]);
+        }
+    }
+
+    #[test]
+    fn retirement_keeps_the_numbered_key_in_use_until_an_activation() {
+        let mut keys = ClusterKeys::new(Secret([9; 32]), Secret([1; 32]));
+        keys.numbered_keys.insert(KeyId(2), Secret([2; 32]));
+        keys.numbered_key_id = Some(KeyId(2));
+        keys.add_secret(|| Secret([8; 32]));
+        keys.retire_outdated_keys();
+        assert!(keys.numbered_keys.keys().eq([&KeyId(2)]) && keys.standby_secret.is_some());
+        keys.activate_secret();
+        keys.retire_outdated_keys();
+        let expected = [
+            (KeyId(1), Secret([1; 32])),
+            (KeyId(2), Secret([2; 32])),
+            (DERIVED_KEY_ID, Secret([9; 32]).derive_backup_secret()),
+        ];
+        assert_eq!(keys.reset_only_keys, expected);
+        assert_eq!(keys.iter_opening_keys().count(), 1);
     }
 }

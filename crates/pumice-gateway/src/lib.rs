@@ -7,6 +7,7 @@
 
 mod address_plan;
 mod admission;
+mod backup_counts;
 mod balancer;
 mod controller;
 mod counters;
@@ -35,20 +36,23 @@ mod statistics;
 mod token_bucket;
 mod worker;
 
+pub use backup_counts::BackupCounts;
 pub use controller::{
     Controller, ControllerStatus, DirectoryEvent, DirectoryEventKind, EndpointState,
-    EndpointStatus, KeyConflict, PeerSummaries, UnreadyCause, compute_min_lease,
+    EndpointStatus, PeerSummaries, UnreadyCause, compute_min_lease,
 };
 pub use counters::{Counters, DropReason, Event, get_refusal_label, get_reset_label};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
-pub use keys::{ClusterKeys, Secret, StandbySecret, issue_credential, issue_group_credential};
+pub use keys::{
+    ClusterKeys, Secret, StandbySecret, format_fingerprint, issue_credential,
+    issue_group_credential,
+};
 pub use limits::Limits;
 pub use offload::{FinSource, Lease};
 pub use plain::{EgressError, EgressRule, HolderCache, HolderSlots, PortBlock};
 pub use pool_use::OfferCounts;
 pub use record::{Locator, Session};
 pub use rotation::{ClusterKeyReports, EndpointCoverage, KeyInUse, RotationBlocker};
-pub use sealer::FALLBACK_KEY_ID;
 pub use session_cache::{CachedFlow, Position, Region, ScanCursor, SessionStore};
 pub use settings::{
     Access, Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,

@@ -127,10 +127,7 @@ impl Policy {
     /// The signer of the previous cluster secret, if that has signed `datagram`.
     pub fn find_previous_signer(&self, datagram: &Datagram<'_>) -> Option<Signer> {
         let key = self.secrets.get(1)?.peer_key;
-        let is_previous = matches!(
-            self.settings.keys.standby_secret,
-            Some(crate::StandbySecret::Previous(_))
-        );
+        let is_previous = self.settings.keys.get_previous_secret().is_some();
         (is_previous && key.verify(datagram)).then_some(Signer {
             key,
             ..self.peer_signer

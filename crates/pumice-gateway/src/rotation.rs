@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{EndpointId, KeyFingerprint, KeyId, KeyReport};
+use pumice_wire::{EndpointId, KeyReport};
 
 use crate::controller::LEASE_PERIOD_COUNT;
 use crate::settings::DEFAULT_HEARTBEAT_PERIOD;
-use crate::{Secret, compute_min_lease};
+use crate::{ClusterKeys, Secret, compute_min_lease};
 
 /// What one gateway knows of the keys of all members.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,9 +18,6 @@ pub struct ClusterKeyReports {
     pub reports: Vec<KeyReport>,
     /// The members without one.
     pub silent_gateways: Vec<SocketAddr>,
-    /// The reporting gateway, if it seals with the fallback key in place of the key in its report.
-    #[cfg_attr(feature = "serde", serde(default))]
-    pub fallback_gateway: Option<SocketAddr>,
 }
 
 /// Shows that no endpoint is missing from every directory. A gateway keeps nothing on disk, so it
@@ -39,14 +36,8 @@ pub enum EndpointCoverage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum KeyInUse {
-    #[error("sealing key {0} is missing or changed, but {1} backups are sealed with it")]
-    Backups(KeyId, u64),
-    #[error("sealing key {0} is missing or changed, but this gateway seals with it")]
-    Sealing(KeyId),
-    #[error(
-        "sealing key {0} is missing or changed, but gateway {1} has sealed with it within the last lease"
-    )]
-    PeerSealing(KeyId, SocketAddr),
+    #[error("a key is missing or changed, but {0} backups may be sealed with it")]
+    Backups(u64),
     #[error("a cluster secret is missing, but the credential of endpoint {0} is from it")]
     Credential(EndpointId),
 }
@@ -62,12 +53,10 @@ pub enum RotationBlocker {
         expected_count: usize,
         found_count: usize,
     },
-    #[error("gateway {0} does not have key {1}")]
-    MissingKey(SocketAddr, KeyId),
-    #[error("gateway {0} has a different key with id {1}")]
-    DifferentKey(SocketAddr, KeyId),
-    #[error("gateway {0} still seals with key {1}")]
-    OtherSealingKey(SocketAddr, KeyId),
+    #[error("gateway {0} runs version 0.3, which seals with a numbered key")]
+    OldRelease(SocketAddr),
+    #[error("gateway {0} has not activated the keys of this file")]
+    OtherActiveKeys(SocketAddr),
     #[error("gateway {0} does not have the new cluster secret")]
     MissingSecret(SocketAddr),
     #[error("some endpoints still have a credential from the previous cluster secret, such as {}", join_ids(.0))]
@@ -105,11 +94,11 @@ impl EndpointCoverage {
 }
 
 impl ClusterKeyReports {
-    /// Why `key` may not seal yet. It is empty if at least `min_gateway_count` gateways are
-    /// members, and all of them open backups with `key`.
+    /// Why `secret` may not become the cluster secret yet. It is empty if at least `min_gateway_count`
+    /// gateways are members, and all of them accept `secret`.
     pub fn find_activation_blockers(
         &self,
-        key: KeyFingerprint,
+        secret: &Secret,
         min_gateway_count: usize,
     ) -> Vec<RotationBlocker> {
         let silent_gateways = self.silent_gateways.iter().copied();
@@ -121,23 +110,15 @@ impl ClusterKeyReports {
                 found_count,
             });
         }
+        let fingerprint = secret.get_fingerprint();
         for report in &self.reports {
-            let address = report.data_address;
-            match report.keys.iter().find(|other| other.key_id == key.key_id) {
-                Some(&other) if other == key => {}
-                Some(_) => blockers.push(RotationBlocker::DifferentKey(address, key.key_id)),
-                None => blockers.push(RotationBlocker::MissingKey(address, key.key_id)),
+            if report.is_confirmed {
+                blockers.push(RotationBlocker::OldRelease(report.data_address));
+            } else if !report.secrets.contains(&fingerprint) {
+                blockers.push(RotationBlocker::MissingSecret(report.data_address));
             }
         }
         blockers
-    }
-
-    /// Why `secret` may not become the cluster secret yet.
-    pub fn find_secret_blockers(&self, secret: &Secret) -> impl Iterator<Item = RotationBlocker> {
-        let fingerprint = secret.get_fingerprint();
-        (self.reports.iter())
-            .filter(move |report| !report.secrets.contains(&fingerprint))
-            .map(|report| RotationBlocker::MissingSecret(report.data_address))
     }
 
     /// The shortest silence of the endpoints that would block a retirement, were they not dead.
@@ -160,21 +141,25 @@ impl ClusterKeyReports {
         lease * 3 / 2
     }
 
-    /// Why the keys below `sealing_key` may not be removed yet. It is empty if no flow needs them.
+    /// Why the outdated keys of `keys` may not be removed yet. It is empty if no flow needs them.
     pub fn find_retirement_blockers(
         &self,
-        sealing_key: KeyFingerprint,
+        keys: &ClusterKeys,
         min_gateway_count: usize,
         coverage: EndpointCoverage,
     ) -> Vec<RotationBlocker> {
-        let mut blockers = self.find_activation_blockers(sealing_key, min_gateway_count);
+        let mut blockers = self.find_activation_blockers(&keys.cluster_secret, min_gateway_count);
         let reports = self.reports.iter();
+        let keys_in_use = Some(keys.get_keys_in_use());
+        let has_secret = |report: &&KeyReport| {
+            report
+                .secrets
+                .contains(&keys.cluster_secret.get_fingerprint())
+        };
         blockers.extend(
-            (reports.clone())
-                .filter(|report| report.sealing_key_id != sealing_key.key_id)
-                .map(|report| {
-                    RotationBlocker::OtherSealingKey(report.data_address, report.sealing_key_id)
-                }),
+            (reports.clone().filter(has_secret))
+                .filter(|report| report.get_keys_in_use() != keys_in_use)
+                .map(|report| RotationBlocker::OtherActiveKeys(report.data_address)),
         );
         // While any of these blockers remains, the backup counts refer to another key or are incomplete.
         if !blockers.is_empty() {

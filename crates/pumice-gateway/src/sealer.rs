@@ -1,29 +1,18 @@
 //! Names, seals and opens session records.
 
-use std::collections::BTreeMap;
-
 use aes_gcm_siv::{AeadInPlace, Aes128GcmSiv, KeyInit};
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    BACKUP_VERSION, Backup, BackupContents, EndpointId, KeyId, MAX_BACKUP_LENGTH, MacKey,
-    SealError, SealingKey, SessionId,
+    BACKUP_VERSION, Backup, BackupContents, BackupKey, DERIVED_KEY_ID, EndpointId, KeyId,
+    MAX_BACKUP_LENGTH, MacKey, SealError, SealingKey, SessionId,
 };
 
 use crate::keys::KeyedHasher;
 use crate::record::{Record, Side};
 use crate::{ClusterKeys, DropReason, Secret};
 
-/// The id of the key that derives from the cluster secret, with which a gateway seals after the cluster
-/// has retired its own keys, or before anyone has confirmed them. It is below every other id, so holders have such backups resealed.
-pub const FALLBACK_KEY_ID: KeyId = KeyId(0);
-
 /// The position of each end's group in a session id, indexed by [`Side`].
 const GROUP_SHIFTS: [u32; 2] = [32, 16];
-/// Each reload copies the retired keys.
-const MAX_RETIRED_KEY_COUNT: usize = 32;
-
-/// Bounds the attempts to open one backup.
-const MAX_REPLACED_KEY_COUNT: usize = 8;
 
 /// Room for any backup.
 pub(crate) type BackupBuffer = [u8; MAX_BACKUP_LENGTH];
@@ -31,17 +20,18 @@ pub(crate) type BackupBuffer = [u8; MAX_BACKUP_LENGTH];
 /// Why a backup gave no record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum OpenError {
-    /// The checksum or the seal is wrong, or the key is retired. No gateway can open it.
+    /// The seal is damaged. No gateway can open it.
     Unverifiable,
-    /// The key or the version is newer than this gateway's, or its key of that id is another one.
-    /// That is no evidence of loss.
+    /// The key file shows that a retirement has removed the key.
+    Retired,
+    /// The version is newer than this gateway's, or it has never had the key. That is no evidence of loss.
     NotKnownYet,
 }
 
 impl From<OpenError> for DropReason {
     fn from(error: OpenError) -> Self {
         match error {
-            OpenError::Unverifiable => Self::InvalidBackup,
+            OpenError::Unverifiable | OpenError::Retired => Self::InvalidBackup,
             OpenError::NotKnownYet => Self::UnknownKey,
         }
     }
@@ -62,7 +52,7 @@ impl Secret {
         MacKey(self.derive_key("pumice v1 session check"))
     }
 
-    /// The key with which this secret seals backups.
+    /// Expands this numbered key, or this result of [`Self::derive_backup_secret`].
     pub fn derive_sealing_key(&self) -> SealingKey {
         SealingKey {
             cipher_key: self.derive_secret("pumice v2 backup cipher").0,
@@ -72,76 +62,93 @@ impl Secret {
     }
 }
 
+/// One key that opens backups.
+pub(crate) struct ExpandedKey {
+    pub name: BackupKey,
+    key: SealingKey,
+    /// Opens the version 1 backups of a numbered key.
+    old_cipher: Option<Box<Aes128GcmSiv>>,
+}
+
+impl ExpandedKey {
+    fn new((key_id, secret): (KeyId, Secret)) -> Self {
+        let key = secret.derive_sealing_key();
+        let create_cipher = || Aes128GcmSiv::new(&secret.derive_key("pumice v1 backup").into());
+        Self {
+            name: BackupKey::new(key_id, key.check),
+            key,
+            old_cipher: (key_id != DERIVED_KEY_ID).then(|| Box::new(create_cipher())),
+        }
+    }
+
+    #[inline]
+    pub fn seal<'a>(&self, record: &Record, buffer: &'a mut BackupBuffer) -> Backup<'a> {
+        let mut plaintext = [0; MAX_BACKUP_LENGTH];
+        record.write(&mut plaintext.as_mut_slice());
+        let contents = BackupContents {
+            version: BACKUP_VERSION,
+            key_id: self.name.key_id,
+            session_id: record.session.session_id,
+            address_counter: record.session.address_counter,
+            sealed_record: &plaintext[..record.get_length()],
+        };
+        self.key.seal_backup(&contents, buffer)
+    }
+
+    #[inline]
+    fn open(&self, contents: &BackupContents<'_>) -> Result<Record, OpenError> {
+        let mut buffer = [0; MAX_BACKUP_LENGTH];
+        let body = contents.write_body(&mut buffer);
+        let plaintext = match contents.version {
+            1 => (self.old_cipher.as_deref())
+                .and_then(|cipher| open_version_1(cipher, body))
+                .ok_or(OpenError::Unverifiable)?,
+            _ => self.key.open_backup(body)?,
+        };
+        read_record(contents, plaintext).ok_or(OpenError::Unverifiable)
+    }
+
+    /// Whether `contents` names this key. A version 1 backup has no key check.
+    fn is_named_by(&self, contents: &BackupContents<'_>) -> bool {
+        self.name == contents.get_key()
+            || contents.version == 1 && self.name.key_id == contents.key_id
+    }
+}
+
 /// The expanded keys of a [`ClusterKeys`].
 pub(crate) struct Sealer {
     record_hasher: KeyedHasher,
     check_key: MacKey,
-    /// Each key, and the cipher that opens its version 1 backups.
-    keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
-    retired_keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
-    /// The fingerprint and the key with [`FALLBACK_KEY_ID`] of each accepted secret.
-    fallback_keys: Vec<(u64, SealingKey)>,
-    /// The keys that reloads have replaced under ids of `keys`, newest first. They only open backups.
-    replaced_keys: Vec<(KeyId, SealingKey)>,
+    /// In the order of [`ClusterKeys::iter_opening_keys`].
+    keys: Vec<ExpandedKey>,
+    /// The fingerprint of the cluster secret of each leading entry of `keys`.
+    secret_fingerprints: Vec<u64>,
+    reset_only_keys: Vec<ExpandedKey>,
 }
 
 impl Sealer {
     pub fn new(keys: &ClusterKeys) -> Self {
-        let expand_key = |(&id, secret): (&KeyId, &Secret)| {
-            let old_cipher = Aes128GcmSiv::new(&secret.derive_key("pumice v1 backup").into());
-            (id, (secret.derive_sealing_key(), old_cipher))
-        };
         Self {
             record_hasher: keys.hash_secret.derive_hasher("pumice v1 session id"),
             check_key: keys.hash_secret.derive_session_check_key(),
-            keys: keys.sealing_keys.iter().map(expand_key).collect(),
-            retired_keys: BTreeMap::new(),
-            fallback_keys: (keys.iter_secrets())
-                .map(|secret| {
-                    let key = secret.derive_secret("pumice v2 fallback key");
-                    (secret.get_fingerprint(), key.derive_sealing_key())
-                })
+            keys: keys.iter_opening_keys().map(ExpandedKey::new).collect(),
+            secret_fingerprints: keys.iter_secrets().map(Secret::get_fingerprint).collect(),
+            reset_only_keys: (keys.reset_only_keys.iter().cloned())
+                .map(ExpandedKey::new)
                 .collect(),
-            replaced_keys: Vec::new(),
         }
     }
 
-    /// Keeps the keys of `old` whose ids now have other keys. No other gateway may have them, and flows
-    /// that were sealed before a wrong key file was corrected need them. A key above `old_sealing_key_id`
-    /// has sealed nothing here, and may have been replaced because it has leaked.
-    pub fn inherit_replaced_keys(&mut self, old: &Self, old_sealing_key_id: KeyId) {
-        if self.check_key != old.check_key {
-            return;
-        }
-        let old_keys = (old.keys.range(..=old_sealing_key_id)).map(|(&id, &(key, _))| (id, key));
-        self.replaced_keys = (old_keys.chain(old.replaced_keys.iter().copied()))
-            .filter(|(id, key)| self.keys.get(id).is_some_and(|(own, _)| own != key))
-            .take(MAX_REPLACED_KEY_COUNT)
-            .collect();
+    /// The keys that open backups, first that of the cluster secret.
+    pub fn iter_key_names(&self) -> impl Iterator<Item = BackupKey> + Clone {
+        self.keys.iter().map(|key| key.name)
     }
 
-    /// The id and the key check of each replaced key that holders can tell from the current one.
-    pub fn iter_replaced_checks(&self) -> impl Iterator<Item = (KeyId, u16)> {
-        (self.replaced_keys.iter())
-            .filter(|(id, key)| (self.keys.get(id)).is_some_and(|(own, _)| own.check != key.check))
-            .map(|(id, key)| (*id, u16::from_be_bytes(key.check)))
-    }
-
-    /// The key check of this gateway's key `key_id`.
-    pub fn find_key_check(&self, key_id: KeyId) -> Option<u16> {
-        Some(u16::from_be_bytes(self.keys.get(&key_id)?.0.check))
-    }
-
-    /// Opens a backup that one of the replaced keys has sealed.
-    pub fn open_with_replaced_key(&self, contents: &BackupContents<'_>) -> Option<Record> {
-        let mut keys = (self.replaced_keys.iter()).filter(|(id, _)| *id == contents.key_id);
-        keys.find_map(|(_, key)| {
-            let mut buffer = [0; MAX_BACKUP_LENGTH];
-            read_record(
-                contents,
-                key.open_backup(contents.write_body(&mut buffer)).ok()?,
-            )
-        })
+    /// The key that derives from the secret with `secret_fingerprint`, if that is accepted.
+    #[inline]
+    pub fn find_derived_key(&self, secret_fingerprint: u64) -> Option<&ExpandedKey> {
+        let mut keys = self.secret_fingerprints.iter().zip(&self.keys);
+        keys.find_map(|(&fingerprint, key)| (fingerprint == secret_fingerprint).then_some(key))
     }
 
     /// `group_ids` has the group of each end, indexed by [`Side`]. A record has no room for those, so the
@@ -171,22 +178,10 @@ impl Sealer {
         group_id.filter(|_| groups != 0 && own_bits != 0 && pack_group(side, group_id) == own_bits)
     }
 
-    /// Keeps the newest keys of `previous` that this sealer lacks, for [`Self::open_retired`].
-    pub fn inherit_retired_keys(&mut self, previous: &Self) {
-        let keys = previous.retired_keys.iter().chain(&previous.keys);
-        self.retired_keys = BTreeMap::from_iter(
-            (keys.filter(|(id, _)| !self.keys.contains_key(id)))
-                .map(|(&id, key)| (id, key.clone())),
-        );
-        while self.retired_keys.len() > MAX_RETIRED_KEY_COUNT {
-            self.retired_keys.pop_first();
-        }
-    }
-
-    /// Opens a backup under a key that a reload has removed. The key may have leaked, so the record must
-    /// authorize nothing.
+    /// Opens a backup under a retired key. The key may have leaked, so the record must authorize nothing.
     pub fn open_retired(&self, contents: &BackupContents<'_>) -> Option<Record> {
-        open_with_key(self.retired_keys.get(&contents.key_id)?, contents).ok()
+        let mut keys = (self.reset_only_keys.iter()).filter(|key| key.is_named_by(contents));
+        keys.find_map(|key| key.open(contents).ok())
     }
 
     /// Whether a gateway may have issued `session_id`. One guess in 65,536 passes.
@@ -194,90 +189,39 @@ impl Sealer {
         session_id.attach_check(&self.check_key) == session_id
     }
 
-    /// Returns `None` if `key_id` is not one of this gateway's keys.
-    pub fn seal<'a>(
-        &self,
-        key_id: KeyId,
-        record: &Record,
-        buffer: &'a mut BackupBuffer,
-    ) -> Option<Backup<'a>> {
-        let (key, _) = self.keys.get(&key_id)?;
-        Some(seal_with_key(key_id, key, record, buffer))
-    }
-
-    /// Seals `record` with the fallback key of the secret with `secret_fingerprint`, if that is accepted.
-    pub fn seal_with_fallback_key<'a>(
-        &self,
-        secret_fingerprint: u64,
-        record: &Record,
-        buffer: &'a mut BackupBuffer,
-    ) -> Option<Backup<'a>> {
-        let (_, key) = (self.fallback_keys.iter())
-            .find(|(fingerprint, _)| *fingerprint == secret_fingerprint)?;
-        Some(seal_with_key(FALLBACK_KEY_ID, key, record, buffer))
-    }
-
+    #[inline]
     pub fn open(&self, contents: &BackupContents<'_>) -> Result<Record, OpenError> {
-        let is_newer_key = self.keys.keys().all(|&id| id < contents.key_id);
-        if contents.version > BACKUP_VERSION || is_newer_key {
+        if contents.version > BACKUP_VERSION {
             return Err(OpenError::NotKnownYet);
         }
-        if contents.key_id == FALLBACK_KEY_ID {
-            let mut buffer = [0; MAX_BACKUP_LENGTH];
-            // A fallback key that is not among these was retired with its secret.
-            return (self.fallback_keys.iter())
-                .find_map(|(_, key)| {
-                    let plaintext = key.open_backup(contents.write_body(&mut buffer)).ok()?;
-                    read_record(contents, plaintext)
-                })
-                .ok_or(OpenError::Unverifiable);
-        }
-        let key = (self.keys.get(&contents.key_id)).ok_or(OpenError::Unverifiable)?;
-        open_with_key(key, contents)
-            .or_else(|error| self.open_with_replaced_key(contents).ok_or(error))
+        let mut keys = self.keys.iter().filter(|key| key.is_named_by(contents));
+        (keys.find_map(|key| key.open(contents).ok()))
+            .ok_or_else(|| self.classify_failure(contents))
     }
 
-    /// Whether `key_id` is one of this gateway's keys.
-    pub fn has_key(&self, key_id: KeyId) -> bool {
-        self.keys.contains_key(&key_id)
+    /// Why no key opens `contents`.
+    #[cold]
+    fn classify_failure(&self, contents: &BackupContents<'_>) -> OpenError {
+        let key_id = contents.key_id;
+        let is_sealer = |key: &ExpandedKey| {
+            key.name.key_id == key_id && key.open(contents).err() != Some(OpenError::NotKnownYet)
+        };
+        // Version 0.3 has kept no retired key, but its ids ascend.
+        let is_retired_id = key_id != DERIVED_KEY_ID
+            && self.keys.iter().all(|key| key.name.key_id != key_id)
+            && (self.keys.iter().chain(&self.reset_only_keys)).any(|key| key.name.key_id > key_id);
+        if contents.sealed_record.is_empty() || self.keys.iter().any(is_sealer) {
+            OpenError::Unverifiable
+        } else if is_retired_id || self.reset_only_keys.iter().any(is_sealer) {
+            OpenError::Retired
+        } else {
+            OpenError::NotKnownYet
+        }
     }
 }
 
 fn pack_group(side: Side, group_id: Option<EndpointId>) -> u64 {
     group_id.map_or(0, |id| u64::from(id.0) << GROUP_SHIFTS[side as usize])
-}
-
-#[inline]
-fn seal_with_key<'a>(
-    key_id: KeyId,
-    key: &SealingKey,
-    record: &Record,
-    buffer: &'a mut BackupBuffer,
-) -> Backup<'a> {
-    let mut plaintext = [0; MAX_BACKUP_LENGTH];
-    record.write(&mut plaintext.as_mut_slice());
-    let contents = BackupContents {
-        version: BACKUP_VERSION,
-        key_id,
-        session_id: record.session.session_id,
-        address_counter: record.session.address_counter,
-        sealed_record: &plaintext[..record.get_length()],
-    };
-    key.seal_backup(&contents, buffer)
-}
-
-#[inline]
-fn open_with_key(
-    (key, old_cipher): &(SealingKey, Aes128GcmSiv),
-    contents: &BackupContents<'_>,
-) -> Result<Record, OpenError> {
-    let mut buffer = [0; MAX_BACKUP_LENGTH];
-    let body = contents.write_body(&mut buffer);
-    let plaintext = match contents.version {
-        1 => open_version_1(old_cipher, body).ok_or(OpenError::Unverifiable)?,
-        _ => key.open_backup(body)?,
-    };
-    read_record(contents, plaintext).ok_or(OpenError::Unverifiable)
 }
 
 #[inline]
@@ -299,24 +243,4 @@ fn open_version_1<'a>(cipher: &Aes128GcmSiv, body: &'a mut [u8]) -> Option<&'a [
     (cipher.decrypt_in_place_detached(&nonce.into(), associated_data, text, (&*tag).into()))
         .ok()?;
     Some(text)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn replaced_key_is_kept_only_if_it_was_activated() {
-        let create_sealer = |byte| {
-            let mut keys = ClusterKeys::from_seed([1; 32]);
-            keys.sealing_keys = [1, 2]
-                .map(|id| (KeyId(id), Secret([byte + id as u8; 32])))
-                .into();
-            Sealer::new(&keys)
-        };
-        let mut sealer = create_sealer(20);
-        sealer.inherit_replaced_keys(&create_sealer(10), KeyId(1));
-        let key_ids = Vec::from_iter(sealer.replaced_keys.iter().map(|(id, _)| *id));
-        assert_eq!(key_ids, [KeyId(1)]);
-    }
 }

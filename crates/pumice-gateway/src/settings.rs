@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, KeyId, ServiceId};
+use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, ServiceId};
 
 use crate::plain::validate_egress_rules;
 use crate::{ClusterKeys, EgressError, EgressRule, Limits};
@@ -118,10 +118,6 @@ pub struct OutsideRoute {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum SettingsError {
-    #[error("sealing key id {0} is not among the sealing keys")]
-    MissingSealingKey(KeyId),
-    #[error("sealing key id 0 is reserved; ids start at 1")]
-    ReservedKeyId,
     #[error("public_ports must be a non-empty range above 0")]
     InvalidPorts,
     #[error("service address {0} is listed twice")]
@@ -211,17 +207,6 @@ impl Settings {
 
     /// Checks that the values are consistent.
     pub fn validate(&self) -> Result<(), SettingsError> {
-        let sealing_key_id = self.keys.sealing_key_id;
-        if !self.keys.sealing_keys.contains_key(&sealing_key_id) {
-            return Err(SettingsError::MissingSealingKey(sealing_key_id));
-        }
-        if self
-            .keys
-            .sealing_keys
-            .contains_key(&crate::sealer::FALLBACK_KEY_ID)
-        {
-            return Err(SettingsError::ReservedKeyId);
-        }
         if self.public_ports.is_empty() || self.public_ports.contains(&0) {
             return Err(SettingsError::InvalidPorts);
         }

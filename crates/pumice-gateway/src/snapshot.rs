@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
 use pumice_wire::{
-    Backup, BackupContents, DatagramFlags, EndpointId, GatewayState, Instant, KeyId, ServiceId,
+    Backup, BackupContents, DatagramFlags, EndpointId, GatewayState, Instant, ServiceId,
     wire_struct,
 };
 
@@ -16,8 +16,8 @@ use crate::directory::{Directory, Endpoint};
 use crate::gateway_list::GatewayList;
 use crate::plain::PlainSnapshot;
 use crate::policy::Policy;
-use crate::record::Record;
-use crate::sealer::{BackupBuffer, FALLBACK_KEY_ID, OpenError};
+use crate::record::{Record, Session, Side};
+use crate::sealer::{BackupBuffer, ExpandedKey, OpenError};
 
 wire_struct! {
     /// A service and the IP version of its flows.
@@ -25,58 +25,6 @@ wire_struct! {
     pub(crate) struct BalancerKey {
         pub service_id: ServiceId,
         pub is_ipv4: bool,
-    }
-}
-
-/// Whether a gateway's keys are the cluster's.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum KeyAgreement {
-    /// The key file is wrong, so the gateway seals with none of its keys and no failed seal is evidence.
-    Conflict {
-        /// Whether it opens flows under [`FALLBACK_KEY_ID`].
-        has_fallback: bool,
-        /// Whether the cluster has retired its keys. It moves all their backups to [`FALLBACK_KEY_ID`].
-        is_retired: bool,
-        /// An id under which the cluster has another key. It moves its own key's backups to [`FALLBACK_KEY_ID`].
-        unshared_key_id: Option<KeyId>,
-    },
-    Shared {
-        /// The newest activated key that the other gateways have too, or the fallback key if that is unknown.
-        sealing_key_id: KeyId,
-        /// The ids under which another gateway uses a key that this one lacks.
-        foreign_key_ids: BTreeSet<KeyId>,
-    },
-}
-
-impl KeyAgreement {
-    pub fn get_sealing_key_id(&self) -> Option<KeyId> {
-        match *self {
-            Self::Conflict { .. } => None,
-            Self::Shared { sealing_key_id, .. } => Some(sealing_key_id),
-        }
-    }
-
-    /// The key under which a holder's backup under `key_id` is resealed. A gateway that is behind in a
-    /// rotation must not move it to an older key, other than the fallback key if only that is shared.
-    pub fn get_resealing_key_id(&self, key_id: KeyId) -> Option<KeyId> {
-        match *self {
-            Self::Conflict {
-                is_retired,
-                unshared_key_id,
-                ..
-            } => (is_retired || unshared_key_id == Some(key_id)).then_some(FALLBACK_KEY_ID),
-            Self::Shared { sealing_key_id, .. } => {
-                (key_id <= sealing_key_id).then_some(sealing_key_id)
-            }
-        }
-    }
-
-    /// The key that seals new backups. Unlike [`Self::get_sealing_key_id`], it covers a conflict's fallback key.
-    pub fn get_active_key_id(&self) -> Option<KeyId> {
-        match *self {
-            Self::Conflict { has_fallback, .. } => has_fallback.then_some(FALLBACK_KEY_ID),
-            Self::Shared { sealing_key_id, .. } => Some(sealing_key_id),
-        }
     }
 }
 
@@ -90,7 +38,8 @@ pub(crate) struct Snapshot {
     pub remote_services: BTreeSet<BalancerKey>,
     pub policy: Arc<Policy>,
     pub plain: Arc<PlainSnapshot>,
-    pub key_agreement: KeyAgreement,
+    /// Whether a peer still has a key that this gateway lacks, and endpoints may have backups under it.
+    pub has_peer_with_old_key: bool,
     pub gateway_list: Arc<GatewayList>,
     /// The flags of every datagram that a worker sends.
     pub datagram_flags: DatagramFlags,
@@ -109,13 +58,12 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    /// Opens a backup. It is unverifiable only if no other gateway could open it either.
+    /// Opens a backup. Its key counts as retired only if no other gateway could open it either.
+    #[inline]
     pub fn open_backup(&self, contents: &BackupContents<'_>) -> Result<Record, OpenError> {
-        (self.policy.sealer.open(contents)).map_err(|error| match &self.key_agreement {
-            KeyAgreement::Shared {
-                foreign_key_ids, ..
-            } if !foreign_key_ids.contains(&contents.key_id) => error,
-            _ => OpenError::NotKnownYet,
+        (self.policy.sealer.open(contents)).map_err(|error| match error {
+            OpenError::Retired if self.has_peer_with_old_key => OpenError::NotKnownYet,
+            _ => error,
         })
     }
 
@@ -146,37 +94,26 @@ impl Snapshot {
         .any(|backend| !backend.is_departed && backend.overdue_at.load() <= now)
     }
 
-    /// Whether this gateway's key file is the cluster's.
-    pub fn has_shared_keys(&self) -> bool {
-        matches!(self.key_agreement, KeyAgreement::Shared { .. })
+    /// The key of the backup that the end `receiver` of `session` holds. It derives from the secret of that end's
+    /// credential, or for an outside end of its peer's, so a gateway that authenticates the holder has it.
+    #[inline]
+    pub fn find_sealing_key(&self, session: &Session, receiver: Side) -> Option<&ExpandedKey> {
+        let holder = [receiver, receiver.get_opposite()]
+            .into_iter()
+            .map(|side| session.get_locator(side).get_endpoint_id())
+            .find(|endpoint_id| endpoint_id.is_inside())?;
+        (self.policy.sealer).find_derived_key(self.directory.get(holder)?.secret_fingerprint)
     }
 
-    /// Seals `record`, if this gateway has a key that the others have too.
+    /// Seals `record` for its end `receiver`.
+    #[inline]
     pub fn seal_backup<'a>(
         &self,
         record: &Record,
+        receiver: Side,
         buffer: &'a mut BackupBuffer,
     ) -> Option<Backup<'a>> {
-        self.seal_under_key(self.key_agreement.get_active_key_id()?, record, buffer)
-    }
-
-    /// Seals `record`, if this gateway has the key `key_id`. The fallback key is that of the secret that
-    /// issued an inside end's credential, since the cluster may have retired this gateway's own secret.
-    #[inline]
-    pub fn seal_under_key<'a>(
-        &self,
-        key_id: KeyId,
-        record: &Record,
-        buffer: &'a mut BackupBuffer,
-    ) -> Option<Backup<'a>> {
-        let sealer = &self.policy.sealer;
-        if key_id != FALLBACK_KEY_ID {
-            return sealer.seal(key_id, record, buffer);
-        }
-        let holder = [record.session.acceptor, record.session.opener]
-            .into_iter()
-            .find_map(|end| self.directory.get(end.get_endpoint_id()))?;
-        sealer.seal_with_fallback_key(holder.secret_fingerprint, record, buffer)
+        Some((self.find_sealing_key(&record.session, receiver)?).seal(record, buffer))
     }
 }
 

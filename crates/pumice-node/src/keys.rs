@@ -9,8 +9,8 @@ use pumice_config::{
     ConfigDuration, ConfigError, ExistingFile, FormatVersion, MAX_FILE_BYTES, SecretBytes,
     load_secret_toml, write_secret_file,
 };
-use pumice_gateway::{ClusterKeys, Secret, StandbySecret};
-use pumice_wire::{KeyId, MAX_REPORTED_KEYS};
+use pumice_gateway::{ClusterKeys, Secret, StandbySecret, format_fingerprint};
+use pumice_wire::{DERIVED_KEY_ID, KeyId, MAX_REPORTED_KEYS};
 use serde::{Deserialize, Serialize};
 
 const FILE_COMMENT: &str = "\
@@ -27,8 +27,11 @@ struct Document {
     /// Absent while it equals `cluster_secret`.
     hash_secret: Option<SecretBytes<32>>,
     dead_endpoint_silence: Option<ConfigDuration>,
-    sealing_key_id: u16,
+    sealing_key_id: Option<u16>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     sealing_keys: Vec<SealingKey>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    reset_only_keys: Vec<SealingKey>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +39,48 @@ struct Document {
 struct SealingKey {
     id: u16,
     key: SecretBytes<32>,
+}
+
+/// The keys of a gateway, without their values.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct KeyNames {
+    /// The fingerprints of the accepted cluster secrets, first the one in use. Version 0.3 reports none.
+    pub secrets: Vec<String>,
+    /// The numbered key with which version 0.3 seals, or 0.
+    pub sealing_key_id: u16,
+    /// The newest numbered keys, ascending.
+    pub key_ids: Vec<u16>,
+}
+
+impl KeyNames {
+    /// The names of `keys`.
+    pub fn new(keys: &ClusterKeys) -> Self {
+        let skipped_count = keys.numbered_keys.len().saturating_sub(MAX_REPORTED_KEYS);
+        let key_ids = keys.numbered_keys.keys().skip(skipped_count);
+        Self {
+            secrets: (keys.iter_secrets())
+                .map(|secret| format_fingerprint(secret.get_fingerprint()))
+                .collect(),
+            sealing_key_id: keys.numbered_key_id.map_or(0, |id| id.0),
+            key_ids: key_ids.map(|id| id.0).collect(),
+        }
+    }
+
+    /// Whether `other` names the same keys, as far as both report them.
+    pub fn is_match(&self, other: &Self) -> bool {
+        (self.sealing_key_id, &self.key_ids) == (other.sealing_key_id, &other.key_ids)
+            && (self.secrets == other.secrets
+                || self.secrets.is_empty()
+                || other.secrets.is_empty())
+    }
+
+    /// Each secret, with `*` after the one in use, and then each numbered key.
+    pub fn iter_labels(&self) -> impl Iterator<Item = String> {
+        let marks = std::iter::once("*").chain(std::iter::repeat(""));
+        let secrets = (self.secrets.iter().zip(marks)).map(|(name, mark)| format!("{name}{mark}"));
+        secrets.chain(self.key_ids.iter().map(u16::to_string))
+    }
 }
 
 /// Generates a secret, with a generator that the operating system seeds.
@@ -48,26 +93,14 @@ pub fn generate_keys() -> ClusterKeys {
     ClusterKeys::new(generate_secret(), generate_secret())
 }
 
-/// Adds a random key with the next id to `keys`, and returns that id. It does not seal yet.
-pub fn add_sealing_key(keys: &mut ClusterKeys) -> Result<KeyId, String> {
-    if keys.sealing_keys.len() >= MAX_REPORTED_KEYS {
-        return Err(format!(
-            "expected fewer than {MAX_REPORTED_KEYS} sealing keys; retire the older ones first"
-        ));
-    }
-    let newest_id = keys.sealing_keys.keys().max().map_or(0, |id| id.0);
-    let key_id = KeyId((newest_id.checked_add(1)).ok_or("key id 65535 has no successor")?);
-    keys.sealing_keys.insert(key_id, generate_secret());
-    Ok(key_id)
-}
-
 /// Reads the key file at `path`, which only its owner may have access to.
 pub fn load_keys(path: &Path) -> Result<ClusterKeys, ConfigError> {
     let document: Document = load_secret_toml(path)?;
-    let mut sealing_keys = BTreeMap::new();
+    let mut numbered_keys = BTreeMap::new();
     for (index, SealingKey { id, key }) in document.sealing_keys.into_iter().enumerate() {
-        if sealing_keys.insert(KeyId(id), Secret(key.0)).is_some() {
-            let cause = format_args!("an earlier key also has id {id}");
+        let is_repeated = numbered_keys.insert(KeyId(id), Secret(key.0)).is_some();
+        if is_repeated || KeyId(id) == DERIVED_KEY_ID {
+            let cause = format_args!("expected an id above 0 that no earlier key has, found {id}");
             return Err(ConfigError::for_key(
                 path,
                 format!("sealing_keys[{index}].id"),
@@ -75,9 +108,9 @@ pub fn load_keys(path: &Path) -> Result<ClusterKeys, ConfigError> {
             ));
         }
     }
-    let sealing_key_id = KeyId(document.sealing_key_id);
-    if !sealing_keys.contains_key(&sealing_key_id) {
-        let cause = format_args!("no entry of `sealing_keys` has id {sealing_key_id}");
+    let numbered_key_id = document.sealing_key_id.map(KeyId);
+    if let Some(key_id) = numbered_key_id.filter(|id| !numbered_keys.contains_key(id)) {
+        let cause = format_args!("no entry of `sealing_keys` has id {key_id}");
         return Err(ConfigError::for_key(path, "sealing_key_id", cause));
     }
     let standby_secret = match (
@@ -101,8 +134,11 @@ pub fn load_keys(path: &Path) -> Result<ClusterKeys, ConfigError> {
         ),
         dead_endpoint_silence: document.dead_endpoint_silence.map(|silence| silence.0),
         cluster_secret: Secret(document.cluster_secret.0),
-        sealing_keys,
-        sealing_key_id,
+        numbered_keys,
+        numbered_key_id,
+        reset_only_keys: (document.reset_only_keys.into_iter())
+            .map(|SealingKey { id, key }| (KeyId(id), Secret(key.0)))
+            .collect(),
     })
 }
 
@@ -140,8 +176,11 @@ pub fn save_keys(
         hash_secret: (keys.hash_secret != keys.cluster_secret)
             .then_some(SecretBytes(keys.hash_secret.0)),
         dead_endpoint_silence: keys.dead_endpoint_silence.map(ConfigDuration),
-        sealing_key_id: keys.sealing_key_id.0,
-        sealing_keys: keys.sealing_keys.iter().map(convert_key).collect(),
+        sealing_key_id: keys.numbered_key_id.map(|id| id.0),
+        sealing_keys: keys.numbered_keys.iter().map(convert_key).collect(),
+        reset_only_keys: (keys.reset_only_keys.iter())
+            .map(|(id, key)| convert_key((id, key)))
+            .collect(),
     };
     let text = toml::to_string(&document).map_err(|error| ConfigError::for_file(path, error))?;
     write_secret_file(path, &format!("{FILE_COMMENT}{text}"), existing_file)
@@ -170,7 +209,10 @@ key = "0505050505050505050505050505050505050505050505050505050505050505"
         std::fs::write(file.path(), VERSION_1).unwrap();
         let keys = load_keys(file.path()).unwrap();
         assert_eq!(keys.cluster_secret.0, [1; 32]);
-        assert_eq!(keys.sealing_keys[&keys.sealing_key_id].0, [4; 32]);
+        assert_eq!(
+            keys.numbered_keys[&keys.numbered_key_id.unwrap()].0,
+            [4; 32]
+        );
         save_keys(file.path(), &keys, ExistingFile::Replace).unwrap();
         let saved = std::fs::read_to_string(file.path()).unwrap();
         assert_eq!(saved, format!("{FILE_COMMENT}{VERSION_1}"));
@@ -181,6 +223,7 @@ key = "0505050505050505050505050505050505050505050505050505050505050505"
         for (old, new, expected_key) in [
             ("key_id = 4", "key_id = 6", "sealing_key_id"),
             ("id = 5", "id = 4", "sealing_keys[1].id"),
+            ("id = 5", "id = 0", "sealing_keys[1].id"),
         ] {
             let file = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(file.path(), VERSION_1.replace(old, new)).unwrap();

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use pumice_config::ConfigError;
 use pumice_gateway::{Controller, Settings, SettingsError};
 use pumice_io::read_clock;
-use pumice_wire::KeyId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 
 use crate::config::{NodeConfig, convert_settings_error};
-use crate::reports::ActiveKey;
+use crate::keys::KeyNames;
 use crate::runtime::{ControlLoop, Node, RequestError, list_plain_prefixes};
 
 /// The result of a successful reload, and the body of `POST /reload`.
@@ -21,13 +20,9 @@ pub struct ReloadOutcome {
     pub changed_keys: Vec<String>,
     /// The configuration keys that keep their old values until a restart.
     pub restart_keys: Vec<String>,
-    /// The sealing key of the key file.
-    pub sealing_key_id: KeyId,
-    /// The key that seals backups after the reload.
-    #[serde(default)]
-    pub active_key: ActiveKey,
-    /// The keys that open backups.
-    pub key_ids: Vec<KeyId>,
+    /// The keys of the key file.
+    #[serde(flatten)]
+    pub keys: KeyNames,
 }
 
 /// Why a reload changed nothing.
@@ -91,8 +86,8 @@ fn log_result(result: &Result<ReloadOutcome, ReloadError>) {
     match result {
         Ok(outcome) => {
             let (changed_keys, restart_keys) = (&outcome.changed_keys, &outcome.restart_keys);
-            let sealing_key_id = outcome.sealing_key_id.0;
-            tracing::info!(?changed_keys, sealing_key_id, "configuration reloaded");
+            let secrets = &outcome.keys.secrets;
+            tracing::info!(?changed_keys, ?secrets, "configuration reloaded");
             if !restart_keys.is_empty() {
                 tracing::warn!(?restart_keys, "these keys take effect only at a restart");
             }
@@ -106,7 +101,7 @@ fn log_result(result: &Result<ReloadOutcome, ReloadError>) {
 async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
     let (path, old_config) = (node.config_path.clone(), node.get_config());
     let info = (node.control.call(|control| control.controller.get_info())).await?;
-    let (config, settings, mut outcome) = tokio::task::spawn_blocking(move || {
+    let (config, settings, outcome) = tokio::task::spawn_blocking(move || {
         let mut file_config = NodeConfig::load(&path)?;
         // Writing down a port that the kernel picked is no change.
         if file_config.get_control_address() == info.control_address {
@@ -123,9 +118,7 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
         let outcome = ReloadOutcome {
             changed_keys: list_different_keys(&old_config, &config),
             restart_keys: list_different_keys(&config, &file_config),
-            sealing_key_id: settings.keys.sealing_key_id,
-            active_key: ActiveKey::File,
-            key_ids: settings.keys.sealing_keys.keys().copied().collect(),
+            keys: KeyNames::new(&settings.keys),
         };
         Ok::<_, ConfigError>((Arc::new(config), settings, outcome))
     })
@@ -138,9 +131,9 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
     let apply_config = move |control: &mut ControlLoop| {
         replace_settings(&mut control.controller, settings, &new_config, &path)?;
         control.set_seeds(&new_config.peers);
-        Ok::<_, ConfigError>(ActiveKey::from_controller(&control.controller))
+        Ok::<_, ConfigError>(())
     };
-    outcome.active_key = node.control.call(apply_config).await??;
+    node.control.call(apply_config).await??;
     if let Some(routes) = &node.plain_routes {
         routes.set_config(Arc::clone(&config)).await?;
     }

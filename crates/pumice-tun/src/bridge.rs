@@ -241,7 +241,7 @@ impl Bridge {
         match &result {
             Ok(()) => {
                 connection.set_slot_stale(&mut self.agent, false);
-                connection.saved_key_id = self.agent.get_backup_key_id(id);
+                connection.saved_key = self.agent.get_backup_key(id);
             }
             Err(error) => self.count_state_file_error(error),
         }

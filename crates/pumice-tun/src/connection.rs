@@ -3,7 +3,7 @@
 use pumice_agent::{Agent, FlowId};
 use pumice_io::tun::{SocketInfo, SocketState};
 use pumice_wire::{
-    Instant, KeyId, Origin, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,
+    BackupKey, Instant, Origin, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,
     Timestamps, Tuple,
 };
 
@@ -183,7 +183,7 @@ pub(super) struct Connection {
     /// Whether the slot has an earlier backup, because a write has failed.
     pub is_slot_stale: bool,
     /// The key of the slot's backup. It is pinned while `is_slot_stale`, since a restart would need it.
-    pub saved_key_id: Option<KeyId>,
+    pub saved_key: Option<BackupKey>,
     /// The queue that the kernel last used for it. Writing there keeps the kernel's choice.
     pub queue_index: u8,
     /// When to ask whether the socket still exists, and how often that was asked in this stage.
@@ -259,7 +259,7 @@ impl Connection {
             origin: None,
             slot: None,
             is_slot_stale: false,
-            saved_key_id: None,
+            saved_key: None,
             queue_index: id.get_index() as u8,
             check_time: Instant::MAX,
             check_count: 0,
@@ -296,12 +296,12 @@ impl Connection {
         }
     }
 
-    /// Sets `is_slot_stale`, and pins or unpins `saved_key_id` in `agent`.
+    /// Sets `is_slot_stale`, and pins or unpins `saved_key` in `agent`.
     pub fn set_slot_stale(&mut self, agent: &mut Agent, is_stale: bool) {
         let was_stale = std::mem::replace(&mut self.is_slot_stale, is_stale);
-        match (self.saved_key_id, was_stale, is_stale) {
-            (Some(key_id), false, true) => agent.pin_key(key_id),
-            (Some(key_id), true, false) => agent.unpin_key(key_id),
+        match (self.saved_key, was_stale, is_stale) {
+            (Some(key), false, true) => agent.pin_key(key),
+            (Some(key), true, false) => agent.unpin_key(key),
             _ => {}
         }
     }

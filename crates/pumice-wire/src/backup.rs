@@ -1,7 +1,7 @@
 //! The envelope of a backup: the part that an endpoint can check without a key.
 
 use crate::codec::{Field, read_bytes, write_bytes};
-use crate::{AddressCounter, KeyId, ParseError, SessionId};
+use crate::{AddressCounter, BackupKey, KeyId, ParseError, SessionId};
 
 /// The format version that this release writes.
 pub const BACKUP_VERSION: u8 = 2;
@@ -77,6 +77,12 @@ impl<'a> Backup<'a> {
 
 #[cfg(feature = "std")]
 impl BackupContents<'_> {
+    /// The key that the envelope and the key check name. A record that is too short has the check 1.
+    pub fn get_key(&self) -> BackupKey {
+        let check = self.sealed_record.last_chunk().copied();
+        BackupKey::new(self.key_id, check.unwrap_or_default())
+    }
+
     /// Writes the envelope to `buffer`. Panics if `sealed_record` does not fit.
     pub fn write<'b>(&self, buffer: &'b mut [u8; MAX_BACKUP_LENGTH]) -> Backup<'b> {
         let body_length = self.write_body(buffer).len();

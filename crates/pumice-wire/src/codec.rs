@@ -1,6 +1,7 @@
 //! Big-endian encoding of fields, and macros that derive it for structs and enums.
 
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use core::num::NonZeroU16;
 
 use arrayvec::ArrayVec;
 
@@ -78,6 +79,7 @@ convert_fields! {
     u16: u16::to_be_bytes, u16::from_be_bytes;
     u32: u32::to_be_bytes, u32::from_be_bytes;
     u64: u64::to_be_bytes, u64::from_be_bytes;
+    NonZeroU16: NonZeroU16::get, |value| NonZeroU16::new(value).unwrap_or(NonZeroU16::MIN);
     bool: u8::from, |byte: u8| byte != 0;
     Ipv4Addr: |address: Ipv4Addr| address.octets(), Ipv4Addr::from_octets;
     Ipv6Addr: |address: Ipv6Addr| address.octets(), Ipv6Addr::from_octets;

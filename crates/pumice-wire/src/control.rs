@@ -8,14 +8,16 @@ use arrayvec::ArrayVec;
 #[cfg(feature = "std")]
 use crate::InnerAddress;
 use crate::{
-    EndpointId, GroupMember, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary,
-    MAX_THRESHOLDS, ServiceId, Threshold, wire_enum, wire_message, wire_struct,
+    BackupKey, EndpointId, GroupMember, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId,
+    KeySummary, MAX_THRESHOLDS, ServiceId, Threshold, wire_enum, wire_message, wire_struct,
 };
 
 /// The most services of one credential. It keeps a heartbeat within one datagram.
 pub const MAX_SERVICES: usize = 16;
-/// The most sealing keys that a heartbeat reports. A rotation needs two.
+/// The most key ids in a heartbeat of version 0.3.
 pub const MAX_KEY_USAGES: usize = 8;
+/// The most keys, and key ids, that a heartbeat reports. A rotation needs two, and an upgrade one more.
+pub const MAX_KEY_COUNTS: usize = 3;
 /// The most [`Heartbeat::filter_words`].
 pub const MAX_FILTER_WORDS: usize = 128;
 /// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
@@ -169,7 +171,7 @@ wire_message! {
         pub nonce_credit_millis: u32,
         /// Decides between this process and a rival.
         pub precedence: Precedence,
-        /// The keys of the ready gateway that accepted this process last.
+        /// Reserved: only version 0.3 sends and reads it.
         pub cluster_keys: Option<KeySummary>,
         /// Whether this incarnation has ended for good.
         pub is_goodbye: bool,
@@ -201,7 +203,10 @@ wire_message! {
         /// A second Bloom filter of the addresses of `plain_addresses`, which grows with their number.
         pub filter_words: ArrayVec<u64, MAX_FILTER_WORDS>,
     }
-    extensions {}
+    extensions {
+        /// The backups of `key_usages` by key check, for the first keys.
+        pub key_counts: ArrayVec<(BackupKey, u32), MAX_KEY_COUNTS> = 8,
+    }
 }
 
 /// The `plan_digest` of an endpoint that has not been sent a [`PlanBackup`](crate::Frame::PlanBackup).
@@ -259,6 +264,7 @@ impl Heartbeat {
             flow_count: 0,
             offers: ArrayVec::new(),
             key_usages: ArrayVec::new(),
+            key_counts: ArrayVec::new(),
             thresholds: ArrayVec::new(),
             socket_identity: 0,
             answering_gateway_count: 0,
@@ -331,7 +337,7 @@ wire_message! {
         pub rival_counter: u64,
         /// The time between heartbeats. A lease is three periods.
         pub period_millis: u32,
-        /// The gateway's keys.
+        /// The keys of the receiver's backups.
         pub keys: KeySummary,
         /// The endpoint's underlay address, as this gateway sees it.
         pub observed_address: SocketAddr,

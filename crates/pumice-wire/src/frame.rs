@@ -340,9 +340,6 @@ frames! {
     SilentSockets = 64 { token: u64, sockets: &'a [u8] }
     /// Gateway to endpoint, ahead of an `Unreachable`: the peer at `gateway` reaches the session's holder.
     Redirect = 70 { session_id: SessionId, gateway: SocketAddr }
-    /// Gateway to inside endpoint: send `gateway` your backups that have `key_id` and `key_check`. That key
-    /// is not the cluster's, so no other gateway may have it.
-    ResealRequest = 75 { gateway: SocketAddr, key_id: crate::KeyId, key_check: u16 }
     /// Gateway to inside endpoint: store `backup`, the part of the plan with `digest` on which your flows
     /// depend. It returns behind a [`Frame::Heartbeat`] that only names the sender.
     PlanBackup = 82 { digest: u64, backup: &'a [u8] }

@@ -44,9 +44,9 @@ pub use backup::{
 pub use control::{
     AddressFilter, Claims, DirectoryEntry, EMPTY_PLAN_DIGEST, EndpointHint, GatewayInfo,
     GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce, MAX_FILTER_WORDS,
-    MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS,
-    MAX_SERVICES, Precedence, ResponseTimes, ServiceOffer, Verdict, compute_max_drift_millis,
-    is_heartbeat_datagram,
+    MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_COUNTS, MAX_KEY_USAGES,
+    MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, Precedence, ResponseTimes, ServiceOffer, Verdict,
+    compute_max_drift_millis, is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,
@@ -70,7 +70,8 @@ pub use identifiers::{
     EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple,
 };
 pub use key_report::{
-    KeyFingerprint, KeyReport, KeySummary, MAX_REPORTED_KEYS, MAX_UNREPORTED_IDS,
+    BackupKey, DERIVED_KEY_ID, KeyFingerprint, KeyReport, KeySummary, MAX_REPORTED_KEYS,
+    MAX_UNREPORTED_IDS,
 };
 #[cfg(feature = "std")]
 pub use outbox::{Outbox, Route, Transmit};

@@ -100,7 +100,7 @@ impl EndpointKeys {
 
 /// A hint is the identifier of the endpoint that last renewed its lease from an address with that hash.
 pub const ENDPOINT_HINT_COUNT: u32 = 1 << 18;
-/// The program has at most this many sealing keys, the newest.
+/// The program has at most this many keys that open backups.
 pub const SEALING_KEY_COUNT: u32 = 16;
 
 /// The table of MAC addresses has an entry for each remainder of an interface index by this.
@@ -110,6 +110,12 @@ pub const MAC_SLOT_COUNT: u32 = 1 << 16;
 #[inline(always)]
 pub fn pack_mac_address([a, b, c, d, e, f]: [u8; 6]) -> u64 {
     u64::from_ne_bytes([a, b, c, d, e, f, 1, 0])
+}
+
+/// The map key of a key that opens backups. The derived keys of a rotation share `key_id`.
+#[inline(always)]
+pub fn pack_key_name(key_id: pumice_wire::KeyId, check: [u8; 2]) -> u32 {
+    u32::from(key_id.0) << 16 | u32::from(u16::from_ne_bytes(check))
 }
 
 /// Where the frames for a prefix go. It is the value of a longest-prefix-match map.

@@ -167,10 +167,9 @@ pub fn derive_key(secret: &Secret, context: &str) -> [u8; 16] {
 /// no edit would then reach the record parser.
 fn edit_record(keys: &ClusterKeys, backup: Backup<'_>, edit: ByteEdit) -> Option<Vec<u8>> {
     let (mut contents, mut buffer) = (backup.parse().ok()?, [0; _]);
-    let key = keys
-        .sealing_keys
-        .get(&contents.key_id)?
-        .derive_sealing_key();
+    let mut keys = (keys.iter_opening_keys()).map(|(id, secret)| (id, secret.derive_sealing_key()));
+    let (_, key) =
+        keys.find(|(id, key)| pumice_wire::BackupKey::new(*id, key.check) == contents.get_key())?;
     let record = key.open_backup(contents.write_body(&mut buffer));
     let mut record = record.expect("a genuine backup opens").to_vec();
     edit.apply(&mut record);

@@ -80,7 +80,7 @@ impl Agent {
         };
         let segment = Segment::parse(packet, true)?;
         let session_id = segment.session.session_id;
-        let key_id = check_backup(backup, session_id).ok_or(DropReason::Malformed)?;
+        let key = check_backup(backup, session_id).ok_or(DropReason::Malformed)?;
         if segment
             .header
             .flags
@@ -94,13 +94,8 @@ impl Agent {
                 return Err(DropReason::Unexpected);
             }
             let flow = &mut self.flows[index];
-            // Keeps the backup with the highest key id: if the stored one's key has retired, no gateway can
-            // verify the `Accept` that carries it. The same holds if it came from a gateway with another key
-            // under that id, so the latest one wins a tie.
-            if flow.backup.get_key_id() <= Some(key_id) {
-                self.key_usages
-                    .store(&mut flow.backup, backup, Some(key_id));
-            }
+            // The stored backup's key may have retired, and no gateway could then verify an `Accept` with it.
+            self.key_usages.store(&mut flow.backup, backup, Some(key));
             flow.resend_timer.restart(arrival.now);
             // Only the first SYN's slot may wait for the SYN-ACK. That of a later one would measure too short
             // a delay, or get no answer if the final ACK follows at once.
@@ -171,8 +166,7 @@ impl Agent {
         // Makes this SYN new data, whatever its sequence number.
         flow.sequences
             .set_last_acknowledgment(segment.header.sequence);
-        self.key_usages
-            .store(&mut flow.backup, backup, Some(key_id));
+        self.key_usages.store(&mut flow.backup, backup, Some(key));
         let index = self.insert_flow(arrival.now, flow).index;
         self.quotas
             .add_flow(arrival.now, index, quota, is_validated);

@@ -4,14 +4,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{
-    Backup, DenyReason, EndpointId, Frame, GatewayState, HeartbeatAck, Instant, KeyId, SessionId,
+    Backup, BackupKey, DERIVED_KEY_ID, DenyReason, EndpointId, Frame, GatewayState, HeartbeatAck,
+    Instant, KeySummary, SessionId,
 };
 
 use super::input::DropReason;
 use super::timers::Scan;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
-use crate::backup_store::KeyFilter;
 use crate::failover::Evidence;
 use crate::link::Target;
 
@@ -24,14 +24,8 @@ const RESEAL_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Debug, Default)]
 pub(super) struct Reseal {
     pub scan: Scan,
-    /// The keys whose backups the pass sends, and their receiver.
-    sealer: Option<(KeyFilter, SocketAddr)>,
-    /// The latest key that a gateway has asked for and that has backups here. Other gateways may lack it.
-    requested_key: Option<KeyFilter>,
-    /// The oldest key of the latest ready gateway that announced its keys. Lower ones are retired.
-    oldest_key_id: KeyId,
-    /// The lowest key with which any gateway has recently sealed, and when it last said so.
-    lowest_sealing_key: (KeyId, Instant),
+    /// The latest summary under the current credential, and the gateway that sent it.
+    pub sealer: Option<(KeySummary, SocketAddr)>,
 }
 
 impl Agent {
@@ -43,18 +37,18 @@ impl Agent {
     }
 
     /// The key that has sealed a flow's backup, if it has one.
-    pub fn get_backup_key_id(&self, id: FlowId) -> Option<KeyId> {
-        self.flows.get_by_id(id)?.backup.get_key_id()
+    pub fn get_backup_key(&self, id: FlowId) -> Option<BackupKey> {
+        self.flows.get_by_id(id)?.backup.get_key()
     }
 
-    /// Reports one more backup under `key_id`, such as an outdated copy on disk, so that the key is not retired.
-    pub fn pin_key(&mut self, key_id: KeyId) {
-        self.key_usages.increment_count(key_id, None);
+    /// Reports one more backup under `key`, such as an outdated copy on disk, so that the key is not retired.
+    pub fn pin_key(&mut self, key: BackupKey) {
+        self.key_usages.increment_count(key);
     }
 
     /// Undoes one [`Self::pin_key`].
-    pub fn unpin_key(&mut self, key_id: KeyId) {
-        self.key_usages.decrement_count(key_id, None);
+    pub fn unpin_key(&mut self, key: BackupKey) {
+        self.key_usages.decrement_count(key);
     }
 
     /// Overwrites a flow's backup without any check. Fault tests use it.
@@ -167,27 +161,20 @@ impl Agent {
         };
         let flow = &mut self.flows[index];
         let stored = &mut flow.backup;
-        // A delayed frame must not bring back an earlier address, or a key that has been reported as unused.
-        // During a rotation, a migration may come from a gateway that still seals with the old key.
-        // Key 0, which every gateway has, may replace a retired one, or one that a gateway has asked for.
-        let is_requested =
-            (self.reseal.requested_key.as_ref()).is_some_and(|key| stored.is_match(key));
-        let is_key_in_use = contents.key_id >= self.reseal.lowest_sealing_key.0
-            && contents.address_counter.is_after(flow.address_counter);
-        if !is_key_in_use
-            && stored
-                .get_intact(contents.session_id)
-                .and(stored.get_key_id())
-                .filter(|&key_id| {
-                    key_id >= self.reseal.oldest_key_id && !is_requested
-                        || contents.key_id != KeyId(0)
-                })
-                > Some(contents.key_id)
+        // A record is under the key of the credential that has authenticated its frame, so no delayed frame
+        // brings back an outdated key. An empty one says that the key of an earlier answer is retired.
+        let key = Some(contents.get_key()).filter(|_| !contents.sealed_record.is_empty());
+        let is_resealed = |own: BackupKey| {
+            own.key_id != contents.key_id
+                || own.key_id == DERIVED_KEY_ID
+                    && (self.reseal.sealer).is_some_and(|(summary, _)| !summary.is_outdated(own))
+        };
+        if key.is_none() && stored.get_key().is_some_and(is_resealed)
             || flow.address_counter.is_after(contents.address_counter)
         {
             return Err(DropReason::Unexpected);
         }
-        self.key_usages.store(stored, backup, Some(contents.key_id));
+        self.key_usages.store(stored, backup, key);
         if flow.address_counter != contents.address_counter {
             flow.address_counter = contents.address_counter;
             self.handle_peer_migration(arrival, index);
@@ -197,51 +184,18 @@ impl Agent {
     }
 
     pub(super) fn start_reseal(&mut self, now: Instant, ack: &HeartbeatAck) {
-        let key_id = ack.keys.sealing_key.key_id;
-        let (lowest_id, time) = self.reseal.lowest_sealing_key;
-        if key_id <= lowest_id || now - time > 2 * Duration::from_millis(ack.period_millis.into()) {
-            self.reseal.lowest_sealing_key = (key_id, now);
-        }
-        let key_ids = match ack.gateway.state {
-            GatewayState::Ready if key_id != KeyId(0) => {
-                self.reseal.oldest_key_id = ack.keys.oldest_key_id;
-                if self.reseal.scan.deadline.is_some() {
-                    return;
-                }
-                KeyId(0)..key_id
+        let is_replaceable = self.reseal.sealer.is_none()
+            || ack.gateway.state == GatewayState::Ready && self.reseal.scan.deadline.is_none();
+        if ack.keys.has_derived_key() && is_replaceable {
+            self.reseal.sealer = Some((ack.keys, ack.gateway.data_address));
+            if self.key_usages.has_outdated_key(&ack.keys) {
+                self.reseal.scan.deadline = Some(now);
             }
-            // Only a gateway with a retired key can open what it has sealed, so it takes over a running pass.
-            _ if key_id < self.reseal.oldest_key_id => {
-                ack.keys.oldest_key_id.max(KeyId(1))..KeyId(key_id.0 + 1)
-            }
-            // Any other gateway that is not ready may have the wrong key, and would answer nothing.
-            _ => return,
-        };
-        self.select_backups(now, KeyFilter::Ids(key_ids), ack.gateway.data_address);
-    }
-
-    pub(super) fn handle_reseal_request(
-        &mut self,
-        now: Instant,
-        key: KeyFilter,
-        gateway: SocketAddr,
-    ) {
-        if self.key_usages.has_match(&key) {
-            self.reseal.requested_key = Some(key.clone());
-            self.select_backups(now, key, gateway);
-        }
-    }
-
-    /// If a backup matches `filter`, starts a pass that sends those to `gateway`, or takes over the running one.
-    fn select_backups(&mut self, now: Instant, filter: KeyFilter, gateway: SocketAddr) {
-        if self.key_usages.has_match(&filter) {
-            self.reseal.sealer = Some((filter, gateway));
-            self.reseal.scan.deadline.get_or_insert(now);
         }
     }
 
     pub(super) fn reseal_backups(&mut self, now: Instant) {
-        let Some((filter, gateway)) = self.reseal.sealer.clone() else {
+        let Some((summary, gateway)) = self.reseal.sealer else {
             return;
         };
         let (indexes, is_last) = self
@@ -257,7 +211,7 @@ impl Agent {
             let Some(flow) = self.flows.get_mut(index) else {
                 continue;
             };
-            if !flow.backup.is_match(&filter) {
+            if !(flow.backup.get_key()).is_some_and(|key| summary.is_outdated(key)) {
                 continue;
             }
             match flow.backup.get_intact(flow.session_id) {

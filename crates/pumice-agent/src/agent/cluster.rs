@@ -65,7 +65,7 @@ impl Agent {
             && own.claims == credential.claims
         {
             if own != credential {
-                registration.clear_cluster_keys();
+                self.reseal = Default::default();
             }
             *own = credential.clone();
             self.io.link.set_signing_key(credential.endpoint_key);
@@ -232,6 +232,7 @@ impl Agent {
             flow_count: self.flows.active_count as u32,
             offers,
             key_usages: self.key_usages.get_report(),
+            key_counts: self.key_usages.list_key_counts(),
             thresholds: self.plain.thresholds.build_report(now),
             socket_identity: self.config.socket_identity,
             answering_gateway_count: registration.count_answering_gateways(),

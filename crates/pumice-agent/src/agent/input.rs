@@ -10,7 +10,6 @@ use pumice_wire::{
 use rand::Rng;
 
 use super::{Agent, Arrival, Delivery};
-use crate::backup_store::KeyFilter;
 use crate::discovery::{GatewayKey, ListPage};
 use crate::flow::{Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
@@ -202,15 +201,6 @@ impl Agent {
             Frame::PlanBackupRequest { gateway } => self.send_plan_backup(gateway),
             Frame::RoutedFlowsRequest { gateway, first_ip } if self.endpoint_id.is_inside() => {
                 self.send_routed_flows(arrival.now, gateway, first_ip)
-            }
-            Frame::ResealRequest {
-                gateway,
-                key_id,
-                key_check,
-            } if self.endpoint_id.is_inside() => {
-                let filter = KeyFilter::for_key(key_id, key_check);
-                self.handle_reseal_request(arrival.now, filter, gateway);
-                Ok(())
             }
             Frame::AddressChallenge {
                 session_id,

@@ -181,7 +181,7 @@ impl Agent {
             let own_tag = self.compute_nonce_tag(segment.packet.tuple.reverse());
             return self.deny_segment(arrival, &segment, own_tag == Some(nonce.get_tag()));
         };
-        let key_id = check_backup(backup, session_id).ok_or(DropReason::Malformed)?;
+        let key = check_backup(backup, session_id).ok_or(DropReason::Malformed)?;
         let flow = &self.flows[index];
         if flow.tuple != segment.packet.tuple.reverse()
             || !flow.sequences.is_fully_acknowledged_by(&segment.header)
@@ -222,7 +222,7 @@ impl Agent {
             self.schedule_first_refresh(arrival.now, host_index, duration);
         }
         self.key_usages
-            .store(&mut self.flows[index].backup, backup, Some(key_id));
+            .store(&mut self.flows[index].backup, backup, Some(key));
         self.deliver_segment(arrival, index, &segment, None, deliver);
         let flow = &mut self.flows[index];
         flow.sequences

@@ -174,9 +174,8 @@ impl Agent {
             flow.address_counter = contents.address_counter;
         }
         flow.return_path = self.restore_return_path(now, &saved);
-        let key_id = check_backup(saved.backup, saved.session_id);
-        self.key_usages
-            .store(&mut flow.backup, saved.backup, key_id);
+        let key = check_backup(saved.backup, saved.session_id);
+        self.key_usages.store(&mut flow.backup, saved.backup, key);
         let id = self.insert_flow(now, flow);
         self.restore_plain_flow(now, id, &saved);
         self.schedule_flow(id.index);

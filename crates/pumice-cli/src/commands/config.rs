@@ -10,7 +10,7 @@ use pumice_config::{ConfigError, CredentialFile};
 use pumice_gateway::{ClusterKeyReports, Secret};
 use pumice_node::admin::{ClusterStatus, Problem, ProblemKind};
 use pumice_node::config::{AdminAddress, NodeConfig, SharedSettings};
-use pumice_node::keys::load_keys;
+use pumice_node::keys::{KeyNames, load_keys};
 use pumice_wire::MAX_REPORTED_KEYS;
 
 use super::admin_arguments::create_client_for;
@@ -116,9 +116,9 @@ fn compare_with_cluster(path: &Path, address: Option<AdminAddress>) -> anyhow::R
         if !(report.secrets.iter().copied()).eq(keys.iter_secrets().map(Secret::get_fingerprint)) {
             lines.push(format!("key_file: {address} has other cluster secrets"));
         }
-        if (cluster.find_summary(address))
-            .is_some_and(|summary| summary.sealing_key_id != keys.sealing_key_id.0)
-        {
+        if (cluster.find_summary(address)).is_some_and(|summary| {
+            summary.keys.sealing_key_id != KeyNames::new(&keys).sealing_key_id
+        }) {
             lines.push(format!("key_file: {address} has another sealing_key_id"));
         }
     }
@@ -151,11 +151,11 @@ fn check_gateway(path: &Path) -> Result<String, ConfigError> {
     config.load_admin_tokens()?;
     let settings = config.load_settings(path)?;
     Ok(format!(
-        "services: {}, public addresses: {}, routes: {}, sealing key: {}",
+        "services: {}, public addresses: {}, routes: {}, keys: {}",
         settings.services.len(),
         settings.public_addresses.len(),
         settings.routes.len(),
-        settings.keys.sealing_key_id,
+        Vec::from_iter(KeyNames::new(&settings.keys).iter_labels()).join(" "),
     ))
 }
 

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use clap::error::ErrorKind;
 use pumice_config::{ConfigError, CredentialFile, CredentialKind, ExistingFile};
-use pumice_gateway::{Secret, issue_credential, issue_group_credential};
+use pumice_gateway::{ClusterKeys, Secret, issue_credential, issue_group_credential};
 use pumice_node::config::{Prefix, parse_service_name};
 use pumice_node::keys::{is_key_file, load_keys};
 use pumice_wire::{Claims, EndpointId, GroupClaims, MAX_GROUP_HOST_BITS, MAX_SERVICES, ServiceId};
@@ -61,8 +61,9 @@ pub struct IssueArguments {
 #[command(after_help = "\
 Copy each file over the one that its endpoint uses. A running endpoint changes keys within seconds.
 
-Example:
-  pumice credential renew --keys keys.toml backend-1.toml web.toml")]
+Examples:
+  pumice credential renew --keys keys.toml backend-1.toml web.toml
+  pumice credential renew --keys keys.toml credentials/*.toml")]
 pub struct RenewArguments {
     /// The cluster's key file
     #[arg(long, value_name = "FILE", default_value = "keys.toml")]
@@ -75,17 +76,30 @@ pub struct RenewArguments {
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Issue(arguments) => issue_file(arguments)?,
-        Command::Renew(arguments) => {
-            for path in &arguments.files {
-                renew_file(&arguments.keys, path)?;
-            }
-        }
+        Command::Renew(arguments) => renew_files(&arguments)?,
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn renew_file(key_path: &Path, path: &Path) -> anyhow::Result<()> {
-    let (keys, mut file) = (load_keys(key_path)?, CredentialFile::load(path)?);
+/// Checks every file before it writes one, so that a bad file changes nothing.
+fn renew_files(arguments: &RenewArguments) -> anyhow::Result<()> {
+    let keys = load_keys(&arguments.keys)?;
+    let files: Vec<_> = (arguments.files.iter())
+        .map(|path| renew_credential(&keys, &arguments.keys, path))
+        .collect::<Result<_, _>>()?;
+    for (path, file) in arguments.files.iter().zip(files) {
+        file.save(path, ExistingFile::Replace)?;
+        writeln!(std::io::stdout(), "Renewed {}.", path.display())?;
+    }
+    Ok(())
+}
+
+fn renew_credential(
+    keys: &ClusterKeys,
+    key_path: &Path,
+    path: &Path,
+) -> Result<CredentialFile, ConfigError> {
+    let mut file = CredentialFile::load(path)?;
     let issue_again = |secret: &Secret| match &file.credential {
         CredentialKind::Endpoint(old) => {
             CredentialKind::Endpoint(issue_credential(secret, old.claims.clone()))
@@ -99,11 +113,10 @@ fn renew_file(key_path: &Path, path: &Path) -> anyhow::Result<()> {
             "the file is edited, or from no secret of {}; use `pumice credential issue`",
             key_path.display()
         );
-        return Err(ConfigError::for_file(path, cause).into());
+        return Err(ConfigError::for_file(path, cause));
     }
     file.credential = issue_again(&keys.cluster_secret);
-    file.save(path, ExistingFile::Replace)?;
-    Ok(writeln!(std::io::stdout(), "Renewed {}.", path.display())?)
+    Ok(file)
 }
 
 fn exit_with_usage_error<T>(message: String) -> T {

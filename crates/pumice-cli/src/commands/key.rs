@@ -9,33 +9,34 @@ use anyhow::{Context, bail};
 use pumice_config::{ConfigDuration, ConfigError, ExistingFile};
 use pumice_gateway::{
     ClusterKeyReports, ClusterKeys, EndpointCoverage, RotationBlocker, StandbySecret,
+    format_fingerprint,
 };
 use pumice_node::config::NodeConfig;
-use pumice_node::keys::{add_sealing_key, generate_secret, load_keys, save_keys};
-use pumice_wire::{KeyFingerprint, KeyId};
+use pumice_node::keys::{generate_secret, load_keys, save_keys};
 
 use super::admin_arguments::AdminArguments;
+use crate::ArgumentError;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const DISTRIBUTE_HINT: &str = "Copy the file to every gateway and reload each.";
+const ROTATION_STEPS: &str = "\
+Each `key` phase edits one key file. Copy it to every gateway and reload them before the next step.
+  pumice key add --cluster-secret --config gateway.toml
+  pumice key activate --config gateway.toml
+  pumice credential renew credentials/*.toml    # then copy each file to its endpoint
+  pumice key retire --config gateway.toml";
 
 #[derive(clap::Subcommand)]
-#[command(after_help = "\
-Each phase edits one key file. Copy it to every gateway and reload them before the next phase.
-
-Example:
-  pumice key add --config gateway.toml && pumice reload --config gateway.toml
-  pumice key activate --config gateway.toml && pumice reload --config gateway.toml
-  pumice key retire --config gateway.toml && pumice reload --config gateway.toml")]
+#[command(after_help = format!("Example:\n{ROTATION_STEPS}"))]
 pub enum Command {
-    /// Phase 1: add a key that opens backups but seals none
+    /// Phase 1: add the next cluster secret, which gateways accept but do not use yet
     Add(AddArguments),
-    /// Phase 2: seal with the newest key, if every gateway has it
+    /// Phase 2: make it the cluster secret, if every gateway has it
     #[command(
         after_help = "Example:\n  pumice key activate --config gateway.toml --gateway-count 3"
     )]
     Activate(CheckArguments),
-    /// Phase 3: remove the older keys, if no flow needs them
+    /// Phase 3: remove the previous secret, if no credential and no flow needs it
     Retire(RetireArguments),
     /// Show each gateway's keys and the progress of a rotation
     #[command(after_help = "Example:\n  pumice key status --admin 127.0.0.1:7402")]
@@ -52,12 +53,9 @@ pub struct FileArguments {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "\
-Examples:
-  pumice key add --config gateway.toml
-  pumice key add --config gateway.toml --cluster-secret")]
+#[command(after_help = "Example:\n  pumice key add --cluster-secret --config gateway.toml")]
 pub struct AddArguments {
-    /// Rotate the cluster secret too. Every credential must then be renewed before `retire`
+    /// Required. It confirms that every credential will be renewed before `retire`
     #[arg(long)]
     cluster_secret: bool,
     #[command(flatten)]
@@ -100,8 +98,8 @@ pub struct RetireArguments {
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     let message = match command {
-        Command::Add(arguments) => add_key(&arguments),
-        Command::Activate(arguments) => activate_key(&arguments),
+        Command::Add(arguments) => add_secret(&arguments),
+        Command::Activate(arguments) => activate_secret(&arguments),
         Command::Retire(arguments) => retire_keys(&arguments),
         Command::Status(arguments) => describe_cluster(&arguments),
     };
@@ -109,84 +107,65 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Adding is idempotent, so a repeated command does not leave a key that only some gateways have.
-fn add_key(arguments: &AddArguments) -> anyhow::Result<String> {
+/// Adding is idempotent, so a repeated command does not leave a secret that only some gateways have.
+fn add_secret(arguments: &AddArguments) -> anyhow::Result<String> {
+    if !arguments.cluster_secret {
+        bail!(ArgumentError::from_cause(format_args!(
+            "expected --cluster-secret: the key that seals backups derives from the cluster secret, so a rotation \
+             replaces that secret and renews every credential.\n{ROTATION_STEPS}"
+        )));
+    }
     let (path, old_keys) = arguments.file.load_keys()?;
     let (mut keys, name) = (old_keys.clone(), path.display());
-    let mut key_id = get_newest_key(&keys).key_id;
-    // An inactive key of the same file has leaked with the cluster secret.
-    if key_id == keys.sealing_key_id || arguments.cluster_secret && keys.standby_secret.is_none() {
-        key_id = add_sealing_key(&mut keys).map_err(|cause| ConfigError::for_file(&path, cause))?;
-        keys.dead_endpoint_silence = None;
-    }
     match keys.standby_secret {
-        Some(StandbySecret::Previous(_)) if arguments.cluster_secret => {
+        Some(StandbySecret::Previous(_)) => {
             bail!("{name} still has the previous cluster secret; run `pumice key retire` first")
         }
-        None if arguments.cluster_secret => {
-            keys.standby_secret = Some(StandbySecret::Next(generate_secret()));
+        Some(StandbySecret::Next(_)) => Ok(format!(
+            "{name} already has a next cluster secret. {DISTRIBUTE_HINT}"
+        )),
+        None => {
+            keys.add_secret(generate_secret);
+            replace_keys(&path, &old_keys, &keys)?;
+            Ok(format!(
+                "Added the next cluster secret to {name}. {DISTRIBUTE_HINT} Then run `pumice key activate`."
+            ))
         }
-        _ => {}
     }
-    if keys == old_keys {
-        return Ok(format!(
-            "{name} already has the inactive key {key_id}. {DISTRIBUTE_HINT}"
-        ));
-    }
-    replace_keys(&path, &old_keys, &keys)?;
-    let secret = if arguments.cluster_secret {
-        " and the next cluster secret"
-    } else {
-        ""
-    };
-    Ok(format!(
-        "Added key {key_id}{secret} to {name}. {DISTRIBUTE_HINT} Then run `pumice key activate`."
-    ))
 }
 
-fn activate_key(arguments: &CheckArguments) -> anyhow::Result<String> {
+fn activate_secret(arguments: &CheckArguments) -> anyhow::Result<String> {
     let (path, old_keys) = arguments.file.load_keys()?;
-    let (key, name) = (get_newest_key(&old_keys), path.display());
-    let key_id = key.key_id;
-    if key_id == old_keys.sealing_key_id {
+    let (mut keys, name) = (old_keys.clone(), path.display());
+    keys.activate_secret();
+    if keys == old_keys {
         return Ok(format!(
-            "The newest key, {key_id}, already seals in {name}."
+            "{name} has no next cluster secret, so its newest one is already active."
         ));
     }
-    let mut keys = ClusterKeys {
-        sealing_key_id: key_id,
-        ..old_keys.clone()
-    };
-    let mut next_step = "run";
-    if let Some(StandbySecret::Next(next)) = &old_keys.standby_secret {
-        let previous = std::mem::replace(&mut keys.cluster_secret, next.clone());
-        keys.standby_secret = Some(StandbySecret::Previous(previous));
-        next_step = "renew every credential with `pumice credential renew`, and run";
-    }
     arguments
-        .wait_until_safe(None, |cluster| {
-            let mut blockers = cluster.find_activation_blockers(key, arguments.gateway_count);
-            blockers.extend(cluster.find_secret_blockers(&keys.cluster_secret));
-            blockers
+        .wait_until_safe(|cluster| {
+            cluster.find_activation_blockers(&keys.cluster_secret, arguments.gateway_count)
         })
-        .with_context(|| format!("cannot activate key {key_id}"))?;
+        .context("cannot activate the next cluster secret")?;
     replace_keys(&path, &old_keys, &keys)?;
     Ok(format!(
-        "Key {key_id} seals in {name}. {DISTRIBUTE_HINT} Then {next_step} `pumice key retire`."
+        "Activated the next cluster secret in {name}. {DISTRIBUTE_HINT} Then renew every credential with \
+         `pumice credential renew`, and run `pumice key retire`."
     ))
 }
 
 fn retire_keys(arguments: &RetireArguments) -> anyhow::Result<String> {
     let check = &arguments.check;
     let (path, old_keys) = check.file.load_keys()?;
-    let (sealing_key_id, name) = (old_keys.sealing_key_id, path.display());
-    let mut keys = old_keys.clone();
-    keys.sealing_keys.retain(|&id, _| id >= sealing_key_id);
-    let retired_ids = join_ids((old_keys.sealing_keys.range(..sealing_key_id)).map(|(&id, _)| id));
-    let Some(sealing_key) = keys.iter_fingerprints().next().filter(|_| keys != old_keys) else {
-        return Ok(format!(
-            "{name} has no key older than the sealing key, {sealing_key_id}."
-        ));
+    let (mut keys, name) = (old_keys.clone(), path.display());
+    keys.retire_outdated_keys();
+    if keys == old_keys {
+        return Ok(format!("{name} has no previous cluster secret."));
+    }
+    let retired_keys = match old_keys.get_previous_secret() {
+        Some(_) => "the previous cluster secret",
+        None => "the outdated numbered keys",
     };
     let coverage = match arguments.endpoint_count {
         Some(count) => EndpointCoverage::Count(count),
@@ -195,10 +174,10 @@ fn retire_keys(arguments: &RetireArguments) -> anyhow::Result<String> {
     if !arguments.force {
         let wait_for_reports = || {
             check
-                .wait_until_safe(Some(sealing_key), |cluster| {
-                    cluster.find_retirement_blockers(sealing_key, check.gateway_count, coverage)
+                .wait_until_safe(|cluster| {
+                    cluster.find_retirement_blockers(&old_keys, check.gateway_count, coverage)
                 })
-                .with_context(|| format!("cannot retire key {retired_ids}"))
+                .with_context(|| format!("cannot retire {retired_keys}"))
         };
         let count_time = Instant::now();
         let mut cluster = wait_for_reports()?;
@@ -211,28 +190,20 @@ fn retire_keys(arguments: &RetireArguments) -> anyhow::Result<String> {
         }
         keys.dead_endpoint_silence = cluster.find_dead_endpoint_silence();
     }
-    let previous =
-        (keys.standby_secret).take_if(|secret| matches!(secret, StandbySecret::Previous(_)));
     replace_keys(&path, &old_keys, &keys)?;
-    let secret = previous.map_or("", |_| " and the previous cluster secret");
     Ok(format!(
-        "Removed key {retired_ids}{secret} from {name}. {DISTRIBUTE_HINT}"
+        "Removed {retired_keys} from {name}. {DISTRIBUTE_HINT}"
     ))
 }
 
 fn describe_cluster(arguments: &AdminArguments) -> anyhow::Result<String> {
     let cluster: ClusterKeyReports = arguments.create_client()?.fetch_json("/keys")?;
     let mut lines = Vec::from_iter(cluster.reports.iter().map(|report| {
-        let key_id = report.sealing_key_id;
-        let sealing_key = match cluster.fallback_gateway == Some(report.data_address) {
-            true => format!("the fallback key, in place of the unconfirmed key {key_id}"),
-            false => key_id.to_string(),
-        };
+        let secrets = report.secrets.iter().copied().map(format_fingerprint);
         format!(
-            "{}: keys {}; seals with {}; {} backups under older keys; {} of {} endpoints have reported",
+            "{}: uses secret {}; {} backups under older keys; {} of {} endpoints have reported",
             report.data_address,
-            join_ids(report.keys.iter().rev().map(|key| key.key_id)),
-            sealing_key,
+            Vec::from_iter(secrets).join(" and accepts "),
             report.old_backup_count,
             report.reported_count,
             report.reported_count + report.unreported_count,
@@ -254,11 +225,8 @@ impl FileArguments {
 }
 
 impl CheckArguments {
-    /// `sealing_key` is confirmed to a gateway that seals with the fallback key and so reseals no backup,
-    /// as when its peers are gone. The reload that follows a retirement would confirm its key file too.
     fn wait_until_safe(
         &self,
-        sealing_key: Option<KeyFingerprint>,
         find_blockers: impl Fn(&ClusterKeyReports) -> Vec<RotationBlocker>,
     ) -> anyhow::Result<ClusterKeyReports> {
         let (client, start_time) = (self.file.admin.create_client()?, Instant::now());
@@ -267,13 +235,6 @@ impl CheckArguments {
             let blockers = find_blockers(&cluster);
             if blockers.is_empty() {
                 return Ok(cluster);
-            }
-            if let Some(key) = sealing_key
-                && cluster.fallback_gateway.is_some()
-                && matches!(blockers[0], RotationBlocker::OldBackups(_))
-            {
-                // After a refusal the blocker remains.
-                client.post_json::<bool>("/keys/confirm", &key)?;
             }
             let needs_operator = matches!(blockers[..], [RotationBlocker::ColdGateways { .. }]);
             if needs_operator || start_time.elapsed() >= self.wait.0 {
@@ -291,20 +252,18 @@ fn get_remedy(blocker: &RotationBlocker) -> &'static str {
     use RotationBlocker::*;
     match blocker {
         SilentGateway(_) | MissingGateways { .. } => "Check `pumice status`.",
-        MissingKey(..) | DifferentKey(..) | OtherSealingKey(..) | MissingSecret(_) => {
-            "Copy the key file there and reload."
-        }
+        OtherActiveKeys(_) | MissingSecret(_) => "Copy the key file there and reload.",
+        OldRelease(_) => "Upgrade it first.",
         OldCredentials(_) => "Run `pumice credential renew`, and copy each file to its endpoint.",
-        Unsettled | OldBackups(_) => "Wait longer, with --wait.",
+        Unsettled => "Wait longer, with --wait.",
+        OldBackups(_) => {
+            "An endpoint has them resealed once its credential is renewed, unless it runs version 0.3. Wait longer, with --wait."
+        }
         UnreportedEndpoints { .. } | MissingEndpoints { .. } => {
             "Bring each silent endpoint back or, if it is dead, pass the number that run as --endpoint-count."
         }
         ColdGateways { .. } => "If those are all that run, pass their number as --endpoint-count.",
     }
-}
-
-fn get_newest_key(keys: &ClusterKeys) -> KeyFingerprint {
-    (keys.iter_fingerprints().next_back()).expect("a loaded key file has its sealing key")
 }
 
 /// Writes `keys`, unless the file has changed while the command waited.
@@ -313,8 +272,4 @@ fn replace_keys(path: &Path, old_keys: &ClusterKeys, keys: &ClusterKeys) -> anyh
         bail!("{} changed while the command ran", path.display());
     }
     Ok(save_keys(path, keys, ExistingFile::Replace)?)
-}
-
-fn join_ids(ids: impl Iterator<Item = KeyId>) -> String {
-    Vec::from_iter(ids.map(|id| id.to_string())).join(", ")
 }

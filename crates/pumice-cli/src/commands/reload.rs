@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use pumice_node::ReloadOutcome;
-use pumice_node::admin::{ActiveKey, AdminClient};
+use pumice_node::admin::AdminClient;
 use pumice_node::config::{NodeConfig, SharedSettings};
-use pumice_node::keys::load_keys;
+use pumice_node::keys::{KeyNames, load_keys};
 
 use super::admin_arguments::{AdminArguments, create_client_for};
 use crate::table::escape_controls;
@@ -66,15 +66,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !outcome.changed_keys.is_empty() {
         write!(output, " Changed: {}.", outcome.changed_keys.join(", "))?;
     }
-    let key_ids = Vec::from_iter(outcome.key_ids.iter().map(ToString::to_string)).join(", ");
-    let sealing_key_id = outcome.sealing_key_id;
-    let sealing_text = match outcome.active_key {
-        ActiveKey::File => format!("key {sealing_key_id} seals"),
-        ActiveKey::Other(0) => format!("the fallback key seals in place of key {sealing_key_id}"),
-        ActiveKey::Other(id) => format!("key {id} seals until every peer has key {sealing_key_id}"),
-        ActiveKey::Absent => "no key seals, because the cluster has other keys".into(),
-    };
-    writeln!(output, " Keys: {key_ids}; {sealing_text}.")?;
+    let key_labels = Vec::from_iter(outcome.keys.iter_labels()).join(", ");
+    writeln!(output, " Keys: {}.", escape_controls(&key_labels))?;
     if !outcome.restart_keys.is_empty() {
         let restart_keys = outcome.restart_keys.join(", ");
         eprintln!("warning: these keys take effect only at a restart: {restart_keys}");
@@ -107,8 +100,7 @@ fn check_applied(
     }
     // The operator may lack access to the key file.
     if let Ok(file) = load_keys(&config.key_file)
-        && (file.sealing_key_id != outcome.sealing_key_id
-            || !file.sealing_keys.keys().eq(&outcome.key_ids))
+        && !KeyNames::new(&file).is_match(&outcome.keys)
     {
         keys.push("key_file".into());
     }

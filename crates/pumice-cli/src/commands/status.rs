@@ -197,11 +197,6 @@ fn format_gateway(entry: &GatewayEntry) -> [String; 12] {
     match &entry.summary {
         Some(_) if entry.is_silent() => row[1] = format!("silent {:.0}s", entry.summary_age_s),
         Some(summary) => {
-            let active_id = summary.active_key.get_id(summary.sealing_key_id);
-            // The fallback key is in no file.
-            let unlisted_id = active_id.filter(|id| !summary.key_ids.contains(id));
-            let mark_sealing_key =
-                |&id: &u16| format!("{id}{}", if Some(id) == active_id { "*" } else { "" });
             row[2..].clone_from_slice(&[
                 format_duration(summary.uptime_s),
                 summary.leased_endpoint_count.to_string(),
@@ -211,12 +206,7 @@ fn format_gateway(entry: &GatewayEntry) -> [String; 12] {
                 summary.recoveries_per_s.to_string(),
                 summary.drops_per_s.to_string(),
                 format!("{}%", summary.cpu_percent),
-                format_list(
-                    unlisted_id
-                        .iter()
-                        .chain(&summary.key_ids)
-                        .map(mark_sealing_key),
-                ),
+                format_list(summary.keys.iter_labels()),
                 summary.version.clone(),
             ]);
         }

@@ -153,10 +153,9 @@ impl Checker<'_> {
         self.count_case("established");
         let incarnations = ends.map(|end| &self.record.incarnations[end.incarnation_index]);
         // A plain flow has no sealed backup, so it must outlive the sealing key.
-        let key_loss_time = self
-            .record
-            .key_loss_time
-            .filter(|time| ends[CLIENT].open_time <= *time && !self.has_plain_peer(ends));
+        let change_time = self.record.key_change_time.or(self.record.key_loss_time);
+        let key_loss_time = (self.record.key_loss_time)
+            .filter(|_| Some(ends[CLIENT].open_time) <= change_time && !self.has_plain_peer(ends));
         let abort_time = match flow.script.ending {
             Ending::Abort { side } if ends[side].outcome == Outcome::Aborted => ends[side].end_time,
             _ => None,
@@ -169,7 +168,7 @@ impl Checker<'_> {
         ];
         let fault_time = fault_times.into_iter().flatten().min();
         // A server that named the flow shows that its backup was sealed before then.
-        let key_loss_time = key_loss_time.filter(|time| ends[1].open_time < *time);
+        let key_loss_time = key_loss_time.filter(|_| Some(ends[1].open_time) < change_time);
         let exit_times = [
             incarnations[0].exit_time,
             incarnations[1].exit_time,

@@ -17,7 +17,8 @@ use crate::topology::{Role, Topology};
 const GATEWAY_COUNT: usize = 3;
 /// Longer than the endpoints' `refresh_interval`, as docs/endpoints.md requires of a replacement.
 const OVERLAP_DURATION: u64 = 2500;
-const WRONG_KEY_DURATION: u64 = 1000;
+/// Longer than the endpoints need to take a renewed credential.
+const WRONG_KEY_DURATION: u64 = 5000;
 
 pub struct Gateway {
     pub number: u8,
@@ -212,23 +213,30 @@ pub fn inject_gateway_fault(run: &Run, random: &mut StdRng) {
     lock_cluster().start_gateways(run);
 }
 
-/// Restarts every gateway with another key of the same id, which is no evidence about any flow.
-/// Then restarts them with only a later key, so that no backup verifies.
+/// Renews the credentials under a new secret, and restarts every gateway with only that one, which is no
+/// evidence about any flow. Then restarts them with the old secret retired, so that no backup verifies.
 pub fn lose_sealing_key(run: &Run) {
     let path = run.directory.join("keys.toml");
     let mut keys: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-    keys["sealing_keys"][0]["key"] = "5a".repeat(32).into();
+    let old_secret = keys
+        .insert("cluster_secret".into(), "5a".repeat(32).into())
+        .unwrap();
+    keys.insert("hash_secret".into(), old_secret.clone());
+    let unrelated_file = keys.to_string();
+    keys.insert("previous_cluster_secret".into(), old_secret);
     run.recorder.run_outage(|| {
         let mut cluster = run.cluster.lock().unwrap();
         cluster.kill_gateways(run, 0..GATEWAY_COUNT);
+        run.recorder.lock_record().key_change_time = Some(run.recorder.read_clock());
         fs::write(&path, keys.to_string()).unwrap();
+        crate::rotation::renew_credentials(run);
+        fs::write(&path, unrelated_file).unwrap();
         cluster.start_gateways(run);
         sleep_millis(WRONG_KEY_DURATION);
         cluster.kill_gateways(run, 0..GATEWAY_COUNT);
-        run.recorder.lock_record().key_loss_time = Some(run.recorder.read_clock());
-        keys["sealing_key_id"] = 2.into();
-        keys["sealing_keys"][0]["id"] = 2.into();
         fs::write(&path, keys.to_string()).unwrap();
+        run.spawn_pumice("key retire --force").wait_for_success();
+        run.recorder.lock_record().key_loss_time = Some(run.recorder.read_clock());
         cluster.start_gateways(run);
     });
 }

@@ -114,7 +114,9 @@ pub struct Record {
     pub outages: Vec<Range<Millis>>,
     /// Periods in which the router may have sent a plain peer's packets to a failed gateway.
     pub stale_routes: Vec<Range<Millis>>,
-    /// When every gateway was killed, to be restarted with the sealing key retired.
+    /// When every gateway was killed, to be restarted with another cluster secret. Later flows keep their key.
+    pub key_change_time: Option<Millis>,
+    /// When every gateway was killed again, to be restarted with the former secret retired.
     pub key_loss_time: Option<Millis>,
     /// When a gateway last sent a segment to each address.
     pub last_segment_times: BTreeMap<SocketAddrV4, Millis>,

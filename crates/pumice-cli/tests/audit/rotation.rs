@@ -3,7 +3,6 @@
 use std::fs;
 
 use pumice_io::Signal;
-use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
@@ -14,7 +13,7 @@ use crate::topology::Role;
 const REFUSED_STATUS: i32 = 1;
 
 /// Tries the next phase of a rotation at a random gateway, and reloads every gateway if it succeeds.
-/// Half of the rotations include the cluster secret. No phase excuses a reset or a delay.
+/// No phase excuses a reset or a delay.
 pub fn advance_rotation(run: &Run, random: &mut StdRng) {
     let (gateway_number, gateway_count) = {
         let gateways = &run.cluster.lock().unwrap().gateways;
@@ -23,15 +22,14 @@ pub fn advance_rotation(run: &Run, random: &mut StdRng) {
     let text = fs::read_to_string(run.directory.join("keys.toml")).unwrap();
     let keys: toml::Table = text.parse().unwrap();
     let conditions = format!("--wait 1s --gateway-count {gateway_count}");
-    let arguments = match keys["sealing_keys"].get(1) {
-        None if random.random() => "key add --cluster-secret".to_owned(),
-        None => "key add".to_owned(),
-        Some(key) if key["id"] != keys["sealing_key_id"] => format!("key activate {conditions}"),
-        Some(_) => {
-            renew_credentials(run);
-            let endpoint_count = run.topology.find_slots(Role::is_inside).len();
-            format!("key retire {conditions} --endpoint-count {endpoint_count}")
-        }
+    let arguments = if keys.contains_key("next_cluster_secret") {
+        format!("key activate {conditions}")
+    } else if keys.contains_key("previous_cluster_secret") {
+        renew_credentials(run);
+        let endpoint_count = run.topology.find_slots(Role::is_inside).len();
+        format!("key retire {conditions} --endpoint-count {endpoint_count}")
+    } else {
+        "key add --cluster-secret".to_owned()
     };
     let gateway_ip = run.topology.get_gateway_ip(gateway_number);
     let namespace = run.hosts.get_namespace(gateway_ip);
@@ -49,7 +47,7 @@ pub fn advance_rotation(run: &Run, random: &mut StdRng) {
     }
 }
 
-fn renew_credentials(run: &Run) {
+pub fn renew_credentials(run: &Run) {
     let file_names = String::from_iter(
         (run.recorder.lock_record().incarnations.iter())
             .map(|incarnation| incarnation.identity.1)

@@ -3,9 +3,9 @@
 use std::process::Output;
 
 use pumice_config::ExistingFile;
-use pumice_gateway::{ClusterKeys, StandbySecret};
+use pumice_gateway::ClusterKeys;
 use pumice_node::config::ServiceConfig;
-use pumice_node::keys::{add_sealing_key, generate_keys, generate_secret, load_keys, save_keys};
+use pumice_node::keys::{generate_keys, generate_secret, load_keys, save_keys};
 use pumice_testbed::wait_until;
 
 use crate::fixture::*;
@@ -114,17 +114,18 @@ fn every_difference_of_key_files_is_reported() {
     };
     let [first_keys, mut second_keys] = [(); 2].map(|()| {
         let mut keys = initial_keys.clone();
-        add_sealing_key(&mut keys).unwrap();
+        keys.numbered_keys
+            .insert(pumice_wire::KeyId(2), generate_secret());
         keys
     });
     install_keys([&first_keys, &second_keys], 1);
     install_keys([&first_keys, &first_keys], 0);
     second_keys = first_keys.clone();
-    second_keys.standby_secret = Some(StandbySecret::Next(generate_secret()));
+    second_keys.add_secret(generate_secret);
     install_keys([&first_keys, &second_keys], 1);
     install_keys([&second_keys, &second_keys], 0);
     let mut activated_keys = second_keys.clone();
-    activated_keys.sealing_key_id = *activated_keys.sealing_keys.keys().next_back().unwrap();
+    activated_keys.activate_secret();
     install_keys([&second_keys, &activated_keys], 1);
 }
 

@@ -183,7 +183,10 @@ fn wrong_key_file() {
         let _backend = start_echo_backend(&runtime, fixture.create_config(Some(&credential)));
         let (path, mut keys) = (fixture.cluster.get_config_path(2), generate_keys());
         if !has_other_secret {
-            keys.cluster_secret = fixture.cluster.get_keys().cluster_secret.clone();
+            keys = pumice_gateway::ClusterKeys {
+                numbered_keys: keys.numbered_keys,
+                ..fixture.cluster.get_keys().clone()
+            };
         }
         wait_for_metric(
             &fixture,
@@ -218,7 +221,12 @@ fn wrong_key_file() {
         let mut command = std::process::Command::new(PROGRAM);
         let _gateway =
             pumice_testbed::Process::spawn(command.args(["gateway", "--config"]).arg(path));
-        assert_diagnosis(&fixture, "wrong_key_file", faulty_gateway);
+        if has_other_secret {
+            assert_diagnosis(&fixture, "wrong_key_file", faulty_gateway);
+        } else {
+            // Its numbered key seals nothing, so it serves.
+            assert_diagnosis(&fixture, "settings_differ", "key_file");
+        }
     }
 }
 

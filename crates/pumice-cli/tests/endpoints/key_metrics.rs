@@ -1,8 +1,9 @@
-//! What the metrics and `pumice key` say of dead backends' keys, and of the fallback key.
+//! What the metrics and `pumice key` say of dead backends' keys, and of a gateway without peers.
 
 use std::process::Command;
 
 use pumice_io::PortReservation;
+use pumice_node::keys::{KeyNames, load_keys};
 use pumice_testbed::{Process, wait_until};
 
 use crate::echo::*;
@@ -37,13 +38,13 @@ fn retired_key_of_a_dead_backend_is_not_missing() {
     let mut serve = fixture.spawn_serve(server.address, "");
     let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
     let _sockets = server.open_connection(proxy);
-    wait_for_metric(&fixture, 0, &format_series("1"), 1.0);
+    wait_for_metric(&fixture, 0, &format_series("0"), 1.0);
     serve.kill();
     let retire = "key retire --endpoint-count 0 --wait 80s";
     run_commands(
         &fixture,
         &[
-            "key add",
+            "key add --cluster-secret",
             "reload",
             "key activate",
             "reload",
@@ -54,21 +55,27 @@ fn retired_key_of_a_dead_backend_is_not_missing() {
     wait_until("the metrics to lack key 1", || {
         !fetch_metrics(&fixture, 0).contains_key(&format_series("1"))
     });
-    assert_eq!(fetch_metrics(&fixture, 0)[&format_series("unknown")], 0.0);
+    let metrics = fetch_metrics(&fixture, 0);
+    assert_eq!(
+        ["0", "unknown"].map(|id| metrics[&format_series(id)]),
+        [0.0; 2]
+    );
 }
 
 #[test]
-fn gateway_without_running_peers_reports_the_fallback_key_and_completes_a_rotation() {
+fn gateway_without_running_peers_completes_a_rotation() {
     let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
-    run_commands(&fixture, &["key add", "reload", "key activate"]);
+    run_commands(
+        &fixture,
+        &["key add --cluster-secret", "reload", "key activate"],
+    );
     let (peer_ports, path) = (
         PortReservation::acquire().unwrap(),
         fixture.cluster.get_config_path(0),
     );
-    let endpoint_configs = {
-        let credential = fixture.issue_credential();
-        [Some(credential.as_path()), None].map(|path| fixture.create_config(path))
-    };
+    let credential = fixture.issue_credential();
+    let endpoint_configs =
+        [Some(credential.as_path()), None].map(|path| fixture.create_config(path));
     fixture.cluster.kill_gateway(0).unwrap();
     let peer_address = peer_ports.get_address([127, 0, 0, 1]);
     (fixture
@@ -85,30 +92,28 @@ fn gateway_without_running_peers_reports_the_fallback_key_and_completes_a_rotati
     let client = start_endpoint(&runtime, client_config);
     let mut streams = open_streams(&runtime, &client, SERVICE_ADDRESS, 5);
 
-    // A reload of the same keys, as for a log rotation, confirms nothing.
-    assert_output_contains(
-        &fixture,
-        "reload",
-        "the fallback key seals in place of key 2.",
-    );
-    wait_for_metric(&fixture, 0, "pumice_endpoint_flows", 5.0);
-    wait_until("the key metrics", || {
-        fetch_metrics(&fixture, 0).contains_key("pumice_sealing_key_id")
-    });
-    let metrics = fetch_metrics(&fixture, 0);
-    assert_eq!(metrics[&format_series("unknown")], 0.0);
-    assert_eq!(metrics[&format_series("0")], 5.0);
-    assert_eq!(metrics["pumice_sealing_key_id"], 0.0);
-    assert_output_contains(&fixture, "key status", "seals with the fallback key");
-    assert_output_contains(&fixture, "status", " 0*,1,2 ");
+    let key_path = path.with_file_name("keys.toml");
+    let [current, previous] = KeyNames::new(&load_keys(&key_path).unwrap())
+        .secrets
+        .try_into()
+        .unwrap();
+    wait_for_metric(&fixture, 0, &format_series("0"), 5.0);
+    assert_eq!(fetch_metrics(&fixture, 0)[&format_series("unknown")], 0.0);
+    let expected = format!("uses secret {current} and accepts {previous}; 5 backups under older");
+    assert_output_contains(&fixture, "key status", &expected);
+    assert_output_contains(&fixture, "status", &format!(" {current}*,{previous},1 "));
 
-    run_commands(
-        &fixture,
-        &["key retire --endpoint-count 1 --wait 80s", "reload"],
-    );
+    let mut command = Command::new(PROGRAM);
+    command
+        .args(["credential", "renew", "--keys"])
+        .args([key_path, credential]);
+    Process::spawn(&mut command).wait_for_success();
+    run_commands(&fixture, &["key retire --endpoint-count 1 --wait 80s"]);
+    assert_output_contains(&fixture, "reload", &format!("Keys: {current}*."));
     let metrics = fetch_metrics(&fixture, 0);
-    assert_eq!(metrics[&format_series("2")], 5.0);
-    assert_eq!(metrics["pumice_sealing_key_id"], 2.0);
-    assert_output_contains(&fixture, "reload", "Keys: 2; key 2 seals.");
+    assert_eq!(
+        ["0", "unknown"].map(|id| metrics[&format_series(id)]),
+        [5.0, 0.0]
+    );
     assert_echoes(&runtime, &mut streams);
 }

@@ -118,7 +118,7 @@ fn survivor_shows_a_failover_in_its_metrics_and_logs() {
             1,
         ),
         (r#"pumice_service_flows{service="web"}"#, FLOW_COUNT),
-        (r#"pumice_key_backups{key_id="1"}"#, FLOW_COUNT),
+        (r#"pumice_key_backups{key_id="0"}"#, FLOW_COUNT),
     ] {
         wait_for_metric(&fixture, survivor, series, expected as f64);
     }
@@ -144,7 +144,7 @@ fn survivor_shows_a_failover_in_its_metrics_and_logs() {
 fn alert_rules_name_only_metrics_that_exist() {
     let flow_log = pumice_node::config::FlowLogConfig::new("flow-log");
     let fixture = Fixture::start_with(1, |config| config.flow_log = Some(flow_log));
-    wait_for_metric(&fixture, 0, "pumice_sealing_key_id", 1.0);
+    wait_for_metric(&fixture, 0, r#"pumice_key_backups{key_id="unknown"}"#, 0.0);
     let text = fetch_metrics_text(&fixture, 0);
     assert!(text.ends_with("# EOF\n"));
     let rules = include_str!("../../../../packaging/prometheus/alerts.yml");

@@ -26,7 +26,7 @@ fn configurations_are_valid() {
     for (arguments, expected_text) in [
         (
             "--config gateway.toml",
-            "services: 2, public addresses: 9, routes: 1, sealing key: 2",
+            "services: 2, public addresses: 9, routes: 1, keys: 7bc6* 1 2",
         ),
         (
             "--endpoint endpoint.toml",
@@ -37,6 +37,17 @@ fn configurations_are_valid() {
         let arguments = format!("config check {arguments}");
         expect_exit(directory.path(), &arguments, 0, expected_text);
     }
+}
+
+#[test]
+fn rotated_key_file_has_the_former_keys_only_for_resets() {
+    let directory = copy_golden_files();
+    let [mut expected, rotated] = ["keys.toml", "rotated-keys.toml"]
+        .map(|name| pumice_node::keys::load_keys(&directory.path().join(name)).unwrap());
+    expected.add_secret(|| rotated.cluster_secret.clone());
+    expected.activate_secret();
+    expected.retire_outdated_keys();
+    assert_eq!(rotated, expected);
 }
 
 #[test]

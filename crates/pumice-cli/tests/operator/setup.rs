@@ -112,9 +112,72 @@ fn key_file_is_rewritten_through_its_symbolic_link() {
     let target_path = path.join("secrets/keys.toml");
     fs::rename(path.join("keys.toml"), &target_path).unwrap();
     symlink("secrets/keys.toml", path.join("keys.toml")).unwrap();
-    expect_exit(path, "key add --config gateway.toml", 0, "");
+    expect_exit(
+        path,
+        "key add --cluster-secret --config gateway.toml",
+        0,
+        "",
+    );
     assert!(path.join("keys.toml").is_symlink());
-    assert_eq!(load_keys(&target_path).unwrap().sealing_keys.len(), 2);
+    assert!(load_keys(&target_path).unwrap().standby_secret.is_some());
+}
+
+#[test]
+fn key_add_without_the_cluster_secret_prints_the_steps_and_changes_nothing() {
+    let directory = create_cluster_directory();
+    let (path, key_path) = (directory.path(), directory.path().join("keys.toml"));
+    let old_file = fs::read(&key_path).unwrap();
+    expect_exit(path, "key add", 2, "pumice credential renew");
+    assert_eq!(fs::read(&key_path).unwrap(), old_file);
+}
+
+#[test]
+fn one_command_renews_3000_credentials_or_none() {
+    use pumice_config::{CredentialFile, CredentialKind, ExistingFile};
+
+    let directory = create_cluster_directory();
+    let (path, key_path) = (directory.path(), directory.path().join("keys.toml"));
+    let mut keys = load_keys(&key_path).unwrap();
+    let create_file = |secret: &_, id| {
+        let claims = pumice_wire::Claims {
+            endpoint_id: pumice_wire::EndpointId(id),
+            ipv4: Some(id.into()),
+            ipv6: None,
+            services: Default::default(),
+        };
+        CredentialFile {
+            credential: CredentialKind::Endpoint(pumice_gateway::issue_credential(secret, claims)),
+            service_names: Vec::new(),
+        }
+    };
+    let get_path = |id| path.join(format!("{id}.toml"));
+    let (ids, old_secret) = (1..=3000_u32, keys.cluster_secret.clone());
+    for id in ids.clone() {
+        create_file(&old_secret, id)
+            .save(&get_path(id), ExistingFile::Refuse)
+            .unwrap();
+    }
+    keys.add_secret(pumice_node::keys::generate_secret);
+    keys.activate_secret();
+    pumice_node::keys::save_keys(&key_path, &keys, ExistingFile::Replace).unwrap();
+    let file_names = String::from_iter(ids.clone().map(|id| format!(" {id}.toml")));
+    for (last_name, status, text, secret) in [
+        (" gateway.toml", 2, "gateway.toml", &old_secret),
+        ("", 0, "Renewed 3000.toml.", &keys.cluster_secret),
+    ] {
+        expect_exit(
+            path,
+            &format!("credential renew{file_names}{last_name}"),
+            status,
+            text,
+        );
+        for id in ids.clone() {
+            assert_eq!(
+                CredentialFile::load(&get_path(id)).unwrap(),
+                create_file(secret, id)
+            );
+        }
+    }
 }
 
 #[test]

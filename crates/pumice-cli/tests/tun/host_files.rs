@@ -47,7 +47,10 @@ fn flows_outlive_a_key_rotation_that_cannot_be_saved() {
     filler.write_all_at(&[1; PAGE_LENGTH], 0).unwrap();
 
     let config_path = network.cluster.get_config_path(0);
-    for phase in ["add", "activate --gateway-count 2 --wait 80s"] {
+    for phase in [
+        "add --cluster-secret",
+        "activate --gateway-count 2 --wait 80s",
+    ] {
         (network.gateways).run(&format!(
             "{PROGRAM} key {phase} --config {}",
             config_path.display()
@@ -56,26 +59,34 @@ fn flows_outlive_a_key_rotation_that_cannot_be_saved() {
             network.cluster.signal_gateway(index, Signal::HUP).unwrap();
         }
     }
+    (network.gateways).run(&format!(
+        "{PROGRAM} credential renew --keys {} {}",
+        network.get_path("keys.toml").display(),
+        network.get_path("backend.credential").display()
+    ));
     wait_until("the writes have failed", || {
         agent.get_status().counters.state_file_errors >= 4
     });
     exchange_all();
-    let wait_for_backup_counts = |expected_counts: &[(u16, u32)]| {
+    let wait_for_backup_counts = |old_count: u32| {
         let client = network.cluster.gateways()[0].create_admin_client();
         wait_until("the agent has reported its backups' keys", || {
             let status: ClusterStatus = client.fetch_json("/cluster").unwrap();
-            status.endpoints[0].backup_counts == expected_counts.iter().copied().collect()
+            let keys: pumice_gateway::ClusterKeyReports = client.fetch_json("/keys").unwrap();
+            status.endpoints[0].backup_counts == [(0, 10 + old_count)].into()
+                && (keys.reports.iter())
+                    .all(|report| report.old_backup_count == u64::from(old_count))
         });
     };
     // A restarted agent would need the old key for the slots that were not written.
-    wait_for_backup_counts(&[(1, 4), (2, 10)]);
+    wait_for_backup_counts(4);
     filler.set_len(0).unwrap();
     wait_until("the slots are written", || {
         let mut slots = [[0; 512]; 4];
         let result = state_file.read_exact_at(slots.as_flattened_mut(), PAGE_LENGTH as u64);
         result.is_ok() && slots.iter().all(|slot| slot.starts_with(b"PUMA"))
     });
-    wait_for_backup_counts(&[(2, 10)]);
+    wait_for_backup_counts(0);
     agent.process.kill();
     let mut contents = Vec::new();
     (&state_file).read_to_end(&mut contents).unwrap();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pumice_config::ExistingFile;
 use pumice_io::Signal;
-use pumice_node::keys::{add_sealing_key, save_keys};
+use pumice_node::keys::{generate_secret, save_keys};
 use pumice_testbed::scripted::{create_device_header, create_inside_header, encode_datagram};
 use pumice_testbed::{Process, retry_on_interrupt, wait_for_value, wait_until};
 use pumice_wire::{Backup, Datagram, DenyReason, EndpointId, Frame, Packet, TcpFlags};
@@ -347,7 +347,12 @@ fn program_follows_a_key_rotation() {
     };
     let old_flow = fixture.send_syn(4000);
     let mut keys = fixture.cluster.get_keys().clone();
-    keys.sealing_key_id = add_sealing_key(&mut keys).unwrap();
+    let old_key = keys
+        .cluster_secret
+        .derive_backup_secret()
+        .derive_sealing_key();
+    keys.add_secret(generate_secret);
+    keys.activate_secret();
     let config_path = fixture.cluster.get_config_path(0);
     let reload_keys = |keys: &_| {
         save_keys(
@@ -360,7 +365,25 @@ fn program_follows_a_key_rotation() {
         Process::spawn(command.args(["reload", "--config"]).arg(&config_path)).wait_for_success();
     };
     reload_keys(&keys);
-    keys.sealing_keys.pop_first();
+    // The derived keys of both secrets, and the numbered key.
+    for (key_id, secret) in keys.iter_opening_keys() {
+        repeat_until_counted(&mut fixture, "xdp.recovered", |fixture| {
+            let mut contents = Backup(&fixture.flow.backup).parse().unwrap();
+            let (mut body, mut buffer) = ([0; _], [0; _]);
+            contents.sealed_record = old_key.open_backup(contents.write_body(&mut body)).unwrap();
+            contents.key_id = key_id;
+            let backup = secret
+                .derive_sealing_key()
+                .seal_backup(&contents, &mut buffer);
+            let datagram = encode_attachment(fixture, End::Device, backup.0, b"any key");
+            fixture.send(End::Device, 0, &datagram);
+            assert_delivery(fixture, End::Backend, b"any key");
+        });
+    }
+    let service_name = pumice_node::local_cluster::LocalCluster::SERVICE_NAME;
+    fixture.backend = pumice_testbed::scripted::ScriptedBackend::new(&keys, service_name, 1, 1);
+    fixture.renew_lease(0);
+    keys.retire_outdated_keys();
     reload_keys(&keys);
     let old_backup = old_flow.backup.clone();
     let new_flow = std::mem::replace(&mut fixture.flow, old_flow);

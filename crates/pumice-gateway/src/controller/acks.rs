@@ -6,20 +6,21 @@ use std::sync::atomic::Ordering;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     Claims, DatagramHeader, DatagramToken, Frame, GatewayState, Heartbeat, HeartbeatAck, Instant,
-    LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
+    KeySummary, LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
 };
 
 use super::Controller;
 use super::rivals::RivalStatus;
 use crate::Event;
 use crate::directory::Endpoint;
-use crate::snapshot::KeyAgreement;
 
 /// One incarnation at one underlay address.
 #[derive(Clone, Copy)]
 pub(super) struct Receiver {
     pub address: SocketAddr,
     pub signer: Signer,
+    /// Of the cluster secret that issued the key of `signer`.
+    pub secret_fingerprint: u64,
     /// Whether it is younger than the registered incarnation of its identifier.
     pub is_successor: bool,
 }
@@ -29,6 +30,7 @@ impl Receiver {
         Self {
             address: endpoint.address,
             signer: endpoint.signer,
+            secret_fingerprint: endpoint.secret_fingerprint,
             is_successor: false,
         }
     }
@@ -104,6 +106,9 @@ impl Controller {
         }
         let is_raise = verdict == Verdict::RaiseCounter;
         let is_accepted = verdict == Verdict::Accepted && self.state == GatewayState::Ready;
+        let Some(key) = (self.policy.sealer).find_derived_key(receiver.secret_fingerprint) else {
+            return;
+        };
         let ack = HeartbeatAck {
             is_order_unknown: is_raise && is_order_unknown,
             is_original: is_raise && is_original,
@@ -114,7 +119,7 @@ impl Controller {
             echoed_uptime_millis: heartbeat.map_or(0, |heartbeat| heartbeat.uptime_millis),
             rival_counter,
             period_millis: self.heartbeat_period.as_millis() as u32,
-            keys: self.key_reports.get_announced_summary(),
+            keys: KeySummary::new(self.policy.settings.keys.get_oldest_current_id(), key.name),
             observed_address: receiver.address,
             unknown_service_mask: heartbeat.map_or(0, |heartbeat| {
                 self.compute_unknown_service_mask(&heartbeat.claims)
@@ -134,9 +139,6 @@ impl Controller {
             self.exchange_plan_backup(now, &route, heartbeat, verdict == Verdict::Accepted);
         }
         (self.ack_outbox).push_frame(&route, &Frame::HeartbeatAck { body });
-        if let (Verdict::Accepted, Some(heartbeat)) = (verdict, heartbeat) {
-            self.request_reseals(&route, heartbeat);
-        }
         self.counters.count_event(match verdict {
             Verdict::Accepted => Event::HeartbeatAccepted,
             Verdict::Challenge => Event::ChallengeSent,
@@ -144,30 +146,5 @@ impl Controller {
             Verdict::Fenced => Event::EndpointFenced,
             Verdict::Revoked => Event::EndpointRevoked,
         });
-    }
-
-    /// Asks the sender of `heartbeat` for its backups under keys that only this gateway may have. It reports
-    /// them only by id.
-    fn request_reseals(&mut self, route: &Route<'_>, heartbeat: &Heartbeat) {
-        let (agreement, sealer) = (&self.key_reports.agreement, &self.policy.sealer);
-        let unshared_key = match *agreement {
-            KeyAgreement::Conflict {
-                unshared_key_id: Some(id),
-                ..
-            } => sealer.find_key_check(id).map(|check| (id, check)),
-            _ => None,
-        };
-        for (key_id, key_check) in sealer.iter_replaced_checks().chain(unshared_key) {
-            if agreement.get_resealing_key_id(key_id).is_some()
-                && (heartbeat.key_usages.iter()).any(|usage| usage.key_id == key_id)
-            {
-                let frame = Frame::ResealRequest {
-                    gateway: self.config.data_address,
-                    key_id,
-                    key_check,
-                };
-                self.ack_outbox.push_frame(route, &frame);
-            }
-        }
     }
 }

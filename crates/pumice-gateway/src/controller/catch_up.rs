@@ -342,6 +342,7 @@ impl Controller {
         }
         (self.start_check.hinted_addresses).insert(endpoint_id, hint.address.ip());
         let receiver = Receiver {
+            secret_fingerprint: hint.secret_fingerprint,
             address: hint.address,
             signer: create_signer(&credential, hint.incarnation),
             is_successor: false,

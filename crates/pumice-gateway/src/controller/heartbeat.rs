@@ -14,6 +14,7 @@ use super::acks::Receiver;
 use super::registry::Report;
 use super::succession::Contender;
 use super::{Controller, DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
+use crate::backup_counts::BackupCounts;
 use crate::directory::{Endpoint, create_signer};
 use crate::keys::derive_credential;
 use crate::{DropReason, Event};
@@ -39,6 +40,7 @@ impl Claimant<'_> {
         Receiver {
             address: self.address,
             signer: create_signer(self.credential, self.incarnation),
+            secret_fingerprint: self.report.secret_fingerprint,
             is_successor: false,
         }
     }
@@ -83,6 +85,7 @@ impl Controller {
                 let receiver = Receiver {
                     address,
                     signer: create_signer(&credential, trailer.incarnation),
+                    secret_fingerprint,
                     is_successor: false,
                 };
                 let route = self.get_ack_route(&receiver);
@@ -123,10 +126,9 @@ impl Controller {
                 max_leased_count: heartbeat.max_leased_count,
                 plain_addresses: pumice_wire::PlainAddresses::from_heartbeat(&heartbeat),
                 uncontested_millis: heartbeat.uncontested_millis,
-                cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
                 offers: heartbeat.offers.to_vec(),
-                key_usages: heartbeat.key_usages.to_vec(),
+                backup_counts: BackupCounts::from_heartbeat(&heartbeat),
                 thresholds: heartbeat.thresholds.to_vec(),
             },
         };
@@ -270,7 +272,6 @@ impl Controller {
         else {
             return Ok(Some(self.accept_goodbye(claimant)));
         };
-        let was_leased = endpoint.is_leased(now);
         endpoint.lease_end.advance(lease_end);
         self.registry.changed_ids.push(endpoint_id);
         // `overdue_at` excludes the lease's credit. After it the backend keeps its flows, but placement
@@ -281,14 +282,6 @@ impl Controller {
             true => Verdict::RaiseCounter,
             false => Verdict::Accepted,
         };
-        // Checks the endpoint's `cluster_keys` before its lease is published, so that no worker seals its
-        // flows with a conflicting key.
-        let own_keys = &self.key_reports.arbiter.keys;
-        let conflict =
-            (heartbeat.cluster_keys).and_then(|keys| own_keys.compare_with_summary(keys));
-        if !was_leased && conflict.is_some() && self.get_key_conflict().is_none() {
-            self.check_keys(now);
-        }
         Ok(Some(verdict))
     }
 

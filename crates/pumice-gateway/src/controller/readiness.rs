@@ -5,15 +5,13 @@ use std::net::SocketAddr;
 
 use pumice_wire::{Datagram, DatagramHeader, Frame, GatewayState, Instant, Route, Signer};
 
-use super::{Controller, KeyConflict};
+use super::Controller;
 use crate::DropReason;
 
 /// Why a gateway is *starting*.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum UnreadyCause {
-    #[error("{0}; copy the current key file to it and reload")]
-    KeyConflict(KeyConflict),
     #[error("its peer {0} has another cluster secret; copy the current key file to it and reload")]
     OtherClusterSecret(SocketAddr),
     #[error(
@@ -85,10 +83,9 @@ impl Controller {
         let rejecter = self.configured_peers.find_rejecter(
             self.last_lease_check_at,
             self.peers.iter_reports().count(),
-            self.leased_count > 0,
+            self.is_secret_in_use(),
         );
-        (self.get_key_conflict().map(UnreadyCause::KeyConflict))
-            .or(rejecter.map(UnreadyCause::OtherClusterSecret))
+        (rejecter.map(UnreadyCause::OtherClusterSecret))
             .or(self
                 .visibility
                 .is_isolated
@@ -96,11 +93,16 @@ impl Controller {
             .or((self.catch_up.is_waiting()).then_some(UnreadyCause::CatchingUp))
     }
 
-    /// Whether the cluster has other keys or another secret than this gateway.
+    /// Endpoints that have only the next secret do not show that the cluster still accepts this gateway's.
+    fn is_secret_in_use(&self) -> bool {
+        self.leased_count > 0 && !self.key_reports.has_missed_activation
+    }
+
+    /// Whether the cluster has another secret than this gateway.
     pub fn has_wrong_key_file(&self) -> bool {
         matches!(
             self.get_unready_cause(),
-            Some(UnreadyCause::KeyConflict(_) | UnreadyCause::OtherClusterSecret(_))
+            Some(UnreadyCause::OtherClusterSecret(_))
         )
     }
 
@@ -163,7 +165,7 @@ impl Controller {
         signer: Option<&Signer>,
     ) {
         let route = create_single_route(address, signer);
-        let has_endpoints = self.leased_count > 0;
+        let has_endpoints = self.is_secret_in_use();
         (self.outbox).push_frame(
             &route,
             &Frame::SecretMismatch {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use hashbrown::HashSet;
 use pumice_wire::{
-    Claims, EndpointId, Incarnation, Instant, KeySummary, KeyUsage, MAX_FORMER_INCARNATIONS,
-    Precedence, ServiceOffer, Threshold,
+    Claims, EndpointId, Incarnation, Instant, MAX_FORMER_INCARNATIONS, Precedence, ServiceOffer,
+    Threshold,
 };
 
 use super::backend_pools::BackendPools;
@@ -16,6 +16,7 @@ use super::reports::DirectoryEvents;
 use super::succession::Contender;
 use super::{DirectoryEventKind, EndpointState, EndpointStatus};
 use crate::Settings;
+use crate::backup_counts::BackupCounts;
 use crate::directory::{Directory, Endpoint};
 use crate::policy::Policy;
 use crate::snapshot::BalancerKey;
@@ -45,11 +46,10 @@ pub(super) struct Report {
     pub plain_addresses: pumice_wire::PlainAddresses,
     /// The uptime before which it had no successor, or 0 if its uptime is unreliable.
     pub uncontested_millis: u64,
-    pub cluster_keys: Option<KeySummary>,
     pub flow_count: u32,
     /// The offers as they were reported, with their counts.
     pub offers: Vec<ServiceOffer>,
-    pub key_usages: Vec<KeyUsage>,
+    pub backup_counts: BackupCounts,
     pub thresholds: Vec<Threshold>,
 }
 
@@ -100,8 +100,6 @@ pub(super) struct Entry {
     pub counter_claim_times: Option<RangeInclusive<Instant>>,
     /// Since then it has had a lease at this address without a gap.
     pub leased_since: Instant,
-    /// The latest key check at which its report did not show that this gateway has missed a rotation.
-    pub keys_accepted_at: Option<Instant>,
     /// 1 above the counter of a copy that has appeared since then, or 0.
     pub copy_counter_limit: u64,
     /// The incarnation that this one has displaced, and its start bounds. It may still run.
@@ -133,7 +131,7 @@ impl Entry {
             flow_count: self.report.flow_count,
             reported_offers: self.report.offers.clone(),
             offers: self.offers.clone(),
-            key_usages: self.report.key_usages.clone(),
+            backup_counts: self.report.backup_counts.clone(),
         }
     }
 
@@ -238,7 +236,6 @@ impl Registry {
             contest_deadline: Instant::ZERO,
             counter_claim_times: None,
             leased_since: Instant::MAX,
-            keys_accepted_at: (self.entries.get(&endpoint_id)).and_then(|old| old.keys_accepted_at),
             copy_counter_limit: 0,
             offers: Vec::new(),
             has_offer_history: false,
@@ -368,7 +365,7 @@ impl Registry {
         let report = Report {
             flow_count: 0,
             offers: Vec::new(),
-            key_usages: Vec::new(),
+            backup_counts: BackupCounts::default(),
             ..entry.report.clone()
         };
         self.add_former_incarnations(endpoint_id, &[endpoint.get_incarnation()]);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{Claims, EndpointId, GatewayState, Incarnation, Instant, KeyUsage, ServiceOffer};
+use pumice_wire::{Claims, EndpointId, GatewayState, Incarnation, Instant, ServiceOffer};
 
 use super::Controller;
 use super::backend_pools::is_drained;
@@ -63,8 +63,8 @@ pub struct EndpointStatus {
     pub reported_offers: Vec<ServiceOffer>,
     /// The services for which it takes new flows. Their `flow_count` is 0.
     pub offers: Vec<ServiceOffer>,
-    /// The sealing keys in its latest heartbeat.
-    pub key_usages: Vec<KeyUsage>,
+    /// The backups in its latest heartbeat.
+    pub backup_counts: crate::BackupCounts,
 }
 
 impl Controller {
@@ -98,7 +98,7 @@ impl Controller {
             .registry
             .entries
             .values()
-            .flat_map(|entry| &entry.report.key_usages)
+            .flat_map(|entry| &entry.report.backup_counts.usages)
         {
             *totals.entry(usage.key_id).or_default() += u64::from(usage.backup_count);
         }

@@ -1,7 +1,7 @@
 //! Handles what endpoints say about a session: `Backup`, `Deny`, `TaggedDeny`, `IdleTime` and `Reseal`.
 
 use pumice_wire::{
-    Backup, BackupContents, DenyReason, EndpointId, Frame, KeyId, MAX_BACKUP_LENGTH, ResetCause,
+    Backup, BackupContents, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause,
     SessionId, compute_max_drift_millis,
 };
 
@@ -58,29 +58,16 @@ impl<'a> Turn<'a> {
                 (self.state.recoveries).clear_denial(locator.get_endpoint_id(), session_id);
                 self.cache_session(&record.session, FlowEventKind::Recovered);
                 self.apply_answer(input, session_id, Answer::Record(&record));
-                if let Sender::Inside(holder) = input.sender
-                    && (self
-                        .snapshot
-                        .policy
-                        .sealer
-                        .open_with_replaced_key(&contents))
-                    .is_some()
-                {
-                    self.send_repair(holder, &record, Event::BackupResealed);
-                }
                 return Ok(());
             }
             Ok(_) => return Err(DropReason::RecordMismatch),
-            Err(OpenError::Unverifiable) if self.try_reset_by_retired_key(input, &contents) => {
+            Err(OpenError::Retired) if self.try_reset_by_retired_key(input, &contents) => {
                 return Err(DropReason::InvalidBackup);
             }
             // The answer may be older than the endpoint's reseal, so it is no evidence yet. The
-            // endpoint takes this empty record only if it has no newer key, and then answers with it.
-            Err(error @ OpenError::Unverifiable)
-                if let Sender::Inside(endpoint) = input.sender
-                    && !contents.sealed_record.is_empty()
-                    && !self.snapshot.policy.sealer.has_key(contents.key_id) =>
-            {
+            // endpoint takes this empty record only if its copy is still under that key, and then answers
+            // with it.
+            Err(error @ OpenError::Retired) if let Sender::Inside(endpoint) = input.sender => {
                 let mut buffer = [0; MAX_BACKUP_LENGTH];
                 let backup = BackupContents {
                     sealed_record: &[],
@@ -90,7 +77,7 @@ impl<'a> Turn<'a> {
                 self.send_frame(&self.get_inside_route(endpoint), &Frame::Repair { backup });
                 return Err(error.into());
             }
-            Err(error @ OpenError::Unverifiable) => (Answer::Damaged, error),
+            Err(error @ (OpenError::Unverifiable | OpenError::Retired)) => (Answer::Damaged, error),
             Err(error @ OpenError::NotKnownYet) => (Answer::KeyNotKnownYet, error),
         };
         self.apply_answer(input, session_id, answer);
@@ -289,35 +276,20 @@ impl<'a> Turn<'a> {
             return Err(DropReason::Unauthenticated);
         };
         let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
-        let key_id = (self
-            .snapshot
-            .key_agreement
-            .get_resealing_key_id(contents.key_id))
-        .ok_or(DropReason::UnknownKey)?;
         let record = self.snapshot.open_backup(&contents)?;
         record
             .session
             .find_side(endpoint.get_locator())
             .ok_or(DropReason::RecordMismatch)?;
-        self.send_repair_under_key(endpoint, key_id, &record, Event::BackupResealed);
+        self.send_repair(endpoint, &record, Event::BackupResealed);
         Ok(())
     }
 
     fn send_repair(&mut self, holder: &'a Endpoint, record: &Record, event: Event) {
-        if let Some(key_id) = self.snapshot.key_agreement.get_active_key_id() {
-            self.send_repair_under_key(holder, key_id, record, event);
-        }
-    }
-
-    fn send_repair_under_key(
-        &mut self,
-        holder: &'a Endpoint,
-        key_id: KeyId,
-        record: &Record,
-        event: Event,
-    ) {
-        let mut buffer = [0; MAX_BACKUP_LENGTH];
-        if let Some(backup) = self.snapshot.seal_under_key(key_id, record, &mut buffer) {
+        let sealer = &self.snapshot.policy.sealer;
+        if let Some(key) = sealer.find_derived_key(holder.secret_fingerprint) {
+            let mut buffer = [0; MAX_BACKUP_LENGTH];
+            let backup = key.seal(record, &mut buffer);
             self.send_frame(&self.get_inside_route(holder), &Frame::Repair { backup });
             self.count_event(event);
         }

@@ -23,10 +23,6 @@ impl Turn<'_> {
         request: &EnrollmentRequest,
         mut encoded_claims: &[u8],
     ) -> Result<(), DropReason> {
-        // A gateway with the wrong key file may still have a secret that the cluster has retired.
-        if !self.snapshot.has_shared_keys() {
-            return Err(DropReason::UnknownKey);
-        }
         let (policy, group_claims) = (
             &self.snapshot.policy,
             GroupClaims::read(&mut encoded_claims)?,

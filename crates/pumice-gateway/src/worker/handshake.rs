@@ -246,12 +246,12 @@ impl<'a> Turn<'a> {
         let option = create_option(session, Side::Acceptor);
         let mut buffer = [0; MAX_SYN_LENGTH];
         let packet = write_syn(&mut buffer, session.opener_tuple.reverse(), option, header);
-        // No report counts an outside acceptor's backups, so their key may be about to retire.
-        let (snapshot, mut backup_buffer) = (self.snapshot, [0; MAX_BACKUP_LENGTH]);
-        let backup = (backup.parse().ok())
-            .filter(|old| Some(old.key_id) < snapshot.key_agreement.get_sealing_key_id())
-            .and_then(|_| snapshot.seal_backup(record, &mut backup_buffer))
-            .unwrap_or(backup);
+        // The credentials of two inside ends may be from different secrets, and an outside acceptor may
+        // return a backup from before a renewal.
+        let mut backup_buffer = [0; MAX_BACKUP_LENGTH];
+        let backup = (self.snapshot.find_sealing_key(session, Side::Opener))
+            .filter(|key| backup.parse().is_ok_and(|old| old.get_key() != key.name))
+            .map_or(backup, |key| key.seal(record, &mut backup_buffer));
         self.send_frame(
             opener_route,
             &Frame::Accept {
@@ -312,9 +312,8 @@ impl<'a> Turn<'a> {
         // A genuine `Accept` may be late enough for its key to have retired.
         let sealer = &self.snapshot.policy.sealer;
         let lacks_key = reason == DropReason::UnknownKey
-            || backup
-                .parse()
-                .is_ok_and(|contents| !sealer.has_key(contents.key_id));
+            || (backup.parse())
+                .is_ok_and(|contents| sealer.open(&contents).err() == Some(OpenError::Retired));
         let is_forged = match reason {
             _ if lacks_key => !sealer.is_plausible(option.session_id),
             DropReason::InvalidBackup | DropReason::RecordMismatch => true,

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{AddressClaim, Backup, Frame, KeyId, MAX_BACKUP_LENGTH, SessionFlags, SessionId};
+use pumice_wire::{AddressClaim, Backup, Frame, MAX_BACKUP_LENGTH, SessionFlags, SessionId};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -128,11 +128,7 @@ impl<'a> Turn<'a> {
             return Err(DropReason::InvalidAddressProof);
         }
         let snapshot = self.snapshot;
-        let Some(holder) = snapshot
-            .directory
-            .get_leased(self.now, claim.holder_id)
-            .filter(|_| snapshot.has_shared_keys() || self.find_relay(&input.source).is_none())
-        else {
+        let Some(holder) = snapshot.directory.get_leased(self.now, claim.holder_id) else {
             input.needs_relay = true;
             if echoed_address.is_none() && self.find_relay(&input.source).is_none() {
                 let (route, session_id) = (self.get_source_route(&input.source), claim.session_id);
@@ -142,19 +138,13 @@ impl<'a> Turn<'a> {
         };
         let contents =
             (backup.parse().ok()).filter(|contents| contents.session_id == claim.session_id);
-        // With `echoed_address`, the backup keeps the holder's key id, which is safe even while this
-        // gateway has no agreed sealing key.
-        let key_id = match echoed_address {
-            Some(_) => contents.as_ref().map(|contents| contents.key_id),
-            None => snapshot.key_agreement.get_sealing_key_id(),
-        };
         let record = contents.and_then(|contents| snapshot.open_backup(&contents).ok());
         // Only the holder's copy has the device's current address, which decides about an excluded one.
         let record = record.filter(|record| {
             echoed_address.is_some() || self.is_source_allowed(&record.session, address)
         });
-        match (record.zip(key_id), echoed_address) {
-            (Some((mut record, key_id)), _) => {
+        match (record, echoed_address) {
+            (Some(mut record), _) => {
                 let flags = match echoed_address {
                     Some(_) => self.find_challenged_flags(claim.session_id, address),
                     None => Some(input.source.flags),
@@ -163,7 +153,7 @@ impl<'a> Turn<'a> {
                     let is_anycast = flags.contains(SessionFlags::ANYCAST);
                     record.session.flags.set(SessionFlags::ANYCAST, is_anycast);
                 }
-                self.move_session(record, key_id, (claim, tag), address)
+                self.move_session(record, (claim, tag), address)
             }
             (None, Some(_)) => Err(DropReason::InvalidBackup),
             // A device keeps the copy of its handshake, so that may be under a retired key, if it is not damaged.
@@ -217,7 +207,6 @@ impl<'a> Turn<'a> {
     fn move_session(
         &mut self,
         mut record: Record,
-        key_id: KeyId,
         (claim, tag): (AddressClaim, u64),
         address: SocketAddr,
     ) -> Result<(), DropReason> {
@@ -238,8 +227,10 @@ impl<'a> Turn<'a> {
         let holder_route =
             (self.find_route(session, Side::Acceptor)).ok_or(DropReason::ReceiverUnreachable)?;
         let mut buffer = [0; MAX_BACKUP_LENGTH];
-        let backup = (self.snapshot.seal_under_key(key_id, &record, &mut buffer))
-            .ok_or(DropReason::UnknownKey)?;
+        let backup = (self
+            .snapshot
+            .seal_backup(&record, Side::Acceptor, &mut buffer))
+        .ok_or(DropReason::UnknownKey)?;
         self.send_frame(&holder_route, &Frame::Repair { backup });
         (self.state.flow_events).push(FlowEventKind::Migrated, &record.session);
         self.count_event(Event::SessionMigrated);

@@ -68,8 +68,10 @@ impl Turn<'_> {
                 service: session.opener_tuple.destination,
                 underlay: offer.opener_address,
             }),
-            backup: (self.snapshot.seal_backup(&offer.record, &mut backup_buffer))
-                .ok_or(Failure::Unreachable)?,
+            backup: (self
+                .snapshot
+                .seal_backup(&offer.record, Side::Acceptor, &mut backup_buffer))
+            .ok_or(Failure::Unreachable)?,
             packet,
         };
         self.send_frame(&route, &frame);

@@ -243,7 +243,6 @@ fn every_frame_type_has_its_bytes() {
         Frame::RareLeases { data_address: address, endpoint_ids: &[0, 0, 0, 7] },
         Frame::SilentSockets { token, sockets: &[1, 2, 3] },
         Frame::Redirect { session_id, gateway: address },
-        Frame::ResealRequest { gateway: address, key_id: KeyId(2), key_check: 0x0102 },
         Frame::PlanBackup { digest: token, backup: &[1, 2, 3] },
         Frame::PlanBackupRequest { gateway: address },
         Frame::RoutedFlowsRequest { gateway: address, first_ip: tuple.source.ip },
@@ -319,9 +318,11 @@ fn cold_gateway_recovers_each_kind_of_flow_from_its_backup() {
             [("sent", &flow.request[0]), ("forwarded", &flow.request[1])].map(|(part, actual)| {
                 read_golden(VERSION_1_BACKUPS, &format!("{name}-{part}"), actual)
             });
-        let old_backup = find_golden(VERSION_1_BACKUPS, &format!("{name}-backup")).unwrap();
-        text += &format!("{name}-backup {}\n", hex::encode(&flow.backup));
-        for backup in [hex::decode(old_backup).unwrap(), flow.backup] {
+        let old_backups = [VERSION_1_BACKUPS, BACKUPS].map(|file| {
+            hex::decode(find_golden(file, &format!("{name}-backup")).unwrap()).unwrap()
+        });
+        text += &format!("{name}-derived-backup {}\n", hex::encode(&flow.backup));
+        for backup in old_backups.into_iter().chain([flow.backup]) {
             let mut gateway = start_gateway();
             gateway.send_packet(opener, &sent);
             assert_eq!(
@@ -330,7 +331,7 @@ fn cold_gateway_recovers_each_kind_of_flow_from_its_backup() {
             );
         }
     }
-    assert!(text == BACKUPS, "backups.txt differs from:\n{text}");
+    assert!(BACKUPS.ends_with(&text), "backups.txt lacks:\n{text}");
 }
 
 #[test]
@@ -357,9 +358,13 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
     fill_lists!(
         heartbeat.claims.services,
         heartbeat.offers,
-        heartbeat.key_usages,
         heartbeat.thresholds
     );
+    heartbeat.cluster_keys = None;
+    heartbeat.key_usages = [heartbeat.key_usages[0]; MAX_KEY_COUNTS]
+        .into_iter()
+        .collect();
+    heartbeat.key_counts = [(BackupKey::new(DERIVED_KEY_ID, [1; 2]), 1); MAX_KEY_COUNTS].into();
     let ip = [192, 0, 2, 1].into();
     heartbeat.set_plain_addresses((0..1000).map(|port| (InnerAddress { ip, port }, None)));
     // An IPv6 header and a UDP header take 48 bytes.

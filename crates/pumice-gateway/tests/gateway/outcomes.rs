@@ -55,7 +55,12 @@ fn edit_backup(backup: &[u8], key_id: KeyId, flipped_bits: u8) -> Vec<u8> {
 
 /// A gateway that has never seen the flow, with `holder` in its directory.
 fn create_survivor(holder: Holder, backend: &mut Peer) -> Gateway {
+    // Version 0.3 has retired key 1, and key 3 is not known yet.
     let mut gateway = Gateway::new(20, |_| {});
+    gateway.replace_settings(|settings| {
+        settings.keys.numbered_keys = [(KeyId(2), Secret([2; 32]))].into();
+        settings.keys.numbered_key_id = Some(KeyId(2));
+    });
     match holder {
         Holder::NotRegistered => return gateway,
         Holder::Successor(counter) => *backend = backend.create_successor(gateway.now, counter),
@@ -106,8 +111,9 @@ fn run_recovery(
                     (Frame::Query { .. }, Reply::Intact) => {
                         outputs.push(gateway.send_backup(peer, &flow.backup))
                     }
-                    (Frame::Query { .. }, Reply::BadSeal) => outputs
-                        .push(gateway.send_backup(peer, &edit_backup(&flow.backup, KeyId(1), 1))),
+                    (Frame::Query { .. }, Reply::BadSeal) => outputs.push(
+                        gateway.send_backup(peer, &edit_backup(&flow.backup, DERIVED_KEY_ID, 1)),
+                    ),
                     (Frame::Query { .. }, Reply::Key(id)) => outputs
                         .push(gateway.send_backup(peer, &edit_backup(&flow.backup, KeyId(id), 0))),
                     (Frame::Query { .. }, Reply::Deny(reason)) => outputs.push(gateway.send_frame(
@@ -124,7 +130,7 @@ fn run_recovery(
                         received.push(Received::Packet)
                     }
                     // The empty record replaces a retired copy, and is the next answer.
-                    (Frame::Repair { backup }, Reply::Key(0))
+                    (Frame::Repair { backup }, Reply::Key(1))
                         if backup.0.len() == BACKUP_OVERHEAD =>
                     {
                         outputs.push(gateway.send_backup(peer, backup.0))
@@ -169,12 +175,12 @@ fn each_row_has_its_result() {
         (Same, Deny(DenyReason::Closed), NotAsked, &[Reset(ResetCause::Closed)], &[], Event::SessionClosed),
         (Same, damaged, Intact, &[], &[Repair, Packet], Event::BackupRepaired),
         (Same, BadSeal, Intact, &[], &[Repair, Packet], Event::BackupRepaired),
-        (Same, Key(0), Intact, &[], &[Repair, Packet], Event::BackupRepaired),
+        (Same, Key(1), Intact, &[], &[Repair, Packet], Event::BackupRepaired),
         (Same, damaged, damaged, &[lost], &[lost], Event::BackupLost),
         (Same, BadSeal, BadSeal, &[lost], &[lost], Event::BackupLost),
-        (Same, Key(0), Key(0), &[lost], &[lost], Event::BackupLost),
+        (Same, Key(1), Key(1), &[lost], &[lost], Event::BackupLost),
         (Same, damaged, Silent, &[Unreachable], &[], Event::QueryTimedOut),
-        (Same, damaged, Key(2), &[Unreachable], &[], Event::KeyNotKnownYet),
+        (Same, damaged, Key(3), &[Unreachable], &[], Event::KeyNotKnownYet),
         (Same, unknown, Intact, &[Reset(ResetCause::Denied)], &[], Event::SessionDenied),
         (Same, unknown, Silent, &[Unreachable], &[], Event::QueryTimedOut),
         (Successor(101), unknown, Intact, &[departed], &[], Event::PeerDeparted),
@@ -187,7 +193,7 @@ fn each_row_has_its_result() {
         (SuccessorSaidGoodbye, NotAsked, Intact, &[Unreachable], &[], Event::DirectoryBehind),
         (Revoked, NotAsked, NotAsked, &[departed], &[], Event::PeerDeparted),
         (Same, Silent, NotAsked, &[Unreachable], &[], Event::QueryTimedOut),
-        (Same, Key(2), NotAsked, &[Unreachable], &[], Event::KeyNotKnownYet),
+        (Same, Key(3), NotAsked, &[Unreachable], &[], Event::KeyNotKnownYet),
         (Lapsed, NotAsked, NotAsked, &[Unreachable], &[], Event::LeaseLapsed),
         (NotRegistered, NotAsked, NotAsked, &[Unreachable], &[], Event::EndpointUnknown),
     ];
@@ -465,12 +471,15 @@ fn packet_that_does_not_match_its_record_is_dropped() {
 
 #[test]
 fn flows_outlive_their_service_and_are_resealed_under_a_new_key() {
-    let (mut gateway, device, backend, flow) = open_inbound_flow();
+    let (mut gateway, device, mut backend, flow) = open_inbound_flow();
     gateway.replace_settings(|settings| {
         settings.services.clear();
-        settings.keys.sealing_keys.insert(KeyId(2), Secret([2; 32]));
-        settings.keys.sealing_key_id = KeyId(2);
+        settings.keys.add_secret(|| Secret([2; 32]));
+        settings.keys.activate_secret();
     });
+    let claims = backend.credential.take().unwrap().claims;
+    backend.credential = Some(pumice_gateway::issue_credential(&Secret([2; 32]), claims));
+    gateway.register(&mut backend);
     let output = gateway.send_frame(
         &backend,
         Frame::Reseal {
@@ -480,9 +489,12 @@ fn flows_outlive_their_service_and_are_resealed_under_a_new_key() {
     let Frame::Repair { backup } = output.get_only_frame(&backend) else {
         panic!("{output:?}")
     };
-    assert_eq!(backup.parse().unwrap().key_id, KeyId(2));
+    assert_eq!(
+        backup.parse().unwrap().get_key(),
+        gateway.controller.list_backup_keys()[0]
+    );
 
-    gateway.replace_settings(|settings| _ = settings.keys.sealing_keys.remove(&KeyId(1)));
+    gateway.replace_settings(|settings| settings.keys.retire_outdated_keys());
     gateway.worker.clear_cache();
     gateway.send_packet(&device, &flow.request[0]);
     let expected = Frame::Packet {

@@ -1,36 +1,34 @@
 //! The evidence that a rotation needs, on the virtual clock.
 
-use pumice_gateway::{
-    DropReason, EndpointCoverage, RotationBlocker, Secret, Settings, StandbySecret,
-    issue_credential,
-};
+use pumice_gateway::{DropReason, EndpointCoverage, RotationBlocker, Secret, issue_credential};
 use pumice_wire::*;
 
 use crate::fixture::*;
 
-fn get_newest_key(gateway: &Gateway) -> KeyFingerprint {
-    let keys = &gateway.controller.get_settings().keys;
-    keys.iter_fingerprints().next_back().unwrap()
+fn activate_secret(gateway: &mut Gateway, secret_byte: u8) {
+    gateway.replace_settings(|settings| {
+        settings.keys.add_secret(|| Secret([secret_byte; 32]));
+        settings.keys.activate_secret();
+    });
 }
 
-fn activate_key(gateway: &mut Gateway, secret_byte: u8) {
-    gateway.replace_settings(|settings| {
-        let keys = &mut settings.keys;
-        (keys.sealing_keys).insert(KeyId(2), Secret([secret_byte; 32]));
-        keys.sealing_key_id = KeyId(2);
-    });
+fn renew_credential(peer: &mut Peer, secret_byte: u8) {
+    let claims = peer.credential.take().unwrap().claims;
+    peer.credential = Some(issue_credential(&Secret([secret_byte; 32]), claims));
 }
 
 fn find_blockers(gateway: &Gateway) -> Vec<RotationBlocker> {
     let reports = gateway.controller.get_key_reports(gateway.now);
-    reports.find_retirement_blockers(get_newest_key(gateway), 1, EndpointCoverage::Count(0))
+    let keys = &gateway.controller.get_settings().keys;
+    reports.find_retirement_blockers(keys, 1, EndpointCoverage::Count(0))
 }
 
 #[test]
 fn only_a_heartbeat_from_after_the_last_old_handshake_counts() {
     let (mut gateway, mut backend) = Gateway::with_backend(|_| {});
     gateway.advance(SECOND * 10);
-    activate_key(&mut gateway, 2);
+    activate_secret(&mut gateway, 2);
+    renew_credential(&mut backend, 2);
     gateway.advance(SECOND * 2);
     gateway.register(&mut backend);
     assert_eq!(find_blockers(&gateway), [RotationBlocker::Unsettled]);
@@ -55,10 +53,9 @@ fn only_a_heartbeat_from_after_the_last_old_handshake_counts() {
 }
 
 #[test]
-fn member_with_no_report_or_another_key_of_the_same_id_blocks() {
+fn member_with_no_report_or_other_keys_blocks() {
     let (mut gateway, mut peer) = (Gateway::new(10, |_| {}), Gateway::new(20, |_| {}));
-    activate_key(&mut gateway, 2);
-    activate_key(&mut peer, 3);
+    activate_secret(&mut gateway, 2);
     let members = [&gateway, &peer].map(|member| member.controller.get_info());
     gateway.controller.set_peers(gateway.now, members);
     let address = members[1].data_address;
@@ -68,11 +65,30 @@ fn member_with_no_report_or_another_key_of_the_same_id_blocks() {
     );
 
     peer.controller.set_peers(peer.now, members);
-    for (_, bytes) in peer.advance(SECOND).0 {
-        gateway.send_control(members[1].control_address, &bytes);
+    for (next_byte, expected) in [
+        (3, RotationBlocker::MissingSecret(address)),
+        (2, RotationBlocker::OtherActiveKeys(address)),
+    ] {
+        peer.replace_settings(|settings| {
+            settings.keys = create_settings().keys;
+            settings.keys.add_secret(|| Secret([next_byte; 32]));
+        });
+        for (_, bytes) in peer.advance(SECOND).0 {
+            gateway.send_control(members[1].control_address, &bytes);
+        }
+        assert_eq!(find_blockers(&gateway), [expected]);
     }
-    let expected = RotationBlocker::DifferentKey(address, KeyId(2));
-    assert_eq!(find_blockers(&gateway), [expected]);
+}
+
+#[test]
+fn gateway_of_version_0_3_blocks_an_activation() {
+    let gateway = Gateway::new(10, |_| {});
+    let mut cluster = gateway.controller.get_key_reports(gateway.now);
+    let secret = &gateway.controller.get_settings().keys.cluster_secret;
+    assert_eq!(cluster.find_activation_blockers(secret, 1), []);
+    cluster.reports[0].is_confirmed = true;
+    let expected = RotationBlocker::OldRelease(cluster.reports[0].data_address);
+    assert_eq!(cluster.find_activation_blockers(secret, 1), [expected]);
 }
 
 #[test]
@@ -98,7 +114,10 @@ fn every_gateway_must_have_the_reports_of_the_stated_endpoints() {
             cluster.reports[1].reported_count,
             cluster.reports[1].leased_count,
         ) = counts;
-        let (key, coverage) = (get_newest_key(&gateway), EndpointCoverage::Count(1));
+        let (key, coverage) = (
+            &gateway.controller.get_settings().keys.clone(),
+            EndpointCoverage::Count(1),
+        );
         assert_eq!(cluster.find_retirement_blockers(key, 1, coverage), expected);
     }
 }
@@ -106,11 +125,11 @@ fn every_gateway_must_have_the_reports_of_the_stated_endpoints() {
 #[test]
 fn crashed_backend_blocks_only_until_it_is_shown_to_be_dead() {
     let (mut gateway, _) = Gateway::with_backend(|_| {});
-    activate_key(&mut gateway, 2);
+    activate_secret(&mut gateway, 2);
     gateway.advance(SECOND * 60);
     let (reports, key) = (
         gateway.controller.get_key_reports(gateway.now),
-        get_newest_key(&gateway),
+        &gateway.controller.get_settings().keys,
     );
     for (coverage, is_safe) in [
         (EndpointCoverage::MaxSilence(SECOND * 59), false),
@@ -122,7 +141,7 @@ fn crashed_backend_blocks_only_until_it_is_shown_to_be_dead() {
         assert_eq!(blockers.is_empty(), is_safe, "{coverage:?}: {blockers:?}");
     }
     let mut keys = gateway.controller.get_settings().keys.clone();
-    keys.sealing_keys.remove(&KeyId(1));
+    keys.retire_outdated_keys();
     assert!(
         gateway
             .controller
@@ -142,7 +161,10 @@ fn crashed_backend_in_lease_is_not_counted_for_an_unknown_endpoint() {
     gateway.advance(SECOND * 10);
     gateway.register(&mut backend);
     // The backend crashes now. The one endpoint that runs has never reached this gateway.
-    let (key, coverage) = (get_newest_key(&gateway), EndpointCoverage::Count(1));
+    let (key, coverage) = (
+        &gateway.controller.get_settings().keys.clone(),
+        EndpointCoverage::Count(1),
+    );
     let reports = gateway.controller.get_key_reports(gateway.now);
     assert_eq!(reports.find_retirement_blockers(key, 1, coverage), []);
 
@@ -166,10 +188,9 @@ fn previous_secret_counts_until_it_retires_and_blocks_that_while_in_use() {
     let (_, gossip) = Output::take(stale_peer.controller.flush(gateway.now))
         .0
         .remove(0);
-    gateway.replace_settings(|Settings { keys, .. }| {
-        let previous = std::mem::replace(&mut keys.cluster_secret, Secret([5; 32]));
-        keys.standby_secret = Some(StandbySecret::Previous(previous));
-    });
+    // The numbered key of the backend's backups stays in use.
+    activate_secret(&mut gateway, 5);
+    gateway.replace_settings(|settings| settings.keys.numbered_key_id = Some(KeyId(1)));
     gateway.advance(SECOND * 4);
     assert_eq!(gateway.register(&mut backend), Verdict::Accepted);
     gateway.send_control(get_underlay(21), &gossip);
@@ -179,8 +200,8 @@ fn previous_secret_counts_until_it_retires_and_blocks_that_while_in_use() {
         [RotationBlocker::OldCredentials([backend.get_id()].into())]
     );
 
-    let (mut renewed, claims) = (backend.clone(), backend.credential.clone().unwrap().claims);
-    renewed.credential = Some(issue_credential(&Secret([5; 32]), claims));
+    let mut renewed = backend.clone();
+    renew_credential(&mut renewed, 5);
     assert_eq!(gateway.register(&mut renewed), Verdict::Accepted);
     assert_eq!(find_blockers(&gateway), []);
 

@@ -4,7 +4,7 @@ use std::io;
 
 use aya::maps::{HashMap, MapData};
 use pumice_wire::{KeyId, SealingKey};
-use pumice_xdp::SEALING_KEY_COUNT;
+use pumice_xdp::{SEALING_KEY_COUNT, pack_key_name};
 
 use super::Plain;
 
@@ -17,11 +17,14 @@ pub struct SealingKeyTable(pub(super) HashMap<MapData, u32, Plain<SealingKey>>);
 impl SealingKeyTable {
     /// Replaces the contents with the leading `keys`. Meanwhile, workers open the backups.
     pub fn set_keys(&mut self, keys: impl Iterator<Item = (KeyId, SealingKey)>) -> io::Result<()> {
-        for key_id in self.0.keys().collect::<Vec<_>>() {
-            (key_id.and_then(|key_id| self.0.remove(&key_id))).map_err(io::Error::other)?;
+        for name in self.0.keys().collect::<Vec<_>>() {
+            (name.and_then(|name| self.0.remove(&name))).map_err(io::Error::other)?;
         }
         for (key_id, key) in keys.take(SEALING_KEY_COUNT as usize) {
-            (self.0.insert(u32::from(key_id.0), Plain(key), 0)).map_err(io::Error::other)?;
+            (self
+                .0
+                .insert(pack_key_name(key_id, key.check), Plain(key), 0))
+            .map_err(io::Error::other)?;
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use super::cluster_status::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceE
 use super::error::ApiError;
 use super::problems::find_problems;
 use crate::config::SharedSettings;
-use crate::reports::ActiveKey;
+use crate::keys::KeyNames;
 use crate::runtime::{Node, RequestError};
 
 pub(super) async fn get_cluster(
@@ -31,18 +31,19 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
             control.reports.clone(),
             controller.get_key_reports(read_clock()).reports,
             (
-                controller.get_settings().keys.sealing_key_id.0,
-                ActiveKey::from_controller(controller),
+                KeyNames::new(&controller.get_settings().keys),
+                controller.list_backup_keys(),
             ),
             Vec::from_iter(controller.iter_endpoints(read_clock())),
         )
     });
-    let (reporter, gateways, mut reports, key_reports, sealing_keys, endpoints) = copies.await?;
+    let (reporter, gateways, mut reports, key_reports, (key_names, backup_keys), endpoints) =
+        copies.await?;
     // After a reload, this gateway's latest summary still has the old hash and key.
     let config = node.get_config();
     let settings = SharedSettings::new(&config);
     if let Some((_, summary)) = reports.summaries.get_mut(&reporter) {
-        (summary.sealing_key_id, summary.active_key) = sealing_keys;
+        summary.keys = key_names;
         summary.settings_hash = settings.compute_hash();
         (reports.settings).insert(summary.settings_hash.clone(), Arc::new(settings));
     }
@@ -68,7 +69,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
     }
     let endpoints = (endpoints
         .iter()
-        .map(|endpoint| describe_endpoint(endpoint, &mut services)))
+        .map(|endpoint| describe_endpoint(endpoint, &backup_keys, &mut services)))
     .collect();
     let mut services = Vec::from_iter(services.into_values());
     services.sort_by(|left, right| left.name.cmp(&right.name));
@@ -86,6 +87,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
 /// Also counts `endpoint` in those of `services` that it may serve.
 fn describe_endpoint(
     endpoint: &EndpointStatus,
+    backup_keys: &[pumice_wire::BackupKey],
     services: &mut HashMap<ServiceId, ServiceEntry>,
 ) -> EndpointEntry {
     let (claims, is_drained) = (&endpoint.claims, endpoint.is_drained);
@@ -137,7 +139,8 @@ fn describe_endpoint(
         has_unknown_service,
         response_millis,
         flow_count: endpoint.flow_count,
-        backup_counts: (endpoint.key_usages.iter())
+        unknown_backup_count: endpoint.backup_counts.count_unknown_derived(backup_keys),
+        backup_counts: (endpoint.backup_counts.usages.iter())
             .map(|usage| (usage.key_id.0, usage.backup_count))
             .collect(),
     }

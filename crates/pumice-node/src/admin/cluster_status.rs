@@ -77,7 +77,10 @@ pub struct EndpointEntry {
     pub response_millis: BTreeMap<String, [u32; 2]>,
     /// The flows in its latest heartbeat, idle ones included.
     pub flow_count: u32,
-    /// The backups under each key in its latest heartbeat.
+    /// Those of `backup_counts` under id 0 whose cluster secret this gateway lacks.
+    #[serde(default)]
+    pub unknown_backup_count: u64,
+    /// The backups under each key id in its latest heartbeat.
     pub backup_counts: BTreeMap<u16, u32>,
 }
 
@@ -110,8 +113,7 @@ impl ClusterStatus {
                     .is_some_and(|(own, other)| {
                         !entry.is_silent()
                             && own.settings_hash == other.settings_hash
-                            && (own.sealing_key_id, &own.key_ids)
-                                == (other.sealing_key_id, &other.key_ids)
+                            && own.keys.is_match(&other.keys)
                     })
             })
     }

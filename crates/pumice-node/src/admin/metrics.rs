@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
-use pumice_gateway::FALLBACK_KEY_ID;
+use pumice_wire::DERIVED_KEY_ID;
 use pumice_wire::{GatewayState, ServiceId};
 
 use self::descriptions::find_help;
@@ -152,25 +152,28 @@ impl Scrape {
         self.add_gauge("members_with_other_settings", [], differing_count as f64);
     }
 
-    /// If the gateway seals nothing, the gauge `sealing_key_id` has the file's key.
     fn add_keys(&mut self, cluster: &ClusterStatus) {
         let Some(own) = cluster.get_reporter_summary() else {
             return;
         };
-        let sealing_key_id =
-            (own.active_key.get_id(own.sealing_key_id)).unwrap_or(own.sealing_key_id);
-        self.add_gauge("sealing_key_id", [], sealing_key_id.into());
         // Endpoints choose the ids that they report, so only this gateway's keys get a series.
-        let key_ids = own.key_ids.iter().chain([&FALLBACK_KEY_ID.0]);
+        let key_ids = own.keys.key_ids.iter().chain([&DERIVED_KEY_ID.0]);
         let mut backup_counts = BTreeMap::from_iter(key_ids.map(|&id| (id, 0.0)));
         let mut unknown_count = 0.0;
         for entry in &cluster.endpoints {
             for (key_id, &count) in &entry.backup_counts {
-                match backup_counts.get_mut(key_id) {
-                    Some(total) => *total += f64::from(count),
-                    None if entry.is_leased() => unknown_count += f64::from(count),
-                    // The retirement of its key has taken the endpoint to be dead.
-                    None => {}
+                let (count, total) = (f64::from(count), backup_counts.get_mut(key_id));
+                let foreign_count = match total {
+                    Some(_) if *key_id == DERIVED_KEY_ID.0 => entry.unknown_backup_count as f64,
+                    Some(_) => 0.0,
+                    None => count,
+                };
+                total
+                    .into_iter()
+                    .for_each(|total| *total += count - foreign_count);
+                // The retirement of its key has taken an endpoint without a lease to be dead.
+                if entry.is_leased() {
+                    unknown_count += foreign_count;
                 }
             }
         }

@@ -25,4 +25,4 @@ pub use server::AdminServer;
 
 pub use crate::config::AdminToken;
 pub use crate::monitor::Status;
-pub use crate::reports::{ActiveKey, GatewaySummary, Problem, ProblemKind};
+pub use crate::reports::{GatewaySummary, Problem, ProblemKind};

@@ -7,7 +7,6 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use pumice_gateway::ClusterKeyReports;
 use pumice_io::read_clock;
-use pumice_wire::KeyFingerprint;
 
 use super::error::ApiError;
 use crate::reload::{ReloadError, ReloadOutcome, reload_files};
@@ -30,14 +29,4 @@ pub(super) async fn get_keys(
 ) -> Result<Json<ClusterKeyReports>, ApiError> {
     let reports = (node.control).call(|control| control.controller.get_key_reports(read_clock()));
     Ok(Json(reports.await?))
-}
-
-/// Answers whether the gateway now seals with `key`.
-pub(super) async fn post_key_confirmation(
-    State(node): State<Arc<Node>>,
-    Json(key): Json<KeyFingerprint>,
-) -> Result<Json<bool>, ApiError> {
-    let is_sealing = (node.control)
-        .call(move |control| control.controller.confirm_sealing_key(read_clock(), key));
-    Ok(Json(is_sealing.await?))
 }

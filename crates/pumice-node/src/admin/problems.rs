@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use pumice_gateway::format_fingerprint;
 use pumice_wire::{EndpointId, KeyReport};
 
 use super::cluster_status::{ClusterStatus, GatewayEntry};
@@ -114,7 +115,6 @@ fn find_differing_settings(cluster: &ClusterStatus, reports: &ReportStore) -> Ve
 fn find_differing_key_files(cluster: &ClusterStatus, key_reports: &[KeyReport]) -> Option<Problem> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for report in key_reports {
-        // A key report has the key that the cluster has agreed on, and a summary that of the file.
         let Some(summary) = cluster.find_summary(report.data_address) else {
             continue;
         };
@@ -128,7 +128,7 @@ fn find_differing_key_files(cluster: &ClusterStatus, key_reports: &[KeyReport]) 
         let keys = (report.keys.iter().rev()).map(|key| (key.key_id, key.fingerprint));
         let key_file = (
             Vec::from_iter(keys),
-            summary.sealing_key_id,
+            summary.keys.sealing_key_id,
             &report.secrets,
         );
         (groups.entry(key_file).or_default()).push(report.data_address.to_string());
@@ -138,14 +138,15 @@ fn find_differing_key_files(cluster: &ClusterStatus, key_reports: &[KeyReport]) 
     let descriptions = groups
         .iter()
         .map(|((keys, sealing_key_id, secrets), addresses)| {
-            let keys =
-                (keys.iter()).map(|(id, fingerprint)| format!("{id}:{:04x}", fingerprint >> 48));
-            let secrets = secrets
-                .iter()
-                .map(|fingerprint| format!("{:04x}", fingerprint >> 48));
+            let keys = (keys.iter())
+                .map(|(id, fingerprint)| format!("{id}:{}", format_fingerprint(*fingerprint)));
+            let secrets = secrets.iter().copied().map(format_fingerprint);
+            let numbered_keys = match Vec::from_iter(keys).join(" ") {
+                keys if keys.is_empty() => keys,
+                keys => format!(", numbered keys [{keys}] and sealing_key_id {sealing_key_id}"),
+            };
             format!(
-                "keys [{}], sealing key {sealing_key_id} and secrets [{}] at {}",
-                Vec::from_iter(keys).join(" "),
+                "secrets [{}]{numbered_keys} at {}",
                 Vec::from_iter(secrets).join(" "),
                 addresses.join(", ")
             )

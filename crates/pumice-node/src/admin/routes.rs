@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use pumice_wire::GatewayState;
 
 use super::error::ApiError;
-use super::operations::{get_keys, post_key_confirmation, post_reload};
+use super::operations::{get_keys, post_reload};
 use super::{cluster, explain, flows, metrics};
 use crate::config::SharedSettings;
 use crate::monitor::{Status, collect_status};
@@ -23,7 +23,6 @@ const LAST_RESORT_HEADER: &str = "pumice-last-resort";
 pub(super) fn build_router() -> Router<Arc<Node>> {
     Router::new()
         .route("/keys", get(get_keys))
-        .route("/keys/confirm", post(post_key_confirmation))
         .route("/reload", post(post_reload))
         .route("/live", get(get_liveness))
         .route("/ready", get(get_readiness))

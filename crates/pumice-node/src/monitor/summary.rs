@@ -4,33 +4,22 @@ use std::sync::Arc;
 
 use super::Status;
 use crate::config::{NodeConfig, SharedSettings};
-use crate::reports::{ActiveKey, GatewaySummary, MAX_REPORT_BYTES, Problem, ProblemKind, Report};
+use crate::keys::KeyNames;
+use crate::reports::{GatewaySummary, MAX_REPORT_BYTES, Problem, ProblemKind, Report};
 use crate::runtime::{ControlLoop, Node, RequestError};
 
 /// The most problems that fit in one report datagram.
 const MAX_PROBLEM_COUNT: usize = 8;
 /// The settings of about 90 services each second.
 const MAX_PAGES_PER_SAMPLE: usize = 16;
-/// The most key ids that keep a summary within one datagram. A rotation needs two.
-const MAX_KEY_COUNT: usize = 32;
 
 pub(super) async fn build_summary(
     node: &Node,
     old: &Status,
     new: &Status,
 ) -> Result<GatewaySummary, RequestError> {
-    let keys = node.control.call(|control| {
-        let keys = &control.controller.get_settings().keys;
-        let skipped_count = keys.sealing_keys.len().saturating_sub(MAX_KEY_COUNT);
-        let key_ids = keys.sealing_keys.keys().skip(skipped_count);
-        let active_key = ActiveKey::from_controller(&control.controller);
-        (
-            keys.sealing_key_id.0,
-            active_key,
-            key_ids.map(|id| id.0).collect(),
-        )
-    });
-    let (sealing_key_id, active_key, key_ids) = keys.await?;
+    let get_keys =
+        |control: &mut ControlLoop| KeyNames::new(&control.controller.get_settings().keys);
     let get_rate = |name: &str| new.get_rate(old, name).round() as u64;
     let drop_names = (new.counters.keys())
         .filter(|name| name.starts_with("drop.") || name.ends_with(".receive_overflows"));
@@ -47,9 +36,7 @@ pub(super) async fn build_summary(
         drops_per_s: drop_names.map(|name| get_rate(name)).sum(),
         cpu_percent: (100.0 * (new.cpu_s - old.cpu_s) / new.get_interval_s(old)).round() as u64,
         flow_log_span_s: new.gauges.get("flow_log.span_seconds").copied(),
-        sealing_key_id,
-        active_key,
-        key_ids,
+        keys: node.control.call(get_keys).await?,
         settings_hash: String::new(),
         problems: node.control.call(find_key_problems).await?,
     })

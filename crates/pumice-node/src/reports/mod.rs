@@ -12,7 +12,7 @@ use pumice_wire::{GatewayInfo, Instant};
 use serde::{Deserialize, Serialize};
 
 pub use self::problem::{Problem, ProblemKind};
-pub use self::summary::{ActiveKey, GatewaySummary};
+pub use self::summary::GatewaySummary;
 pub(crate) use self::totals::TrafficTotals;
 use crate::config::SharedSettings;
 

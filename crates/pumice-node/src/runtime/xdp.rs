@@ -178,9 +178,9 @@ impl XdpPath {
         }
         let keys = &controller.get_settings().keys;
         if self.keys.as_ref() != Some(keys) {
-            let newest_keys = keys.sealing_keys.iter().rev();
+            let opening_keys = keys.iter_opening_keys();
             (self.sealing_keys)
-                .set_keys(newest_keys.map(|(&id, key)| (id, key.derive_sealing_key())))?;
+                .set_keys(opening_keys.map(|(id, key)| (id, key.derive_sealing_key())))?;
             (self.program).set_priority_tokens(controller.get_priority_tokens())?;
             self.keys = Some(keys.clone());
         }

@@ -47,7 +47,7 @@ fn restore_connection(
     let id = agent.restore_flow(now, saved)?;
     let connection = connections.insert(Connection::new(id, record.tuple, stage, handshake));
     (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
-    connection.saved_key_id = agent.get_backup_key_id(id);
+    connection.saved_key = agent.get_backup_key(id);
     connection.has_delivered_data = trailer.has_delivered_data;
     connection.history = SocketHistory::MayHaveBackoff;
     (connection.may_have_wrapped, connection.needs_early_check) = (true, true);

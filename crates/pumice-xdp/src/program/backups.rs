@@ -248,7 +248,7 @@ fn decrypt_record<const IS_IPV4: bool, const IS_INNER_IPV4: bool, const HAS_OUTS
     let ((BACKUP_VERSION, key_id), _) = Envelope::read(&mut &*body).ok()? else {
         return None;
     };
-    maps::find_sealing_key(key_id)?
+    maps::find_sealing_key(key_id, *body.last_chunk()?)?
         .open_backup(body)
         .ok()
         .map(drop)

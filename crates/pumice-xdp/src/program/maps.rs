@@ -219,9 +219,9 @@ pub(super) fn get_endpoint_hint(address: &UnderlayAddress) -> Option<u32> {
 }
 
 #[inline(always)]
-pub(super) fn find_sealing_key(key_id: KeyId) -> Option<&'static SealingKey> {
+pub(super) fn find_sealing_key(key_id: KeyId, check: [u8; 2]) -> Option<&'static SealingKey> {
     // SAFETY: the kernel frees a value only after every running program has ended.
-    unsafe { SEALING_KEYS.get(u32::from(key_id.0)) }
+    unsafe { SEALING_KEYS.get(crate::pack_key_name(key_id, check)) }
 }
 
 /// Without rings the program recovers nothing, since the frames that it rebuilds cannot take the sockets.

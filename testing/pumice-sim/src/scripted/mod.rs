@@ -4,6 +4,7 @@ mod crafting;
 mod endpoint;
 mod flows;
 mod network;
+mod rotation;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::{Deref, DerefMut};
@@ -21,6 +22,7 @@ pub use crafting::CraftedSegment;
 pub use endpoint::{FlowLog, ScriptedEndpoint};
 pub use flows::{Connection, End};
 pub use network::{FilterAction, RuleId, ScriptedNetwork};
+pub(crate) use rotation::renew_credential;
 
 use crate::cluster::PLAIN_PEER_PORT;
 use crate::{Cluster, Gateway, ProcessId, Program};

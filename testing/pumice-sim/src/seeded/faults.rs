@@ -123,7 +123,7 @@ impl FaultGenerator<'_> {
         self.repeat(0.2, 1, |faults| {
             let step = Step::RotateKey {
                 lag: faults.generator.draw_number(0..=SECOND),
-                seals_at_once: faults.generator.draw_flag(0.5),
+                activates_at_once: faults.generator.draw_flag(0.5),
             };
             let at = faults.draw_time();
             faults.script.steps.push((at, step));

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use pumice_check::{Action, Micros, Operation, Role, SECOND, Target, to_micros};
 use pumice_gateway::{EndpointCoverage, GatewayConfig, Secret, Worker};
-use pumice_wire::{Horizon, Instant, KeyId};
+use pumice_wire::{Horizon, Instant};
 
 use super::endpoints::WALL_CLOCK_ORIGIN_MILLIS;
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
+use crate::scripted::renew_credential;
 use crate::{Gateway, ProcessId, Processor, Program};
 
 /// The datagrams that wait for a finite CPU before further ones are dropped.
@@ -178,23 +179,36 @@ impl Run<'_> {
     }
 
     /// The first phase of a rotation.
-    pub fn add_key(&mut self, lag: Micros, seals_at_once: bool) {
-        let keys = &mut self.settings.keys.sealing_keys;
-        let key_id = KeyId(keys.keys().max().map_or(1, |newest| newest.0 + 1));
-        keys.insert(key_id, Secret(self.generator.draw_seed()));
+    pub fn add_secret(&mut self, lag: Micros, activates_at_once: bool) {
+        if self.settings.keys.standby_secret.is_some() {
+            return;
+        }
+        (self.settings.keys).add_secret(|| Secret(self.generator.draw_seed()));
         self.schedule_everywhere(lag, Task::Reload);
-        let delay = if seals_at_once { 0 } else { lag + 1 };
-        self.schedule_task(self.cluster.now() + delay, Task::Seal { key_id, lag });
+        let delay = if activates_at_once { 0 } else { lag + 1 };
+        self.schedule_task(self.cluster.now() + delay, Task::Activate { lag });
     }
 
-    pub fn start_sealing(&mut self, key_id: KeyId, lag: Micros) {
-        self.settings.keys.sealing_key_id = key_id;
+    /// The second phase. Once every gateway has reloaded, each endpoint takes its renewed credential.
+    pub fn activate_secret(&mut self, lag: Micros) {
+        self.settings.keys.activate_secret();
         self.schedule_everywhere(lag, Task::Reload);
-        self.poll_retirement(key_id);
+        for id in Vec::from_iter(self.cluster.iter_endpoint_ids()) {
+            let at = self.cluster.now() + lag + 1 + self.generator.draw_number(0..=lag);
+            self.schedule_task(at, Task::Renew(id));
+        }
+        self.poll_retirement();
+    }
+
+    pub fn renew_credential(&mut self, id: ProcessId) {
+        let secret = &self.settings.keys.cluster_secret;
+        self.cluster.update_endpoint(id, |endpoint, now| {
+            renew_credential(endpoint.host.get_stack_mut(), now, secret)
+        });
     }
 
     /// Applies the rule of `pumice key retire` at every gateway, and retires once any allows it.
-    pub fn poll_retirement(&mut self, key_id: KeyId) {
+    pub fn poll_retirement(&mut self) {
         let inside_ids: Vec<_> = (self.list_hosts().into_iter())
             .filter(|(_, host)| matches!(host.endpoint.target.role, Role::Backend | Role::Client))
             .map(|(id, _)| id)
@@ -211,26 +225,19 @@ impl Run<'_> {
         let has_departure = (timeline.iter_targets())
             .flat_map(|target| timeline.get_lifetimes(target))
             .any(|lifetime| lifetime.endpoint_id.is_inside() && lifetime.end <= self.cluster.now());
-        let Some(key) = (self.settings.keys.iter_fingerprints()).find(|key| key.key_id == key_id)
-        else {
-            // A later rotation has overtaken this one.
-            return;
-        };
         let gateway_count = self.iter_gateways().count();
         if self.iter_gateways().any(|(_, id, gateway)| {
             let reports = (gateway.controller).get_key_reports(self.cluster.read_clock(id));
-            (reports.find_retirement_blockers(key, gateway_count, coverage)).is_empty()
+            (reports.find_retirement_blockers(&self.settings.keys, gateway_count, coverage))
+                .is_empty()
                 && (!has_departure || count_age >= reports.compute_min_count_age())
         }) {
-            self.settings
-                .keys
-                .sealing_keys
-                .retain(|&id, _| id >= key_id);
+            self.settings.keys.retire_outdated_keys();
             self.retired_key_count += 1;
             return self.schedule_everywhere(SECOND, Task::Reload);
         }
         if self.cluster.now() < self.plan.get_time_limit() {
-            self.schedule_task(self.cluster.now() + SECOND / 5, Task::Retire(key_id));
+            self.schedule_task(self.cluster.now() + SECOND / 5, Task::Retire);
         }
     }
 }

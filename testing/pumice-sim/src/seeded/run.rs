@@ -7,7 +7,7 @@ use pumice_check::{
     Action, Fault, History, Micros, NEVER, Operation, Role, RunLog, Schedule, Target,
 };
 use pumice_gateway::{ClusterKeys, Counters, OutsideRoute, Service, Settings};
-use pumice_wire::{Instant, KeyId, ServiceId};
+use pumice_wire::{Instant, ServiceId};
 use pumice_workload::{GatewayAddresses, HostId, MemoryTally, Plan, PlanOptions};
 
 use super::addresses::{CONTROL_PORT, DATA_PORT, get_host_address, get_socket_address};
@@ -40,13 +40,14 @@ pub enum Task {
     SetPeers(u32),
     /// It reloads the current settings.
     Reload(u32),
-    /// Every gateway can open this key, so it starts sealing.
-    Seal {
-        key_id: KeyId,
+    /// The next cluster secret becomes the current one.
+    Activate {
         lag: Micros,
     },
-    /// The keys below this one retire if they were unused at the last poll and still are.
-    Retire(KeyId),
+    /// This process takes a credential from the current secret.
+    Renew(ProcessId),
+    /// The previous secret retires if it is unused.
+    Retire,
 }
 
 /// The processes of the current lifetime of a target.
@@ -259,8 +260,9 @@ impl<'a> Run<'a> {
             Task::Resume(id) => self.resume_superseded_host(id),
             Task::SetPeers(index) => self.set_peers(index),
             Task::Reload(index) => self.reload_settings(index),
-            Task::Seal { key_id, lag } => self.start_sealing(key_id, lag),
-            Task::Retire(key_id) => self.poll_retirement(key_id),
+            Task::Activate { lag } => self.activate_secret(lag),
+            Task::Renew(id) => self.renew_credential(id),
+            Task::Retire => self.poll_retirement(),
             Task::Step(Step::SkipTo(time)) => self.cluster.skip_to(time.min(limit)),
             Task::Step(Step::ClearNatMappings) => self
                 .cluster
@@ -293,7 +295,10 @@ impl<'a> Run<'a> {
             Task::Step(Step::SetKeyFile(index, file)) => self.set_key_file(index, file),
             Task::Step(Step::Clone(target)) => self.clone_host(target),
             Task::Step(Step::RevokeReplaced) => self.revoke_replaced_identities(),
-            Task::Step(Step::RotateKey { lag, seals_at_once }) => self.add_key(lag, seals_at_once),
+            Task::Step(Step::RotateKey {
+                lag,
+                activates_at_once,
+            }) => self.add_secret(lag, activates_at_once),
         }
     }
 

@@ -42,9 +42,12 @@ pub enum Step {
     Clone(Target),
     /// The identities that `replace` has ended are revoked.
     RevokeReplaced,
-    /// A key rotation starts, and each gateway takes each phase up to `lag` later. With
-    /// `seals_at_once`, sealing starts early, so that some gateways meet a key that they do not know yet.
-    RotateKey { lag: Micros, seals_at_once: bool },
+    /// A rotation of the cluster secret starts, and each process takes each phase up to `lag` later. With
+    /// `activates_at_once`, the second phase starts early, so that some gateways meet a secret that they do not know yet.
+    RotateKey {
+        lag: Micros,
+        activates_at_once: bool,
+    },
     /// Every NAT forgets its mappings.
     ClearNatMappings,
     /// The clock skips to this time, through a silence in which no flow has anything to send.

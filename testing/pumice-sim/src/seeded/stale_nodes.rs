@@ -4,8 +4,8 @@
 use std::ops::Range;
 
 use pumice_check::{Action, Event, Micros, NEVER, Role, SECOND, Target, to_micros};
-use pumice_gateway::{ClusterKeys, Secret, Settings};
-use pumice_wire::{GatewayState, KeyId};
+use pumice_gateway::{ClusterKeys, Secret, Settings, StandbySecret};
+use pumice_wire::GatewayState;
 
 use super::addresses::get_host_address;
 use super::network::{Disturbance, Effect, Scope};
@@ -14,14 +14,15 @@ use super::script::{Generator, Script, Step, to_duration};
 
 /// Each way, which makes the round trip longer than a lease.
 const SLOW_HOLDER_LATENCY: Micros = 1_600_000;
+const RETIRED_SECRET: Secret = Secret([1; 32]);
 
 /// What is wrong with a gateway's key file.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum WrongKeyFile {
-    /// It has another key under the current id.
-    OtherKey,
-    /// It has only a key that the cluster has retired.
-    RetiredKey,
+    /// It has the next secret of an abandoned `pumice key add`, and not the cluster's.
+    AbandonedSecret,
+    /// It has missed the activation of the cluster secret, and still uses the retired one.
+    RetiredSecret,
     /// It is another cluster's.
     OtherCluster,
 }
@@ -49,8 +50,8 @@ impl StaleNode {
     /// No regression seed that is older than these faults has one of these remainders.
     pub fn from_seed(seed: u64) -> Option<Self> {
         match seed % 61 {
-            7 => Some(Self::Gateway(WrongKeyFile::OtherKey)),
-            8 => Some(Self::Gateway(WrongKeyFile::RetiredKey)),
+            7 => Some(Self::Gateway(WrongKeyFile::AbandonedSecret)),
+            8 => Some(Self::Gateway(WrongKeyFile::RetiredSecret)),
             15 => Some(Self::Gateway(WrongKeyFile::OtherCluster)),
             45 => Some(Self::SuspendedVm),
             47 => Some(Self::ClonedVm),
@@ -63,13 +64,12 @@ impl StaleNode {
     }
 }
 
-/// The keys of a cluster that has retired key 1.
+/// The keys of a cluster that has retired [`RETIRED_SECRET`].
 pub fn create_rotated_keys(seed: [u8; 32]) -> ClusterKeys {
     let mut keys = ClusterKeys::from_seed(seed);
-    keys.sealing_key_id = KeyId(2);
-    keys.sealing_keys = (keys.sealing_keys.into_values())
-        .map(|key| (KeyId(2), key))
-        .collect();
+    keys.standby_secret = Some(StandbySecret::Previous(RETIRED_SECRET));
+    keys.numbered_key_id = None;
+    keys.retire_outdated_keys();
     keys
 }
 
@@ -117,6 +117,14 @@ impl Script {
                     (span.start - 1, Step::SetKeyFile(gateway.index, Some(file))),
                     (span.end, Step::SetKeyFile(gateway.index, None)),
                 ]);
+                if file == WrongKeyFile::RetiredSecret {
+                    // The gateway then lacks the key of the backups from before this rotation.
+                    let step = Step::RotateKey {
+                        lag: 0,
+                        activates_at_once: false,
+                    };
+                    self.steps.push((span.start - 2, step));
+                }
                 (gateway, Effect::Unserved)
             }
         };
@@ -137,12 +145,14 @@ impl Run<'_> {
         match self.wrong_key_file.filter(|file| file.0 == index) {
             None => {}
             Some((_, WrongKeyFile::OtherCluster)) => *keys = ClusterKeys::from_seed([0; 32]),
-            Some((_, WrongKeyFile::OtherKey)) => {
-                (keys.sealing_keys).insert(keys.sealing_key_id, Secret([0; 32]));
+            Some((_, WrongKeyFile::AbandonedSecret)) if keys.get_previous_secret().is_some() => {}
+            Some((_, WrongKeyFile::AbandonedSecret)) => {
+                keys.standby_secret = Some(StandbySecret::Next(Secret([0; 32])));
             }
-            Some((_, WrongKeyFile::RetiredKey)) => {
-                keys.sealing_key_id = KeyId(1);
-                keys.sealing_keys = [(KeyId(1), Secret([0; 32]))].into();
+            Some((_, WrongKeyFile::RetiredSecret)) => {
+                let next = std::mem::replace(&mut keys.cluster_secret, RETIRED_SECRET);
+                keys.standby_secret = Some(StandbySecret::Next(next));
+                keys.reset_only_keys.clear();
             }
         }
         settings
@@ -171,7 +181,7 @@ impl Run<'_> {
     /// file only if it has a witness.
     pub fn set_key_file(&mut self, index: u32, file: Option<WrongKeyFile>) {
         // A gateway that no peer has told of the mismatch takes another secret only at a restart.
-        let needs_restart = self.has_other_secret(index)
+        let needs_restart = self.is_of_other_cluster(index)
             && (self.iter_gateways()).any(|(other, _, gateway)| {
                 other == index && !gateway.controller.has_wrong_key_file()
             });
@@ -180,7 +190,7 @@ impl Run<'_> {
             .map(|file| (index, file));
         self.wrong_key_file_count += u64::from(self.wrong_key_file.is_some());
         let (target, now) = (Target::new(Role::Gateway, index), self.cluster.now());
-        if self.has_other_secret(index) {
+        if self.is_of_other_cluster(index) {
             self.history.foreign_gateway = Some((target, now..NEVER));
         } else if let Some((_, span)) = &mut self.history.foreign_gateway {
             span.end = now;
@@ -214,6 +224,11 @@ impl Run<'_> {
 
     /// Whether the gateway with `index` cannot exchange gossip with the others.
     pub fn has_other_secret(&self, index: u32) -> bool {
+        self.is_of_other_cluster(index)
+            || self.wrong_key_file == Some((index, WrongKeyFile::RetiredSecret))
+    }
+
+    fn is_of_other_cluster(&self, index: u32) -> bool {
         self.wrong_key_file == Some((index, WrongKeyFile::OtherCluster))
     }
 }

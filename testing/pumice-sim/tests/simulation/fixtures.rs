@@ -161,3 +161,12 @@ pub fn clear_caches(cluster: &mut TestCluster, gateway: ProcessId) {
         }
     });
 }
+
+/// Asserts that the backup of `end` is under the key that derives from the current cluster secret.
+#[track_caller]
+pub fn assert_current_key(cluster: &mut TestCluster, end: End) {
+    let (key_id, secret) = cluster.settings.keys.iter_opening_keys().next().unwrap();
+    let expected = pumice_wire::BackupKey::new(key_id, secret.derive_sealing_key().check);
+    let key = cluster.update_flow(end, |stack, flow, _| stack.get_agent().get_backup_key(flow));
+    assert_eq!(key, Some(expected));
+}

@@ -9,11 +9,10 @@ mod restarts;
 mod return_path;
 
 use pumice_agent::FlowError;
-use pumice_gateway::Secret;
 use pumice_sim::{
     Connection, FilterAction, Micros, Nat, NatKind, ProcessId, SECOND, SERVICE, TestCluster,
 };
-use pumice_wire::{Frame, KeyId, ResetCause};
+use pumice_wire::{Frame, ResetCause};
 
 use crate::fixtures::*;
 
@@ -304,19 +303,9 @@ fn migration_survives_the_loss_or_delay_of_each_of_its_frames() {
 
 #[test]
 fn device_migrates_without_a_usable_backup() {
-    let (mut cluster, [gateway]) = create_cluster();
+    let (mut cluster, [_]) = create_cluster();
     let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
-    for retired_id in [KeyId(0), KeyId(1)] {
-        let keys = &mut cluster.settings.keys;
-        keys.sealing_keys.insert(KeyId(2), Secret([2; 32]));
-        keys.sealing_keys.remove(&retired_id);
-        keys.sealing_key_id = KeyId(2);
-        let settings = cluster.settings.clone();
-        cluster.update_gateway(gateway, |gateway, now| {
-            gateway.controller.replace_settings(now, settings).unwrap()
-        });
-        cluster.run_for(5 * SECOND);
-    }
+    cluster.rotate_secret();
     for is_deleted in [false, true] {
         if is_deleted {
             cluster.update_flow(connection.opener, |stack, flow, _| {
@@ -422,17 +411,15 @@ fn confirmation_of_a_close_costs_one_segment_and_only_if_the_device_closes_first
 }
 
 #[test]
-fn device_migrates_through_a_gateway_that_still_seals_with_the_old_key() {
+fn device_migrates_through_a_gateway_that_still_uses_the_old_secret() {
     let mut cluster = TestCluster::new();
-    (cluster.settings.keys.sealing_keys).insert(KeyId(2), Secret([2; 32]));
+    cluster.add_secret();
     let gateways = cluster.add_gateways::<2>();
     let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
     let other = gateways[usize::from(cluster.find_gateway(connection.opener) == Some(gateways[0]))];
-    let mut settings = cluster.settings.clone();
-    settings.keys.sealing_key_id = KeyId(2);
-    cluster.update_gateway(other, |gateway, now| {
-        gateway.controller.replace_settings(now, settings).unwrap()
-    });
+    cluster.settings.keys.activate_secret();
+    cluster.reload_gateway(other);
+    cluster.renew_credentials();
     cluster.run_for(5 * SECOND);
     assert!(count_frames(&cluster, |_, frame| matches!(frame, Frame::Reseal { .. })) > 0);
     cluster.nats[0].clear_mappings();

@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_agent::FlowError;
-use pumice_gateway::Secret;
 use pumice_sim::{FilterAction, NatKind, ProcessId, RuleId, SECOND, SERVER, SERVICE, TestCluster};
-use pumice_wire::{Frame, Horizon, KeyId, ResetCause};
+use pumice_wire::{Frame, Horizon, ResetCause};
 
 use crate::fixtures::*;
 use crate::migration::{ROUND_TRIP, create_cluster, open_translated_flows};
@@ -161,22 +160,10 @@ fn flow_does_not_back_off_while_its_holder_registers_at_the_only_gateway() {
 
 #[test]
 fn segments_that_overtake_a_proof_cause_no_further_proof() {
-    let (mut cluster, [gateway]) = create_cluster();
+    let (mut cluster, [_]) = create_cluster();
     let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
     // With the handshake's key retired, a proof needs two round trips to the holder, and a query one.
-    let old_key_id = cluster.settings.keys.sealing_key_id;
-    let key_id = KeyId(old_key_id.0 + 1);
-    (cluster.settings.keys.sealing_keys).insert(key_id, Secret([7; 32]));
-    cluster.settings.keys.sealing_key_id = key_id;
-    for _ in 0..2 {
-        let settings = cluster.settings.clone();
-        let result = cluster.update_gateway(gateway, |gateway, now| {
-            gateway.controller.replace_settings(now, settings)
-        });
-        result.unwrap().unwrap();
-        cluster.run_for(5 * SECOND);
-        cluster.settings.keys.sealing_keys.remove(&old_key_id);
-    }
+    cluster.rotate_secret();
     cluster.nats[0].clear_mappings();
     cluster.network.sent.clear();
     for _ in 0..100 {

@@ -1,11 +1,10 @@
 //! Overlapping faults under which a reset was once late.
 
 use pumice_agent::FlowError;
-use pumice_gateway::Secret;
 use pumice_sim::{
     Connection, Datagram, FilterAction, NatKind, ProcessId, SECOND, SERVICE, TestCluster,
 };
-use pumice_wire::{Frame, KeyId, ResetCause};
+use pumice_wire::{Frame, ResetCause};
 
 use crate::fixtures::*;
 use crate::migration::{ROUND_TRIP, create_cluster, open_translated_flows};
@@ -19,6 +18,9 @@ fn late_copies_of_a_dead_peers_report_do_not_revive_a_retired_key() {
     let (mut cluster, [survivor, peer]) = create_cluster();
     let connection = open_inbound_flow(&mut cluster);
     let peer_ip = cluster.get_address(peer).ip();
+    // The reports must verify after the retirement, and count a backup under the previous secret.
+    cluster.activate_secret();
+    cluster.network.sent.clear();
     cluster.run_for(3 * SECOND);
     let datagrams = cluster.network.sent.iter().map(|(_, datagram)| datagram);
     let reports = datagrams.filter(|datagram| {
@@ -28,19 +30,9 @@ fn late_copies_of_a_dead_peers_report_do_not_revive_a_retired_key() {
     let reports = Vec::from_iter(reports.cloned());
     cluster.kill(peer);
     cluster.update_membership();
-    let old_key_id = cluster.settings.keys.sealing_key_id;
-    let key_id = KeyId(old_key_id.0 + 1);
-    (cluster.settings.keys.sealing_keys).insert(key_id, Secret([7; 32]));
-    cluster.settings.keys.sealing_key_id = key_id;
-    for _ in 0..2 {
-        cluster.run_for(10 * SECOND);
-        let settings = cluster.settings.clone();
-        let result = cluster.update_gateway(survivor, |gateway, now| {
-            gateway.controller.replace_settings(now, settings)
-        });
-        result.unwrap().unwrap();
-        cluster.settings.keys.sealing_keys.remove(&old_key_id);
-    }
+    cluster.renew_credentials();
+    cluster.run_for(10 * SECOND);
+    cluster.retire_secret();
     cluster.update_flow(connection.acceptor, |stack, flow, _| stack.forget(flow));
     clear_caches(&mut cluster, survivor);
     for report in reports {

@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use pumice_agent::FlowError;
-use pumice_gateway::{Event, Secret};
+use pumice_gateway::Event;
 use pumice_sim::{
-    ANYCAST, Connection, Datagram, FilterAction, ProcessId, SECOND, SERVER, SERVICE, TestCluster,
+    ANYCAST, Connection, Datagram, FilterAction, SECOND, SERVER, SERVICE, TestCluster,
 };
-use pumice_wire::{Backup, Frame, KeyId, RefuseReason, ResetCause, TcpFlags};
+use pumice_wire::{Frame, RefuseReason, ResetCause, TcpFlags};
 
 fn has_accept(datagram: &Datagram) -> bool {
     datagram
@@ -20,14 +20,6 @@ fn has_payload(datagram: &Datagram) -> bool {
     datagram
         .iter_packets()
         .any(|packet| !packet.payload.is_empty())
-}
-
-fn reload_settings(cluster: &mut TestCluster, gateway: ProcessId) {
-    let settings = cluster.settings.clone();
-    let result = cluster.update_gateway(gateway, |gateway, now| {
-        gateway.controller.replace_settings(now, settings)
-    });
-    result.unwrap().unwrap();
 }
 
 #[test]
@@ -61,7 +53,7 @@ fn full_pool_is_searched_once() {
 fn handshake_with_an_outside_acceptor_outlives_its_key() {
     for is_retired in [false, true] {
         let mut cluster = TestCluster::new();
-        let [gateway] = cluster.add_gateways();
+        cluster.add_gateways::<1>();
         let client = cluster.add_client(1);
         cluster.add_server();
         cluster.wait_until_ready();
@@ -69,19 +61,19 @@ fn handshake_with_an_outside_acceptor_outlives_its_key() {
         let opener = cluster.start_connect(client, 0, SERVER);
         cluster.wait_until(|cluster| !cluster.network.held.is_empty());
 
-        let keys = &mut cluster.settings.keys;
-        keys.sealing_keys.retain(|_, _| !is_retired);
-        keys.sealing_keys.insert(KeyId(2), Secret([2; 32]));
-        keys.sealing_key_id = KeyId(2);
-        reload_settings(&mut cluster, gateway);
+        cluster.activate_secret();
+        cluster.renew_credentials();
+        cluster.run_for(SECOND / 100);
+        if is_retired {
+            cluster.retire_secret();
+        }
         cluster.network.remove_rule(rule);
         let late_accept = cluster.network.held[0].clone();
         cluster.release_held();
         let Connection { acceptor, .. } = cluster.finish_connect(opener);
         cluster.inject(0, late_accept);
         cluster.exchange(opener, acceptor);
-        let backup = cluster.update_flow(opener, |stack, flow, _| stack.get_backup(flow).to_vec());
-        assert_eq!(Backup(&backup).parse().unwrap().key_id, KeyId(2));
+        crate::fixtures::assert_current_key(&mut cluster, opener);
     }
 }
 
@@ -226,22 +218,21 @@ fn retired_key_resets_a_flow_only_if_its_holder_still_has_that_key() {
             cluster.run_for(SECOND / 200);
             cluster.network.remove_rule(rule);
         };
+        // The gateway accepts only answers under the renewed credential, so the reseal must wait.
+        let reseal_rule = cluster.network.add_filter(FilterAction::Drop, |datagram| {
+            (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Reseal { .. }))
+        });
+        cluster.activate_secret();
+        cluster.renew_credentials();
         cluster.run_for(SECOND);
         hold_answers(&mut cluster);
-        cluster
-            .settings
-            .keys
-            .sealing_keys
-            .insert(KeyId(2), Secret([2; 32]));
-        cluster.settings.keys.sealing_key_id = KeyId(2);
         if is_resealed {
-            reload_settings(&mut cluster, gateway);
+            cluster.network.remove_rule(reseal_rule);
         }
         cluster.run_for(3 * SECOND);
-        cluster.settings.keys.sealing_keys.remove(&KeyId(1));
-        reload_settings(&mut cluster, gateway);
+        cluster.retire_secret();
 
-        // The answer from before the rotation arrives first.
+        // The answer from before the reseal arrives first.
         hold_answers(&mut cluster);
         cluster.network.held.truncate(1);
         cluster.release_held();

@@ -8,7 +8,7 @@ use pumice_io::Signal;
 use pumice_node::admin::AdminClient;
 use pumice_node::keys::load_keys;
 use pumice_testbed::{TIMEOUT, wait_until};
-use pumice_wire::{GatewayState, KeyId};
+use pumice_wire::GatewayState;
 use tokio::net::TcpListener;
 
 use super::fleet::{create_host_config, issue_group};
@@ -34,8 +34,11 @@ fn wait_for_refusal(site: &Site, arguments: &str, causes: &[&str]) {
     assert_eq!(read_keys(site), keys);
 }
 
-fn add_and_activate_key(site: &Site) {
-    for arguments in ["key add", "key activate --wait 80s --gateway-count 3"] {
+fn add_and_activate_secret(site: &Site) {
+    for arguments in [
+        "key add --cluster-secret",
+        "key activate --wait 80s --gateway-count 3",
+    ] {
         site.run_command(0, arguments, 0);
         site.reload_gateways();
     }
@@ -45,10 +48,12 @@ fn add_and_activate_key(site: &Site) {
 fn each_phase_waits_for_every_gateway_and_no_flow_breaks() {
     let mut site = start_site(2, |_| {});
     let load = site.start_load();
-    site.run_command(0, "key add", 0);
-    site.run_command(0, "key add", 0);
+    site.run_command(0, "key add --cluster-secret", 0);
+    let added_keys = read_keys(&site);
+    site.run_command(0, "key add --cluster-secret", 0);
+    assert_eq!(read_keys(&site), added_keys);
     site.run_command(0, "reload", 0);
-    wait_for_refusal(&site, "activate", &["does not have key 2"]);
+    wait_for_refusal(&site, "activate", &["does not have the new cluster secret"]);
     site.replace_last_gateway();
     site.reload_gateways();
     wait_for_refusal(&site, "activate --gateway-count 5", &["expected 5 gate"]);
@@ -56,18 +61,17 @@ fn each_phase_waits_for_every_gateway_and_no_flow_breaks() {
 
     site.run_command(0, "reload", 0);
     let retire = "retire --endpoint-count 2";
-    wait_for_refusal(&site, retire, &["still seals with key 1"]);
+    wait_for_refusal(&site, retire, &["has not activated"]);
     site.replace_last_gateway();
     site.reload_gateways();
+    wait_for_refusal(&site, retire, &["backups are still sealed", "such as 1, 2"]);
+    site.run_credential_command("renew backend-1.credential backend-2.credential");
     wait_for_refusal(&site, "retire", &["no gateway has run long enough"]);
     site.run_command(0, &format!("key {retire} --wait 80s"), 0);
     site.reload_gateways();
-    assert!(read_keys(&site).sealing_keys.keys().eq([&KeyId(2)]));
+    assert_eq!(read_keys(&site).iter_opening_keys().count(), 1);
     let output = site.run_command(0, "key status", 0);
-    assert!(
-        output.contains("keys 2; seals with 2; 0 backups"),
-        "{output}"
-    );
+    assert!(output.contains("; 0 backups"), "{output}");
     site.finish_load(load);
 }
 
@@ -92,7 +96,7 @@ fn idle_flows_of_a_paused_backend_block_retirement_also_at_cold_gateways() {
         cluster.endpoints[0].flow_count == 20
     });
     backend.send_signal(Signal::STOP);
-    add_and_activate_key(&site);
+    add_and_activate_secret(&site);
     let retire = "retire --endpoint-count 1";
     let causes = ["20 backups are", "neither reported nor departed: 1"];
     wait_for_refusal(&site, retire, &causes);
@@ -100,7 +104,7 @@ fn idle_flows_of_a_paused_backend_block_retirement_also_at_cold_gateways() {
     let key_file = fs::read(get_key_path(&site)).unwrap();
     site.run_command(0, "key retire --force", 0);
     let output = site.run_command(0, "reload", 2);
-    assert!(output.contains("20 backups are sealed with it"), "{output}");
+    assert!(output.contains("credential of endpoint 1 is"), "{output}");
     fs::write(get_key_path(&site), key_file).unwrap();
 
     for index in 0..3 {
@@ -109,12 +113,16 @@ fn idle_flows_of_a_paused_backend_block_retirement_also_at_cold_gateways() {
     wait_for_refusal(&site, "retire", &["0 endpoints have reported, but no"]);
     wait_for_refusal(&site, retire, &["expected reports of 1 endpoints, found 0"]);
 
+    site.run_credential_command("renew endpoint-1.credential");
     backend.send_signal(Signal::CONT);
     site.run_command(0, &format!("key {retire} --wait 80s"), 0);
     site.reload_gateways();
     wait_until("the retirement in every report", || {
         let cluster: ClusterKeyReports = client.fetch_json("/keys").unwrap();
-        cluster.reports.iter().all(|report| report.keys.len() == 1)
+        cluster
+            .reports
+            .iter()
+            .all(|report| report.secrets.len() == 1)
     });
     for flow in &mut flows {
         site.run(flow.exchange()).unwrap();
@@ -138,7 +146,7 @@ fn backend_that_has_just_crashed_is_not_counted_in_place_of_a_paused_one() {
         })
     });
     paused.send_signal(Signal::STOP);
-    add_and_activate_key(&site);
+    add_and_activate_secret(&site);
     wait_for_refusal(
         &site,
         "retire --endpoint-count 2",
@@ -154,7 +162,8 @@ fn gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key() {
     let mut site = start_site(1, |_| {});
     let stale_path = get_key_path(&site).with_file_name("stale-keys.toml");
     fs::copy(get_key_path(&site), &stale_path).unwrap();
-    add_and_activate_key(&site);
+    add_and_activate_secret(&site);
+    site.run_credential_command("renew backend-1.credential");
     site.run_command(0, "key retire --endpoint-count 1 --wait 80s", 0);
     site.reload_gateways();
 
@@ -169,7 +178,7 @@ fn gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key() {
             .args(["gateway", "-c"])
             .arg(config_path),
     );
-    process.wait_for_output("have retired this one's sealing key");
+    process.wait_for_output("has another cluster secret");
     process.wait_for_output("admin API listening");
     let get_state = |index: usize| {
         let status = site.fixture.cluster.gateways()[index].fetch_status();
@@ -194,9 +203,6 @@ fn cluster_secret_rotates_under_load_and_a_crashed_backend_does_not_block_it() {
     let load = site.start_load();
     drop(crashed);
     let old_keys = read_keys(&site);
-    site.run_command(0, "key add", 0);
-    site.reload_gateways();
-    let leaked_keys = read_keys(&site).sealing_keys;
     site.run_command(0, "key add --cluster-secret", 0);
     wait_for_refusal(&site, "activate", &["does not have the new cluster secret"]);
     site.reload_gateways();
@@ -214,12 +220,7 @@ fn cluster_secret_rotates_under_load_and_a_crashed_backend_does_not_block_it() {
     site.run_credential_command("renew backend-1.credential group.toml");
     site.run_command(0, &format!("key {retire} --wait 80s"), 0);
     site.reload_gateways();
-    assert!(
-        read_keys(&site)
-            .iter_secrets()
-            .all(|secret| *secret != old_keys.cluster_secret)
-    );
-    let final_keys = read_keys(&site).sealing_keys;
-    assert!(final_keys.keys().all(|id| !leaked_keys.contains_key(id)));
+    let leaked_keys = Vec::from_iter(old_keys.iter_opening_keys());
+    assert!((read_keys(&site).iter_opening_keys()).all(|key| !leaked_keys.contains(&key)));
     site.finish_load(load);
 }

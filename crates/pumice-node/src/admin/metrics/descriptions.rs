@@ -57,7 +57,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "flow_log_write_failures" => "Failed writes to the flow log.",
         "gateway_info" => "The version and the data address.",
         "gateway_state" => "1 for the current state of this gateway.",
-        "key_backups" => "Backups under each sealing key, as inside endpoints report them.",
+        "key_backups" => "Backups under each key id, as inside endpoints report them.",
         "members" => "Gateways of the cluster in each state, this one included.",
         "members_with_other_settings" => "Gateways whose shared settings differ from this one's.",
         "membership_gateways" => "Gateways of the cluster, this one included.",
@@ -71,7 +71,6 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "recovery_sessions" => "Recoveries in progress.",
         "refusals" => "Connections refused.",
         "resets" => "Resets sent to endpoints.",
-        "sealing_key_id" => "The key that seals new backups.",
         "service_backends" => {
             "Backends that take new flows (active), and those that are unhealthy, draining or silent."
         }

@@ -1,10 +1,9 @@
 //! The idle flows of a departed backend are reset wherever a gateway has had the evidence.
 
 use pumice_agent::FlowError;
-use pumice_gateway::Secret;
 use pumice_sim::{Datagram, End, SECOND, SERVICE, TestCluster};
 use pumice_wire::codec::Field;
-use pumice_wire::{Frame, Heartbeat, KeyId, ResetCause};
+use pumice_wire::{Frame, Heartbeat, ResetCause};
 
 use crate::fixtures::*;
 
@@ -113,8 +112,7 @@ fn flow_with_a_retired_key_is_reset_after_its_backends_goodbye() {
 }
 
 #[test]
-#[should_panic(expected = "no reset after 2 s")]
-fn known_issue_gateway_that_never_had_a_retired_key_resets_its_flow_after_a_goodbye() {
+fn gateway_that_never_had_a_retired_key_resets_its_flow_after_a_goodbye() {
     assert_reset_with_retired_key(true);
 }
 
@@ -122,20 +120,7 @@ fn assert_reset_with_retired_key(is_gateway_restarted: bool) {
     let mut cluster = TestCluster::new();
     let [mut gateway] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
-    cluster
-        .settings
-        .keys
-        .sealing_keys
-        .insert(KeyId(2), Secret([2; 32]));
-    cluster.settings.keys.sealing_key_id = KeyId(2);
-    for oldest_key_id in [KeyId(1), KeyId(2)] {
-        (cluster.settings.keys.sealing_keys).retain(|&id, _| id >= oldest_key_id);
-        let settings = cluster.settings.clone();
-        cluster.update_gateway(gateway, |gateway, now| {
-            gateway.controller.replace_settings(now, settings).unwrap()
-        });
-        cluster.run_for(10 * SECOND);
-    }
+    cluster.rotate_secret();
     if is_gateway_restarted {
         gateway = cluster.restart_gateway(gateway);
         cluster.run_for(10 * SECOND);

@@ -6,6 +6,7 @@ mod directory;
 mod finding_gateways;
 mod flow_steps;
 mod incomplete_directory;
+mod key_rotation;
 mod leases;
 mod list_refresh;
 mod recovery;
