@@ -25,4 +25,4 @@ the copy's gateway before that restarted, and then any flow that the copy accept
 
 For that reason the simulator still lets a gateway hear a clone only after its original.
 
-Tests: `original_that_kept_its_lease_wins_against_a_clone_that_took_over_behind_a_partition`, and `known_issue_clone_behind_a_partition_shares_no_tuple_with_its_original`.
+Tests: `original_that_kept_its_lease_wins_against_a_clone_that_took_over_behind_a_partition`, and `clone_behind_a_partition_shares_tuples_but_no_bytes_with_its_original`.

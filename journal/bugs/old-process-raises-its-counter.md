@@ -38,3 +38,5 @@ The simulator no longer hides an old process for a step of its wall clock. With 
 
 Tests: the module `superseded_process`.
 `known_issue_old_process_resets_no_flow_of_its_successor_if_the_gateways_clocks_differ_too` shows what remains.
+
+[Epochs](../epochs.md) have since replaced this mechanism, and closed what remained.

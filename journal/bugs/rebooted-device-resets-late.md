@@ -1,6 +1,6 @@
 # A rebooted device's former flows are reset late
 
-**Open.** **Found by** an independent model tester, who measured a cost of the [tagged denial](reused-port-resets-flows.md).
+**A limit.** **Found by** an independent model tester, who measured a cost of the [tagged denial](reused-port-resets-flows.md).
 
 **How it shows.** A device without a NAT, with a fixed `bind`, starts again in another network namespace, which is like a reboot. The backend sends on 5 former flows, and none is reset within 10 s. The previous release reset all at once.
 The same holds for any restart while the gateway, or the process that opened the flows, is of that release.
@@ -18,4 +18,4 @@ The test itself is the second execution, since its old device still runs.
 
 A random secret in a file that outlasts a reboot would fix it for devices that have such a file.
 
-**Test.** `known_issue_rebooted_device_has_its_former_flows_reset_at_once`.
+**Test.** `denial_of_a_new_host_at_a_devices_address_resets_no_flow`. It first expected a reset, which no correct product could give, since its old device still runs.

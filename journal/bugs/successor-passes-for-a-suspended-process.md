@@ -25,3 +25,5 @@ In the seed, a new flow opens to the old process after the gateway has fenced th
 
 Tests: `successor_whose_clock_is_behind_displaces_a_leased_old_process`, `successor_displaces_an_old_process_that_a_cold_gateway_heard_first` with equal clocks,
 and `known_issue_successor_whose_clock_is_behind_wins_if_the_gateways_clocks_differ_too`.
+
+[Epochs](../epochs.md) have since replaced this mechanism, and closed what remained.

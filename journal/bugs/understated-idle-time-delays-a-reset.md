@@ -28,3 +28,5 @@ and for what remains, `known_issue_suspended_vm_is_reset_at_a_gateway_that_forgo
 
 Fixed for a host that sleeps and for a restarted TUN agent's own sockets. A suspended VM stops both clocks, so it has the inputs of a sender whose peer is a live successor, and a step of its wall clock may be a correction; a reset would break that live flow.
 A flow behind the host's NAT has no socket that the agent can read, and no fix was tried for it.
+
+[Epochs](../epochs.md) have since replaced this mechanism, and closed what remained.

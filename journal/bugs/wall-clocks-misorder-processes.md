@@ -46,3 +46,5 @@ Seeds 614000182, 731002331 and 732009006 are such cases: a wall clock a day back
 Seed 513000497 still fails. Some of its gateway processes now have an unset clock, as one in eight has in the simulator.
 
 Tests: the module `superseded_process`. Its three `known_issue_..._if_the_gateways_clocks_differ_too` show what remains.
+
+[Epochs](../epochs.md) have since replaced this mechanism, and closed what remained.

@@ -142,6 +142,7 @@ local function define_address(label)
     return define_group(label, { read_ip, read_port })
 end
 
+local read_cluster_time = define_integer("cluster_time_millis", 8)
 local read_endpoint_id = define_integer("endpoint_id", 4)
 local read_incarnation = define_hex("incarnation", 4)
 local read_session_id = define_hex("session_id", 8)
@@ -287,10 +288,10 @@ local frames = {
         read_token, read_list_version, define_integer("total_count", 2), read_offset, define_repetition(read_gateway),
     } },
     [19] = { "Heartbeat", {
-        read_claims, read_member, define_integer("counter", 8), define_integer("uptime_millis", 8),
+        read_claims, read_member, define_integer("epoch", 8), define_integer("uptime_millis", 8),
         define_integer("sequence", 1), read_lease_nonce, define_integer("nonce_credit_millis", 4),
-        define_list(define_integer("rank", 8)), define_integer("moved_at_millis", 8), define_integer("is_leased", 1),
-        define_list(read_key_summary),
+        define_list(define_integer("settled_epoch", 8)), define_integer("moved_at_millis", 8),
+        define_integer("is_leased", 1), define_list(read_key_summary),
         define_integer("is_goodbye", 1), define_integer("flow_count", 4),
         define_list(define_group("offer", {
             read_service_id, read_port, define_integer("weight", 2), define_integer("is_healthy", 1),
@@ -304,18 +305,19 @@ local frames = {
         define_suffix(4, { define_integer("max_leased_count", 4) }),
         define_suffix(16, { define_fixed("plain_addresses", 16, "bytes") }),
         define_suffix(8, { define_hex("digest", 8) }),
-        define_suffix(8, { define_integer("uncontested_millis", 8) }),
+        define_suffix(8, { define_integer("reserved", 8) }),
         define_suffix(1, { define_list(define_hex("filter_word", 8)) }),
-        define_extensions({ [8] = read_key_counts }),
+        define_extensions({ [1] = read_cluster_time, [2] = define_integer("takeover_count", 8), [8] = read_key_counts }),
         define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {
         define_enum("verdict", { "accepted", "challenge", "raise counter", "fenced", "revoked" }),
-        read_lease_nonce, define_integer("echoed_uptime_millis", 8), define_integer("rival_counter", 8),
+        read_lease_nonce, define_integer("echoed_uptime_millis", 8), define_integer("known_counter", 8),
         define_integer("period_millis", 4), read_key_summary, define_address("observed address"),
         define_hex("unknown_service_mask", 2), read_list_version, read_gateway,
         define_suffix(2, { define_integer("is_order_unknown", 1), define_integer("is_original", 1) }),
         define_suffix(4, { define_integer("leased_count", 4) }),
+        define_extensions({ [1] = read_cluster_time }),
     } },
     [21] = { "Gossip", { define_rest("gossip", "bytes") } },
     [22] = { "Relay", { define_address("source"), read_relayed_datagram } },
@@ -323,9 +325,7 @@ local frames = {
         read_gateway, define_integer("leased_endpoint_count", 4), define_list(define_address("advertised address")),
         define_repetition(define_group("unserved service", { read_service_id, define_integer("is_ipv4", 1) })),
     } },
-    [24] = { "DirectoryRequest", {
-        read_token, define_address("requester"), read_first_id, define_suffix(1, { define_integer("is_single", 1) }),
-    } },
+    [24] = { "DirectoryRequest", { read_token, define_address("requester"), read_first_id } },
     [25] = { "DirectoryPage", {
         read_token, read_first_id, define_integer("next_id", 4), define_integer("is_continued", 1),
         define_repetition(define_group("entry", {
@@ -406,8 +406,6 @@ local frames = {
     [70] = { "Redirect", { read_session_id, define_address("data address") } },
     [82] = { "PlanBackup", { define_hex("digest", 8), define_rest("plan_backup", "bytes") } },
     [83] = { "PlanBackupRequest", { define_address("data address") } },
-    [85] = { "IdleTimeQuery", { read_session_id } },
-    [86] = { "IdleTime", { read_session_id, define_integer("idle_millis", 8) } },
     [94] = { "RoutedFlowsRequest", { define_address("data address"), read_ip } },
     [95] = { "RoutedFlows", { read_ip, define_list(read_ip), define_rest("flow_backups", "bytes") } },
 }

@@ -37,7 +37,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slab::Slab;
 
-pub use self::restore::{Identity, SavedFlow, SavedPhase};
+pub use self::restore::{Identity, SavedFlow, SavedOrder, SavedPhase};
 pub use self::saved_cookies::CookieOffer;
 use crate::backup_store::KeyUsages;
 use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec, Turnover};
@@ -215,7 +215,8 @@ impl Agent {
         let mut rng = ChaCha8Rng::from_seed(random_seed);
         let identity = Identity {
             incarnation: Incarnation(rng.random()),
-            counter: wall_clock_millis,
+            wall_clock_start_millis: wall_clock_millis,
+            order: None,
             start_time: now,
         };
         Self::create(config, rng, identity, now)
@@ -289,13 +290,8 @@ impl Agent {
                 codec: TokenCodec(rng.random()),
                 handshake_packet: Vec::new(),
             },
-            registration: credential.map(|credential| {
-                Registration::new(
-                    identity.start_time,
-                    credential.claims.clone(),
-                    identity.counter,
-                )
-            }),
+            registration: credential
+                .map(|credential| Registration::new(credential.claims.clone(), &identity)),
 
             rng,
             random_mask: 0,

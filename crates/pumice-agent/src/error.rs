@@ -14,7 +14,7 @@ pub enum FlowError {
     ResetByPeer,
     #[error("connection timed out: the peer did not answer within user_timeout")]
     TimedOut,
-    #[error("endpoint fenced: a newer process uses its credential")]
+    #[error("endpoint fenced: another process holds its identifier or its inner address")]
     Fenced,
     #[error("the endpoint's credential is revoked")]
     Revoked,

@@ -13,7 +13,6 @@ use rand::Rng;
 use slab::Slab;
 
 use crate::flow::{Flow, FlowId, Phase};
-use crate::idle_times::IdleTimes;
 use crate::port_finder::{PortFinder, Suggestion};
 
 /// The indexes of flows, by the key that `get_key` takes from a flow.
@@ -74,7 +73,6 @@ pub(crate) struct FlowTable {
     next_serial: u32,
     /// One more than the highest index ever used.
     pub index_limit: u32,
-    pub idle_times: IdleTimes,
     pub active_count: usize,
     pub handshake_count: usize,
     pub unvalidated_count: usize,
@@ -97,7 +95,6 @@ impl FlowTable {
             by_tuple: HashIndex::new(hash_seed, |flow| &flow.tuple),
             next_serial: 0,
             index_limit: 0,
-            idle_times: IdleTimes::default(),
             active_count: 0,
             handshake_count: 0,
             unvalidated_count: 0,

@@ -14,7 +14,6 @@ mod flow;
 mod flow_table;
 mod former_sessions;
 mod host;
-mod idle_times;
 mod link;
 mod listeners;
 mod nat_keepalive;
@@ -31,7 +30,7 @@ mod timer_queue;
 mod tombstones;
 
 pub use agent::{
-    Agent, CookieOffer, Delivery, Identity, Notice, NoticeKind, SavedFlow, SavedPhase,
+    Agent, CookieOffer, Delivery, Identity, Notice, NoticeKind, SavedFlow, SavedOrder, SavedPhase,
 };
 pub use config::AgentConfig;
 pub use error::{ConnectError, FlowError, ListenError};

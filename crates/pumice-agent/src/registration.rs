@@ -1,6 +1,6 @@
 //! An inside endpoint's heartbeats to every gateway.
 
-mod clock_check;
+mod epoch;
 mod lease;
 
 use std::collections::BTreeMap;
@@ -14,11 +14,11 @@ use pumice_wire::{
 };
 use rand::Rng;
 
-use self::clock_check::ClockCheck;
+use self::epoch::Epoch;
 use self::lease::Lease;
-use crate::AgentState;
 use crate::discovery::{Gateway, GatewayKey, GatewayList};
 use crate::link::Link;
+use crate::{AgentState, Identity, SavedOrder};
 
 const MAX_PERIOD: Duration = Duration::from_secs(60);
 const LEASE_PERIOD_COUNT: u32 = 3;
@@ -44,14 +44,16 @@ enum Takeover {
     Pending,
     /// Every listed gateway has accepted it since then.
     Unopposed(Instant),
-    /// It has raised its counter above that of any other copy, or has never moved.
+    /// It has raised its `takeover_count` above that of any other copy, or has never moved.
     Complete,
 }
 
 #[derive(Debug)]
 pub(crate) struct Registration {
     claims: Claims,
-    pub counter: u64,
+    epoch: Epoch,
+    /// Orders the copies of this incarnation.
+    takeover_count: u64,
     start_time: Instant,
     leases: BTreeMap<GatewayKey, Lease>,
     /// The last arguments of [`Self::record_progress`], so that a datagram costs one lookup.
@@ -63,23 +65,22 @@ pub(crate) struct Registration {
     is_leaving: bool,
     contested_until: Instant,
     first_accepted_at: Option<Instant>,
-    /// See [`Precedence`].
-    rank: Option<u64>,
+    /// Whether it was first accepted at least a lease ago, or has been resumed.
+    is_settled: bool,
     moved_at_millis: u64,
     takeover: Takeover,
-    clock_check: ClockCheck,
-    /// The earliest time at which a successor may have started without fencing this process.
-    first_absence: Option<Instant>,
-    /// The highest counter of a process that may have succeeded this one, and when a gateway first named it.
-    possible_successor: Option<(u64, Instant)>,
 }
 
 impl Registration {
-    pub fn new(now: Instant, claims: Claims, wall_clock_millis: u64) -> Self {
+    pub fn new(claims: Claims, identity: &Identity) -> Self {
         Self {
             claims,
-            counter: wall_clock_millis,
-            start_time: now,
+            epoch: Epoch::new(
+                identity.wall_clock_start_millis,
+                identity.order.map(|order| order.epoch),
+            ),
+            takeover_count: identity.order.map_or(0, |order| order.takeover_count),
+            start_time: identity.start_time,
             leases: BTreeMap::new(),
             last_progress: None,
             deadline: Instant::MAX,
@@ -87,21 +88,24 @@ impl Registration {
             is_leaving: false,
             contested_until: Instant::ZERO,
             first_accepted_at: None,
-            rank: None,
+            is_settled: false,
             moved_at_millis: 0,
             takeover: Takeover::Complete,
-            clock_check: ClockCheck::default(),
-            first_absence: None,
-            possible_successor: None,
         }
     }
 
-    /// Records that an earlier process ran as this incarnation. If that one still runs, this one is
-    /// a clone, and if it has had a successor, this one must not pass for a new start.
+    /// Records that an earlier process ran as this incarnation. If that one still runs, this one is a clone.
     pub fn mark_resumed(&mut self, now: Instant) {
-        self.rank = Some(self.counter);
-        self.clock_check.has_failed = true;
+        self.is_settled = self.epoch.get_fixed_millis().is_some();
         (self.moved_at_millis, self.takeover) = (self.get_uptime_millis(now), Takeover::Pending);
+    }
+
+    /// What a later process of this incarnation needs, once the epoch is fixed.
+    pub fn get_saved_order(&self) -> Option<SavedOrder> {
+        Some(SavedOrder {
+            epoch: self.epoch.get_fixed_millis()?,
+            takeover_count: self.takeover_count,
+        })
     }
 
     /// Records a datagram from the gateway `key`.
@@ -131,6 +135,7 @@ impl Registration {
                 < lease.period * LEASE_PERIOD_COUNT
         {
             (lease.accepted_until, self.is_list_stale) = (Some(now), true);
+            self.epoch.fix_value();
         }
     }
 
@@ -149,13 +154,6 @@ impl Registration {
     /// Never 0, which marks an unsolicited answer.
     fn get_uptime_millis(&self, now: Instant) -> u64 {
         (now - self.start_time).as_millis() as u64 + 1
-    }
-
-    /// The uptime before which no successor can have started unnoticed, or 0 if the uptime is unreliable.
-    pub fn get_uncontested_millis(&self) -> u64 {
-        let absence_millis = (self.first_absence).map_or(0, |time| self.get_uptime_millis(time));
-        (self.clock_check.get_error_millis())
-            .map_or(0, |error| absence_millis.saturating_sub(error).max(1))
     }
 
     /// Whether a gateway has recently reported a younger process with this identity. This one must
@@ -278,15 +276,13 @@ impl Registration {
         now: Instant,
         rng: &mut impl Rng,
         ack: &HeartbeatAck,
-        user_timeout: Duration,
     ) -> Option<AgentState> {
         let key = GatewayKey::from_address(ack.gateway.data_address);
         if self.is_leaving && !self.leases.contains_key(&key) {
             return None;
         }
         let round_trip = self.get_round_trip_time(now, ack);
-        (self.clock_check).record_ack(ack, self.get_uptime_millis(now));
-        let is_deferring = self.defer_to_successor(now, ack, user_timeout);
+        (self.epoch).record_cluster_time(ack.cluster_time_millis, self.get_uptime_millis(now));
         let lease = self
             .leases
             .entry(key)
@@ -337,22 +333,20 @@ impl Registration {
                 self.is_list_stale |= lease.accepted_until.is_none();
                 lease.accepted_until = Some(now + lease_duration);
                 lease.fenced_since = None;
-                if now - *self.first_accepted_at.get_or_insert(now) >= lease_duration {
-                    self.rank.get_or_insert(self.counter);
-                }
+                self.is_settled |=
+                    now - *self.first_accepted_at.get_or_insert(now) >= lease_duration;
             }
             Verdict::Challenge => lease.expedite_heartbeat(now),
             Verdict::RaiseCounter => {
                 lease.fenced_since = None;
-                if now >= self.contested_until && !is_deferring {
+                if now >= self.contested_until && !ack.is_order_unknown {
                     lease.expedite_heartbeat(now);
                 }
             }
             Verdict::Fenced => {
                 self.contested_until = now + lease.period * 2;
                 if !was_fenced {
-                    // The gateway bounds this process's start time with the heartbeat's nonce. A fresh
-                    // nonce narrows the bound, and may show that it started after the other process.
+                    // The answer may have raised the epoch above that of the other process.
                     lease.expedite_heartbeat(now);
                 }
                 let fenced_since = *lease.fenced_since.get_or_insert(now);
@@ -363,7 +357,10 @@ impl Registration {
             Verdict::Revoked => return Some(AgentState::Revoked),
         }
         self.deadline = self.deadline.min(lease.next_heartbeat);
-        // The rival was a dead predecessor if the last gateway that reported it no longer does.
+        if matches!(ack.verdict, Verdict::Accepted | Verdict::Fenced) {
+            self.epoch.fix_value();
+        }
+        // The other process was a dead predecessor if the last gateway that reported it no longer does.
         if was_fenced
             && self
                 .leases
@@ -372,56 +369,20 @@ impl Registration {
         {
             self.contested_until = now;
         }
-        let is_outranked = ack.verdict == Verdict::RaiseCounter
-            && ack.rival_counter >= self.counter
-            && (!self.is_contested(now) || ack.is_original);
-        if !is_deferring && (self.advance_takeover(now, lease_duration) || is_outranked) {
-            self.counter = self.counter.max(ack.rival_counter).saturating_add(1);
+        let must_raise = ack.verdict == Verdict::RaiseCounter
+            && !ack.is_order_unknown
+            && (ack.is_original || !self.is_contested(now));
+        let has_cluster_time = ack.cluster_time_millis != 0;
+        if must_raise && !has_cluster_time {
+            self.epoch.raise_above(ack.known_counter);
+        }
+        let is_outranked =
+            must_raise && has_cluster_time && ack.known_counter >= self.takeover_count;
+        if self.advance_takeover(now, lease_duration) || is_outranked {
+            self.takeover_count = self.takeover_count.max(ack.known_counter).saturating_add(1);
             self.expedite_all_heartbeats(now);
         }
         None
-    }
-
-    /// Whether the counter must stay below that of a process that may have succeeded this one, because a
-    /// higher one lets gateways reset that process's flows.
-    ///
-    /// A counter starts at the wall-clock time, so one from after this process was first out of contact
-    /// suggests a successor. It may be a predecessor's if the clock was set back, and a successor may have
-    /// died. So this ends when the flows that were waiting for it have timed out.
-    ///
-    /// With a reliable uptime, every higher counter may be a successor's: gateways then recognize a
-    /// predecessor's flows by their idle times, and need no raise.
-    fn defer_to_successor(
-        &mut self,
-        now: Instant,
-        ack: &HeartbeatAck,
-        user_timeout: Duration,
-    ) -> bool {
-        let Some(rank) = self.rank else { return false };
-        if self.first_absence.is_none() {
-            self.first_absence = (self.leases.values())
-                .filter_map(|lease| lease.find_absence_start(now))
-                .min();
-        }
-        let get_wall_clock = |time| rank.saturating_add(self.get_uptime_millis(time));
-        let is_from_absence = |start| {
-            let counters = match self.clock_check.get_error_millis() {
-                Some(_) => self.counter..=u64::MAX,
-                None => get_wall_clock(start).max(self.counter)..=get_wall_clock(now),
-            };
-            counters.contains(&ack.rival_counter)
-        };
-        if ack.is_order_unknown
-            && self.first_absence.is_some_and(is_from_absence)
-            && (self.possible_successor).is_none_or(|(counter, _)| counter < ack.rival_counter)
-        {
-            self.possible_successor = Some((ack.rival_counter, now));
-        }
-        // A gateway that hears both processes knows their order.
-        if ack.verdict == Verdict::RaiseCounter && !ack.is_order_unknown {
-            self.possible_successor = None;
-        }
-        (self.possible_successor).is_some_and(|(_, since)| now - since < user_timeout)
     }
 
     /// Returns whether the takeover completes now.
@@ -448,18 +409,18 @@ impl Registration {
 
     /// A heartbeat without a sequence number, a nonce, flows, offers and key usages.
     pub fn build_heartbeat(&self, now: Instant) -> Heartbeat {
+        let (epoch, uptime_millis) = (self.epoch.get_millis(), self.get_uptime_millis(now));
         Heartbeat {
+            // `uptime_millis` is rounded up, which would advance the cluster time with each round trip.
+            cluster_time_millis: self.epoch.get_cluster_time_millis(uptime_millis - 1).max(1),
+            takeover_count: self.takeover_count,
             precedence: Precedence {
-                rank: self.rank,
+                settled_epoch: self.is_settled.then_some(epoch),
                 moved_at_millis: self.moved_at_millis,
                 is_leased: self.leases.values().any(|lease| lease.is_valid(now)),
             },
             is_goodbye: self.is_leaving,
-            ..Heartbeat::new(
-                self.claims.clone(),
-                self.counter,
-                self.get_uptime_millis(now),
-            )
+            ..Heartbeat::new(self.claims.clone(), epoch, uptime_millis)
         }
     }
 
@@ -472,6 +433,7 @@ impl Registration {
         horizon: Duration,
         user_timeout: Duration,
     ) {
+        heartbeat.shrink_to_fit();
         self.deadline = Instant::MAX;
         self.leases.retain(|_, lease| {
             let is_routine =

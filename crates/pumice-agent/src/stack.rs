@@ -287,11 +287,6 @@ impl Stack {
         self.agent.handle_route_change(now);
     }
 
-    /// See [`Agent::record_sleep`].
-    pub fn record_sleep(&mut self, now: Instant, duration: std::time::Duration) {
-        self.agent.record_sleep(now, duration);
-    }
-
     /// See [`Agent::set_local_address`].
     pub fn set_local_address(&mut self, now: Instant, address: SocketAddr) {
         self.agent.set_local_address(now, address);

@@ -9,7 +9,7 @@ pub enum AgentState {
     Joining,
     /// The agent can carry flows.
     Ready,
-    /// A newer process holds the identity. This is final.
+    /// Another process holds the identifier or an inner address. This is final.
     Fenced,
     /// The credential is revoked. This is final.
     Revoked,

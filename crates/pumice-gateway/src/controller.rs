@@ -5,6 +5,7 @@ mod address_changes;
 mod backend_pools;
 mod captured_hosts;
 mod catch_up;
+mod cluster_clock;
 mod former_routes;
 mod heartbeat;
 mod key_reports;
@@ -17,7 +18,6 @@ mod registry;
 mod relay_hints;
 mod reports;
 mod retired_addresses;
-mod rivals;
 mod service_bytes;
 mod silent_sockets;
 mod start_check;
@@ -85,7 +85,7 @@ pub struct Controller {
     former_routes: former_routes::FormerRoutes,
     captured_hosts: captured_hosts::CapturedHosts,
     retired_addresses: retired_addresses::RetiredAddresses,
-    rivals: rivals::Rivals,
+    cluster_clock: cluster_clock::ClusterClock,
     silent_sockets: silent_sockets::SilentSockets,
     relay_hints: RelayHints,
     key_reports: KeyReports,
@@ -176,7 +176,7 @@ impl Controller {
             policy,
             registry: Registry::default(),
             peers: Peers::default(),
-            rivals: rivals::Rivals::new(now),
+            cluster_clock: cluster_clock::ClusterClock::new(config.wall_clock_offset_micros),
             configured_peers: ConfiguredPeers::default(),
             catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
             gateway_list: Arc::default(),
@@ -334,9 +334,8 @@ impl Controller {
                 token,
                 requester,
                 first_id,
-                is_single,
-            } => self.handle_directory_request(now, token, requester, first_id, is_single.0),
-            _ => return self.dispatch_directory_page(now, source, frame),
+            } => self.handle_directory_request(now, token, requester, first_id),
+            _ => return self.handle_directory_page(now, frame),
         }
         Ok(())
     }

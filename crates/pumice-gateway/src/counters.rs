@@ -105,8 +105,12 @@ labelled_enum! {
         HeartbeatLost = "heartbeat_lost",
         /// An endpoint was challenged, with or without a heartbeat of its own.
         ChallengeSent = "challenge_sent",
-        /// An endpoint was told to raise its counter.
+        /// An endpoint was told to raise its takeover count, or one of version 0.3 its epoch.
         CounterRaised = "counter_raised",
+        /// A heartbeat advanced this gateway's cluster time by 1 s or more.
+        ClusterTimeJumped = "cluster_time_jumped",
+        /// A heartbeat's cluster time was over a century ahead of this gateway's wall clock.
+        ClusterTimeIgnored = "cluster_time_ignored",
         /// An incarnation was told that it is fenced.
         EndpointFenced = "endpoint_fenced",
         /// A revoked credential was presented.

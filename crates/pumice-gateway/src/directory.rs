@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, Hash};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -31,6 +31,15 @@ impl AtomicInstant {
     }
 }
 
+/// Orders the incarnations of one identifier. The greater one fences the other, and its denials reset the
+/// other's flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct IncarnationOrder {
+    /// The incarnation's start on the cluster time, in milliseconds.
+    pub epoch: u64,
+    pub incarnation: Incarnation,
+}
+
 /// The newest known incarnation of one identifier.
 pub(crate) struct Endpoint {
     pub credential: Credential,
@@ -39,7 +48,7 @@ pub(crate) struct Endpoint {
     pub link_token: LinkToken,
     /// Of the cluster secret that issued `credential`. The registry sets it.
     pub secret_fingerprint: u64,
-    pub counter: u64,
+    pub epoch: u64,
     pub address: SocketAddr,
     pub is_departed: bool,
     /// Whether it knows `CookieSyn`, which version 0.3.0 skips.
@@ -56,15 +65,6 @@ pub(crate) struct Endpoint {
     pub busy_deadlines: Box<[AtomicInstant]>,
     /// Written by workers: until then, an outside opener needs a cookie.
     pub cookie_required_until: AtomicInstant,
-    /// Written by workers: 1 above the highest counter seen in another incarnation's record.
-    pub required_counter: AtomicU64,
-    /// Any other process of this identifier that ran before then is a predecessor. The time may precede the
-    /// clock's origin, and is `i64::MIN` if unknown.
-    pub uncontested_until_micros: AtomicI64,
-    /// Whether it has been out of contact, and a successor from then may be hidden from this gateway.
-    pub may_have_successor: AtomicBool,
-    /// Whether the peers have been asked about `required_counter`, and none has reported another process.
-    pub is_unopposed: AtomicBool,
     /// Indexed by `FlowHashKind`, and shared by the successive entries of one identifier.
     pub accepted_draws: Arc<[AcceptedDraws; 2]>,
 }
@@ -74,7 +74,7 @@ impl Endpoint {
     pub fn new(
         credential: Credential,
         incarnation: Incarnation,
-        counter: u64,
+        epoch: u64,
         address: SocketAddr,
     ) -> Self {
         Self {
@@ -85,7 +85,7 @@ impl Endpoint {
                 .collect(),
             credential,
             secret_fingerprint: 0,
-            counter,
+            epoch,
             address,
             is_departed: false,
             supports_handover: false,
@@ -94,10 +94,6 @@ impl Endpoint {
             saturated_until: AtomicInstant::default(),
             dropping_until: AtomicInstant::default(),
             cookie_required_until: AtomicInstant::default(),
-            required_counter: AtomicU64::new(0),
-            uncontested_until_micros: AtomicI64::new(i64::MIN),
-            may_have_successor: AtomicBool::new(false),
-            is_unopposed: AtomicBool::new(false),
             accepted_draws: Arc::default(),
         }
     }
@@ -108,6 +104,13 @@ impl Endpoint {
 
     pub fn get_incarnation(&self) -> Incarnation {
         self.signer.incarnation
+    }
+
+    pub fn get_order(&self) -> IncarnationOrder {
+        IncarnationOrder {
+            epoch: self.epoch,
+            incarnation: self.get_incarnation(),
+        }
     }
 
     pub fn get_group_id(&self) -> Option<EndpointId> {
@@ -125,13 +128,6 @@ impl Endpoint {
     pub fn find_busy_until(&self, service_id: ServiceId) -> Option<&AtomicInstant> {
         let index = (self.credential.claims.services.iter()).position(|&id| id == service_id)?;
         self.busy_deadlines.get(index)
-    }
-
-    /// The time since `uncontested_until_micros`, if that is known.
-    pub fn get_contested_millis(&self, now: Instant) -> Option<u64> {
-        let time = Some(self.uncontested_until_micros.load(Ordering::Relaxed))
-            .filter(|&micros| micros != i64::MIN)?;
-        Some((now.as_micros() as i64).saturating_sub(time).max(0) as u64 / 1000)
     }
 
     #[inline]

@@ -141,12 +141,12 @@ impl Session {
 pub(crate) struct Record {
     pub session: Session,
     pub nonce: Nonce,
-    /// The counter of each inside end when the flow opened, indexed by [`Side`].
-    pub counters: [u64; 2],
+    /// The epoch of each inside end, indexed by [`Side`].
+    pub epochs: [u64; 2],
 }
 
-/// A locator and its counter: an identifier, then an address if that is 0, else the incarnation
-/// and the counter.
+/// A locator and its epoch: an identifier, then an address if that is 0, else the incarnation
+/// and the epoch.
 struct End(Locator, u64);
 
 impl Field<'_> for End {
@@ -170,12 +170,12 @@ impl Field<'_> for End {
         if !endpoint_id.is_inside() {
             return Ok(Self(Locator::Outside(Field::read(input)?), 0));
         }
-        let (incarnation, counter) = Field::read(input)?;
+        let (incarnation, epoch) = Field::read(input)?;
         let locator = Locator::Inside {
             endpoint_id,
             incarnation,
         };
-        Ok(Self(locator, counter))
+        Ok(Self(locator, epoch))
     }
 }
 
@@ -184,8 +184,8 @@ type RecordFields = ((Nonce, u8), ((Tuple, Tuple), (End, End)));
 impl Record {
     fn get_fields(&self) -> RecordFields {
         let session = &self.session;
-        let opener = End(session.opener, self.counters[0]);
-        let acceptor = End(session.acceptor, self.counters[1]);
+        let opener = End(session.opener, self.epochs[0]);
+        let acceptor = End(session.acceptor, self.epochs[1]);
         let tuples = (session.opener_tuple, session.public_tuple);
         (
             (self.nonce, session.flags.bits()),
@@ -225,7 +225,7 @@ impl Field<'_> for Record {
                 flags: SessionFlags::from_bits_retain(flags),
             },
             nonce,
-            counters: [opener.1, acceptor.1],
+            epochs: [opener.1, acceptor.1],
         })
     }
 }

@@ -18,9 +18,7 @@ use slab::Slab;
 
 use self::held_packets::{BLOCK_SIZE, HeldPackets, PacketQueue};
 use self::quota::{Accounts, Quota};
-pub(crate) use self::state::{
-    Generation, HolderAnswer, Phase, Purpose, Recovery, SenderCopy, Source,
-};
+pub(crate) use self::state::{HolderAnswer, Phase, Purpose, Recovery, SenderCopy, Source};
 use crate::DropReason;
 
 /// One recovery for each direction, and one for each end's denial. Only forged frames cause more, and those
@@ -201,8 +199,6 @@ impl RecoveryTable {
             phase: Phase::New,
             phase_started_at: started_at,
             blocked_at: Instant::MAX,
-            is_peer_recent: None,
-            is_peer_earlier: false,
             query_count: 0,
             queried_at: started_at,
             deadline: Instant::MAX,

@@ -277,8 +277,7 @@ pub struct GatewayConfig {
     pub holder_timeout: Option<Duration>,
     /// Whether endpoints are asked to send one packet a datagram, as the XDP program needs.
     pub requests_unbundled: bool,
-    /// The wall clock minus the monotonic clock at the start, modulo 2^64. Lease nonces include it, so that
-    /// endpoints can compare the times of several gateways.
+    /// The wall clock minus the monotonic clock at the start, modulo 2^64. The cluster time starts there.
     pub wall_clock_offset_micros: u64,
 }
 

@@ -48,7 +48,7 @@ pub mod xdp;
 mod xsk;
 
 pub use busy_poll::BusyPoll;
-pub use clock::{SleepMonitor, read_clock};
+pub use clock::read_clock;
 pub use frame_injector::{FrameBuffer, FrameInjector};
 pub use packet_socket::{Fanout, PacketSocket, attach_redirect};
 pub use poll::{Poller, Waker, wait_readable};

@@ -340,8 +340,10 @@ impl TunAgent {
 
     fn save_cluster(&mut self) {
         let mut bridge = self.path.bridge.lock();
+        let order = bridge.agent.get_saved_order();
         let cluster = ClusterRecord {
-            counter: bridge.agent.get_counter(),
+            epoch: order.map(|order| order.epoch),
+            takeover_count: order.map(|order| order.takeover_count),
             is_healthy: (self.listener_states.iter()).all(|(offer, _)| offer.borrow().is_healthy),
             server_ip: (self.path.socket.lock_source_table())
                 .and_then(|mut table| *table.get_server_ip_mut()?),

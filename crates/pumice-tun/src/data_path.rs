@@ -12,8 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pumice_io::tun::{OFFLOAD_HEADER_LENGTH, TunQueue};
 use pumice_io::{
-    BusyPoll, ReceiveBatch, SendBatch, SleepMonitor, Transmit, UdpSocket, Waker, read_clock,
-    wait_readable,
+    BusyPoll, ReceiveBatch, SendBatch, Transmit, UdpSocket, Waker, read_clock, wait_readable,
 };
 use pumice_wire::Instant;
 use tokio::sync::Notify;
@@ -240,7 +239,6 @@ impl DataPath {
             self.stop_waker.as_fd(),
         ];
         let mut busy_poll = self.busy_poll.clone();
-        let mut sleep_monitor = SleepMonitor::default();
         while !self.is_stopping.load(Ordering::Acquire) {
             let planned_timeout = self.planned_timeout.load(Ordering::Relaxed);
             let timeout =
@@ -275,9 +273,6 @@ impl DataPath {
             let is_moderated = self.update_bridge(&mut output, |bridge, now, packets| {
                 bridge.handle_packets(now, 0, reader.drain_packets(), packets);
                 if message_count > 0 {
-                    if let Some(duration) = sleep_monitor.poll_sleep(now) {
-                        bridge.agent.record_sleep(now, duration);
-                    }
                     bridge.prefetch_datagrams(batch.iter().map(|(_, bytes)| bytes));
                     for (source, bytes) in batch.iter() {
                         bridge.handle_datagram(now, source, bytes, packets);

@@ -27,8 +27,10 @@ pub enum TunError {
     /// The device is open in another process, or is no TUN device.
     #[error("the device {0} is in use; each agent needs a device of its own")]
     DeviceInUse(String),
-    /// A newer process has the same credential.
-    #[error("a newer process has taken over this credential")]
+    /// Another process has the credential's identifier or one of its inner addresses.
+    #[error(
+        "another process holds this credential's identifier or inner address; the gateways log which one"
+    )]
     Fenced,
     /// The gateways refuse the credential.
     #[error("the credential is revoked")]

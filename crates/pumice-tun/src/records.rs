@@ -1,6 +1,7 @@
 //! The contents of the state file's slots. Readers ignore bytes after the fields that they know,
 //! and read zeros for fields that an older writer did not know.
 
+use pumice_agent::SavedOrder;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     EndpointId, Incarnation, InnerAddress, Nonce, Origin, ParseError, PlainOffer, SegmentHeader,
@@ -60,16 +61,27 @@ impl AccessRecord {
 pub(super) const MAX_SAVED_GATEWAYS: usize = 24;
 
 wire_struct! {
-    /// The second slot. Without it the counter is taken from the clock, and seeds from the
+    /// The second slot. Without it the epoch is taken from the cluster time, and seeds from the
     /// configuration.
     #[derive(Clone, Debug, Default, PartialEq, Eq)]
     pub(super) struct ClusterRecord {
-        pub counter: Option<u64>,
+        pub epoch: Option<u64>,
         pub gateways: arrayvec::ArrayVec<SocketAddr, MAX_SAVED_GATEWAYS>,
         /// The address at which gateways reach an outside server that is bound to a wildcard.
         pub server_ip: Option<std::net::IpAddr>,
         /// Whether every listener has a health check that passes, or none.
         pub is_healthy: bool,
+        /// Version 0.3 omits it, and counts its takeovers in `epoch`.
+        pub takeover_count: Option<u64>,
+    }
+}
+
+impl ClusterRecord {
+    pub fn get_order(&self) -> Option<SavedOrder> {
+        self.epoch.map(|epoch| SavedOrder {
+            epoch,
+            takeover_count: self.takeover_count.unwrap_or(epoch),
+        })
     }
 }
 

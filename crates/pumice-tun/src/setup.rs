@@ -132,7 +132,6 @@ pub(super) fn create_bridge(
     });
     let seeds = agent.get_config().seeds.iter().copied();
     let cluster = state_file.read_cluster().unwrap_or_else(|| ClusterRecord {
-        counter: agent.get_counter(),
         gateways: seeds.take(MAX_SAVED_GATEWAYS).collect(),
         ..ClusterRecord::default()
     });
@@ -156,10 +155,13 @@ pub(super) fn create_agent(
         return Agent::new(agent_config, random_seed, read_wall_clock_millis(), now);
     };
     let cluster = state_file.read_cluster().unwrap_or_default();
+    let start_time = Instant::from_micros(saved.start_micros);
     let identity = Identity {
         incarnation: saved.incarnation,
-        counter: cluster.counter.unwrap_or_else(read_wall_clock_millis),
-        start_time: Instant::from_micros(saved.start_micros),
+        start_time,
+        wall_clock_start_millis: read_wall_clock_millis()
+            .saturating_sub((now - start_time).as_millis() as u64),
+        order: cluster.get_order(),
     };
     // The configured gateways may all have been replaced since the first start.
     agent_config.seeds.extend(cluster.gateways);

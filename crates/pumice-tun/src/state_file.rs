@@ -441,7 +441,8 @@ mod tests {
         let cluster = ClusterRecord {
             server_ip: None,
             is_healthy: false,
-            counter: Some(6),
+            epoch: Some(6),
+            takeover_count: None,
             gateways: [get_address()].into_iter().collect(),
         };
         let new_file = create_file(&new_path, 2);
@@ -528,7 +529,8 @@ mod tests {
         let cluster = ClusterRecord {
             server_ip: None,
             is_healthy: true,
-            counter: Some(1),
+            epoch: Some(1),
+            takeover_count: Some(2),
             gateways: [get_address(); MAX_SAVED_GATEWAYS].into(),
         };
         file.write_cluster(&cluster).unwrap();

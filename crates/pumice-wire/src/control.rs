@@ -7,9 +7,11 @@ use arrayvec::ArrayVec;
 
 #[cfg(feature = "std")]
 use crate::InnerAddress;
+use crate::codec::Field;
 use crate::{
-    BackupKey, EndpointId, GroupMember, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId,
-    KeySummary, MAX_THRESHOLDS, ServiceId, Threshold, wire_enum, wire_message, wire_struct,
+    BackupKey, DEFAULT_PATH_MTU, EndpointId, FRAME_HEADER_LENGTH, GroupMember, HEADER_LENGTH,
+    HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary, MAX_THRESHOLDS, ServiceId,
+    TRAILER_LENGTH, Threshold, get_datagram_limit, wire_enum, wire_message, wire_struct,
 };
 
 /// The most services of one credential. It keeps a heartbeat within one datagram.
@@ -22,14 +24,12 @@ pub const MAX_KEY_COUNTS: usize = 3;
 pub const MAX_FILTER_WORDS: usize = 128;
 /// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
 /// replayed from a spoofed address is not amplified.
-pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 124;
+pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 134;
+/// The longest heartbeat that fits the smallest datagram.
+pub(crate) const MAX_HEARTBEAT_LENGTH: usize =
+    get_datagram_limit(DEFAULT_PATH_MTU) - HEADER_LENGTH - FRAME_HEADER_LENGTH - TRAILER_LENGTH;
 /// The most [`Heartbeat::nonce_credit_millis`] that a gateway honours.
 pub const MAX_NONCE_CREDIT_MILLIS: u32 = 60_000;
-
-/// The most that the monotonic clocks of two hosts drift apart in `millis`: 200 parts per million.
-pub fn compute_max_drift_millis(millis: u64) -> u64 {
-    millis / 5000
-}
 
 /// Whether `datagram`, which has reached a data address, is for the gateway's controller.
 #[inline]
@@ -137,12 +137,12 @@ wire_struct! {
 }
 
 wire_struct! {
-    /// What decides between two running processes that claim one identifier or inner address. The
+    /// What decides between two running processes that claim one incarnation or inner address. The
     /// process reports it, so every gateway compares the same values.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Precedence {
-        /// The counter as it was one lease after the incarnation was first accepted. Absent until then.
-        pub rank: Option<u64>,
+        /// The epoch, from one lease after the incarnation was first accepted. Only version 0.3 reads the value.
+        pub settled_epoch: Option<u64>,
         /// The `uptime_millis` at which the process last got a new underlay address, or 0.
         pub moved_at_millis: u64,
         /// Whether any gateway has accepted the process's latest heartbeat, within a lease.
@@ -158,8 +158,9 @@ wire_message! {
         pub claims: Claims,
         /// The credential's group.
         pub member: Option<GroupMember>,
-        /// Orders the incarnations of one identifier.
-        pub counter: u64,
+        /// The incarnation's start on the cluster time, in milliseconds. Of two incarnations of one identifier, the
+        /// one with the higher epoch wins. It is final once a gateway has accepted or fenced it.
+        pub epoch: u64,
         /// The time since the process started.
         pub uptime_millis: u64,
         /// Counts the heartbeats to this gateway, modulo 256, so that it can detect a loss.
@@ -169,7 +170,7 @@ wire_message! {
         /// How long after the nonce's issue the lease may start, since the path is slow or the
         /// gateway was heard later.
         pub nonce_credit_millis: u32,
-        /// Decides between this process and a rival.
+        /// Decides between this process and a copy of it.
         pub precedence: Precedence,
         /// Reserved: only version 0.3 sends and reads it.
         pub cluster_keys: Option<KeySummary>,
@@ -197,15 +198,18 @@ wire_message! {
         pub plain_addresses: AddressFilter,
         /// That of the sender's [`PlanBackup`](crate::Frame::PlanBackup), or [`EMPTY_PLAN_DIGEST`].
         pub plan_digest: u64,
-        /// The `uptime_millis` before which no successor can have started unnoticed. It is 0 unless the
-        /// gateways' clocks show that the sender has never been suspended.
-        pub uncontested_millis: u64,
+        /// Always 0, which tells a gateway of version 0.3.1 not to rely on `uptime_millis` alone.
+        pub reserved: u64,
         /// A second Bloom filter of the addresses of `plain_addresses`, which grows with their number.
         pub filter_words: ArrayVec<u64, MAX_FILTER_WORDS>,
     }
     extensions {
         /// The backups of `key_usages` by key check, for the first keys.
         pub key_counts: ArrayVec<(BackupKey, u32), MAX_KEY_COUNTS> = 8,
+        /// The sender's reading of the cluster time. Only version 0.3 omits it.
+        pub cluster_time_millis: u64 = 1,
+        /// Orders the copies of one incarnation.
+        pub takeover_count: u64 = 2,
     }
 }
 
@@ -248,12 +252,36 @@ impl AddressFilter {
 }
 
 impl Heartbeat {
+    /// Omits the offers' response times if this exceeds the smallest datagram, which takes about [`MAX_SERVICES`]
+    /// services.
+    pub fn shrink_to_fit(&mut self) {
+        if self.get_length() > MAX_HEARTBEAT_LENGTH {
+            (self.offers.iter_mut()).for_each(|offer| offer.response_times = None);
+        }
+    }
+
+    /// A lower bound of the cluster time. An endpoint of version 0.3 reports only its start and its uptime.
+    pub fn get_cluster_time_millis(&self) -> u64 {
+        match self.cluster_time_millis {
+            0 => (self.epoch).saturating_add(self.uptime_millis.saturating_sub(1)),
+            millis => millis,
+        }
+    }
+
+    /// What orders the copies of the incarnation. An endpoint of version 0.3 counts its takeovers in `epoch`.
+    pub fn get_takeover_count(&self) -> u64 {
+        match self.cluster_time_millis {
+            0 => self.epoch,
+            _ => self.takeover_count,
+        }
+    }
+
     /// A heartbeat without a nonce, flows or offers.
-    pub fn new(claims: Claims, counter: u64, uptime_millis: u64) -> Self {
+    pub fn new(claims: Claims, epoch: u64, uptime_millis: u64) -> Self {
         Self {
             claims,
             member: None,
-            counter,
+            epoch,
             uptime_millis,
             sequence: 0,
             nonce: LeaseNonce::default(),
@@ -271,7 +299,9 @@ impl Heartbeat {
             max_leased_count: 0,
             plain_addresses: AddressFilter::default(),
             plan_digest: 0,
-            uncontested_millis: 0,
+            reserved: 0,
+            cluster_time_millis: 0,
+            takeover_count: 0,
             filter_words: ArrayVec::new(),
         }
     }
@@ -284,7 +314,8 @@ wire_enum! {
         Accepted = 0,
         /// Send a heartbeat with the enclosed nonce now. This may also arrive unsolicited.
         Challenge = 1,
-        /// Raise the counter above `rival_counter`, and send a heartbeat now.
+        /// Raise `takeover_count` above `known_counter`, and send a heartbeat now. If the gateway or the
+        /// receiver is of version 0.3, raise `epoch` instead.
         RaiseCounter = 2,
         /// Another process holds this identifier or inner address, or this incarnation has departed.
         Fenced = 3,
@@ -333,8 +364,8 @@ wire_message! {
         pub nonce: LeaseNonce,
         /// The `uptime_millis` of the answered heartbeat, or 0 if unsolicited.
         pub echoed_uptime_millis: u64,
-        /// The highest counter that the gateway knows for this identifier.
-        pub rival_counter: u64,
+        /// The highest takeover count that the gateway knows for this incarnation. See [`Verdict::RaiseCounter`].
+        pub known_counter: u64,
         /// The time between heartbeats. A lease is three periods.
         pub period_millis: u32,
         /// The keys of the receiver's backups.
@@ -349,7 +380,8 @@ wire_message! {
         pub gateway: GatewayInfo,
     }
     optional {
-        /// With [`Verdict::RaiseCounter`]: whether the process with `rival_counter` may be the younger one.
+        /// With [`Verdict::RaiseCounter`] of version 0.3.1: whether the process with `known_counter` may be the
+        /// younger one. The receiver then does not obey.
         pub is_order_unknown: bool,
         /// Whether that process is a copy of the receiver, which has held its lease since before the copy
         /// appeared. The receiver then raises its counter although other gateways fence it.
@@ -358,7 +390,10 @@ wire_message! {
         /// the gateways that cannot hear this one.
         pub leased_count: u32,
     }
-    extensions {}
+    extensions {
+        /// The gateway's reading of the cluster time. It is 0 if the gateway or the receiver is of version 0.3.
+        pub cluster_time_millis: u64 = 1,
+    }
 }
 
 wire_struct! {

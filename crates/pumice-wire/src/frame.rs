@@ -217,8 +217,6 @@ frames! {
         token: u64,
         requester: SocketAddr,
         first_id: EndpointId,
-        /// Whether only the entry of `first_id` is needed.
-        is_single: crate::codec::Suffix<bool>,
     }
     /// One of the answers to a [`Frame::DirectoryRequest`].
     DirectoryPage = 25 {
@@ -350,10 +348,6 @@ frames! {
     /// Behind a [`Frame::Heartbeat`] that only names the sender: for each destination from `first_ip` and below
     /// `next_ip`, the [`Backup`] of one flow to an outside acceptor.
     RoutedFlows = 95 { first_ip: core::net::IpAddr, next_ip: Option<core::net::IpAddr>, backups: &'a [u8] }
-    /// Gateway to a segment's sender: another process than its record names has denied the session.
-    IdleTimeQuery = 85 { session_id: SessionId }
-    /// The answer: the flow's peer was last heard `idle_millis` ago, so that process had started by then.
-    IdleTime = 86 { session_id: SessionId, idle_millis: u64 }
 }
 
 impl<'a> Frame<'a> {

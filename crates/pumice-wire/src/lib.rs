@@ -46,7 +46,7 @@ pub use control::{
     GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce, MAX_FILTER_WORDS,
     MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_COUNTS, MAX_KEY_USAGES,
     MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, Precedence, ResponseTimes, ServiceOffer, Verdict,
-    compute_max_drift_millis, is_heartbeat_datagram,
+    is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,

@@ -3,14 +3,11 @@
 use std::sync::Arc;
 
 use crate::codec::Field;
+use crate::control::MAX_HEARTBEAT_LENGTH;
 use crate::{
-    AddressFilter, DEFAULT_PATH_MTU, FRAME_HEADER_LENGTH, HEADER_LENGTH, Heartbeat, InnerAddress,
-    MAX_FILTER_WORDS, ServiceId, TRAILER_LENGTH, get_datagram_limit, hash_underlay_address,
+    AddressFilter, Heartbeat, InnerAddress, MAX_FILTER_WORDS, ServiceId, hash_underlay_address,
 };
 
-/// The longest heartbeat that fits the smallest datagram.
-const MAX_HEARTBEAT_LENGTH: usize =
-    get_datagram_limit(DEFAULT_PATH_MTU) - HEADER_LENGTH - FRAME_HEADER_LENGTH - TRAILER_LENGTH;
 /// With one word for each address, false positives are 4 in 100 million.
 const BITS_PER_ADDRESS: u32 = 8;
 

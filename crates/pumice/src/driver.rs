@@ -10,8 +10,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pumice_agent::{AgentState, FlowError, Stack};
 use pumice_io::{
-    BusyPoll, ReadReadiness, ReceiveBatch, SendBatch, SleepMonitor, Transmit, UdpSocket,
-    get_send_queue_length, read_clock,
+    BusyPoll, ReadReadiness, ReceiveBatch, SendBatch, Transmit, UdpSocket, get_send_queue_length,
+    read_clock,
 };
 use pumice_wire::Instant;
 use tokio::sync::watch;
@@ -62,7 +62,6 @@ pub(crate) struct Driver {
     timer_deadline: Instant,
     busy_poll: BusyPoll,
     address_monitor: AddressMonitor,
-    sleep_monitor: SleepMonitor,
     lookup_trigger: LookupTrigger,
     wakers: Vec<Waker>,
     close_phase: ClosePhase,
@@ -95,7 +94,6 @@ impl Driver {
                 true => AddressMonitor::with_notifications(),
                 false => AddressMonitor::default(),
             },
-            sleep_monitor: SleepMonitor::default(),
             lookup_trigger,
             wakers: Vec::new(),
             close_phase: ClosePhase::Open,
@@ -164,9 +162,6 @@ impl Driver {
         let shared_state = self.state.clone();
         let mut state = shared_state.lock();
         let now = read_clock();
-        if let Some(duration) = self.sleep_monitor.poll_sleep(now) {
-            state.stack.record_sleep(now, duration);
-        }
         state.driver_waker = None;
         self.received_bytes = 0;
         self.has_queued_datagrams = has_datagrams && self.receive_batch.is_full();

@@ -108,7 +108,7 @@ impl Underlay {
     }
 }
 
-/// The wall-clock time, from which an inside endpoint's counter starts.
+/// The wall-clock time, from which an inside endpoint's epoch starts.
 pub fn read_wall_clock_millis() -> u64 {
     SystemTime::UNIX_EPOCH
         .elapsed()

@@ -124,13 +124,13 @@ fn describe_frame(frame: &Frame<'_>) -> String {
         } => format!("List offset={offset} total={total_count}"),
         Frame::Heartbeat { mut body } => match Heartbeat::read(&mut body) {
             Ok(Heartbeat {
-                counter,
+                epoch,
                 nonce,
                 is_goodbye,
                 flow_count,
                 ..
             }) => format!(
-                "Heartbeat counter={counter} nonce={} flows={flow_count} goodbye={is_goodbye}",
+                "Heartbeat epoch={epoch} nonce={} flows={flow_count} goodbye={is_goodbye}",
                 nonce.issued_micros
             ),
             Err(error) => format!("Heartbeat {error}"),

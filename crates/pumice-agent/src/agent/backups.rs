@@ -83,30 +83,6 @@ impl Agent {
         Ok(())
     }
 
-    /// Records that the host has slept for at least `duration`, which `now` omits. The sleep must have
-    /// followed the arrival of every datagram that was handled at an earlier time than `now`.
-    pub fn record_sleep(&mut self, now: Instant, duration: std::time::Duration) {
-        self.flows.idle_times.record_sleep(now, duration);
-    }
-
-    pub(super) fn handle_idle_time_query(
-        &mut self,
-        arrival: &Arrival,
-        session_id: SessionId,
-    ) -> Result<(), DropReason> {
-        let index = (self.find_session_flow(session_id))
-            .filter(|&index| !self.is_peer_unproven(index))
-            .ok_or(DropReason::Unexpected)?;
-        let receive_time = self.flows[index].sequences.last_receive_time;
-        let idle_time = (self.flows.idle_times).compute_idle_time(arrival.now, index, receive_time);
-        let frame = Frame::IdleTime {
-            session_id,
-            idle_millis: idle_time.as_millis() as u64,
-        };
-        self.io.link.push_frame(arrival.sender, &frame);
-        Ok(())
-    }
-
     /// The index of the flow that has the session `session_id`, and not only a nonce of that value.
     #[inline]
     fn find_session_flow(&self, session_id: SessionId) -> Option<u32> {

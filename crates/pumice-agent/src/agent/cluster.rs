@@ -197,9 +197,7 @@ impl Agent {
             gateways.add_round_trip_sample(now, round_trip);
             gateways.clear_suspicion(arrival.key, now - round_trip);
         }
-        if let Some(state) =
-            registration.handle_ack(now, &mut self.rng, &ack, self.config.user_timeout)
-        {
+        if let Some(state) = registration.handle_ack(now, &mut self.rng, &ack) {
             self.stop_agent(state);
         } else if ack.verdict == Verdict::Accepted && self.final_state.is_none() {
             let mut prober = self.io.get_prober(now, LOCAL_HOST);
@@ -243,7 +241,6 @@ impl Agent {
                 Some((digest, _)) if self.is_plan_backup_restored => !digest,
                 Some((digest, _)) => digest,
             },
-            uncontested_millis: registration.get_uncontested_millis(),
             ..registration.build_heartbeat(now)
         };
         heartbeat.set_plain_addresses(self.plain.iter_addresses());

@@ -191,7 +191,6 @@ impl Agent {
             }
             Frame::Cookie { nonce, cookie } => self.handle_cookie(arrival, nonce, cookie),
             Frame::Query { session_id } => self.handle_query(arrival, session_id),
-            Frame::IdleTimeQuery { session_id } => self.handle_idle_time_query(arrival, session_id),
             Frame::Repair { backup } => self.handle_repair(arrival, backup),
             Frame::PlanBackup { digest, backup } if self.endpoint_id.is_inside() => {
                 self.plan_backup = Some((digest, backup.into()));

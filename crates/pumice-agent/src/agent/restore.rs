@@ -23,10 +23,21 @@ use crate::{AgentConfig, FlowId};
 pub struct Identity {
     /// The random value.
     pub incarnation: Incarnation,
-    /// Its rank among the incarnations of the credential. See [`Agent::get_counter`].
-    pub counter: u64,
     /// When its first process started.
     pub start_time: Instant,
+    /// `start_time` on the wall clock.
+    pub wall_clock_start_millis: u64,
+    /// The result of [`Agent::get_saved_order`] in an earlier process.
+    pub order: Option<SavedOrder>,
+}
+
+/// What orders an inside endpoint's process among the others of its identifier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SavedOrder {
+    /// The incarnation's start on the cluster time, in milliseconds. The higher one fences the lower.
+    pub epoch: u64,
+    /// Decides between copies of the incarnation, such as a VM and its clone.
+    pub takeover_count: u64,
 }
 
 /// What [`Agent::restore_flow`] needs.
@@ -83,9 +94,9 @@ impl Agent {
         agent
     }
 
-    /// The counter of an inside endpoint, which gateways may raise.
-    pub fn get_counter(&self) -> Option<u64> {
-        self.registration.as_ref().map(|state| state.counter)
+    /// The order of an inside endpoint whose epoch is fixed.
+    pub fn get_saved_order(&self) -> Option<SavedOrder> {
+        self.registration.as_ref()?.get_saved_order()
     }
 
     /// The data addresses of the gateways that flows may use, which can seed a successor.
@@ -115,12 +126,6 @@ impl Agent {
                 .sequences
                 .set_provisional_sequences(send_unacknowledged, receive_next);
         }
-    }
-
-    /// Records that the socket of the restored flow `id` last received a segment at `receive_time` or
-    /// earlier. No new flow may have been created yet.
-    pub fn restore_receive_time(&mut self, now: Instant, id: FlowId, receive_time: Instant) {
-        (self.flows.idle_times).restore_receive_time(now, id.index, receive_time);
     }
 
     /// Gives a restored plain flow its socket's `SND.UNA..SND.NXT` and `RCV.NXT`. Without them it

@@ -73,14 +73,6 @@ impl Lease {
         self.is_accepted && self.accepted_until > Some(now)
     }
 
-    /// If the gateway is silent or reports another process, a time before that process can have started.
-    pub fn find_absence_start(&self, now: Instant) -> Option<Instant> {
-        let duration = self.period * LEASE_PERIOD_COUNT;
-        let silent_since = (now - self.last_answered >= duration).then_some(self.last_answered);
-        let time = self.fenced_since.or(silent_since)?;
-        Some(Instant::ZERO + (time - Instant::ZERO).saturating_sub(self.period))
-    }
-
     /// Records a round trip that ends `now`. A running process sends a heartbeat in each period, so
     /// any longer time since the last one was a pause of this process, and is left out.
     pub fn add_round_trip(&mut self, now: Instant, round_trip: Duration) {

@@ -73,9 +73,9 @@ fn agent_with_an_idle_flow_sleeps_until_the_flow_resumes() {
     wait_until("the flow ends", || agent.get_status().active_flows == 0);
 }
 
-/// The flow is older than the backend's first loss of a gateway, which only the socket's idle time shows.
+/// No running gateway knows the backend's predecessor, so only the epoch in the restored backup shows the order.
 #[test]
-fn restarted_agent_reports_the_idle_time_of_a_lost_flow() {
+fn restored_flow_of_a_forgotten_backend_is_reset() {
     let Some(mut network) = Network::start(&[]) else {
         return;
     };

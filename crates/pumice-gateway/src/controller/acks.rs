@@ -1,7 +1,6 @@
 //! Lease nonces, and the answers and challenges that carry them.
 
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
@@ -10,7 +9,6 @@ use pumice_wire::{
 };
 
 use super::Controller;
-use super::rivals::RivalStatus;
 use crate::Event;
 use crate::directory::Endpoint;
 
@@ -21,8 +19,6 @@ pub(super) struct Receiver {
     pub signer: Signer,
     /// Of the cluster secret that issued the key of `signer`.
     pub secret_fingerprint: u64,
-    /// Whether it is younger than the registered incarnation of its identifier.
-    pub is_successor: bool,
 }
 
 impl Receiver {
@@ -31,7 +27,6 @@ impl Receiver {
             address: endpoint.address,
             signer: endpoint.signer,
             secret_fingerprint: endpoint.secret_fingerprint,
-            is_successor: false,
         }
     }
 }
@@ -47,6 +42,13 @@ impl Controller {
             issued_micros: issued_micros.wrapping_add(self.config.wall_clock_offset_micros),
             tag: self.nonce_hasher.hash(&fields),
         }
+    }
+
+    /// When [`Self::create_nonce`] issued `nonce`, if it is valid.
+    pub(super) fn get_issue_time(&self, nonce: LeaseNonce) -> Instant {
+        Instant::from_micros(
+            (nonce.issued_micros).wrapping_sub(self.config.wall_clock_offset_micros),
+        )
     }
 
     fn compute_unknown_service_mask(&self, claims: &Claims) -> u16 {
@@ -70,54 +72,42 @@ impl Controller {
         }
     }
 
-    /// Sends `verdict` with a new nonce, as the answer to `heartbeat` if there is one. It withholds
-    /// [`Verdict::RaiseCounter`] while a peer may have the receiver's successor.
+    /// Sends `verdict` with a new nonce, as the answer to `heartbeat` if there is one.
     pub(super) fn send_ack(
         &mut self,
         now: Instant,
         receiver: &Receiver,
-        mut verdict: Verdict,
+        verdict: Verdict,
         heartbeat: Option<&Heartbeat>,
     ) {
-        let endpoint_id = receiver.signer.endpoint_id;
-        let endpoint = self.registry.directory.get(endpoint_id);
-        let is_registered =
-            endpoint.is_some_and(|own| own.get_incarnation() == receiver.signer.incarnation);
-        let rival_counter = endpoint.map_or(0, |endpoint| {
-            let required_counter = endpoint.required_counter.load(Ordering::Relaxed);
-            endpoint.counter.max(required_counter.saturating_sub(1))
-        });
-        let is_original =
-            (self.registry.entries.get(&receiver.signer.endpoint_id)).is_some_and(|entry| {
-                entry.endpoint.address == receiver.address
-                    && entry.endpoint.counter < entry.copy_counter_limit
-            });
-        let mut is_order_unknown = !receiver.is_successor && !is_original;
-        if verdict == Verdict::RaiseCounter && is_order_unknown {
-            match self.check_rivals(now, receiver) {
-                RivalStatus::Possible if !is_registered => return,
-                RivalStatus::Possible if heartbeat.is_some() => verdict = Verdict::Accepted,
-                RivalStatus::Possible => verdict = Verdict::Challenge,
-                RivalStatus::Absent if is_registered => {
-                    is_order_unknown = !self.would_know_successor(now, endpoint_id, rival_counter);
-                }
-                RivalStatus::Absent | RivalStatus::Unreported => {}
+        let incarnation = receiver.signer.incarnation;
+        let own_entry = (self.registry.entries.get(&receiver.signer.endpoint_id))
+            .filter(|entry| entry.endpoint.get_incarnation() == incarnation);
+        let known_counter = match own_entry {
+            Some(entry) => {
+                (entry.report.takeover_count).max(entry.required_takeover_count.saturating_sub(1))
             }
-        }
-        let is_raise = verdict == Verdict::RaiseCounter;
+            None => (heartbeat.filter(|_| verdict == Verdict::RaiseCounter))
+                .and_then(|heartbeat| self.compute_missing_epoch(now, heartbeat, incarnation))
+                .unwrap_or(0),
+        };
         let is_accepted = verdict == Verdict::Accepted && self.state == GatewayState::Ready;
         let Some(key) = (self.policy.sealer).find_derived_key(receiver.secret_fingerprint) else {
             return;
         };
+        // A heartbeat without a cluster time is padded for an answer without extensions.
+        let has_extensions = heartbeat.is_none_or(|heartbeat| heartbeat.cluster_time_millis != 0);
         let ack = HeartbeatAck {
-            is_order_unknown: is_raise && is_order_unknown,
-            is_original: is_raise && is_original,
+            cluster_time_millis: u64::from(has_extensions)
+                * self.cluster_clock.read_millis(now).max(1),
+            is_order_unknown: false,
+            is_original: verdict == Verdict::RaiseCounter && own_entry.is_some(),
             // The count may not include the receiver yet, which would take 0 for version 0.3.0.
             leased_count: u32::from(is_accepted) * self.leased_count.max(1),
             verdict,
             nonce: self.create_nonce(now, receiver),
             echoed_uptime_millis: heartbeat.map_or(0, |heartbeat| heartbeat.uptime_millis),
-            rival_counter,
+            known_counter,
             period_millis: self.heartbeat_period.as_millis() as u32,
             keys: KeySummary::new(self.policy.settings.keys.get_oldest_current_id(), key.name),
             observed_address: receiver.address,

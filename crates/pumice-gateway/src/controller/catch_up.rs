@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::codec::{Field, Suffix, encode};
+use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
     DirectoryEntry, EndpointHint, EndpointId, Frame, GatewayState, HEADER_LENGTH, Instant,
     TRAILER_LENGTH, Verdict, get_datagram_limit,
@@ -185,7 +185,6 @@ impl Controller {
             token: self.catch_up.token,
             requester: self.config.control_address,
             first_id: transfer.next_id,
-            is_single: Suffix(false),
         };
         self.send_to_peer(transfer.peer_address, &frame);
     }
@@ -197,25 +196,19 @@ impl Controller {
         token: u64,
         requester: SocketAddr,
         mut first_id: EndpointId,
-        is_single: bool,
     ) {
         // The requester must not become ready before it has compared its settings.
-        if first_id == FIRST_ID && !is_single {
+        if first_id == FIRST_ID {
             self.send_plan_digest(requester);
             self.send_silent_sockets(now, token, requester);
         }
-        let last_id = if is_single {
-            first_id
-        } else {
-            EndpointId(u32::MAX)
-        };
         let max_length = get_datagram_limit(self.config.path_mtu)
             - HEADER_LENGTH
             - EMPTY_PAGE_LENGTH
             - TRAILER_LENGTH;
         for page_number in 1..=PAGES_PER_REQUEST {
             let (mut entries, mut next_id) = (Vec::new(), EndpointId::OUTSIDE);
-            let known_ids = self.registry.known_ids.range(first_id..=last_id);
+            let known_ids = self.registry.known_ids.range(first_id..);
             for entry in known_ids.filter_map(|&id| self.build_directory_entry(now, id)) {
                 if entries.len() + entry.get_length() > max_length {
                     next_id = entry.endpoint_id;
@@ -345,7 +338,6 @@ impl Controller {
             secret_fingerprint: hint.secret_fingerprint,
             address: hint.address,
             signer: create_signer(&credential, hint.incarnation),
-            is_successor: false,
         };
         if self.catch_up.challenged.is_empty() {
             self.catch_up.challenge_at = now + RETRY_INTERVAL;

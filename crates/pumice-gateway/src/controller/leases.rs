@@ -5,7 +5,6 @@ use std::time::Duration;
 use pumice_wire::{Instant, Verdict};
 
 use super::acks::Receiver;
-use super::heartbeat::must_raise_counter;
 use super::{Controller, DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT};
 
 /// The heartbeats a second that the period allows, which is about 4% of a core.
@@ -56,7 +55,6 @@ impl Controller {
     }
 
     pub(super) fn check_leases(&mut self, now: Instant) {
-        self.rivals.expire_checks(now, self.heartbeat_period);
         let (mut leased_count, mut lapsed_count) = (0, 0);
         let late_challenge_interval = (self.get_lease_duration()).max(Duration::from_secs(
             (self.lapsed_count / MAX_LATE_CHALLENGE_RATE).into(),
@@ -92,7 +90,7 @@ impl Controller {
             flow_count += u64::from(entry.report.flow_count) * u64::from(is_recent);
             // A heartbeat that is on time arrives with one period of the lease left.
             let is_late = lease_end - now < period * 3 / 4;
-            let must_raise = must_raise_counter(&entry.endpoint);
+            let must_raise = entry.must_raise_takeover_count();
             if (is_late || must_raise) && entry.challenge_count < MAX_CHALLENGE_COUNT {
                 entry.challenge_count += 1;
                 entry.challenged_at = now;

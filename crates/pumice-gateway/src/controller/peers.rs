@@ -129,9 +129,6 @@ impl Controller {
             .chain(undrained.map(|peer| peer.data_address))
             .filter(|address| !members.contains_key(address));
         self.peers.lost_addresses = lost_addresses.take(MAX_REPORT_COUNT).collect();
-        if members != self.peers.members {
-            self.rivals.peers_changed_at = now;
-        }
         self.peers.members = members;
         self.rebuild_gateway_list();
         self.advance_catch_up(now);
@@ -169,7 +166,6 @@ impl Controller {
         };
         self.peers.reports.insert(address, report);
         if old_info != Some((gateway, advertised_address)) {
-            self.rivals.peers_changed_at = now;
             // The peer may have restarted, and then needs this gateway's state to catch up.
             self.send_status(gateway.control_address);
             self.rebuild_gateway_list();

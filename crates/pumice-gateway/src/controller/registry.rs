@@ -1,7 +1,6 @@
 //! The controller's side of the directory: entries, their offers, and the balancers built of those.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use pumice_wire::{
 
 use super::backend_pools::BackendPools;
 use super::reports::DirectoryEvents;
-use super::succession::Contender;
+use super::succession::ProcessOrder;
 use super::{DirectoryEventKind, EndpointState, EndpointStatus};
 use crate::Settings;
 use crate::backup_counts::BackupCounts;
@@ -29,10 +28,10 @@ const EVICTION_DIVISOR: usize = 16;
 pub(super) struct Report {
     /// The latest time at which the endpoint proved that it held its address.
     pub proven_at: Instant,
+    /// The first such time of this incarnation.
+    pub first_proven_at: Instant,
     /// When the heartbeat arrived.
     pub arrived_at: Instant,
-    /// When the process started, in microseconds on this gateway's clock.
-    pub start_bounds: RangeInclusive<i128>,
     pub uptime_millis: u64,
     pub sequence: u8,
     /// The period that the endpoint was last told.
@@ -40,12 +39,11 @@ pub(super) struct Report {
     /// Of the cluster secret that issued the credential.
     pub secret_fingerprint: u64,
     pub precedence: Precedence,
+    pub takeover_count: u64,
     pub socket_identity: u64,
     pub answering_gateway_count: u8,
     pub max_leased_count: u32,
     pub plain_addresses: pumice_wire::PlainAddresses,
-    /// The uptime before which it had no successor, or 0 if its uptime is unreliable.
-    pub uncontested_millis: u64,
     pub flow_count: u32,
     /// The offers as they were reported, with their counts.
     pub offers: Vec<ServiceOffer>,
@@ -68,17 +66,6 @@ impl Report {
     pub fn is_earlier_than(&self, other: &Self) -> bool {
         self.proven_at <= other.proven_at && self.uptime_millis < other.uptime_millis
     }
-
-    /// Keeps the `earlier` bounds of the same process. A routine heartbeat echoes a nonce
-    /// that is a period old, so by itself it would let an older process pass for the younger one.
-    /// Bounds that clock drift or a suspension has made disjoint are replaced.
-    pub fn narrow_start_bounds(&mut self, earlier: &RangeInclusive<i128>) {
-        let (own, other) = (&self.start_bounds, earlier);
-        let intersection = *own.start().max(other.start())..=*own.end().min(other.end());
-        if !intersection.is_empty() {
-            self.start_bounds = intersection;
-        }
-    }
 }
 
 pub(super) struct Entry {
@@ -93,17 +80,13 @@ pub(super) struct Entry {
     /// Whether every gateway that answered it was heard after its lapse, and had no more endpoints than this one.
     pub is_lapse_confirmed: bool,
     /// The challenges since then on behalf of another process or address.
-    pub contest_count: u8,
+    pub conflict_challenge_count: u8,
     /// Until then, the latest of those may still be answered.
-    pub contest_deadline: Instant,
-    /// The first and the latest of a series of claims that only a higher counter supports.
-    pub counter_claim_times: Option<RangeInclusive<Instant>>,
+    pub conflict_challenge_deadline: Instant,
     /// Since then it has had a lease at this address without a gap.
     pub leased_since: Instant,
-    /// 1 above the counter of a copy that has appeared since then, or 0.
-    pub copy_counter_limit: u64,
-    /// The incarnation that this one has displaced, and its start bounds. It may still run.
-    pub predecessor: Option<(Incarnation, RangeInclusive<i128>)>,
+    /// 1 above the `takeover_count` of a copy that has appeared since `leased_since`, or 0.
+    pub required_takeover_count: u64,
     /// What the balancers have of this endpoint.
     offers: Vec<ServiceOffer>,
     /// Whether the gateway saw what came before the next offers, and so knows when they began.
@@ -124,7 +107,7 @@ impl Entry {
             is_drained: false,
             endpoint_id: self.endpoint.get_id(),
             incarnation: self.endpoint.get_incarnation(),
-            counter: self.endpoint.counter,
+            epoch: self.endpoint.epoch,
             address: self.endpoint.address,
             claims: self.endpoint.credential.claims.clone(),
             state: self.get_state(now),
@@ -140,18 +123,21 @@ impl Entry {
         now - self.endpoint.lease_end.load().max(self.report.proven_at)
     }
 
-    pub fn get_contender(&self, now: Instant) -> Contender {
-        Contender {
+    pub fn get_order(&self, now: Instant) -> ProcessOrder {
+        ProcessOrder {
             endpoint_id: self.endpoint.get_id(),
             address: self.endpoint.address,
-            counter: self.endpoint.counter,
-            start_bounds: self.report.start_bounds.clone(),
+            epoch: self.endpoint.epoch,
+            takeover_count: self.report.takeover_count,
             precedence: Precedence {
                 is_leased: self.endpoint.is_leased(now) || self.report.precedence.is_leased,
                 ..self.report.precedence
             },
-            is_uptime_reliable: self.report.uncontested_millis != 0,
         }
+    }
+
+    pub fn must_raise_takeover_count(&self) -> bool {
+        self.report.takeover_count < self.required_takeover_count
     }
 
     /// A copy of the endpoint that has no lease.
@@ -160,7 +146,7 @@ impl Entry {
         let credential = old.credential.clone();
         Endpoint {
             supports_handover: old.supports_handover,
-            ..Endpoint::new(credential, old.get_incarnation(), old.counter, old.address)
+            ..Endpoint::new(credential, old.get_incarnation(), old.epoch, old.address)
         }
     }
 
@@ -215,28 +201,17 @@ impl Registry {
         self.set_offers(endpoint_id, &[]);
         let endpoint = Arc::new(endpoint);
         self.directory.insert(Arc::clone(&endpoint));
-        let predecessor =
-            self.entries
-                .get(&endpoint_id)
-                .and_then(|old| match old.endpoint.get_incarnation() {
-                    incarnation if incarnation == endpoint.get_incarnation() => {
-                        old.predecessor.clone()
-                    }
-                    incarnation => Some((incarnation, old.report.start_bounds.clone())),
-                });
         let entry = Entry {
             endpoint,
-            predecessor,
             report,
             challenge_count: 0,
             challenged_at: Instant::ZERO,
             has_stale_heartbeat: false,
             is_lapse_confirmed: false,
-            contest_count: 0,
-            contest_deadline: Instant::ZERO,
-            counter_claim_times: None,
+            conflict_challenge_count: 0,
+            conflict_challenge_deadline: Instant::ZERO,
             leased_since: Instant::MAX,
-            copy_counter_limit: 0,
+            required_takeover_count: 0,
             offers: Vec::new(),
             has_offer_history: false,
         };
@@ -393,8 +368,8 @@ impl Registry {
             return;
         }
         // Slow start begins at this heartbeat if `has_history`, and otherwise at the process's start.
-        let ramp_start_micros = entry.report.start_bounds.end()
-            + i128::from(entry.report.uptime_millis) * 1000 * i128::from(has_history);
+        let ramp_start_micros = i128::from(entry.report.arrived_at.as_micros())
+            - i128::from(entry.report.uptime_millis) * 1000 * i128::from(!has_history);
         let mut old_keys = Vec::from_iter(entry.iter_keyed_offers().map(|(key, _)| key));
         entry.offers = offers.collect();
         for (key, offer) in entry.iter_keyed_offers() {

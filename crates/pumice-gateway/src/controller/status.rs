@@ -47,8 +47,8 @@ pub struct EndpointStatus {
     pub endpoint_id: EndpointId,
     /// Its newest known incarnation.
     pub incarnation: Incarnation,
-    /// That incarnation's counter.
-    pub counter: u64,
+    /// That incarnation's start on the cluster time, in milliseconds.
+    pub epoch: u64,
     /// Its underlay address.
     pub address: SocketAddr,
     /// What its credential entitles it to.

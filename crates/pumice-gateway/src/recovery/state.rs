@@ -10,6 +10,7 @@ use pumice_wire::{
 use super::held_packets::PacketQueue;
 use super::quota::Accounts;
 use crate::Locator;
+use crate::directory::IncarnationOrder;
 use crate::record::PacketKey;
 
 /// Where a datagram came from, and how to answer it.
@@ -60,18 +61,11 @@ impl Purpose {
     }
 }
 
-/// One process of an identifier, with the counter that orders it among the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Generation {
-    pub incarnation: Incarnation,
-    pub counter: u64,
-}
-
 /// What the holder has answered, other than a record or *closed*.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum HolderAnswer {
     /// This process does not have the session.
-    Unknown(Generation),
+    Unknown(IncarnationOrder),
     /// This incarnation has the session, but its copy does not verify.
     Damaged(Incarnation),
 }
@@ -80,7 +74,7 @@ pub(crate) enum HolderAnswer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SenderCopy {
     /// The record names this process as the holder.
-    Verified(Generation),
+    Verified(IncarnationOrder),
     Unverifiable,
 }
 
@@ -111,10 +105,6 @@ pub(crate) struct Recovery {
     pub slot: Option<EndpointId>,
     pub holder_answer: Option<HolderAnswer>,
     pub sender_copy: Option<SenderCopy>,
-    /// Whether the sender has heard its peer since the denying holder may have had a successor.
-    pub is_peer_recent: Option<bool>,
-    /// Whether it last heard its peer before then, by more than the clocks can drift.
-    pub is_peer_earlier: bool,
     pub is_key_unknown: bool,
     /// False while the source has sent only RSTs, which are never answered.
     pub expects_answer: bool,

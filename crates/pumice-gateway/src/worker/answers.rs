@@ -1,15 +1,15 @@
-//! Handles what endpoints say about a session: `Backup`, `Deny`, `TaggedDeny`, `IdleTime` and `Reseal`.
+//! Handles what endpoints say about a session: `Backup`, `Deny`, `TaggedDeny` and `Reseal`.
 
 use pumice_wire::{
-    Backup, BackupContents, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause,
-    SessionId, compute_max_drift_millis,
+    Backup, BackupContents, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause, SessionId,
 };
 
 use super::Turn;
 use super::input::{Input, Sender};
 use crate::directory::Endpoint;
+use crate::directory::IncarnationOrder;
 use crate::record::{Record, Side};
-use crate::recovery::{Generation, HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
+use crate::recovery::{HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
 use crate::sealer::OpenError;
 use crate::session_cache::Usage;
 use crate::{DropReason, Event, FlowEventKind, Locator, Session};
@@ -238,35 +238,6 @@ impl<'a> Turn<'a> {
         }
     }
 
-    /// Records whether the sender's peer was a predecessor of the process that has denied the flow.
-    /// The counters do not show that after a step of a wall clock. A delay only understates `idle_millis`.
-    pub(super) fn handle_idle_time(
-        &mut self,
-        input: &Input<'a>,
-        session_id: SessionId,
-        idle_millis: u64,
-    ) -> Result<(), DropReason> {
-        input.get_locator()?;
-        for id in self.state.recoveries.find(session_id) {
-            if let Some(&mut recovery) = self.state.recoveries.get_mut(id)
-                && self.is_from_source(input, &recovery)
-                && let Some(SenderCopy::Verified(_)) = recovery.sender_copy
-                && let Some(HolderAnswer::Unknown(denier)) = recovery.holder_answer
-                && let Some(holder) = self.snapshot.directory.get(recovery.purpose.get_peer_id())
-                && holder.get_incarnation() == denier.incarnation
-                && let Some(contested_millis) = holder.get_contested_millis(self.now)
-            {
-                let drift_millis = compute_max_drift_millis(contested_millis);
-                let is_recent = idle_millis < contested_millis - drift_millis;
-                self.update_recovery(id, |recovery| {
-                    recovery.is_peer_earlier = idle_millis > contested_millis + drift_millis;
-                    recovery.is_peer_recent.replace(is_recent).is_none()
-                });
-            }
-        }
-        Ok(())
-    }
-
     pub(super) fn handle_reseal(
         &mut self,
         input: &Input<'a>,
@@ -401,9 +372,9 @@ impl<'a> Turn<'a> {
                 self.abandon_recovery(id, DropReason::RecoveryFailed)
             }
             Answer::Unknown => {
-                let answer = HolderAnswer::Unknown(Generation {
+                let answer = HolderAnswer::Unknown(IncarnationOrder {
                     incarnation,
-                    counter: holder.counter,
+                    epoch: holder.epoch,
                 });
                 self.update_recovery(id, |recovery| {
                     replace_value(&mut recovery.holder_answer, Some(answer))
@@ -459,9 +430,9 @@ impl<'a> Turn<'a> {
                         return;
                     }
                 }
-                SenderCopy::Verified(Generation {
+                SenderCopy::Verified(IncarnationOrder {
                     incarnation,
-                    counter: record.counters[receiver as usize],
+                    epoch: record.epochs[receiver as usize],
                 })
             }
             Answer::Damaged => SenderCopy::Unverifiable,

@@ -154,10 +154,6 @@ impl<'a> Turn<'a> {
                 self.handle_plain_answer(input, lookup_id, claim)
             }
             Frame::Backup { backup } => self.handle_backup(input, backup),
-            Frame::IdleTime {
-                session_id,
-                idle_millis,
-            } => self.handle_idle_time(input, session_id, idle_millis),
             Frame::Deny {
                 session_id,
                 peer_id,

@@ -36,8 +36,8 @@ impl<'a> Turn<'a> {
         if input.source.flags.contains(SessionFlags::ANYCAST) {
             limit_segment_size(&mut header, &packet, ANYCAST_PATH_MTU);
         }
-        let (opener_route, opener_counter) = match input.sender {
-            Sender::Inside(endpoint) => (self.get_inside_route(endpoint), endpoint.counter),
+        let (opener_route, opener_epoch) = match input.sender {
+            Sender::Inside(endpoint) => (self.get_inside_route(endpoint), endpoint.epoch),
             _ => (
                 self.get_outside_route(input.source.address, input.source.flags),
                 0,
@@ -109,14 +109,14 @@ impl<'a> Turn<'a> {
                         false => input.source.flags,
                     },
                 };
-                let counters = [
-                    opener_counter,
-                    placement.backend.map_or(0, |backend| backend.counter),
+                let epochs = [
+                    opener_epoch,
+                    placement.backend.map_or(0, |backend| backend.epoch),
                 ];
                 let record = Record {
                     session,
                     nonce,
-                    counters,
+                    epochs,
                 };
                 self.submit_offer(Offer {
                     record: self.assign_session_id(record),

@@ -1,20 +1,16 @@
 //! The recovery outcome table: what follows from the cache, the directory and the answers so far.
 
-use std::sync::atomic::Ordering;
-
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    DatagramFlags, DatagramHeader, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH,
-    Incarnation, Instant, PACKET_FRAME_TYPE, Packet, ResetCause, SessionFlags,
+    DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, PACKET_FRAME_TYPE,
+    Packet, ResetCause, SessionFlags,
 };
 
 use super::Turn;
 use super::forwarding::{Translation, TranslationError, get_usage};
-use crate::directory::Endpoint;
+use crate::directory::{Endpoint, IncarnationOrder};
 use crate::record::{PacketKey, Side};
-use crate::recovery::{
-    Generation, HolderAnswer, Purpose, Recovery, RecoveryId, SenderCopy, Source,
-};
+use crate::recovery::{HolderAnswer, Purpose, Recovery, RecoveryId, SenderCopy, Source};
 use crate::session_cache::Usage;
 use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
@@ -58,15 +54,11 @@ impl<'a> Turn<'a> {
                 );
             }
             (_, Some(holder)) => {
-                let departed = Generation {
-                    incarnation: holder.get_incarnation(),
-                    counter: holder.counter,
-                };
                 return self.handle_absent_session(
                     id,
                     &recovery,
                     cached_receiver,
-                    departed,
+                    holder.get_order(),
                     ResetCause::PeerDeparted,
                 );
             }
@@ -128,7 +120,7 @@ impl<'a> Turn<'a> {
         let (directory, holder_id) = (&self.snapshot.directory, recovery.purpose.get_peer_id());
         let incarnation = match (cached_receiver, recovery.sender_copy) {
             (Some(Locator::Inside { incarnation, .. }), _)
-            | (_, Some(SenderCopy::Verified(Generation { incarnation, .. }))) => incarnation,
+            | (_, Some(SenderCopy::Verified(IncarnationOrder { incarnation, .. }))) => incarnation,
             // A peer may have the holder in lease, and otherwise asks the sender itself.
             (None, None)
                 if (!directory.get_former_incarnations(holder_id).is_empty()
@@ -151,14 +143,13 @@ impl<'a> Turn<'a> {
 
     /// `absent` is a process of the holder that does not have the session, for `cause`. That is
     /// evidence against a record that names it. Only a process that answered, and so is running,
-    /// is also evidence against the other ones: a departed one may have a successor that this
-    /// gateway has not seen, with any counter.
+    /// is also evidence against the incarnations that it would fence.
     fn handle_absent_session(
         &mut self,
         id: RecoveryId,
         recovery: &Recovery,
         cached_receiver: Option<Locator>,
-        absent: Generation,
+        absent: IncarnationOrder,
         cause: ResetCause,
     ) {
         let holder_id = recovery.purpose.get_peer_id();
@@ -176,62 +167,10 @@ impl<'a> Turn<'a> {
             _ if !is_named && cause == ResetCause::PeerDeparted => {
                 self.fail_recovery(id, Event::DirectoryBehind)
             }
-            Some(SenderCopy::Verified(named)) if !is_named && named.counter >= absent.counter => {
-                if let Some(holder) = self.snapshot.directory.get(holder_id)
-                    && holder.get_locator() == absent_locator
-                {
-                    if holder.counter > named.counter {
-                        // The denial preceded the raise, so the holder is asked again.
-                        return self.repeat_recovery(id);
-                    }
-                    // The holder does not miss a gateway that it has never heard of, where a successor may run.
-                    if recovery.is_peer_earlier && holder.is_unopposed.load(Ordering::Relaxed) {
-                        return self.reset_sender(
-                            id,
-                            Event::PeerDeparted,
-                            ResetCause::PeerDeparted,
-                        );
-                    }
-                    holder
-                        .required_counter
-                        .fetch_max(named.counter.saturating_add(1), Ordering::Relaxed);
-                    // The holder may refuse to raise its counter.
-                    if holder.get_contested_millis(self.now).is_some()
-                        && recovery.blocked_at == Instant::MAX
-                    {
-                        self.query_idle_time(recovery);
-                    }
-                    return self.block_recovery(id, Event::DirectoryBehind);
-                }
-                self.fail_recovery(id, Event::DirectoryBehind);
-            }
-            Some(SenderCopy::Verified(named))
-                if !is_named
-                    && recovery.is_peer_recent != Some(false)
-                    && self.may_be_successor(holder_id, named.incarnation) =>
-            {
-                match recovery.is_peer_recent {
-                    None => self.wait_for_idle_time(id, recovery),
-                    Some(_) => self.fail_recovery(id, Event::DirectoryBehind),
-                }
+            Some(SenderCopy::Verified(named)) if !is_named && named > absent => {
+                self.fail_recovery(id, Event::DirectoryBehind)
             }
             _ => self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted),
-        }
-    }
-
-    /// Whether `incarnation` may have replaced the registered process of `holder_id`, despite a lower counter.
-    fn may_be_successor(&self, holder_id: EndpointId, incarnation: Incarnation) -> bool {
-        let directory = &self.snapshot.directory;
-        (directory.get(holder_id))
-            .is_some_and(|holder| holder.may_have_successor.load(Ordering::Relaxed))
-            && !directory.has_ended(holder_id, incarnation)
-    }
-
-    /// Discards the holder's answer, and advances the recovery without it.
-    fn repeat_recovery(&mut self, id: RecoveryId) {
-        if let Some(recovery) = self.state.recoveries.get_mut(id) {
-            recovery.holder_answer = None;
-            self.advance_recovery(id);
         }
     }
 

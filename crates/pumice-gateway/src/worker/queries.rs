@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pumice_wire::{
     DatagramFlags, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Horizon, Instant, Packet,
-    ResetCause, Route, TcpFlags,
+    Route, TcpFlags,
 };
 
 use super::Turn;
@@ -221,11 +221,18 @@ impl<'a> Turn<'a> {
 
     /// Sends or repeats the query to the sender, or gives up.
     pub(super) fn query_sender(&mut self, id: RecoveryId, recovery: &Recovery) {
-        if self.has_sender_timed_out(recovery) {
+        if recovery.phase != Phase::AskingSender {
+            if let Some(oldest_id) = self.state.recoveries.enqueue_sender_wait(id) {
+                self.abandon_recovery(oldest_id, DropReason::RecoveryFull);
+            }
+        } else if self.now - recovery.phase_started_at >= SILENCE_TIMEOUT {
             return self.fail_recovery(id, Event::QueryTimedOut);
         }
-        self.enqueue_sender_wait(id, recovery);
-        let route = self.get_sender_query_route(&recovery.source);
+        let mut route = self.get_source_route(&recovery.source);
+        // An answer to the anycast address would reach the gateway that has relayed the packet.
+        if recovery.source.is_relayed {
+            route.header.flags.remove(DatagramFlags::ANYCAST);
+        }
         // An outside source may be spoofed, so it never gets more bytes than it sent.
         let is_within_budget = recovery.reply_budget >= QUERY_LENGTH + FINAL_ANSWER_LENGTH;
         if is_within_budget && let Some(recovery) = self.state.recoveries.get_mut(id) {
@@ -235,49 +242,7 @@ impl<'a> Turn<'a> {
         self.send_query(id, Phase::AskingSender, route, SILENCE_TIMEOUT / 6);
     }
 
-    /// Asks the sender when it last heard its peer. Its backup has verified, and pays for four such queries.
-    pub(super) fn query_idle_time(&mut self, recovery: &Recovery) {
-        if recovery.expects_answer {
-            let session_id = recovery.purpose.get_session_id();
-            let route = self.get_sender_query_route(&recovery.source);
-            self.send_frame(&route, &Frame::IdleTimeQuery { session_id });
-        }
-    }
-
-    /// Sends or repeats that query. A sender of an earlier release never answers, and is then reset.
-    pub(super) fn wait_for_idle_time(&mut self, id: RecoveryId, recovery: &Recovery) {
-        if self.has_sender_timed_out(recovery) {
-            return self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted);
-        }
-        self.enqueue_sender_wait(id, recovery);
-        self.query_idle_time(recovery);
-        self.send_query(id, Phase::AskingSender, None, SILENCE_TIMEOUT / 6);
-    }
-
-    fn has_sender_timed_out(&self, recovery: &Recovery) -> bool {
-        recovery.phase == Phase::AskingSender
-            && self.now - recovery.phase_started_at >= SILENCE_TIMEOUT
-    }
-
-    fn enqueue_sender_wait(&mut self, id: RecoveryId, recovery: &Recovery) {
-        if recovery.phase != Phase::AskingSender
-            && let Some(oldest_id) = self.state.recoveries.enqueue_sender_wait(id)
-        {
-            self.abandon_recovery(oldest_id, DropReason::RecoveryFull);
-        }
-    }
-
-    fn get_sender_query_route(&self, source: &Source) -> Route<'a> {
-        let mut route = self.get_source_route(source);
-        // An answer to the anycast address would reach the gateway that has relayed the packet.
-        if source.is_relayed {
-            route.header.flags.remove(DatagramFlags::ANYCAST);
-        }
-        route
-    }
-
-    /// Polls for a change of the directory or the keys, and fails with `event` after [`BLOCKED_TIMEOUT`],
-    /// or after [`SILENCE_TIMEOUT`] if the directory is behind.
+    /// Polls for a change of the directory or the keys, and fails with `event` after [`BLOCKED_TIMEOUT`].
     /// The last capacity of the table is left to recoveries that can proceed, and a packet that
     /// a ready peer can take does not wait at all.
     pub(super) fn block_recovery(&mut self, id: RecoveryId, event: Event) {
@@ -296,12 +261,7 @@ impl<'a> Turn<'a> {
             return;
         };
         recovery.set_phase(self.now, Phase::Blocked);
-        // A holder is told to raise its counter at the next lease check, and needs a round trip for that.
-        let timeout = match event {
-            Event::DirectoryBehind => SILENCE_TIMEOUT,
-            _ => BLOCKED_TIMEOUT,
-        };
-        match self.now - recovery.blocked_at < timeout {
+        match self.now - recovery.blocked_at < BLOCKED_TIMEOUT {
             true => recoveries.set_timer(id, self.now + POLL_INTERVAL),
             false => self.fail_recovery(id, event),
         }

@@ -165,7 +165,7 @@ impl<'a> Turn<'a> {
         let rejecting_id = Some(session.acceptor.get_endpoint_id());
         let placement = (self.place_flow(session.opener_tuple, session.opener, 0, rejecting_id))
             .or(Err(refusal))?;
-        record.counters[Side::Acceptor as usize] = placement.backend.ok_or(refusal)?.counter;
+        record.epochs[Side::Acceptor as usize] = placement.backend.ok_or(refusal)?.epoch;
         session.acceptor = placement.locator;
         session.public_tuple.destination = placement.address;
         self.count_event(Event::BackendRetried);

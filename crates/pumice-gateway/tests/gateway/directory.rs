@@ -82,15 +82,12 @@ fn lease_ends_three_periods_after_the_nonce_despite_replays() {
 }
 
 #[test]
-fn younger_process_wins_and_needs_the_higher_counter() {
+fn higher_epoch_wins_while_its_process_answers() {
     let (mut gateway, mut old) = Gateway::with_backend(|_| {});
-    let mut new = old.create_successor(gateway.now, 5);
-    assert_eq!(gateway.register(&mut new), Verdict::RaiseCounter);
-    new.counter = gateway.send_heartbeat(&mut new).rival_counter + 1;
-    assert_eq!(gateway.send_heartbeat(&mut new).verdict, Verdict::Accepted);
+    let mut new = old.create_successor(gateway.now, old.epoch + 1);
+    assert_eq!(gateway.register(&mut new), Verdict::Accepted);
     assert_eq!(gateway.lookup(&old), Some(new.address));
 
-    old.counter = 1000;
     assert_eq!(gateway.register(&mut old), Verdict::Fenced);
     gateway.advance(SECOND * 3);
     assert_eq!(gateway.send_heartbeat(&mut old).verdict, Verdict::Challenge);
@@ -129,76 +126,84 @@ fn delayed_heartbeat_does_not_make_its_process_look_younger() {
 }
 
 #[test]
-fn displaced_process_does_not_return_by_a_delayed_heartbeat_with_a_raised_counter() {
-    let mut gateway = Gateway::new(10, |_| {});
-    let mut old = Peer {
-        started_at: gateway.now,
-        ..Peer::create_inside(1)
-    };
-    gateway.register(&mut old);
-    gateway.advance(MILLISECOND * 300);
-    old.counter = 102;
+fn order_of_two_processes_depends_on_neither_arrival_nor_uptime() {
+    // Equal epochs are ordered by their incarnations.
+    for bits in 0..8 {
+        let (epoch, is_old_first, is_old_suspended) =
+            (100 + (bits & 1), bits & 2 != 0, bits & 4 != 0);
+        let mut gateway = Gateway::new(10, |_| {});
+        let mut old = Peer::create_inside(1);
+        let mut new = old.create_successor(gateway.now, epoch);
+        gateway.advance(MILLISECOND * 300);
+        if is_old_suspended {
+            old.started_at = gateway.now;
+        }
+        if is_old_first {
+            assert_eq!(gateway.register(&mut old), Verdict::Accepted);
+        }
+        gateway.send_heartbeat(&mut new);
+        for _ in 0..5 {
+            gateway.advance(SECOND);
+            assert_eq!(gateway.send_heartbeat(&mut new).verdict, Verdict::Accepted);
+            gateway.send_heartbeat(&mut old);
+            assert_eq!(gateway.send_heartbeat(&mut old).verdict, Verdict::Fenced);
+            assert_eq!(gateway.lookup(&old), Some(new.address));
+        }
+    }
+}
+
+#[test]
+fn predecessor_stays_fenced_after_its_successors_goodbye() {
+    let (mut gateway, mut old) = Gateway::with_backend(|_| {});
     let delayed = old.encode_heartbeat(gateway.now);
-    let mut new = old.create_successor(gateway.now, 101);
-    assert_eq!(gateway.register(&mut new), Verdict::Accepted);
-    gateway.advance(SECOND);
+    let mut new = old.create_successor(gateway.now, old.epoch + 1);
+    gateway.register(&mut new);
+    new.is_goodbye = true;
+    gateway.send_heartbeat(&mut new);
     let output = gateway.send_control(old.address, &delayed);
     assert_eq!(output.get_acks(&old)[0].verdict, Verdict::Fenced);
-}
-
-/// An older process with the higher counter, and its successor, which a late heartbeat has registered.
-fn register_late_successor() -> (Gateway, Peer, Peer) {
-    let mut gateway = Gateway::new(10, |_| {});
-    let old = Peer {
-        started_at: gateway.now,
-        counter: 102,
-        ..Peer::create_inside(1)
-    };
-    gateway.advance(MILLISECOND * 300);
-    let mut new = old.create_successor(gateway.now, 101);
-    gateway.send_heartbeat(&mut new);
-    gateway.advance(SECOND);
-    assert_eq!(gateway.send_heartbeat(&mut new).verdict, Verdict::Accepted);
-    (gateway, old, new)
+    assert_eq!(gateway.register(&mut old), Verdict::Fenced);
+    assert_eq!(gateway.lookup(&old), None);
 }
 
 #[test]
-fn raised_counter_does_not_displace_a_successor_whose_heartbeat_was_late() {
-    let (mut gateway, mut old, mut new) = register_late_successor();
-    assert_eq!(gateway.register(&mut old), Verdict::Challenge);
-    gateway.send_heartbeat(&mut new);
-    assert_eq!(gateway.send_heartbeat(&mut old).verdict, Verdict::Fenced);
-    assert_eq!(gateway.lookup(&old), Some(new.address));
-}
-
-#[test]
-fn claimant_that_returns_after_a_lease_is_challenged_again() {
-    let (mut gateway, mut old, mut new) = register_late_successor();
-    assert_eq!(gateway.register(&mut old), Verdict::Challenge);
-    for _ in 0..4 {
-        gateway.advance(SECOND);
-        assert_eq!(gateway.send_heartbeat(&mut new).verdict, Verdict::Accepted);
+fn answer_has_the_latest_cluster_time_of_any_endpoint() {
+    let (mut gateway, mut first) = Gateway::with_backend(|_| {});
+    let mut second = Peer::create_inside(2);
+    for cluster_time_millis in [1 << 40, u64::MAX] {
+        second.cluster_time_millis = cluster_time_millis;
+        gateway.send_heartbeat(&mut second);
     }
-    assert_eq!(gateway.register(&mut old), Verdict::Challenge);
-    assert_eq!(gateway.lookup(&old), Some(new.address));
+    let advanced_at = gateway.now;
+    gateway.advance(SECOND);
+    let lead_millis = gateway.send_heartbeat(&mut first).cluster_time_millis - (1 << 40);
+    assert!(lead_millis.abs_diff((gateway.now - advanced_at).as_millis() as u64) <= 1);
+    let events = [Event::ClusterTimeJumped, Event::ClusterTimeIgnored];
+    assert_eq!(events.map(|event| gateway.get_event(event)), [1, 1]);
 }
 
 #[test]
-fn routine_heartbeat_does_not_make_its_process_look_older() {
+fn successor_of_version_0_3_is_told_its_start_on_the_cluster_time() {
     let mut gateway = Gateway::new(10, |_| {});
     let mut old = Peer {
+        epoch: 1 << 40,
+        cluster_time_millis: 1 << 40,
         started_at: gateway.now,
         ..Peer::create_inside(1)
     };
     gateway.register(&mut old);
-    gateway.advance(MILLISECOND * 300);
-    let mut new = old.create_successor(gateway.now, 101);
-    assert_eq!(gateway.register(&mut new), Verdict::Accepted);
     gateway.advance(SECOND);
+    let mut new = old.create_successor(gateway.now, 5);
+    new.cluster_time_millis = 0;
     gateway.send_heartbeat(&mut new);
-    old.counter = 102;
-    assert_eq!(gateway.register(&mut old), Verdict::Fenced);
-    assert_eq!(gateway.lookup(&old), Some(new.address));
+    let ack = gateway.send_heartbeat(&mut new);
+    assert_eq!(
+        (ack.verdict, ack.cluster_time_millis),
+        (Verdict::RaiseCounter, 0)
+    );
+    new.epoch = ack.known_counter + 1;
+    assert_eq!(gateway.send_heartbeat(&mut new).verdict, Verdict::Accepted);
+    assert_eq!(gateway.send_heartbeat(&mut old).verdict, Verdict::Fenced);
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn every_frame_type_has_its_bytes() {
             flow_count: 3,
             nonce_credit_millis: 7,
             precedence: Precedence {
-                rank: Some(8),
+                settled_epoch: Some(8),
                 moved_at_millis: 9,
                 is_leased: true,
             },
@@ -132,7 +132,8 @@ fn every_frame_type_has_its_bytes() {
             verdict: Verdict::RaiseCounter,
             nonce: lease_nonce,
             echoed_uptime_millis: 2,
-            rival_counter: 3,
+            known_counter: 3,
+            cluster_time_millis: 0,
             period_millis: 1000,
             keys,
             observed_address: address,
@@ -208,7 +209,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::Gossip { message: b"swim" },
         Frame::Relay { source: address, datagram: b"datagram" },
         Frame::PeerStatus { gateway, leased_endpoint_count: 5, advertised_address: Some(ipv6_address), unserved_services: &[0, 0, 0, 0, 0, 0, 0, 80, 1] },
-        Frame::DirectoryRequest { token, requester: address, first_id: endpoint_id, is_single: Default::default() },
+        Frame::DirectoryRequest { token, requester: address, first_id: endpoint_id },
         Frame::DirectoryPage { token, first_id: endpoint_id, next_id: EndpointId(9), is_continued: true, entries: hints },
         Frame::PeerSummary { data_address: address, summary: b"{}" },
         Frame::KeyReport { body: key_report },
@@ -247,8 +248,6 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlanBackupRequest { gateway: address },
         Frame::RoutedFlowsRequest { gateway: address, first_ip: tuple.source.ip },
         Frame::RoutedFlows { first_ip: tuple.source.ip, next_ip: Some(tuple.destination.ip), backups: &[2, 1, 2] },
-        Frame::IdleTimeQuery { session_id },
-        Frame::IdleTime { session_id, idle_millis: 0x0102 },
         Frame::CookieReject { reason: RejectReason::NotListening, attempt: 1, cookie: 0x0102_0304, packet },
         Frame::CookieSyn { offer: PlainOffer { attempt: 2, port: 8080, threshold, quota: None }, cookie: 0x0102_0304, packet },
     ];
@@ -365,10 +364,13 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         .into_iter()
         .collect();
     heartbeat.key_counts = [(BackupKey::new(DERIVED_KEY_ID, [1; 2]), 1); MAX_KEY_COUNTS].into();
+    (heartbeat.cluster_time_millis, heartbeat.takeover_count) = (1, 1);
     let ip = [192, 0, 2, 1].into();
     heartbeat.set_plain_addresses((0..1000).map(|port| (InnerAddress { ip, port }, None)));
+    heartbeat.shrink_to_fit();
     // An IPv6 header and a UDP header take 48 bytes.
-    assert!(48 + overhead + encode(&heartbeat).len() <= 1280);
+    let length = 48 + overhead + encode(&heartbeat).len();
+    assert!(length <= 1280, "{length}");
 }
 
 #[test]

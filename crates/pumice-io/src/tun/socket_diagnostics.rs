@@ -24,8 +24,6 @@ const BYTE_COUNT_OFFSETS: [usize; 2] = [120, 128];
 /// The offsets of `tcpi_rto`, in microseconds, and of `tcpi_last_data_sent` and `tcpi_last_ack_recv`,
 /// in milliseconds.
 const TIME_OFFSETS: [usize; 3] = [8, 44, 56];
-/// The offsets of `tcpi_last_data_recv` and `tcpi_last_ack_recv`, in milliseconds.
-const RECEIVE_AGE_OFFSETS: [usize; 2] = [52, 56];
 /// The offset of `tcpi_retransmits`, the timeouts since the last acknowledged byte.
 const TIMEOUT_COUNT_OFFSET: usize = 2;
 /// The offset of `tcpi_notsent_bytes`.
@@ -74,8 +72,6 @@ pub struct SocketInfo {
     /// A lower bound of the time since its oldest unacknowledged segment was first sent, during which
     /// no ACK has arrived. It is `None` before the first retransmission timeout.
     pub unanswered_duration: Option<Duration>,
-    /// The time since it last received an ACK or data, for a socket with `byte_counts`.
-    pub idle_time: Option<Duration>,
     /// Present while it has data or a FIN in flight.
     pub retransmission_timer: Option<RetransmissionTimer>,
     /// Whether no program has a descriptor of it.
@@ -287,11 +283,6 @@ fn convert_response(socket: &InetResponse) -> SocketInfo {
         },
         backoff: (tcp_info.and_then(|bytes| bytes.get(BACKOFF_OFFSET).copied())).unwrap_or(0),
         unanswered_duration: tcp_info.and_then(|bytes| compute_unanswered_duration(bytes)),
-        idle_time: tcp_info.and_then(|bytes| {
-            let [data_age, ack_age] = RECEIVE_AGE_OFFSETS
-                .map(|offset| Some(u32::from_ne_bytes(*bytes.get(offset..)?.first_chunk()?)));
-            Some(Duration::from_millis(data_age.min(ack_age)?.into()))
-        }),
         byte_counts: tcp_info.and_then(|bytes| {
             let [acknowledged, received] = BYTE_COUNT_OFFSETS
                 .map(|offset| Some(u64::from_ne_bytes(*bytes.get(offset..)?.first_chunk()?)));

@@ -207,10 +207,6 @@ impl Bridge {
     /// Gives the restored flow `id` the state of `socket`, and returns the socket's backoff.
     fn adopt_socket(&mut self, now: Instant, id: FlowId, socket: &SocketInfo) -> Option<Backoff> {
         let connection = self.connections.get_mut(id)?;
-        if let Some(idle_time) = socket.idle_time {
-            // `now` precedes the query of `socket`, and so would overstate the idle time.
-            (self.agent).restore_receive_time(now, id, pumice_io::read_clock() - idle_time);
-        }
         if let Some(duration) = socket.unanswered_duration {
             (self.inherited_timeouts).insert_flow(now, &self.agent, id, duration);
         }

@@ -20,7 +20,7 @@ pub struct Gateway {
     pub workers: Vec<Worker>,
     /// The sessions of each datagram from which a full recovery table dropped a packet.
     pub overflows: Vec<(Instant, SessionId)>,
-    /// The addresses of old processes and clones, each with the incarnation of its host's current
+    /// The addresses of clones, each with the incarnation of its host's current
     /// process. The controller hears one only while it serves that incarnation at another address.
     pub superseded_addresses: Vec<(SocketAddr, Incarnation)>,
     has_plain_peers: bool,

@@ -87,7 +87,7 @@ pub struct TestCluster {
     pub has_membership: bool,
     /// The endpoints' TCP.
     pub tcp_config: pumice_tcp::Config,
-    /// The wall clock at time 0, from which an endpoint's counter starts.
+    /// The wall clock at time 0, from which an endpoint's epoch starts.
     pub wall_clock_millis: u64,
     /// The same for the gateways that start next.
     pub gateway_wall_clock_millis: u64,

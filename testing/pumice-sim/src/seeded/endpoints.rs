@@ -18,7 +18,7 @@ use crate::{Datagram, Gateway, Nat, NatKind, Process, ProcessId, Program};
 
 pub(super) const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
 
-/// What makes the incarnation, the counter and the uptime of a process.
+/// What makes the incarnation, the epoch and the uptime of a process.
 #[derive(Clone, Copy)]
 pub struct ProcessStart {
     pub id: HostId,

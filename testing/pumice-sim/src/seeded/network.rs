@@ -6,7 +6,7 @@ use std::ops::Range;
 use hashbrown::HashMap;
 use pumice_check::Micros;
 use pumice_wire::codec::Field;
-use pumice_wire::{Frame, Heartbeat, HeartbeatAck, Incarnation, RefuseReason, SessionId, Verdict};
+use pumice_wire::{Frame, HeartbeatAck, Incarnation, RefuseReason, SessionId, Verdict};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -104,8 +104,6 @@ pub struct FaultyNetwork {
     pub queued_times: HashMap<(SocketAddr, SessionId), Micros>,
     /// For each gateway host and endpoint address, the incarnation that it last accepted.
     pub acceptances: HashMap<(IpAddr, SocketAddr), Incarnation>,
-    /// For each endpoint address, whether its latest heartbeat had a rank.
-    pub ranked_addresses: HashMap<SocketAddr, bool>,
     /// When gateways refused a SYN because no backend listened.
     pub not_listening_times: Vec<Micros>,
     /// A hash of every datagram sent, and of its time.
@@ -123,7 +121,6 @@ impl FaultyNetwork {
             unbound: Vec::new(),
             queued_times: HashMap::new(),
             acceptances: HashMap::new(),
-            ranked_addresses: HashMap::new(),
             not_listening_times: Vec::new(),
             digest: crc32fast::Hasher::new(),
             datagram_count: 0,
@@ -146,11 +143,6 @@ impl FaultyNetwork {
                         let link = (datagram.source.ip(), datagram.destination);
                         self.acceptances.insert(link, trailer.incarnation);
                     }
-                }
-                Frame::Heartbeat { mut body } => {
-                    let has_rank = Heartbeat::read(&mut body)
-                        .is_ok_and(|heartbeat| heartbeat.precedence.rank.is_some());
-                    self.ranked_addresses.insert(datagram.source, has_rank);
                 }
                 Frame::Refuse {
                     reason: RefuseReason::NotListening,

@@ -87,8 +87,6 @@ pub struct Run<'a> {
     /// The index of the gateway that has a wrong key file now, and that file.
     pub wrong_key_file: Option<(u32, WrongKeyFile)>,
     pub wrong_key_file_count: u64,
-    /// The superseded processes that gateways may hear without their successors.
-    pub unhidden_processes: Vec<ProcessId>,
     /// When the last packet arrived that a superseded process read on resuming, by its target, the
     /// time of the resumption and the session.
     pub backlog_arrivals: BTreeMap<(Target, Micros, u64), Micros>,
@@ -193,7 +191,6 @@ impl<'a> Run<'a> {
             counted_endpoints: Default::default(),
             wrong_key_file: None,
             wrong_key_file_count: 0,
-            unhidden_processes: Vec::new(),
             backlog_arrivals: BTreeMap::new(),
             task_queue: BTreeMap::new(),
             task_count: 0,
@@ -342,7 +339,7 @@ impl<'a> Run<'a> {
             {
                 self.start_lifetime(target, lifetime.endpoint.generation);
             }
-            if action == Action::Move && self.can_supersede(target) {
+            if action == Action::Move {
                 self.announce_superseded_addresses();
             }
             if target.role == Role::Gateway {

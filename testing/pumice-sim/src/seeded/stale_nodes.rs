@@ -38,7 +38,7 @@ pub enum StaleNode {
     ClonedVm,
     /// A backend's round trip rises to 3.2 s.
     SlowHolder,
-    /// A backend that moves starts from a snapshot, with the incarnation and counter of its predecessor.
+    /// A backend that moves starts from a snapshot, with the incarnation and wall clock of its predecessor.
     RestoredVm,
     /// Every datagram arrives again, in order and seconds later, also those of aborted flows.
     Replay,

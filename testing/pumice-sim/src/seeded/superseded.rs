@@ -13,18 +13,17 @@ const CLONE_PORT_OFFSET: u16 = 50;
 
 impl Run<'_> {
     /// Whether the process of `target` outlives the `move` that happens now. It does not if gateways
-    /// could rightly take it for the younger one: they know a start time only to within a lease, and
-    /// then compare wall clocks.
+    /// could rightly take it for the younger one: it has just started, or has no epoch yet and a wall clock steps.
     pub fn can_supersede(&self, target: Target) -> bool {
         let now = self.cluster.now();
         let mut lifetimes = self.plan.timeline.get_lifetimes(target).iter();
-        let min_age = match self.has_clock_step(target) {
-            true => self.history.log.lease,
-            false => MILLISECOND,
-        };
         self.script.tuning.has_superseded_processes
             && matches!(target.role, Role::Backend | Role::Client)
-            && lifetimes.any(|lifetime| lifetime.end == now && now - lifetime.start > min_age)
+            && (!self.has_clock_step(target)
+                || self
+                    .iter_processes(target)
+                    .all(|id| self.has_fixed_epoch(id)))
+            && lifetimes.any(|lifetime| lifetime.end == now && now - lifetime.start > MILLISECOND)
     }
 
     /// Ends the load of `target`, whose agent keeps its flows, heartbeats and listener. Half of the
@@ -34,18 +33,13 @@ impl Run<'_> {
         (self.history.superseded_endpoints).extend(hosts.filter(|host| host.target == target));
         for id in self.iter_processes(target) {
             self.finish_host(id, Outcome::Died);
-            // Once it has a rank, the wall clocks or a gateway's peers show the old process its successor.
-            if self.has_rank(id) && self.script.tuning.stale_node != Some(StaleNode::SuspendedVm) {
-                self.unhidden_processes.push(id);
-            }
             let instance = self.instances.entry(target).or_default();
             instance.superseded_processes.push(id);
             if self.generator.draw_flag(0.5) {
                 let pause = self.generator.draw_scale(16 * MILLISECOND..=MAX_PAUSE);
                 self.cluster.set_paused(id, true);
                 if self.script.tuning.stale_node == Some(StaleNode::SuspendedVm)
-                    && self.has_rank(id)
-                    && !self.has_clock_step(target)
+                    && self.has_fixed_epoch(id)
                 {
                     self.cluster.set_clock_back(id, pause);
                 }
@@ -72,15 +66,15 @@ impl Run<'_> {
         }
     }
 
-    /// Whether the process `id` was first accepted over a lease ago. If its host's wall clock never steps,
-    /// gateways can then tell without its uptime that it preceded a successor.
-    fn has_rank(&self, id: ProcessId) -> bool {
-        let address = self
-            .cluster
-            .get_endpoint(id)
-            .map(|endpoint| endpoint.address);
-        address.is_some_and(|address| {
-            self.cluster.network.ranked_addresses.get(&address) == Some(&true)
+    /// Whether the epoch of the process `id` is final. One that is suspended before then starts when it resumes.
+    fn has_fixed_epoch(&self, id: ProcessId) -> bool {
+        (self.cluster.get_endpoint(id)).is_some_and(|endpoint| {
+            endpoint
+                .host
+                .get_stack()
+                .get_agent()
+                .get_saved_order()
+                .is_some()
         })
     }
 
@@ -114,18 +108,16 @@ impl Run<'_> {
         }
     }
 
-    /// Applies the assumption that `gateway` hears a clone, or an old process that cannot recognize its
-    /// successor, only after the current one.
+    /// Applies the assumption that `gateway` hears a clone only after the original.
     pub fn set_superseded_addresses(&mut self, gateway: ProcessId) {
         let addresses = self.iter_superseded_hosts().filter_map(|(target, id)| {
-            if self.unhidden_processes.contains(&id) {
-                return None;
-            }
             let current = self
                 .cluster
                 .get_endpoint(self.iter_processes(target).next()?)?;
-            let incarnation = current.host.get_stack().get_incarnation();
-            Some((self.cluster.get_endpoint(id)?.address, incarnation))
+            let other = self.cluster.get_endpoint(id)?;
+            let [incarnation, other_incarnation] =
+                [current, other].map(|endpoint| endpoint.host.get_stack().get_incarnation());
+            (other_incarnation == incarnation).then_some((other.address, incarnation))
         });
         let addresses = addresses.collect();
         (self.cluster).update_gateway(gateway, |gateway, _| {

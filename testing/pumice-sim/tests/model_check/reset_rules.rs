@@ -1,7 +1,7 @@
 //! The directory and the reset rules: one gateway, two successive processes and one flow.
 //!
-//! The second process has the first one's identity or address, or both, and its clock may be set
-//! back. The flow is opened through another gateway, so this one may know neither process.
+//! The second process has the first one's identity or address, or both, and its epoch is lower if
+//! the cluster time was lost. The flow is opened through another gateway, so this one may know neither process.
 
 use std::collections::BTreeSet;
 
@@ -20,13 +20,12 @@ const NO_REVIVAL: &str = "a departed process is never served";
 enum Rule {
     TimeoutIsNoEvidence,
     DepartureNamesIncarnation,
-    DenialComparesCounters,
+    DenialComparesEpochs,
     LaterNonceHoldsAddress,
     LeaseStartsAtIssue,
     DepartureIsFinal,
-    YoungerProcessWins,
-    /// The protocol lacks this rule: see `overlap_and_partition_defeat_counters`.
-    RecordsRaiseNoCounter,
+    HigherEpochWins,
+    ReplacementNeedsLaterNonce,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -36,20 +35,22 @@ enum Phase {
     Dead { since: u8 },
 }
 
-/// An inside endpoint. Its index in [`State::processes`] is its incarnation and orders its uptime.
+/// An inside endpoint. Its index in [`State::processes`] is its incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 struct Process {
     identity: usize,
     address: u8,
-    counter: u8,
+    epoch: u8,
     phase: Phase,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 struct Entry {
     process: usize,
-    counter: u8,
+    epoch: u8,
     lease_start: u8,
+    /// `lease_start` when the process was registered.
+    first_issued: u8,
     has_departed: bool,
 }
 
@@ -62,12 +63,8 @@ enum Message {
     Heartbeat {
         process: usize,
         issued: u8,
-        counter: u8,
+        epoch: u8,
         is_goodbye: bool,
-    },
-    RaiseCounter {
-        process: usize,
-        rival: u8,
     },
     Query {
         process: usize,
@@ -87,7 +84,7 @@ struct State {
     seen_departures: [bool; 2],
     /// Nonces from before this time are of an earlier gateway process.
     gateway_start: u8,
-    /// The flow's record: the holder and its counter at the SYN.
+    /// The flow's record: the holder and its epoch.
     record: Option<(usize, u8)>,
     is_reset: bool,
     network: BTreeSet<Message>,
@@ -116,8 +113,8 @@ enum Action {
 #[derive(Clone, Copy)]
 struct ResetRules {
     removed_rule: Option<Rule>,
-    /// The first process may outlive the start of the second, whose clock is then not set back.
-    allows_overlap: bool,
+    /// If the first process may outlive the start of the second: the epoch of the second.
+    overlap_epoch: Option<u8>,
 }
 
 impl State {
@@ -140,12 +137,12 @@ impl State {
             .map(|entry| entry.process)
     }
 
-    /// The record's holder and counter, and the directory entry of the holder's identifier.
+    /// The record's holder and epoch, and the directory entry of the holder's identifier.
     fn lookup_holder(&self) -> Option<(usize, u8, Option<Entry>)> {
-        let (holder, counter) = self.record?;
+        let (holder, epoch) = self.record?;
         Some((
             holder,
-            counter,
+            epoch,
             self.directory[self.processes[holder].identity],
         ))
     }
@@ -167,7 +164,7 @@ impl ResetRules {
                     return;
                 }
                 new.lease_start = new.lease_start.max(old.lease_start);
-                new.counter = new.counter.max(old.counter);
+                new.first_issued = old.first_issued;
                 continue;
             }
             if state.processes[old.process].address == address {
@@ -180,23 +177,20 @@ impl ResetRules {
                     ..old
                 });
                 state.seen_departures[old.process] = true;
-            } else if index == identity && self.has_rule(Rule::YoungerProcessWins) {
-                if old.process > new.process && state.is_served(old) {
-                    return;
-                }
-            } else if index == identity {
+            } else if index == identity && !self.has_rule(Rule::HigherEpochWins) {
                 state.seen_departures[old.process] = true;
             }
-            if index == identity && new.counter <= old.counter {
-                let (process, rival) = (new.process, old.counter);
-                if process == 1 {
-                    state
-                        .network
-                        .insert(Message::RaiseCounter { process, rival });
-                }
-                if self.has_rule(Rule::YoungerProcessWins) {
-                    return;
-                }
+            let is_served = state.directory[index].is_some_and(|old| state.is_served(old));
+            let is_fenced = is_served && new.epoch < old.epoch;
+            let min_issue_time = if is_served {
+                old.first_issued
+            } else {
+                old.lease_start
+            };
+            let is_late =
+                new.lease_start < min_issue_time && self.has_rule(Rule::ReplacementNeedsLaterNonce);
+            if index == identity && self.has_rule(Rule::HigherEpochWins) && (is_fenced || is_late) {
+                return;
             }
         }
         state.seen_departures[new.process] |= new.has_departed;
@@ -204,11 +198,11 @@ impl ResetRules {
     }
 
     fn handle_packet(&self, state: &mut State) -> Option<()> {
-        let (holder, counter, entry) = state.lookup_holder()?;
+        let (holder, epoch, entry) = state.lookup_holder()?;
         match entry {
             Some(entry) if entry.has_departed => {
                 state.is_reset |= entry.process == holder
-                    || (counter < entry.counter && !self.has_rule(Rule::DepartureNamesIncarnation));
+                    || (epoch < entry.epoch && !self.has_rule(Rule::DepartureNamesIncarnation));
             }
             Some(entry) if state.is_served(entry) => {
                 state.network.insert(Message::Query {
@@ -223,19 +217,19 @@ impl ResetRules {
     fn deliver(&self, state: &mut State, message: Message) -> Option<()> {
         match message {
             Message::Challenge { process, issued } if state.is_running(process) => {
-                let counter = state.processes[process].counter;
+                let epoch = state.processes[process].epoch;
                 let is_goodbye = false;
                 state.network.insert(Message::Heartbeat {
                     process,
                     issued,
-                    counter,
+                    epoch,
                     is_goodbye,
                 });
             }
             Message::Heartbeat {
                 process,
                 issued,
-                counter,
+                epoch,
                 is_goodbye,
             } if issued > state.gateway_start && state.now < issued + LEASE => {
                 let starts_at_issue = self.has_rule(Rule::LeaseStartsAtIssue);
@@ -244,15 +238,12 @@ impl ResetRules {
                     state,
                     Entry {
                         process,
-                        counter,
+                        epoch,
                         lease_start,
+                        first_issued: lease_start,
                         has_departed: is_goodbye,
                     },
                 );
-            }
-            Message::RaiseCounter { process, rival } if state.is_running(process) => {
-                let counter = &mut state.processes[process].counter;
-                *counter = (*counter).max(rival + 1);
             }
             Message::Query { process }
                 if state.is_running(process) && state.record?.0 != process =>
@@ -260,15 +251,9 @@ impl ResetRules {
                 state.network.insert(Message::Deny { process });
             }
             Message::Deny { process } => {
-                let (_, rival, entry) = state.lookup_holder()?;
+                let (_, epoch, entry) = state.lookup_holder()?;
                 let entry = entry.filter(|entry| entry.process == process)?;
-                if rival < entry.counter || !self.has_rule(Rule::DenialComparesCounters) {
-                    state.is_reset = true;
-                } else if !self.allows_overlap || !self.has_rule(Rule::RecordsRaiseNoCounter) {
-                    state
-                        .network
-                        .insert(Message::RaiseCounter { process, rival });
-                }
+                state.is_reset = epoch < entry.epoch || !self.has_rule(Rule::DenialComparesEpochs);
             }
             _ => return None,
         }
@@ -284,22 +269,23 @@ impl Model for ResetRules {
         let first = Process {
             identity: 0,
             address: 0,
-            counter: 2,
+            epoch: 2,
             phase: Phase::Running,
         };
-        // A restart and a move, each also with the clock set back, and a replacement.
+        // A restart and a move, each also after a loss of the cluster time, and a replacement.
         let successors = [(0, 0, 4), (0, 1, 4), (0, 0, 1), (0, 1, 1), (1, 0, 4)];
-        let successors = successors
-            .into_iter()
-            .filter(|&successor| !self.allows_overlap || successor == (0, 1, 4));
-        let create_state = |(identity, address, counter)| State {
+        let successors = successors.into_iter().filter(|&successor| {
+            self.overlap_epoch
+                .is_none_or(|epoch| successor == (0, 1, epoch))
+        });
+        let create_state = |(identity, address, epoch)| State {
             now: 0,
             processes: [
                 first,
                 Process {
                     identity,
                     address,
-                    counter,
+                    epoch,
                     phase: Phase::NotStarted,
                 },
             ],
@@ -337,7 +323,7 @@ impl Model for ResetRules {
             actions.push(Action::CrashFirst);
         }
         if state.processes[1].phase == Phase::NotStarted
-            && (self.allows_overlap || !state.is_running(0))
+            && (self.overlap_epoch.is_some() || !state.is_running(0))
         {
             actions.push(Action::StartSecond);
         }
@@ -357,12 +343,12 @@ impl Model for ResetRules {
                 });
             }
             Action::SayGoodbye { process, issued } => {
-                let counter = next.processes[process].counter;
+                let epoch = next.processes[process].epoch;
                 let is_goodbye = true;
                 next.network.insert(Message::Heartbeat {
                     process,
                     issued,
-                    counter,
+                    epoch,
                     is_goodbye,
                 });
                 next.processes[process].phase = dead;
@@ -370,7 +356,7 @@ impl Model for ResetRules {
             Action::CrashFirst => next.processes[0].phase = dead,
             Action::StartSecond => next.processes[1].phase = Phase::Running,
             Action::OpenFlow { process } => {
-                next.record = Some((process, next.processes[process].counter));
+                next.record = Some((process, next.processes[process].epoch));
             }
             Action::ReceivePacket => self.handle_packet(&mut next)?,
             Action::RestartGateway => {
@@ -419,46 +405,44 @@ impl Model for ResetRules {
 
 #[test]
 fn reset_rules_are_safe() {
-    for allows_overlap in [false, true] {
+    for overlap_epoch in [None, Some(4)] {
         assert_properties(ResetRules {
             removed_rule: None,
-            allows_overlap,
+            overlap_epoch,
         });
     }
 }
 
 #[test]
 fn each_reset_rule_is_necessary() {
-    for (rule, allows_overlap, property) in [
-        (Rule::TimeoutIsNoEvidence, false, NO_FALSE_RESET),
-        (Rule::DepartureNamesIncarnation, false, NO_FALSE_RESET),
-        (Rule::DenialComparesCounters, true, NO_FALSE_RESET),
-        (Rule::LaterNonceHoldsAddress, false, NO_FALSE_DEPARTURE),
-        (Rule::LeaseStartsAtIssue, false, LEASE_BOUND),
-        (Rule::DepartureIsFinal, false, NO_REVIVAL),
-        (Rule::YoungerProcessWins, false, NO_FALSE_DEPARTURE),
+    for (rule, overlap_epoch, property) in [
+        (Rule::TimeoutIsNoEvidence, None, NO_FALSE_RESET),
+        (Rule::DepartureNamesIncarnation, None, NO_FALSE_RESET),
+        (Rule::DenialComparesEpochs, Some(4), NO_FALSE_RESET),
+        (Rule::LaterNonceHoldsAddress, None, NO_FALSE_DEPARTURE),
+        (Rule::LeaseStartsAtIssue, None, LEASE_BOUND),
+        (Rule::DepartureIsFinal, None, NO_REVIVAL),
+        (Rule::ReplacementNeedsLaterNonce, None, NO_REVIVAL),
+        (Rule::HigherEpochWins, None, NO_FALSE_DEPARTURE),
     ] {
         let removed_rule = Some(rule);
         assert_counterexample(
             ResetRules {
                 removed_rule,
-                allows_overlap,
+                overlap_epoch,
             },
             property,
         );
     }
 }
 
-/// Why the promises assume one process for each identity. A gateway that hears only the older of
-/// two running processes cannot tell it from a successor whose clock was set back.
+/// Why the promises assume that the cluster time survives. Otherwise the older of two running processes
+/// may have the higher epoch.
 #[test]
-fn overlap_and_partition_defeat_counters() {
-    let removed_rule = Some(Rule::RecordsRaiseNoCounter);
-    assert_counterexample(
-        ResetRules {
-            removed_rule,
-            allows_overlap: true,
-        },
-        NO_FALSE_RESET,
-    );
+fn overlap_after_a_loss_of_the_cluster_time_resets_a_flow_of_the_successor() {
+    let model = ResetRules {
+        removed_rule: None,
+        overlap_epoch: Some(1),
+    };
+    assert_counterexample(model, NO_FALSE_RESET);
 }

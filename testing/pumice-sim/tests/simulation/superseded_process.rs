@@ -1,21 +1,19 @@
 //! A gateway hears the old process of an identity without its successor. The successor's flows wait,
-//! unless the wall clocks hide the order of the two. None may be delivered to the wrong process.
+//! whatever the wall clocks say. None may be delivered to the wrong process.
 
 use pumice_agent::{AgentState, FlowError};
 use pumice_gateway::EndpointState;
-use pumice_sim::{
-    Connection, Datagram, End, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster,
-};
-use pumice_wire::{Frame, InnerAddress};
+use pumice_sim::{Connection, Datagram, End, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
+use pumice_wire::InnerAddress;
 
 use crate::fixtures::{
-    EVERY_TIMEOUT, assert_no_reset, count_cached_flows, count_flows, count_frames, exchange_all,
+    EVERY_TIMEOUT, assert_no_reset, count_cached_flows, count_flows, exchange_all,
     get_public_address, open_flows, open_inbound_flow,
 };
 
 const FLOW_COUNT: usize = 3;
 const DAY_MILLIS: u64 = 86_400_000;
-/// With such a difference between two gateways' clocks, no process can rule out its own suspension.
+/// A difference between two gateways' wall clocks that exceeds a lease.
 const SKEW_MILLIS: u64 = 5000;
 
 /// Two processes of backend 1, each with flows, and each heard by one of two gateways.
@@ -274,10 +272,9 @@ fn old_process_regains_its_identity_once_its_dead_successors_flows_have_timed_ou
     );
 }
 
-/// No peer can report the successor, and the gateways' clocks disagree. So the old process takes a counter
-/// from the future for that of a predecessor, and raises its own.
+/// The old process reaches no gateway that knows the successor, and all clocks disagree.
 #[test]
-fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_old_process() {
+fn successors_flows_are_neither_reset_nor_rerouted_at_a_gateway_that_hears_only_the_old_process() {
     for is_restarted in [false, true] {
         let mut split = SplitIdentity::with_gateway_skew(is_restarted, DAY_MILLIS, SKEW_MILLIS);
         let (cluster, new_flows) = (&mut split.cluster, split.new_flows.clone());
@@ -285,8 +282,19 @@ fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_
         remove_rules(cluster, &split.device_cuts);
         let pairs = [split.new_device, split.old_gateway].map(|id| (id, new_gateway));
         split.device_cuts = cut_pairs(cluster, &pairs);
-        let errors = split.send_messages(&new_flows[1..]);
-        assert!(errors.iter().all(is_reset), "errors = {errors:?}");
+        for flow in &new_flows {
+            cluster.send(flow.opener, b"request");
+        }
+        cluster.run_for(2 * SECOND);
+        assert_no_reset(cluster);
+        for flow in &split.old_flows {
+            assert!(
+                !cluster
+                    .get_flow(flow.acceptor)
+                    .received
+                    .ends_with(b"request")
+            );
+        }
         let old_process = split.cluster.get_endpoint(split.old_process).unwrap();
         assert_eq!(old_process.flows.len(), FLOW_COUNT);
         split.assert_convergence();
@@ -337,8 +345,7 @@ fn old_process_behind_a_partition_resets_no_flow_of_a_successor_whose_clock_is_a
 }
 
 #[test]
-#[should_panic(expected = "the successor's flow was reset")]
-fn known_issue_old_process_resets_no_flow_of_its_successor_if_the_gateways_clocks_differ_too() {
+fn old_process_resets_no_flow_of_its_successor_if_the_gateways_clocks_differ_too() {
     let split = SplitIdentity::with_gateway_skew(true, DAY_MILLIS, SKEW_MILLIS);
     check_flow_of_successor(split, false);
 }
@@ -346,7 +353,7 @@ fn known_issue_old_process_resets_no_flow_of_its_successor_if_the_gateways_clock
 /// A gateway and a successor start behind a partition, so the old process misses that gateway only once the
 /// gateways have met. The successor's flow has been idle since before then.
 #[test]
-fn idle_flow_of_a_successor_that_a_peer_reports_is_not_reset() {
+fn idle_flow_of_a_successor_that_started_behind_a_partition_is_not_reset() {
     let mut cluster = TestCluster::new();
     cluster.has_membership = false;
     let [old_gateway] = cluster.add_gateways();
@@ -372,8 +379,6 @@ fn idle_flow_of_a_successor_that_a_peer_reports_is_not_reset() {
     let device_cuts = cut_pairs(&mut cluster, &[(device, new_gateway)]);
     cluster.send(flow.opener, b"request");
     cluster.run_for(5 * SECOND);
-    let is_idle_time = |_: &_, frame: &Frame<'_>| matches!(frame, Frame::IdleTime { .. });
-    assert!(count_frames(&cluster, is_idle_time) > 0);
     assert_eq!(cluster.get_flow(flow.opener).error, None);
     remove_rules(&mut cluster, &device_cuts);
     cluster.run_for(10 * SECOND);
@@ -445,8 +450,7 @@ fn process_whose_clock_was_set_back_resets_its_predecessors_flows_without_a_peer
 }
 
 #[test]
-#[should_panic(expected = "the lost flow has no reset after 2 s")]
-fn known_issue_process_whose_clock_was_set_back_resets_flows_if_the_gateways_clocks_differ_too() {
+fn process_whose_clock_was_set_back_resets_flows_if_the_gateways_clocks_differ_too() {
     check_reset_after_clock_step(false, SKEW_MILLIS);
 }
 
@@ -489,55 +493,34 @@ fn successor_whose_clock_is_behind_displaces_a_leased_old_process() {
 }
 
 #[test]
-#[should_panic(expected = "the successor was fenced")]
-fn known_issue_successor_whose_clock_is_behind_wins_if_the_gateways_clocks_differ_too() {
+fn successor_whose_clock_is_behind_wins_if_the_gateways_clocks_differ_too() {
     check_succession_at_cold_gateway(86_400_000, SKEW_MILLIS);
 }
 
 /// Starts a backend at a cold gateway, which later restarts again, so that the backend may have a successor.
-/// A flow of its predecessor, which has the lower counter, then sends.
+/// A flow of its predecessor then sends.
 #[test]
 fn process_that_was_out_of_contact_resets_its_predecessors_flows() {
-    for is_sender_old in [false, true] {
-        let mut cluster = TestCluster::new();
-        let [mut gateway] = cluster.add_gateways();
-        let flow = open_inbound_flow(&mut cluster);
-        cluster.run_for(SECOND);
-        cluster.kill(flow.acceptor.process);
-        gateway = cluster.restart_gateway(gateway);
-        cluster.add_backend(1);
-        cluster.run_for(10 * SECOND);
-        cluster.kill(gateway);
-        cluster.run_for(10 * SECOND);
-        cluster.restart_gateway(gateway);
-        cluster.run_for(10 * SECOND);
-        let is_query = |frame: &Frame<'_>| matches!(frame, Frame::IdleTimeQuery { .. });
-        cluster
-            .network
-            .add_filter(FilterAction::Drop, move |datagram| {
-                is_sender_old && datagram.iter_frames().any(|frame| is_query(&frame))
-            });
-        cluster.send(flow.opener, b"request");
-        cluster.run_for(if is_sender_old { SECOND } else { SECOND / 10 });
-        assert!(is_reset(&cluster.get_flow(flow.opener).error));
-        assert!(count_frames(&cluster, |_, frame| is_query(frame)) > 0);
-    }
+    let mut cluster = TestCluster::new();
+    let [mut gateway] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.run_for(SECOND);
+    cluster.kill(flow.acceptor.process);
+    gateway = cluster.restart_gateway(gateway);
+    cluster.add_backend(1);
+    cluster.run_for(10 * SECOND);
+    cluster.kill(gateway);
+    cluster.run_for(10 * SECOND);
+    cluster.restart_gateway(gateway);
+    cluster.run_for(10 * SECOND);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(SECOND / 10);
+    assert!(is_reset(&cluster.get_flow(flow.opener).error));
 }
 
+/// The device's monotonic clock stops while its backend and then the gateway restart.
 #[test]
-fn sleeping_device_is_reset_at_a_gateway_that_forgot_its_backend() {
-    check_reset_after_stopped_clock(true);
-}
-
-#[test]
-#[should_panic(expected = "the lost flow has no reset after 2 s")]
-fn known_issue_suspended_vm_is_reset_at_a_gateway_that_forgot_its_backend() {
-    check_reset_after_stopped_clock(false);
-}
-
-/// The device's monotonic clock stops while its backend and then the gateway restart. Its runtime detects
-/// that if `is_sleep`.
-fn check_reset_after_stopped_clock(is_sleep: bool) {
+fn suspended_device_is_reset_at_a_gateway_that_forgot_its_backend() {
     let mut cluster = TestCluster::new();
     let [gateway] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
@@ -552,13 +535,6 @@ fn check_reset_after_stopped_clock(is_sleep: bool) {
     cluster.run_for(10 * SECOND);
     cluster.set_clock_back(flow.opener.process, 30 * SECOND);
     cluster.set_paused(flow.opener.process, false);
-    if is_sleep {
-        // The runtime deducts 2 s from what it has measured.
-        let duration = std::time::Duration::from_secs(28);
-        cluster.update_stack(flow.opener.process, |stack, now| {
-            stack.record_sleep(now, duration)
-        });
-    }
     cluster.send(flow.opener, b"request");
     cluster.run_for(2 * SECOND);
     assert!(
@@ -622,9 +598,46 @@ fn process_whose_clock_was_set_back_resets_a_flow_that_was_idle_for_minutes() {
     check_reset_of_idle_flow_after_clock_step(400);
 }
 
-/// The gateway allows for a clock drift of 20 s in that time, which exceeds the 10 s that show the order.
 #[test]
-#[should_panic(expected = "the lost flow has no reset after 2 s")]
-fn known_issue_process_whose_clock_was_set_back_resets_a_flow_that_was_idle_for_a_day() {
+fn process_whose_clock_was_set_back_resets_a_flow_that_was_idle_for_a_day() {
     check_reset_of_idle_flow_after_clock_step(100_000);
+}
+
+/// A backend whose wall clock is a day ahead crashes with the only gateway, and its successor has the right time.
+/// If `has_survivor`, another inside endpoint keeps running. Returns the opener of the predecessor's flow, which
+/// has sent 2 s ago.
+fn replace_backend_whose_clock_is_ahead(has_survivor: bool) -> (TestCluster, End) {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    if has_survivor {
+        cluster.add_client(2);
+    }
+    cluster.wall_clock_millis += DAY_MILLIS;
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.wall_clock_millis -= DAY_MILLIS;
+    cluster.run_for(3 * SECOND);
+    cluster.kill(flow.acceptor.process);
+    cluster.restart_gateway(gateway);
+    cluster.run_for(3 * SECOND);
+    let successor = cluster.add_backend(1);
+    cluster.run_for(5 * SECOND);
+    let new_flow = cluster.connect(flow.opener.process, SERVICE);
+    assert_eq!(new_flow.acceptor.process, successor);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    (cluster, flow.opener)
+}
+
+#[test]
+fn inside_endpoint_carries_the_cluster_time_over_a_restart_of_all_gateways() {
+    let (cluster, opener) = replace_backend_whose_clock_is_ahead(true);
+    assert!(is_reset(&cluster.get_flow(opener).error));
+}
+
+#[test]
+fn lost_flow_times_out_if_no_process_has_kept_a_cluster_time_that_was_ahead() {
+    let (mut cluster, opener) = replace_backend_whose_clock_is_ahead(false);
+    assert_eq!(cluster.get_flow(opener).error, None);
+    cluster.run_for(120 * SECOND);
+    assert_eq!(cluster.get_flow(opener).error, Some(FlowError::TimedOut));
 }

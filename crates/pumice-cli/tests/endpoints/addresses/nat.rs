@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pumice::Stream;
 use pumice_io::{SocketOptions, UdpSocket};
-use pumice_testbed::{expect_failure, wait_until};
+use pumice_testbed::wait_until;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
@@ -291,8 +291,10 @@ fn dual_stack_socket_finds_its_ipv4_source_although_sockets_default_to_ipv6_only
     });
 }
 
+/// The new host may be the device after a reboot, or another one that has inherited its address. The datagrams
+/// are the same, and here the device still runs.
 #[test]
-fn known_issue_rebooted_device_has_its_former_flows_reset_at_once() {
+fn denial_of_a_new_host_at_a_devices_address_resets_no_flow() {
     let Some(mut network) = Network::start(Family::Ipv4, |_, _| {}) else {
         return;
     };
@@ -313,10 +315,5 @@ fn known_issue_rebooted_device_has_its_former_flows_reset_at_once() {
     wait_until("the successor has received the segment", || {
         successor.get_status().counters.denial_count > 0
     });
-    expect_failure("the former flow was not reset", || {
-        assert!(
-            matches!(result, Ok(Err(_))),
-            "the former flow was not reset"
-        );
-    });
+    assert!(result.is_err(), "the read returned {result:?}");
 }

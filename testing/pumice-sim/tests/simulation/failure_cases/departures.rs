@@ -136,17 +136,23 @@ fn assert_reset_with_retired_key(is_gateway_restarted: bool) {
 
 #[test]
 fn flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts() {
-    assert_reset_after_restarts_and_takeover(false);
+    let (mut cluster, opener) = take_over_address_after_restarts(false);
+    assert_prompt_reset(&mut cluster, opener);
 }
 
-/// No running gateway knows the crashed backend's socket.
+/// No running gateway knows the backend's socket, so the backend may have moved and not yet be heard.
 #[test]
-#[should_panic(expected = "no reset after 2 s")]
-fn known_issue_flow_is_reset_after_a_takeover_that_follows_a_restart_of_all_gateways_at_once() {
-    assert_reset_after_restarts_and_takeover(true);
+fn flow_times_out_after_a_takeover_that_follows_a_restart_of_all_gateways_at_once() {
+    let (mut cluster, opener) = take_over_address_after_restarts(true);
+    cluster.send(opener, b"request");
+    cluster.run_for(110 * SECOND);
+    assert_eq!(cluster.get_flow(opener).error, None);
+    cluster.run_for(12 * SECOND);
+    assert_eq!(cluster.get_flow(opener).error, Some(FlowError::TimedOut));
 }
 
-fn assert_reset_after_restarts_and_takeover(is_simultaneous: bool) {
+/// Gives the address of a crashed backend to another identifier. Returns the opener of the former's flow.
+fn take_over_address_after_restarts(is_simultaneous: bool) -> (TestCluster, End) {
     let mut cluster = TestCluster::new();
     let gateways: [_; 2] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
@@ -162,7 +168,7 @@ fn assert_reset_after_restarts_and_takeover(is_simultaneous: bool) {
     }
     cluster.add_backend_at(2, address);
     cluster.wait_until_ready();
-    assert_prompt_reset(&mut cluster, flow.opener);
+    (cluster, flow.opener)
 }
 
 /// A NAT may have given the address to another socket, so the silent backend may still have the flow.

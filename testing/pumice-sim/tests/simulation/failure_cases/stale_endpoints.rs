@@ -182,11 +182,11 @@ fn original_that_kept_its_lease_wins_against_a_clone_that_took_over_behind_a_par
     assert_fenced(cluster, split.clone, &split.original_flows);
 }
 
+/// The clone cannot tell that its original still runs. Twelve flows have eight ports.
 #[test]
-#[should_panic(expected = "two live flows share a public tuple")]
-fn known_issue_clone_behind_a_partition_shares_no_tuple_with_its_original() {
+fn clone_behind_a_partition_shares_tuples_but_no_bytes_with_its_original() {
     let PartitionedClone {
-        cluster,
+        mut cluster,
         original_flows,
         clone_flows,
         ..
@@ -194,11 +194,21 @@ fn known_issue_clone_behind_a_partition_shares_no_tuple_with_its_original() {
     let get_address = |&flow: &Connection| get_public_address(&cluster, flow);
     let addresses = Vec::from_iter(original_flows.iter().map(get_address));
     assert!(
-        !clone_flows
+        clone_flows
             .iter()
-            .any(|flow| addresses.contains(&get_address(flow))),
-        "two live flows share a public tuple"
+            .any(|flow| addresses.contains(&get_address(flow)))
     );
+    let flows = [original_flows, clone_flows].concat();
+    for flow in &flows {
+        cluster.send(flow.opener, format!("{flow:?}").as_bytes());
+    }
+    cluster.run_for(2 * SECOND);
+    for flow in &flows {
+        assert_eq!(
+            cluster.get_flow(flow.acceptor).received,
+            format!("{flow:?}").as_bytes()
+        );
+    }
 }
 
 #[test]
@@ -305,8 +315,8 @@ fn gateway_that_resumes_after_a_lease_does_not_serve_the_process_that_it_had_fen
 
 #[test]
 fn late_first_heartbeat_of_a_dead_predecessor_resets_no_flow_of_its_successor() {
-    // Only a heartbeat that arrives after the successor's lease displaces it.
-    for is_displaced in [false, true] {
+    // If `is_overlapping`, heartbeats of the predecessor arrive after the successor's lease.
+    for is_overlapping in [false, true] {
         let mut cluster = TestCluster::new();
         let [gateway] = cluster.add_gateways();
         let device = cluster.add_device();
@@ -322,7 +332,7 @@ fn late_first_heartbeat_of_a_dead_predecessor_resets_no_flow_of_its_successor() 
             datagram.source == address
         });
         cluster.run_for(SECOND / 10);
-        if !is_displaced {
+        if !is_overlapping {
             cluster.kill(first);
         }
         cluster.wall_clock_millis -= 5000;
@@ -333,10 +343,13 @@ fn late_first_heartbeat_of_a_dead_predecessor_resets_no_flow_of_its_successor() 
         cluster.run_for(2 * SECOND);
         let expected = Some(cluster.get_address(successor));
         assert_eq!(lookup_backend(&cluster, gateway), expected);
-        if is_displaced {
+        if is_overlapping {
             cluster.run_for(SECOND);
             cluster.kill(first);
-            cluster.wait_until(|cluster| lookup_backend(cluster, gateway) == Some(address));
+            let end = cluster.now() + 3 * SECOND;
+            while cluster.run_step(end) {
+                assert_ne!(lookup_backend(&cluster, gateway), Some(address));
+            }
         }
         cluster.send(flow.opener, b"late");
         // A gateway consults the former incarnations only while no process is in lease.

@@ -45,7 +45,8 @@ impl Successor {
             (header.get_end_sequence(packet.payload.len()), TcpFlags::ACK);
         let identity = Identity {
             incarnation: old.get_incarnation(),
-            counter: old.get_counter().unwrap_or(0),
+            wall_clock_start_millis: cluster.wall_clock_millis,
+            order: old.get_saved_order(),
             start_time: now - std::time::Duration::from_micros(cluster.now()),
         };
         let mut config = old.get_config().clone();

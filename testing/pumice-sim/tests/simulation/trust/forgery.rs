@@ -290,7 +290,6 @@ fn gossip_and_directory_frames_need_the_peer_key() {
             token: 1,
             requester: UNKNOWN_ADDRESS,
             first_id: EndpointId(0),
-            is_single: Default::default(),
         },
     ];
     // Not even a valid credential of an inside endpoint speaks for a gateway.

@@ -1,0 +1,83 @@
+//! The cluster time: a hybrid logical clock on which the epochs of incarnations are measured.
+//!
+//! Heartbeats and their answers carry it in both directions, so it never goes back while a gateway or an
+//! inside endpoint survives.
+
+use pumice_wire::Instant;
+
+use crate::Event;
+
+/// A reported time that leads the wall clock by more than this is ignored, so that no endpoint can exhaust
+/// the range of epochs. A century covers a gateway that has started in 1970, before its clock was set.
+const MAX_LEAD_MILLIS: u64 = 100 * 365 * 86_400_000;
+/// A smaller advance is ordinary skew or drift, and is not counted.
+const MIN_JUMP_MILLIS: u64 = 1000;
+
+/// One gateway's reading of the cluster time.
+pub(super) struct ClusterClock {
+    /// The wall clock minus the monotonic clock, modulo 2^64.
+    wall_clock_offset_micros: u64,
+    /// The cluster time minus the wall clock. It only grows.
+    lead_millis: u64,
+}
+
+impl ClusterClock {
+    pub fn new(wall_clock_offset_micros: u64) -> Self {
+        Self {
+            wall_clock_offset_micros,
+            lead_millis: 0,
+        }
+    }
+
+    fn read_wall_clock_millis(&self, now: Instant) -> u64 {
+        now.as_micros().wrapping_add(self.wall_clock_offset_micros) / 1000
+    }
+
+    pub fn read_millis(&self, now: Instant) -> u64 {
+        self.read_wall_clock_millis(now) + self.lead_millis
+    }
+
+    /// Advances the clock to at least `reported_millis`, and returns the event to count, if any.
+    pub fn advance_to(&mut self, now: Instant, reported_millis: u64) -> Option<Event> {
+        let lead_millis = reported_millis.saturating_sub(self.read_wall_clock_millis(now));
+        if lead_millis > MAX_LEAD_MILLIS {
+            return Some(Event::ClusterTimeIgnored);
+        }
+        let step_millis = lead_millis.saturating_sub(self.lead_millis);
+        self.lead_millis += step_millis;
+        (step_millis >= MIN_JUMP_MILLIS).then_some(Event::ClusterTimeJumped)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WALL_CLOCK_MILLIS: u64 = 1_800_000_000_000;
+
+    #[test]
+    fn clock_starts_at_the_wall_clock_and_never_goes_back() {
+        let mut clock = ClusterClock::new(WALL_CLOCK_MILLIS * 1000);
+        let now = Instant::from_micros(2000);
+        for (reported_millis, expected_event, expected_millis) in [
+            (0, None, 2),
+            (10, None, 10),
+            (5000, Some(Event::ClusterTimeJumped), 5000),
+            (10, None, 5000),
+            (MAX_LEAD_MILLIS + 3, Some(Event::ClusterTimeIgnored), 5000),
+        ] {
+            let event = clock.advance_to(now, WALL_CLOCK_MILLIS + reported_millis);
+            assert_eq!(event, expected_event);
+            assert_eq!(clock.read_millis(now), WALL_CLOCK_MILLIS + expected_millis);
+        }
+        let later = Instant::from_micros(3000);
+        assert_eq!(clock.read_millis(later), WALL_CLOCK_MILLIS + 5001);
+    }
+
+    #[test]
+    fn gateway_with_an_unset_clock_adopts_the_present_time() {
+        let mut clock = ClusterClock::new(0);
+        clock.advance_to(Instant::ZERO, WALL_CLOCK_MILLIS);
+        assert_eq!(clock.read_millis(Instant::ZERO), WALL_CLOCK_MILLIS);
+    }
+}

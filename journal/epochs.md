@@ -1,0 +1,62 @@
+# One immutable epoch for each incarnation
+
+## Problem
+
+Two processes can have one identifier: a backend is replaced while the old one hangs, or a suspended VM resumes. Gateways must pick the same one, and a denial of the loser must not reset the winner's flows.
+Version 0.3.1 recomputed that order from uptimes, ranks, the gateways' clocks, questions to peers and the idle times of flows, and an endpoint could raise its counter later. So a process could reset the flows of one that then fenced it.
+Each [correction](bugs/wall-clocks-misorder-processes.md) left a narrower case. Five tests were expected to fail, and ten of the 17 failures in a million fresh seeds were late resets from that cause.
+
+## Decision
+
+An incarnation's epoch is its start on a hybrid logical clock, and is fixed when a gateway first accepts or fences it. The higher epoch fences the lower, and a denial resets only flows of the same incarnation or a lower one.
+Heartbeats and their answers carry the clock in both directions. The epoch has the position and the unit of the former counter, so stored backups and state files compare correctly. Copies of one incarnation have a separate `takeover_count`.
+
+The questions to peers, the start bounds, the clock check, the idle times, the sleep detection and frames 85 and 86 are gone.
+
+| option | result |
+|---|---|
+| A Lamport counter, taken at the first answer | In a prototype, at least 14 of 2,000 seeds failed, since an older process that is answered later wins. So the uptime is subtracted. |
+| No wall clocks, only the logical one | In a prototype, three of the five tests failed. After a restart of everything, wall clocks are the only input. |
+| One number for epochs and takeovers | Of two copies that were made before any answer, the one that is resumed later has the later start, and would displace the one that serves. |
+| Ignoring times over ten years ahead | A gateway that starts in 1970 would ignore every endpoint. The limit is 100 years. |
+| **A hybrid clock with the wall clocks as its floor** | The five tests pass. Of 19 seeds that the journal names for this cause, 17 fail in 0.3.1 and none now. |
+
+## What went wrong on the way
+
+The former rule that a process registers only with the higher counter had also protected other things, which a comparison of epochs alone lost.
+
+1. The model check found that a late heartbeat of a dead predecessor replaced the entry of its departed successor, after which a late heartbeat of that successor revived it. A heartbeat now replaces another incarnation only with a later nonce.
+   Comparing with the latest nonce in every case would starve a successor whose round trip exceeds a period, so against a process in lease the first nonce counts.
+2. In seed 610007788, an old process that was being fenced took the identifier back at its successor's goodbye. It now stays fenced for a lease after the successor's last heartbeat.
+3. The first version fixed the epoch only at an acceptance. In seeds 1630004448 and 1630004796, a process that was being fenced followed a jump of the cluster time, and overtook its successor. *Fenced* now fixes it too.
+4. The two extensions made the longest heartbeat 17 bytes too long. A sender with about 16 services now omits its response times if it would not fit.
+
+## What remains
+
+No order is free of clocks after a total loss. In one execution A ran first and died with every other process, and B starts. In the other, B ran first and A starts. The new process and the cold gateways have no input but their clocks.
+
+The simulator no longer hides suspended or young old processes from gateways. It still hides clones. It does not suspend a process that no gateway has accepted, since that one starts, for every observer, when it resumes (seed 610008280).
+
+Of 90,000 fresh seeds (60,000 from 610000000, 10,000 from 1630000000, and 20,000 with NATs from 4620000000), nine fail:
+
+| seeds | cause |
+|---|---|
+| 610013160, 610018788, 610022702, 610034381, 4620007034 | The stated assumption does not hold. The successor is fenced, or its predecessor's flows are reset late. |
+| 610024872, 610055677 | A suspended old process resumes at a gateway that does not hear its successor, and serves a new flow until it is fenced. The checker allows that for a paused process. Why it does not for a suspended one was not traced. |
+| 610011731, 610015619 | P4, by 0.3 and 0.4 s. They fail in 0.3.1 too. |
+
+The first kind is worse than in 0.3.1, which passes those seeds by raising the counter later. It takes a backend that restarts with its clock set back, and a gateway that has an unset clock, has heard no other endpoint, and answers first. The simulator gives one gateway process in eight such a clock.
+One remedy was built: the verdict of a starting gateway did not fix the epoch. That repaired one seed and broke three, in which an old process that only a starting gateway had answered followed a later jump. Two others were only considered:
+
+- Fixing the epoch only after a lease. A VM that is suspended in that lease would then fence its successor, which needs no wrong clock.
+- A gateway that finds its clock behind registers no new process for its first lease. That adds a timer and a state for a triple fault, and leaves the total loss.
+
+An old process that returns after its successor's death keeps its lower epoch. The dead successor's flows then time out, where 0.3.1 reset those that sent after the first `user_timeout`.
+
+## Mixed versions
+
+A gateway of 0.3.1 registers a successor only with a higher counter, so an endpoint obeys its *raise counter* unless the order is unknown. That is the only change of a fixed epoch.
+An endpoint of 0.3.1 cannot read the cluster time, so a gateway tells it its start with *raise counter*, before it registers. A gateway of 0.3.1 does not see `takeover_count`: until it is upgraded, it prefers a stale original to the restored copy that has replaced it.
+
+On real processes, two gateways and a TUN agent were each killed and restarted as the other version, in ten steps through every mixture and back, beside proxies of both versions. All 330 flows survived.
+In a mixed cluster, a proxy of each version replaced one of the other, whose flows were reset within 2 s.
