@@ -48,20 +48,40 @@ impl HostAddress {
     /// Opens a kernel TCP connection to the first of the host's addresses that accepts one.
     /// Its `SO_LINGER` is 0, so that the server sees a reset if this process is killed.
     pub(crate) async fn connect_tcp(&self, timeout: Duration) -> io::Result<TcpStream> {
+        self.connect_with(timeout, connect_address).await
+    }
+
+    /// Like [`Self::connect_tcp`], with `connect_address` for each attempt.
+    pub(crate) async fn connect_with<F: ConnectAttempt>(
+        &self,
+        timeout: Duration,
+        connect_address: impl Fn(SocketAddr) -> F,
+    ) -> io::Result<TcpStream> {
         let connect = async {
             match lookup_host(&self.0).await?.collect::<Vec<_>>()[..] {
                 [] => Err(io::Error::other(format!("{self} has no address"))),
                 [address] => connect_address(address).await,
-                ref addresses => connect_any(addresses).await,
+                ref addresses => connect_any(addresses, &connect_address).await,
             }
         };
         tokio::time::timeout(timeout, connect).await?
     }
 }
 
+/// An attempt to connect to one address, which may run as a task.
+pub(crate) trait ConnectAttempt:
+    Future<Output = io::Result<TcpStream>> + Send + 'static
+{
+}
+
+impl<F: Future<Output = io::Result<TcpStream>> + Send + 'static> ConnectAttempt for F {}
+
 /// Tries `addresses` in order, and returns the first connection or the last error. An attempt starts
 /// when an earlier one fails, or after [`CONNECTION_ATTEMPT_DELAY`].
-async fn connect_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+async fn connect_any<F: ConnectAttempt>(
+    addresses: &[SocketAddr],
+    connect_address: impl Fn(SocketAddr) -> F,
+) -> io::Result<TcpStream> {
     let (mut addresses, mut attempts) = (addresses.iter(), JoinSet::new());
     let mut last_error = io::ErrorKind::AddrNotAvailable.into();
     loop {
@@ -81,6 +101,11 @@ async fn connect_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
 }
 
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
+    finish_connect(start_connect(address)?).await
+}
+
+/// Sends a SYN to `address`. [`finish_connect`] must follow.
+pub(crate) fn start_connect(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = Socket::new(
         Domain::for_address(address),
         Type::STREAM.nonblocking(),
@@ -93,7 +118,11 @@ async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
         _ => {}
     }
-    let socket = TcpStream::from_std(socket.into())?;
+    TcpStream::from_std(socket.into())
+}
+
+/// Waits for the end of the handshake that [`start_connect`] has begun.
+pub(crate) async fn finish_connect(socket: TcpStream) -> io::Result<TcpStream> {
     socket.writable().await?;
     // With no listener, the kernel may choose the server's port as the source, and the socket then
     // connects to itself.
@@ -358,11 +387,13 @@ mod tests {
         silent.0.listen(0).unwrap();
         let _queued = std::net::TcpStream::connect(silent.1).unwrap();
         pumice_io::wait_readable([std::os::fd::AsFd::as_fd(&silent.0)], None).unwrap();
-        let socket = connect_any(&[silent.1, refusing.1, accepting.1])
+        let socket = connect_any(&[silent.1, refusing.1, accepting.1], connect_address)
             .await
             .unwrap();
         assert_eq!(socket.peer_addr().unwrap(), accepting.1);
-        let error = connect_any(&[refusing.1; 2]).await.unwrap_err();
+        let error = connect_any(&[refusing.1; 2], connect_address)
+            .await
+            .unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 

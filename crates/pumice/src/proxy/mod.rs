@@ -4,6 +4,7 @@
 //! program never mistakes a truncated stream for a complete one.
 
 mod connect;
+mod connect_pacer;
 mod connections;
 mod protocol_header;
 mod relay;

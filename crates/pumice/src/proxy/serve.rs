@@ -17,22 +17,19 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::connect_pacer::ConnectPacer;
 use super::connections::{ConnectionError, Connections, describe_error};
 use super::protocol_header::{ProxySource, encode_local_header, encode_proxy_header};
 use super::relay::{LOCAL_SIDE, ORPHAN_STALL_TIMEOUT, prepare_socket, relay_connection};
 use crate::offer::Offer;
 use crate::{Endpoint, HostAddress, Listener, Stream};
 
-/// Long enough for the kernel to repeat a SYN three times when the server's backlog is full.
+/// How long a connection waits for a server whose accept queue is full.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server that takes longer to accept counts as busy. A gateway waits 2 s for the answer to a SYN.
 const BUSY_TIMEOUT: Duration = Duration::from_millis(250);
 /// The pause between two attempts to connect an established stream to the server.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
-/// The lost handshakes of one burst are repeated this far apart, or they would overflow the accept queue again.
-const RECONNECT_SPACING: Duration = Duration::from_millis(10);
-/// With [`RECONNECT_SPACING`], it bounds that delay to 2 s.
-const RECONNECT_SLOT_COUNT: u64 = 200;
 /// A handshake is overdue if its final ACK takes longer.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Overdue handshakes release their connections to a server that takes longer to respond on a later one.
@@ -66,11 +63,12 @@ impl ServeProxy {
         let mut connections = Connections::default();
         let probe_header = (self.proxy_protocol).map_or(Vec::new(), |_| encode_local_header());
         let overdue = Arc::new(OverdueHandshakes::new(self.offer.clone(), probe_header));
+        let server = Arc::new(ConnectPacer::new(self.server.clone()));
         let mut shutdown = pin!(shutdown);
         self.offer.mark_changed();
         loop {
             tokio::select! {
-                stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &overdue),
+                stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &server, &overdue),
                 Ok(()) = self.offer.changed() => {
                     let offer = *self.offer.borrow();
                     self.listener.set_healthy(offer.is_healthy);
@@ -87,18 +85,14 @@ impl ServeProxy {
         &self,
         connections: &mut Connections,
         mut stream: Stream,
+        server: &Arc<ConnectPacer>,
         overdue: &Arc<OverdueHandshakes>,
     ) {
         stream.set_reset_on_drop(true);
         let client = stream.client_address();
         connections.spawn(
             client,
-            carry_connection(
-                stream,
-                self.server.clone(),
-                self.proxy_protocol,
-                overdue.clone(),
-            ),
+            carry_connection(stream, server.clone(), self.proxy_protocol, overdue.clone()),
         );
     }
 }
@@ -143,7 +137,7 @@ impl OverdueHandshakes {
     /// Unused connections may fill the accept queue, so that no later handshake completes.
     async fn connect_server(
         &self,
-        server: &HostAddress,
+        server: &ConnectPacer,
     ) -> Result<ServerConnection, ConnectionError> {
         let mut attempt = pin!(connect_server(server));
         let socket = loop {
@@ -163,7 +157,7 @@ impl OverdueHandshakes {
     }
 
     /// Returns once `server` is unhealthy although it listens. Its checks may wait behind unused connections.
-    async fn wait_for_failed_check(&self, server: &HostAddress) {
+    async fn wait_for_failed_check(&self, server: &ConnectPacer) {
         let mut offer = self.offer.clone();
         let is_unhealthy = offer.wait_for(|offer| !offer.is_healthy).await.is_ok();
         if is_unhealthy {
@@ -212,7 +206,7 @@ impl OverdueHandshakes {
 
 async fn carry_connection(
     stream: Stream,
-    server: HostAddress,
+    server: Arc<ConnectPacer>,
     proxy_protocol: Option<ProxySource>,
     overdue: Arc<OverdueHandshakes>,
 ) -> Result<(), ConnectionError> {
@@ -239,8 +233,6 @@ async fn carry_connection(
         .established_index
         .fetch_max(connection.index, Relaxed);
     while proxy_protocol.is_none() && wait_for_lost_handshake(&stream, &connection.socket).await? {
-        tokio::time::sleep(RECONNECT_SPACING * (connection.index % RECONNECT_SLOT_COUNT) as u32)
-            .await;
         connection = Box::pin(reconnect_server(&stream, &server, &overdue)).await?;
         overdue
             .established_index
@@ -281,7 +273,7 @@ async fn wait_for_lost_handshake(
 /// Connects to `server` for the deferred `stream`. After a timeout, its opener is not refused.
 async fn connect_before_handshake(
     stream: &Stream,
-    server: &HostAddress,
+    server: &ConnectPacer,
     overdue: &OverdueHandshakes,
 ) -> Result<ServerConnection, ConnectionError> {
     let mut attempt = pin!(overdue.connect_server(server));
@@ -299,7 +291,7 @@ async fn connect_before_handshake(
 async fn complete_overdue_handshake(
     stream: &Stream,
     connection: ServerConnection,
-    server: &HostAddress,
+    server: &ConnectPacer,
     overdue: &OverdueHandshakes,
     start_index: u64,
 ) -> Result<Option<ServerConnection>, ConnectionError> {
@@ -338,7 +330,7 @@ async fn complete_overdue_handshake(
 /// full accept queue as long as for a stalled reader, and for a restart up to [`CONNECT_TIMEOUT`].
 async fn reconnect_server(
     stream: &Stream,
-    server: &HostAddress,
+    server: &ConnectPacer,
     overdue: &OverdueHandshakes,
 ) -> Result<ServerConnection, ConnectionError> {
     let start_time = Instant::now();
@@ -362,8 +354,8 @@ async fn reconnect_server(
     }
 }
 
-async fn connect_server(server: &HostAddress) -> Result<TcpStream, ConnectionError> {
-    let socket = (server.connect_tcp(CONNECT_TIMEOUT).await)
+async fn connect_server(server: &ConnectPacer) -> Result<TcpStream, ConnectionError> {
+    let socket = (server.connect_server(CONNECT_TIMEOUT).await)
         .map_err(describe_error("connecting to the local server"))?;
     prepare_socket(&socket)?;
     Ok(socket)
