@@ -18,7 +18,7 @@ pub struct AgentConfig {
     /// If set, all flows go to this address and routers choose the gateway.
     pub anycast: Option<SocketAddr>,
     /// Makes an outside endpoint emulate a host without an agent, for load generators. It sends
-    /// `Plain` frames to `anycast`, and only its TCP retransmits.
+    /// `Plain` frames to `anycast`, only its TCP retransmits, and it issues no SYN cookies.
     pub is_plain_peer: bool,
     /// Whether each [`Transmit`](crate::Transmit) names its flows.
     pub is_tracing: bool,

@@ -116,7 +116,9 @@ impl Agent {
         // A refusal frees its handshake at once.
         let may_refuse = self.plain.refusing_ports.contains(&offer.port);
         let handshake_count = self.plain.handshake_count / if may_refuse { 2 } else { 1 };
-        if needs_cookie || self.is_cookie_required(handshake_count) {
+        // A cookie's final ACK returns through a gateway, which an emulated peer lacks.
+        if (needs_cookie || self.is_cookie_required(handshake_count)) && !self.config.is_plain_peer
+        {
             let limit = self.get_segment_limit(&outer_tuple);
             let syn_ack = self.plain.cookies.issue_cookie(
                 arrival.now,
@@ -387,6 +389,11 @@ impl Agent {
             return;
         };
         let Some(handshake) = &mut flow.handshake else {
+            // A server can answer one copy of a SYN with a cookie and another without, and then takes
+            // neither final ACK. So the first copy has TCP's initial timeout (RFC 6298, 2.1).
+            if !flow.window.is_known {
+                (self.flows[index].resend_timer).set_deadline(now + FIRST_RESEND_INTERVAL);
+            }
             return self.push_plain_segment(now, index, target, header, [&[], &[]]);
         };
         let syn_ack = handshake

@@ -74,7 +74,10 @@ impl Agent {
                 return Ok(());
             }
             _ if flow.is_aborted() => segment.header.build_reset_reply(),
-            _ if flags.contains(TcpFlags::SYN) => plain.build_challenge_ack(),
+            // A server that has answered with a cookie and lacks the final ACK would reset any other.
+            _ if flags.contains(TcpFlags::SYN) => {
+                (plain.build_final_ack()).or_else(|| plain.build_challenge_ack())
+            }
             Match::Distant => {
                 if is_reset
                     && plain.handshake.is_none()

@@ -2,7 +2,7 @@
 //! SYN. It resets any other, and never repeats its SYN-ACK.
 
 use pumice_sim::{FilterAction, Micros, SECOND};
-use pumice_wire::TcpFlags;
+use pumice_wire::{SegmentHeader, TcpFlags};
 
 use crate::plain_site::Site;
 
@@ -80,4 +80,74 @@ fn lost_final_ack_of_a_silent_client_is_repeated() {
 #[test]
 fn resends_of_one_segment_to_a_busy_server_directly_follow_the_syn() {
     assert!(check_lost_final_ack(&[7; 500], 6 * SECOND));
+}
+
+/// The headers of the packets to the plain peer, in order, with their times.
+fn list_headers_to_peer(site: &Site) -> Vec<(Micros, SegmentHeader)> {
+    let address = site.cluster.get_address(site.peer);
+    (site.cluster.network.sent.iter())
+        .filter(|(_, datagram)| datagram.destination == address)
+        .flat_map(|(time, datagram)| {
+            (datagram.iter_packets()).map(|packet| (*time, packet.parse_header().unwrap()))
+        })
+        .collect()
+}
+
+/// A server can answer one copy with a cookie and the other without, and then takes neither final ACK.
+#[test]
+fn syn_to_a_plain_server_is_repeated_no_earlier_than_by_linux() {
+    let mut site = Site::new();
+    let host = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    let server = site.get_server_address();
+    let server_underlay = site.cluster.get_address(site.peer);
+    (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source == server_underlay
+    });
+    site.cluster.start_connect(host, 0, server);
+    site.cluster.run_for(2 * SECOND);
+    let headers = list_headers_to_peer(&site);
+    let interval = headers[1].0 - headers[0].0;
+    assert!(interval >= SECOND * 95 / 100, "{interval} µs");
+}
+
+#[test]
+fn repeated_syn_ack_is_answered_with_the_final_ack() {
+    let mut site = Site::new();
+    let host = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    let server = site.get_server_address();
+    let server_underlay = site.cluster.get_address(site.peer);
+    // The server repeats its SYN-ACK after 1 s.
+    (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.destination == server_underlay
+            && (datagram.iter_packets()).any(|packet| packet.get_flags() != TcpFlags::SYN)
+    });
+    let opener = site.cluster.start_connect(host, 0, server);
+    (site.cluster).wait_until(|cluster| cluster.get_flow(opener).session_id.is_some());
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(4 * SECOND);
+    let headers = list_headers_to_peer(&site);
+    for (_, header) in &headers[1..] {
+        assert_eq!(header.sequence, headers[0].1.sequence + 1, "{header:?}");
+    }
+}
+
+/// An agent's own cookies need a gateway, which an emulated peer lacks.
+#[test]
+fn emulated_server_completes_more_handshakes_than_a_backend_keeps() {
+    let mut site = Site::with_config(|cluster| {
+        let rule = &mut cluster.settings.egress_rules[0];
+        (rule.inner, rule.ports) = ("172.16.0.0/31".parse().unwrap(), 1024..=4095);
+    });
+    let host = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    let (server, cluster) = (site.get_server_address(), &mut site.cluster);
+    let count = cluster.agent_config.max_unvalidated_count + 100;
+    let openers = Vec::from_iter((0..count).map(|_| cluster.start_connect(host, 0, server)));
+    cluster.run_for(5 * SECOND);
+    for opener in openers {
+        assert_eq!(cluster.get_flow(opener).error, None);
+    }
+    assert_eq!(cluster.get_endpoint(site.peer).unwrap().flows.len(), count);
 }
