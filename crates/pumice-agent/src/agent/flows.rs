@@ -159,7 +159,7 @@ impl Agent {
         }
         match phase {
             Phase::Established => self.quotas.validate_flow(index),
-            _ => _ = self.quotas.remove_flow(index),
+            _ => self.quotas.remove_flow(index),
         }
         self.flows.set_phase(index, phase);
     }

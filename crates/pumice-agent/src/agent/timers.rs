@@ -8,6 +8,7 @@ use pumice_wire::Instant;
 
 use super::{Agent, NoticeKind};
 use crate::flow::Phase;
+use crate::source_quotas::MIN_PROBED_IDLE_TIME;
 use crate::{Ending, FlowError, FlowId};
 
 /// Idle flows have no timers. A scan visits each one this often in a keepalive interval.
@@ -48,6 +49,7 @@ impl Agent {
             self.reseal.scan.deadline,
             self.keepalive.deadline,
             self.turnover_scan.deadline,
+            self.quotas.get_deadline(),
             self.plain.get_deadline(),
             (self.plain.refresh_times.peek()).map(|&Reverse((deadline, _))| deadline),
             (self.plain.guard_deadlines.front()).map(|&(deadline, _)| deadline),
@@ -112,6 +114,7 @@ impl Agent {
         if is_due(self.reseal.scan.deadline) {
             self.reseal_backups(now);
         }
+        self.probe_full_sources(now);
         self.resend_plain_syn_acks(now);
         self.expire_replay_guards(now);
         self.send_refresh_acks(now);
@@ -190,6 +193,20 @@ impl Agent {
         {
             let probe = flow.sequences.build_probe();
             self.send_packet(now, id.index, &probe, [&[], &[]]);
+        }
+    }
+
+    /// Probes the idle flows of each source that is at its quota. Only an answer can end such a flow.
+    fn probe_full_sources(&mut self, now: Instant) {
+        while let Some(indexes) = self.quotas.poll_probe(now) {
+            for index in indexes {
+                let flow = &self.flows[index];
+                if !flow.sequences.is_waiting()
+                    && flow.sequences.get_idle_time(now) >= MIN_PROBED_IDLE_TIME
+                {
+                    self.probe_path(now, flow.get_id(index));
+                }
+            }
         }
     }
 

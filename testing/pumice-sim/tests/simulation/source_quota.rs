@@ -3,7 +3,11 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use pumice_sim::{ANYCAST, FilterAction, SECOND, SERVICE, TestCluster};
+use pumice_sim::{
+    ANYCAST, Connection, End, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster,
+};
+
+use crate::plain_site::Site;
 
 #[test]
 fn each_kind_of_client_gets_its_quota_and_regains_what_it_closes() {
@@ -44,4 +48,97 @@ fn each_kind_of_client_gets_its_quota_and_regains_what_it_closes() {
             cluster.run_for(SECOND);
         }
     }
+}
+
+/// Opens a connection from the plain peer to `backend`.
+fn connect_peer(site: &mut Site, backend: ProcessId) -> Connection {
+    let count_flows = |cluster: &TestCluster| cluster.get_endpoint(backend).unwrap().flows.len();
+    let index = count_flows(&site.cluster);
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    (site.cluster).wait_until(|cluster| count_flows(cluster) > index);
+    let acceptor = End {
+        process: backend,
+        index,
+    };
+    site.cluster.exchange(opener, acceptor);
+    site.cluster.run_for(SECOND);
+    Connection { opener, acceptor }
+}
+
+/// A site with a quota of 2, its backend, and two idle connections of its plain peer.
+fn fill_quota() -> (Site, ProcessId, [Connection; 2]) {
+    let mut site = Site::with_config(|cluster| {
+        cluster.settings.services[0].limits.connections_per_source = NonZeroU32::new(2);
+    });
+    let backend = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    let connections = [(); 2].map(|()| connect_peer(&mut site, backend));
+    (site, backend, connections)
+}
+
+/// Drops everything that the plain peer sends.
+fn silence_peer(site: &mut Site) -> RuleId {
+    let address = site.cluster.get_address(site.peer);
+    (site.cluster.network).add_filter(FilterAction::Drop, move |sent| sent.source == address)
+}
+
+/// Replaces the plain peer with one that has its address and none of its connections.
+fn reboot_peer(site: &mut Site) {
+    site.cluster.kill(site.peer);
+    site.peer = site.cluster.add_plain_peer(0);
+}
+
+#[test]
+fn source_that_reaches_its_quota_loses_the_flows_that_it_has_forgotten() {
+    let (mut site, backend, connections) = fill_quota();
+    reboot_peer(&mut site);
+    site.cluster.run_for(6 * SECOND);
+    for connection in connections {
+        assert!(site.cluster.get_flow(connection.acceptor).error.is_some());
+    }
+    connect_peer(&mut site, backend);
+}
+
+#[test]
+fn refusal_frees_the_quota_of_a_source_that_has_rebooted() {
+    let (mut site, backend, _) = fill_quota();
+    site.cluster.run_for(600 * SECOND);
+    reboot_peer(&mut site);
+    let refused = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.wait_for_error(refused);
+    site.cluster.run_for(6 * SECOND);
+    connect_peer(&mut site, backend);
+}
+
+#[test]
+fn idle_flows_of_a_source_at_its_quota_survive_answered_and_unanswered_probes() {
+    let (mut site, _, connections) = fill_quota();
+    let rule = silence_peer(&mut site);
+    site.cluster.run_for(600 * SECOND);
+    site.cluster.network.remove_rule(rule);
+    for _ in 0..3 {
+        let refused = site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.wait_for_error(refused);
+        site.cluster.run_for(6 * SECOND);
+    }
+    for Connection { opener, acceptor } in connections {
+        site.cluster.exchange(acceptor, opener);
+    }
+}
+
+#[test]
+fn device_that_has_restarted_regains_its_quota() {
+    let mut cluster = TestCluster::new();
+    cluster.settings.services[0].limits.connections_per_source = NonZeroU32::new(1);
+    let [_] = cluster.add_gateways();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let connection = cluster.connect(device, SERVICE);
+    cluster.run_for(SECOND);
+    let address = cluster.get_address(device);
+    cluster.kill(device);
+    cluster.start_endpoint(0, address);
+    cluster.run_for(8 * SECOND);
+    assert!(cluster.get_flow(connection.acceptor).error.is_some());
 }
