@@ -25,5 +25,6 @@ Without that pause, none of 8 runs failed with stops of 100 ms on average, and 3
 **Cost.** One frame of 11 bytes for each such SYN. Older gateways skip it, and older backends send none, so both ends must be upgraded.
 
 **Limit.** A SYN that is neither answered nor resent within 2 s still counts as overload: a server that took 4 s had 1,280 of 2,000 connections of one host refused, and one that took 2.5 s had none. An inside `serve` now [reports a busy server](serve-refuses-for-a-full-accept-queue.md) after 250 ms, and with that report none was refused at up to 8 s.
+An outside `serve` cannot send that report, and was suspected of the same refusals. It has none of 2,000 at 2.5, 4, 6, 8 and 9.5 s, where a backend without the report has 1,188 at 4 s and 1,821 at 8 s (`outside_server_that_answers_syns_after_seconds_draws_no_refusal`).
 
 Tests: `copies_of_answered_syns_delay_no_connection`, `copies_of_answered_syns_cause_no_pause`, `syn_acks_that_avoid_a_draining_gateway_cause_no_refusal_there`, `syns_that_are_resent_while_a_server_is_slow_cause_no_refusal`.

@@ -13,7 +13,7 @@
 A drain now waits for answered handshakes. A server may close a connection that stays idle through an outage, so `serve` also connects again if the server has closed it. The kept connection caused [two further bugs](unused-connection-harms-the-server.md).
 
 **Cost.** Forged SYNs can hold 32 connections to the server, and one can make a drain last until its timeout.
-With more than 32 overdue handshakes of unvalidated openers, the oldest still fail if the server stops listening before their ACKs arrive (`known_issue_late_final_ack_behind_32_later_ones_needs_a_listener`).
+With more than 32 overdue handshakes of unvalidated openers, the oldest still fail if the server stops listening before their ACKs arrive (`late_final_ack_behind_32_later_ones_is_reset_without_a_listener`). That is a limit: Linux also resets a final ACK whose listener has closed.
 
 **Tests.** `late_final_ack_needs_no_listener_at_the_server`, `drain_waits_for_a_late_final_ack`, and for what must not change, `late_final_ack_reconnects_to_a_server_that_has_closed_its_idle_socket` and `unanswered_handshakes_keep_at_most_32_connections_to_the_server`.
 

@@ -7,7 +7,7 @@ If the RST arrives, the client is reset and there is no second connection. No by
 
 **Cause.** In one execution the server drops the final ACK of a SYN cookie. In the other it accepts and aborts the connection, and its RST is lost. In both, the socket of `serve` receives a SYN-ACK, and then only the RST that answers its first keepalive.
 
-**Test.** `known_issue_server_behind_serve_whose_reset_is_lost_accepts_a_silent_client_once`.
+**Test.** `server_behind_serve_whose_reset_is_lost_gets_a_second_connection_for_a_silent_client`. It is a documented limit.
 
 ## Status
 

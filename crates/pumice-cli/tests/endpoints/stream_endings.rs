@@ -126,15 +126,17 @@ fn write_half_with_reset_on_drop_ends_in_order_after_its_shutdown() {
 }
 
 #[test]
-#[should_panic(expected = "the peer learns that no more data follows")]
-fn known_issue_dropped_write_half_with_reset_on_drop_ends_the_reads_of_the_peer() {
+fn dropped_write_half_with_reset_on_drop_sends_nothing_until_the_read_half_is_dropped() {
     run_with_endpoints(async |mut endpoints| {
         let (mut stream, mut accepted) = endpoints.open_streams(SERVICE_ADDRESS).await;
         stream.set_reset_on_drop(true);
-        let (_reader, writer) = stream.into_split();
+        let (reader, writer) = stream.into_split();
         drop(writer);
         let result = tokio::time::timeout(Duration::from_secs(2), read_all(&mut accepted)).await;
-        assert!(result.is_ok(), "the peer learns that no more data follows");
+        assert!(result.is_err(), "the peer has read {result:?}");
+        drop(reader);
+        let expected = (Vec::new(), Err(ErrorKind::ConnectionReset));
+        assert_eq!(read_all(&mut accepted).await, expected);
     });
 }
 

@@ -287,14 +287,25 @@ fn count_failures_at_slow_server(step_count: usize, device_count: usize) -> usiz
     let process = cluster.add_backend(1);
     let devices = Vec::from_iter((0..device_count).map(|_| cluster.add_device()));
     cluster.wait_until_ready();
-    cluster.update_stack(process, |stack, _| {
-        stack.set_deferred_port(BACKEND_PORT, true)
-    });
+    let acceptor = (process, BACKEND_PORT);
+    count_failures_of_deferred_syns(&mut cluster, &devices, SERVICE, acceptor, step_count)
+}
+
+/// Opens 100 connections a second from `hosts` to `destination`, whose `process` defers each SYN on `port`
+/// for `step_count` times 10 ms.
+fn count_failures_of_deferred_syns(
+    cluster: &mut TestCluster,
+    hosts: &[ProcessId],
+    destination: InnerAddress,
+    (process, port): (ProcessId, u16),
+    step_count: usize,
+) -> usize {
+    cluster.update_stack(process, |stack, _| stack.set_deferred_port(port, true));
     let (mut openers, mut flow_counts) = (Vec::new(), vec![0; step_count + 1]);
     for step in 0..3000 {
         if step < 2000 {
-            let device = devices[step % device_count];
-            openers.push(cluster.try_start_connect(device, 0, SERVICE).ok());
+            let host = hosts[step % hosts.len()];
+            openers.push(cluster.try_start_connect(host, 0, destination).ok());
         }
         cluster.run_for(SECOND / 100);
         flow_counts.push(cluster.get_endpoint(process).unwrap().flows.len());
@@ -302,7 +313,20 @@ fn count_failures_at_slow_server(step_count: usize, device_count: usize) -> usiz
             cluster.update_flow(End { process, index }, |stack, flow, _| stack.admit(flow));
         }
     }
-    count_unestablished(&cluster, &openers)
+    count_unestablished(cluster, &openers)
+}
+
+#[test]
+fn outside_server_that_answers_syns_after_seconds_draws_no_refusal() {
+    let failure_counts = [250, 400, 950].map(|step_count| {
+        let mut cluster = TestCluster::new();
+        cluster.network.is_recording = false;
+        cluster.add_gateways::<3>();
+        let (client, acceptor) = (cluster.add_client(1), (cluster.add_server(), SERVER.port));
+        cluster.wait_until_ready();
+        count_failures_of_deferred_syns(&mut cluster, &[client], SERVER, acceptor, step_count)
+    });
+    assert_eq!(failure_counts, [0; 3]);
 }
 
 #[test]
