@@ -104,9 +104,7 @@ These were tried earlier. Each file has the result.
 With a masqueraded client, a port redirect at the server, or both, Linux alone and Pumice each lost 0 of 12 responses after 50 s, and 48 of 48 after 100, 135, 170 and 200 s. The server was reset, and the client kept waiting.
 Pumice lost 0 of 20 without a NAT, and 0 of 20 with that timeout at 3,600 s. The same trial showed [two losses that Linux alone does not have](bugs/expired-entry-ends-a-half-closed-flow.md). One is a reset of late readers, which the tester had seen after 170 s beside a restart of all gateways, and which took 200 s here.
 
-**Untraced: 4 of 200 responses of closed sockets were lost in one of 13 runs.** Servers behind a port redirect wrote and closed during an outage in which their TUN agent restarted, and four consecutive clients got a connection error without a byte. That run has no capture, and the same case lost none with `cecdd6e`.
-
-**Untraced: 46 of 200 such responses were lost when the agent of `e52f8e1` was upgraded 100 s into an outage of 230 s.** Two more runs lost 45 and 46, where restarting `e52f8e1` itself lost all 200. Only responses of one segment from the outage's first 46 s were lost, and the sampled sockets sent nothing after one retransmission at the upgrade.
+**Responses of closed sockets were lost at a TUN agent's restart or upgrade in an outage,** 4 and 46 of 200. Both are [traced](bugs/closed-sockets-lost-at-a-restart.md).
 
 ## An exchange after the peer was gone
 
@@ -120,3 +118,10 @@ The product keeps its [assumption](../docs/guarantees.md#assumptions) that both 
 A [dropped list watch](bugs/gateway-restart-drops-a-list-watch.md) does not explain all of that tester's runs on `2ae139a6`.
 
 **Untraced: 1 or 2 of 6 idle devices stalled although a keepalive was due between the restart and the old gateways' end.** That showed in four cases, each run once. The simulator's idle device renewed its watch and kept its flow.
+
+## Flows that outlast a full accept queue
+
+**No leak showed.** A script that starts and abandons 1,200 connections to a TUN backend with a full accept queue left six active flows in one of three runs on a loaded machine.
+With a pause of 10 or 50 ms before its last clients close, as load causes, three of three runs left five. By then the backend answers with SYN cookies, so a client that is slow to close has connected.
+Each of the five had a socket in CLOSE-WAIT in the accept queue of five, from which the script accepts nothing, and all flows ended once it did.
+A sixth did not show. By reading, it is a connection whose SYN the kernel took just before the queue filled again, which [waits for room](bugs/full-accept-queue-times-out-clients.md) without a timeout.

@@ -36,7 +36,7 @@ Without an entry, the host resets the answer to the agent's keepalive, which no 
 | Withhold such answers from the kernel | Not built. They look like window updates, and they refresh the entry. |
 | **Deliver them, and ignore the host's RST if the segment told the socket nothing** | Kept, for a socket that can still send. After its FIN the RST counts, so that a peer that never closes holds no public port for ever. |
 
-**A wrong first version** also ignored the RST when the peer's ACK was behind the socket's `SND.NXT`. In the upgrade below, 46 clients of vanished sockets then hung instead of being reset.
+**A wrong first version** also ignored the RST when the peer's ACK was behind the socket's `SND.NXT`. In [an upgrade from 0.3.0](bugs/closed-sockets-lost-at-a-restart.md#the-upgrade), 46 clients of vanished sockets then hung instead of being reset.
 
 ## Early ACKs for translated sockets
 

@@ -1,15 +1,15 @@
 //! The data of a closed socket behind the host's NAT, whose agent is down for a part of a long outage.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpListener};
 use std::time::{Duration, Instant};
 
 use pumice_io::Signal;
-use pumice_testbed::wait_until;
+use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::fixture::Network;
 use crate::host::open_translated_flows;
-use crate::streams::build_payload;
+use crate::streams::{assert_reset, build_payload};
 
 /// Linux retransmits after 0.2, 0.6, 1.4, 3.0, 6.2 and 12.6 s, and ends a closed socket after 25.4 s.
 const ORPHAN_RETRY_COUNT: &str = "6";
@@ -103,4 +103,30 @@ fn closed_socket_keeps_its_data_if_a_new_agent_sees_a_retransmission_near_the_li
 #[test]
 fn closed_socket_with_one_segment_in_flight_keeps_its_data_near_the_limit() {
     assert_ne!(try_response_near_the_limit(100), Some(false));
+}
+
+/// The new agent asks for the socket's sequence numbers with the peer's SYN, which then reaches the listener.
+#[test]
+fn peer_is_reset_if_only_the_listener_of_a_translated_socket_is_left() {
+    let Some(network) = Network::start(&["nft", "ss"]) else {
+        return;
+    };
+    let backend = &network.backend;
+    backend.set_sysctl("net/ipv4/tcp_orphan_retries", "1");
+    let (_container, [_client_agent, mut agent], mut pairs) = open_translated_flows(&network);
+    let _listener = wait_for_value("the port is free", || {
+        backend.call(|| TcpListener::bind("0.0.0.0:9000")).ok()
+    });
+    let (client, mut server) = pairs.remove(0);
+    agent.process.kill();
+    // The FIN is never sent, so the tracking entry stays established.
+    server.set_nonblocking(true).unwrap();
+    assert!(server.write(&build_payload(1 << 20)).unwrap() > 20_000);
+    server.shutdown(Shutdown::Write).unwrap();
+    drop(server);
+    wait_until("Linux has ended the socket", || {
+        backend.run("ss -Htn state fin-wait-1").is_empty()
+    });
+    agent.restart(backend);
+    assert_reset(&client);
 }

@@ -100,6 +100,10 @@ impl Bridge {
                 self.send_segments(now, id, header, packet.payload);
                 return;
             }
+            Some((id, Stage::Established)) if self.is_listeners_answer(id, &header) => {
+                self.abort_connection(now, id);
+                false
+            }
             Some((id, _)) => {
                 self.handle_repeated_syn(now, id, &header, output);
                 true
@@ -255,6 +259,16 @@ impl Bridge {
         (connection.queue_index, connection.added_timestamps) = (queue_index, added_timestamps);
         self.agent.send_segment(now, id, &syn, EMPTY);
         true
+    }
+
+    /// Whether a listener has answered the SYN that asks the restored socket of `id` for its sequence
+    /// numbers, so that the socket is gone.
+    fn is_listeners_answer(&mut self, id: FlowId, header: &SegmentHeader) -> bool {
+        self.connections.get_mut(id).is_some_and(|connection| {
+            header.flags.contains(TcpFlags::SYN | TcpFlags::ACK)
+                && header.acknowledgment == connection.handshake.syn.get_end()
+                && connection.get_receive_next().is_none()
+        })
     }
 
     /// Passes on an opener's retransmitted SYN, or answers it if the SYN-ACK has arrived.
