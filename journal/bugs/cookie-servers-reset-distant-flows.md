@@ -21,4 +21,6 @@
 
 Above 1 s the first race remains, as on Linux, which resets those connections. Here they wait until the server drops its request socket. An RST for that socket was rejected: two cookies of different minutes look the same, and it would end the established connection.
 
+The overloaded run of 40,000 still had 16 resets after the fix, and Linux alone none. The relay dropped 22% and 7% of their packets. In the two captured flows that were read, the handshake took just over 1 s, and an ACK at `SND.NXT` followed a lost request. Its sender is probably the client's own TCP, as in Linux's resets at 1,200 ms. The lab's scenario now has no reset.
+
 **Tests.** The last three of the module `plain_final_ack`.
