@@ -26,3 +26,5 @@ Two ways remain, and neither was built:
 - **A mark of the holder in the segment.** A client echoes only sequence numbers, which advance, and a timestamp, which the backend's kernel chooses and some clients lack. A mark of a few bits would reset some live flows.
 
 Tests: `known_issue_cold_gateway_resets_the_flow_of_a_restarted_backend` is execution 1, and `cold_gateway_resets_no_flow_of_a_paused_backend_after_another_has_restarted` is execution 2.
+
+This is now a stated limit, and execution 1 asserts the delay: see [the settled cluster](../settled-cluster.md).

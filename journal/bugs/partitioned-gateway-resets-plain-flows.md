@@ -22,3 +22,5 @@ Routers can tell the executions apart. A gateway that has also lost half of its 
 
 Test: `gateway_without_its_peers_resets_no_plain_flow_of_a_backend_that_only_they_know`.
 `known_issue_gateway_whose_endpoints_have_lost_its_peers_too_resets_no_plain_flow` shows what remains.
+
+The rest has since been closed by [counting absence only in a settled cluster](../settled-cluster.md).

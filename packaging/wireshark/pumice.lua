@@ -379,7 +379,10 @@ local frames = {
         read_lookup_id, define_address("peer"), define_address("destination"), read_tcp_sequence,
         define_list(define_integer("tcp_acknowledgment", 4)),
     } },
-    [49] = { "PlainAnswer", { read_lookup_id, define_enum("claim", { "denied", "held", "uncertain" }) } },
+    [49] = { "PlainAnswer", {
+        read_lookup_id, define_enum("claim", { "denied", "held", "uncertain" }),
+        define_suffix(1, { define_integer("is_dropped", 1) }),
+    } },
     [50] = { "PlainReturn", { read_link_token, read_packet } },
     [51] = { "PlainError", {
         define_address("source"), define_address("peer"), read_tcp_sequence, define_list(define_integer("mtu", 4)),

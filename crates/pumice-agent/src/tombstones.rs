@@ -38,6 +38,17 @@ impl Tombstones {
         self.deadline = self.deadline.min(now + self.retention);
     }
 
+    /// Like [`Self::insert`], for a caller without a clock. A full generation does not take the id.
+    pub fn try_insert(&mut self, session_id: SessionId) {
+        if !self.is_full() {
+            self.current.insert(session_id);
+        }
+        // The first rotation of an empty set starts the retention.
+        if self.deadline == Instant::MAX {
+            self.deadline = Instant::ZERO;
+        }
+    }
+
     pub fn contains(&self, session_id: SessionId) -> bool {
         self.current.contains(&session_id) || self.previous.contains(&session_id)
     }

@@ -303,12 +303,17 @@ impl Controller {
                 leased_endpoint_count,
                 advertised_address,
                 unserved_services,
-            } => self.handle_peer_status(
-                now,
-                (gateway, advertised_address),
-                leased_endpoint_count,
-                unserved_services,
-            ),
+            } => {
+                if let (GatewayState::Draining, Some(census)) = (gateway.state, &mut self.census) {
+                    census.record_drain(source);
+                }
+                self.handle_peer_status(
+                    now,
+                    (gateway, advertised_address),
+                    leased_endpoint_count,
+                    unserved_services,
+                )
+            }
             Frame::Relay { source, datagram } if is_heartbeat_datagram(datagram) => {
                 self.handle_datagram(now, source, datagram)
             }
@@ -317,7 +322,7 @@ impl Controller {
                 summary,
             } => self.peers.store_summary(now, data_address, summary),
             Frame::Census { .. } | Frame::SilentBackends { .. } | Frame::EgressRule { .. } => {
-                self.handle_plain_report(now, frame)
+                self.handle_plain_report(now, source, frame)
             }
             Frame::PlanDigest { .. } | Frame::PlanRequest { .. } | Frame::PlanPage { .. } => {
                 return self.handle_plan_frame(now, frame);

@@ -2,9 +2,10 @@
 
 use core::net::IpAddr;
 
+use crate::codec::Field;
 use crate::{
-    EndpointId, Incarnation, SegmentHeader, SequenceNumber, ServiceId, TcpFlags, Tuple, wire_enum,
-    wire_struct,
+    EndpointId, Incarnation, ParseError, SegmentHeader, SequenceNumber, ServiceId, TcpFlags, Tuple,
+    wire_enum, wire_struct,
 };
 
 /// The type of [`Frame::Plain`](crate::Frame::Plain).
@@ -92,15 +93,50 @@ impl SegmentSummary {
     }
 }
 
-wire_enum! {
-    /// An endpoint's answer to whether a segment belongs to one of its connections.
-    pub enum Claim {
-        /// It does not.
-        Denied = 0,
-        /// It does.
-        Held = 1,
-        /// It may be an old segment of one, so it must not draw an RST.
-        Uncertain = 2,
+/// An endpoint's answer to whether a segment belongs to one of its connections. It ends its frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// It does not.
+    Denied,
+    /// It does.
+    Held,
+    /// It may be an old segment of one, so it must not draw an RST.
+    Uncertain,
+    /// It belongs to one that the endpoint has dropped. Version 0.3 reads this as [`Self::Denied`].
+    Closed,
+}
+
+impl Claim {
+    fn get_bytes(self) -> &'static [u8] {
+        match self {
+            Self::Denied => &[0],
+            Self::Held => &[1],
+            Self::Uncertain => &[2],
+            Self::Closed => &[0, 1],
+        }
+    }
+}
+
+impl Field<'_> for Claim {
+    fn get_length(&self) -> usize {
+        self.get_bytes().len()
+    }
+
+    fn write(&self, output: &mut &mut [u8]) {
+        self.get_bytes().write(output);
+    }
+
+    fn read(input: &mut &[u8]) -> Result<Self, ParseError> {
+        let (claim, rest) = match *input {
+            [0, 1, rest @ ..] => (Self::Closed, rest),
+            [0, rest @ ..] => (Self::Denied, rest),
+            [1, rest @ ..] => (Self::Held, rest),
+            [2, rest @ ..] => (Self::Uncertain, rest),
+            [] => return Err(ParseError::Truncated),
+            _ => return Err(ParseError::InvalidField),
+        };
+        *input = rest;
+        Ok(claim)
     }
 }
 

@@ -2,8 +2,8 @@
 
 use pumice_wire::{
     Claim, Frame, IcmpError, Instant, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet, PacketBuilder,
-    RefuseReason, SegmentHeader, SegmentSummary, SequenceNumber, SessionOption, TcpFlags,
-    Timestamps, Tuple,
+    RefuseReason, SegmentHeader, SegmentSummary, SequenceNumber, SessionId, SessionOption,
+    TcpFlags, Timestamps, Tuple,
 };
 
 use super::input::{Deliver, DropReason, Segment};
@@ -218,6 +218,24 @@ impl Agent {
         })
     }
 
+    /// Whether `segment` acknowledges exactly what a dropped connection on its tuple had sent, or had got
+    /// acknowledged. The tuple alone proves nothing, since the peer may have reused it with another backend.
+    fn was_dropped(&self, segment: &SegmentSummary) -> bool {
+        let outer_tuple = segment.tuple.reverse();
+        (segment.acknowledgment).is_some_and(|number| {
+            (self.tombstones).contains(self.compute_drop_id(&outer_tuple, number))
+        })
+    }
+
+    fn compute_drop_id(&self, outer_tuple: &Tuple, acknowledgment: u32) -> SessionId {
+        SessionId(
+            !self
+                .plain
+                .compute_tombstone_id(outer_tuple, acknowledgment)
+                .0,
+        )
+    }
+
     pub(super) fn handle_plain_query(
         &mut self,
         arrival: &Arrival,
@@ -249,6 +267,7 @@ impl Agent {
                 Some(CookieMatch::First(..)) => Claim::Held,
                 Some(CookieMatch::Later) => Claim::Uncertain,
                 None if is_contested() => Claim::Uncertain,
+                None if self.was_dropped(segment) => Claim::Closed,
                 None => Claim::Denied,
             },
         };
@@ -401,17 +420,29 @@ impl Agent {
     /// Frees the outer tuple of the flow at `index`, if it is a plain one.
     pub(super) fn expire_plain_flow(&mut self, index: u32) {
         self.end_replay_guard(index);
-        if let Some(flow) = self.plain.remove(index)
-            && let Phase::Ended {
+        let has_handshake = (self.plain.get(index)).is_some_and(|flow| flow.handshake.is_some());
+        let Some(PlainFlow { record, window, .. }) = self.plain.remove(index) else {
+            return;
+        };
+        match self.flows[index].phase {
+            Phase::Ended {
                 ending: Ending::TimeWait,
                 deadline,
-            } = self.flows[index].phase
-            && deadline != Instant::MAX
-        {
-            let id = self
-                .plain
-                .compute_tombstone_id(&flow.record.outer_tuple, flow.window.send_next.0);
-            self.tombstones.insert(deadline, id);
+            } if deadline != Instant::MAX => {
+                let id = (self.plain).compute_tombstone_id(&record.outer_tuple, window.send_next.0);
+                self.tombstones.insert(deadline, id);
+            }
+            Phase::Established
+            | Phase::Ended {
+                ending: Ending::Aborted,
+                ..
+            } if window.is_known && !has_handshake => {
+                for number in [window.send_unacknowledged, window.send_next] {
+                    let id = self.compute_drop_id(&record.outer_tuple, number.0);
+                    self.tombstones.try_insert(id);
+                }
+            }
+            _ => {}
         }
     }
 }

@@ -30,7 +30,7 @@ pub(crate) enum Match {
 /// The sequence numbers of one connection, as its peer sees them.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ClaimWindow {
-    send_unacknowledged: SequenceNumber,
+    pub send_unacknowledged: SequenceNumber,
     /// The bytes before `send_unacknowledged` that were really sent, up to [`MAX_FLIGHT`].
     history_length: u32,
     pub send_next: SequenceNumber,

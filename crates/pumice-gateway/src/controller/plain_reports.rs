@@ -1,5 +1,6 @@
 //! Publishes the index of plain flows' holders, and compares its inputs with the peers'.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,7 +114,12 @@ impl Controller {
         }
     }
 
-    pub(super) fn handle_plain_report(&mut self, now: Instant, frame: &Frame<'_>) {
+    pub(super) fn handle_plain_report(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        frame: &Frame<'_>,
+    ) {
         let period = self.config.heartbeat_period;
         match (frame, &mut self.census) {
             (
@@ -125,10 +131,20 @@ impl Controller {
                 },
                 Some(census),
             ) => {
-                let warm_up_time = Duration::from_millis(warm_up_millis.into());
+                let mut warm_up_time = Duration::from_millis(warm_up_millis.into());
+                // The peer may not have noticed yet that the unheard member is lost.
+                if self.peers.has_unheard_member() {
+                    warm_up_time = warm_up_time.max(self.config.holder_timeout.unwrap_or_default());
+                }
                 let hashes =
                     Vec::from_iter(std::iter::from_fn(|| u64::read(&mut partial_hashes).ok()));
-                census.handle_report(now, period, process_id, (digest, &hashes), warm_up_time);
+                census.handle_report(
+                    now,
+                    period,
+                    (process_id, source),
+                    (digest, &hashes),
+                    warm_up_time,
+                );
             }
             (
                 &Frame::SilentBackends {

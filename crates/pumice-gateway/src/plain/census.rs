@@ -2,9 +2,11 @@
 //!
 //! That needs a complete list of the endpoints. Gateways compare digests of their lists, and one
 //! that has just started must first listen for `holder_timeout`, or agree with a peer that has.
+//! After the loss of a peer, the cluster is **unsettled** for that long too: a partition may hide new endpoints.
 //! A list is also complete where a peer's differs only by lacking endpoints or leases.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{EndpointId, FlowHashKind, Incarnation, Instant, ServiceId, Threshold, mix_bits};
@@ -58,6 +60,8 @@ impl CensusMember<'_> {
 #[derive(Default)]
 struct PeerAgreement {
     heard_at: Instant,
+    control_address: Option<SocketAddr>,
+    is_draining: bool,
     /// The digest of its latest report, until this gateway has had the same one.
     unmatched_digest: Option<u64>,
     /// When the peer will be warm.
@@ -72,6 +76,8 @@ struct PeerAgreement {
 pub(crate) struct Census {
     holder_timeout: Duration,
     warm_at: Instant,
+    /// `holder_timeout` after the latest loss of a peer that did not drain. No agreement advances it.
+    settled_at: Instant,
     updated_at: Instant,
     /// A gateway that is out of contact is taken to forward no SYN-ACK after this time.
     contact_complete_at: Instant,
@@ -89,6 +95,7 @@ impl Census {
         Self {
             holder_timeout,
             warm_at: now + holder_timeout,
+            settled_at: now,
             updated_at: now,
             contact_complete_at: now + holder_timeout,
             digest: 0,
@@ -152,7 +159,7 @@ impl Census {
             .values()
             .filter(|peer| peer.unmatched_digest.is_some());
         let times = disagreements.map(|peer| peer.heard_at + self.holder_timeout);
-        times.fold(self.warm_at, Instant::max) - now
+        times.fold(self.warm_at.max(self.settled_at), Instant::max) - now
     }
 
     /// Records a peer's report.
@@ -160,18 +167,27 @@ impl Census {
         &mut self,
         now: Instant,
         period: Duration,
-        process_id: u64,
+        (process_id, control_address): (u64, SocketAddr),
         (digest, partial_hashes): (u64, &[u64]),
         warm_up_time: Duration,
     ) {
         let is_superset = self.is_superset(digest, partial_hashes);
         let peer = self.peers.entry(process_id).or_default();
         (peer.heard_at, peer.warm_at) = (now, now + warm_up_time);
-        peer.unmatched_digest = Some(digest);
+        (peer.unmatched_digest, peer.control_address) = (Some(digest), Some(control_address));
         if is_superset {
             peer.agreed_at = subtract_delay(now, period);
         }
         self.match_digests(period);
+    }
+
+    /// Records that the latest process at `control_address` drains, so that its end is no loss.
+    pub fn record_drain(&mut self, control_address: SocketAddr) {
+        let processes =
+            (self.peers.values_mut()).filter(|peer| peer.control_address == Some(control_address));
+        if let Some(peer) = processes.max_by_key(|peer| peer.heard_at) {
+            peer.is_draining = true;
+        }
     }
 
     /// Each silent backend, with what this gateway alone knows of its highest draw.
@@ -244,6 +260,12 @@ impl Census {
         if was_paused || is_isolated {
             self.warm_at = now + self.holder_timeout;
         }
+        for peer in self.peers.values().filter(|peer| !peer.is_draining) {
+            let lost_at = peer.heard_at + contact_timeout;
+            if lost_at <= now {
+                self.settled_at = self.settled_at.max(lost_at + self.holder_timeout);
+            }
+        }
         let peer_count = self.peers.len();
         // A peer that left in disagreement may have been the only one to hear some endpoint.
         self.peers.retain(|_, peer| match peer.unmatched_digest {
@@ -257,7 +279,7 @@ impl Census {
             (peer.silent_bounds).retain(|_, &mut (_, time)| now - time < contact_timeout);
         }
         let mut index = HolderIndex::default();
-        index.is_warm = now >= self.warm_at;
+        index.is_warm = now >= self.warm_at && now >= self.settled_at;
         index.has_disagreeing_peer = (self.peers.values())
             .any(|peer| peer.unmatched_digest.is_some() && now - peer.heard_at < contact_timeout);
         index.complete_at = self

@@ -27,8 +27,8 @@ pub(crate) struct HolderIndex {
     /// An earlier time for each service of an endpoint that has no lease, and whose flows since its last
     /// report have no known bound.
     service_complete_at: HashMap<ServiceId, Instant>,
-    /// Whether gateways in contact have listened for `holder_timeout`, so that an endpoint that none
-    /// has heard counts as gone.
+    /// Whether gateways in contact have listened for `holder_timeout` and lost no peer in that time, so that
+    /// an endpoint that none has heard counts as gone.
     pub is_warm: bool,
     /// Whether a live peer has other endpoints or leases, so that it may reach a holder that this
     /// gateway cannot.

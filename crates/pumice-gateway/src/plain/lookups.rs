@@ -100,6 +100,8 @@ pub(crate) struct Lookup {
     pub remaining_ids: Option<Vec<EndpointId>>,
     /// Whether a candidate has answered that it cannot deny the segment.
     is_vetoed: bool,
+    /// Whether a candidate has answered that it has dropped the connection.
+    pub is_closed: bool,
     /// Whether a candidate has no lease, and may still hold flows.
     pub has_silent_candidate: bool,
     stage: Stage,
@@ -129,6 +131,7 @@ impl Lookup {
             pending_ids: Vec::new(),
             remaining_ids: None,
             is_vetoed: false,
+            is_closed: false,
             has_silent_candidate: false,
             stage: Stage::Searching,
             tick_count: 0,
@@ -159,7 +162,8 @@ impl Lookup {
     /// candidate of rank `n` is reached in log2(`n`) round trips with fewer than 2`n` queries.
     pub fn handle_denial(&mut self, endpoint_id: EndpointId, claim: Claim) -> Step {
         self.pending_ids.retain(|&id| id != endpoint_id);
-        self.is_vetoed |= claim != Claim::Denied;
+        self.is_vetoed |= claim == Claim::Uncertain;
+        self.is_closed |= claim == Claim::Closed;
         Step::Widen(2)
     }
 

@@ -270,7 +270,8 @@ impl<'a> Turn<'a> {
     }
 
     /// An endpoint that a cold gateway has not heard, or whose thresholds are older than the segment, may hold
-    /// any flow. That is ruled out only by the sequence numbers of a connection whose holder has ended.
+    /// any flow. That is ruled out only by the sequence numbers of a connection that its holder has
+    /// dropped, or whose holder has ended.
     fn evaluate_evidence(&mut self, id: u64) -> Evidence {
         let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
         let has_conflict = self.has_lookup_conflict(id);
@@ -286,8 +287,9 @@ impl<'a> Turn<'a> {
         let destination = lookup.segment.tuple.destination;
         let service_id =
             (snapshot.policy.find_service(destination)).map(|service| service.service_id);
-        let has_holder_ended = (state.holders.identify_sender(&lookup.segment))
-            .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
+        let has_holder_ended = lookup.is_closed
+            || (state.holders.identify_sender(&lookup.segment))
+                .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
         // A peer with other settings may have a service on a port that no host owns.
         let is_unassigned = service_id.is_none()
             && (snapshot.policy.find_egress_rule(destination.ip))

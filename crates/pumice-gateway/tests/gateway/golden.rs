@@ -280,6 +280,12 @@ fn every_frame_type_has_its_bytes() {
 }
 
 #[test]
+fn closed_claim_is_a_denial_with_one_more_byte() {
+    assert_eq!(encode_body(Claim::Denied), [0]);
+    assert_eq!(encode_body(Claim::Closed), [0, 1]);
+}
+
+#[test]
 fn older_datagrams_are_counted_and_not_answered() {
     let (mut gateway, _) = Gateway::with_backend(|_| {});
     for line in OLD_FRAMES.lines() {

@@ -21,6 +21,7 @@ mod overload;
 mod plain_duplicate_acks;
 mod plain_failure_cases;
 mod plain_final_ack;
+mod plain_partitions;
 mod plain_reassignment;
 mod plain_relays;
 mod plain_replays;

@@ -350,24 +350,35 @@ fn flow_that_its_server_has_dropped_is_reset_and_keeps_its_port_until_then() {
     );
 }
 
+/// The survivor cannot tell a killed gateway from a partition, which may hide the flow's holder.
 #[test]
 fn successor_at_the_same_address_sees_no_byte_and_the_peer_is_reset() {
-    for endpoint_id in [1, 2] {
+    for (endpoint_id, is_drained) in [(1, true), (2, true), (1, false), (2, false)] {
         run_trials(
             |_| {},
             |trial| {
                 let Connection { opener, acceptor } = trial.open_flow(0);
                 let peer_end = if trial.is_inbound { opener } else { acceptor };
                 trial.replace_host(endpoint_id);
+                if is_drained {
+                    (trial.site.cluster).update_gateway(trial.site.gateways[0], |gateway, now| {
+                        gateway.controller.start_drain(now)
+                    });
+                    trial.site.cluster.run_for(SECOND / 10);
+                }
                 trial.kill_gateway(0);
                 let cluster = &mut trial.site.cluster;
                 cluster.update_membership();
+                if !is_drained {
+                    // `holder_timeout`.
+                    cluster.run_for(60 * SECOND);
+                }
                 cluster.send(peer_end, b"request");
                 cluster.run_for(5 * SECOND);
                 assert_eq!(
                     cluster.get_flow(peer_end).error,
                     Some(FlowError::ResetByPeer),
-                    "successor {endpoint_id}"
+                    "successor {endpoint_id}, is_drained={is_drained}"
                 );
                 assert!(cluster.get_endpoint(trial.host).unwrap().flows.is_empty());
             },

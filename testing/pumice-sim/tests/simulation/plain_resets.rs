@@ -252,8 +252,16 @@ fn gateway_relays_the_flows_of_an_endpoint_that_it_cannot_reach() {
 }
 
 #[test]
-#[should_panic(expected = "the lost flow has no RST after 10 s")]
-fn known_issue_cold_gateway_resets_the_flow_of_a_restarted_backend() {
+fn cold_gateway_resets_the_flow_of_a_restarted_backend_only_after_holder_timeout() {
+    assert_eq!(send_to_restarted_cluster(50 * SECOND), None);
+    assert_eq!(
+        send_to_restarted_cluster(61 * SECOND),
+        Some(FlowError::ResetByPeer)
+    );
+}
+
+/// The error of a lost flow 5 s after it has sent, which is `delay` after the restart of every process.
+fn send_to_restarted_cluster(delay: pumice_check::Micros) -> Option<FlowError> {
     let mut site = Site::new();
     let backend = site.cluster.add_backend(1);
     site.cluster.run_for(70 * SECOND);
@@ -263,20 +271,15 @@ fn known_issue_cold_gateway_resets_the_flow_of_a_restarted_backend() {
     for process in site.gateways.into_iter().chain([backend]) {
         site.cluster.kill(process);
     }
-    site.cluster.add_backend_at(1, address);
     site.cluster.restart_gateway(site.gateways[0]);
-    site.cluster.run_for(4 * SECOND);
+    site.cluster.add_backend_at(1, address);
+    site.cluster.run_for(delay);
     site.cluster.send(opener, b"request");
-    site.cluster.run_for(10 * SECOND);
-    let error = site.cluster.get_flow(opener).error;
-    assert_eq!(
-        error,
-        Some(FlowError::ResetByPeer),
-        "the lost flow has no RST after 10 s"
-    );
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.get_flow(opener).error
 }
 
-/// The new gateway has the inputs of `known_issue_cold_gateway_resets_the_flow_of_a_restarted_backend`.
+/// The new gateway has the inputs of `cold_gateway_resets_the_flow_of_a_restarted_backend_only_after_holder_timeout`.
 #[test]
 fn cold_gateway_resets_no_flow_of_a_paused_backend_after_another_has_restarted() {
     let mut site = Site::new();
@@ -290,8 +293,8 @@ fn cold_gateway_resets_no_flow_of_a_paused_backend_after_another_has_restarted()
     for process in site.gateways.into_iter().chain([backend]) {
         site.cluster.kill(process);
     }
-    site.cluster.add_backend_at(1, address);
     site.cluster.restart_gateway(site.gateways[0]);
+    site.cluster.add_backend_at(1, address);
     site.cluster.run_for(4 * SECOND);
     site.cluster.send(opener, b"request");
     site.cluster.run_for(10 * SECOND);

@@ -62,7 +62,7 @@ fn gateway_that_was_cut_off_refuses_nothing_while_its_backends_return() {
 
 /// Cuts both directions between each of `gateways` and each of `others`, and removes each side's
 /// gateways from the other's membership, as SWIM would.
-fn partition_cluster(
+pub(crate) fn partition_cluster(
     cluster: &mut TestCluster,
     gateways: &[ProcessId],
     others: &[ProcessId],
@@ -269,8 +269,7 @@ fn gateway_that_keeps_one_endpoint_and_no_peer_withdraws() {
 }
 
 #[test]
-#[should_panic(expected = "the live flow was reset")]
-fn known_issue_gateway_whose_endpoints_have_lost_its_peers_too_resets_no_plain_flow() {
+fn gateway_whose_endpoints_have_lost_its_peers_too_resets_no_plain_flow() {
     let mut site = Site::new();
     let ([isolated, peer], client) = (site.gateways, site.cluster.add_client(1));
     site.cluster.run_for(70 * SECOND);

@@ -1,0 +1,115 @@
+//! What the absence of a plain flow's holder proves while a partition may hide it.
+
+use pumice_agent::FlowError;
+use pumice_check::Micros;
+use pumice_sim::{End, ProcessId, SECOND, SERVICE};
+
+use crate::plain_site::Site;
+use crate::readiness::partition_cluster;
+
+const CLIENT_PORT: u16 = 5000;
+
+/// Starts a backend that only the second gateway hears, and opens a flow to it through that gateway.
+fn open_hidden_flow(site: &mut Site) -> End {
+    site.cluster.agent_config.seeds = vec![site.cluster.get_address(site.gateways[1])];
+    let backend = site.cluster.add_backend(9);
+    for gateway in site.cluster.list_gateways() {
+        if gateway != site.gateways[1] {
+            site.cluster.cut_link(backend, gateway);
+        }
+    }
+    site.cluster.run_for(5 * SECOND);
+    site.route_through(1);
+    let opener = site.cluster.start_connect(site.peer, CLIENT_PORT, SERVICE);
+    site.cluster.run_for(SECOND);
+    assert!(site.cluster.get_flow(opener).session_id.is_some());
+    opener
+}
+
+/// The error of `opener` 10 s after it has sent through `gateway`.
+fn send_through(site: &mut Site, gateway: ProcessId, opener: End) -> Option<FlowError> {
+    site.router.route_all(site.cluster.get_address(gateway));
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(10 * SECOND);
+    site.cluster.get_flow(opener).error
+}
+
+/// Divides the gateways and backends into halves for `duration`, and sends on the side without the holder.
+fn send_in_partition(duration: Micros) -> Option<FlowError> {
+    let mut site = Site::new();
+    let ([near, far], holder) = (site.gateways, site.cluster.add_backend(1));
+    site.cluster.run_for(70 * SECOND);
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(SECOND);
+    let [first, second, third] = [2, 3, 4].map(|id| site.cluster.add_backend(id));
+    site.cluster.run_for(10 * SECOND);
+    partition_cluster(
+        &mut site.cluster,
+        &[near, first, second],
+        &[far, holder, third],
+    );
+    site.cluster.run_for(duration);
+    send_through(&mut site, near, opener)
+}
+
+#[test]
+fn partition_resets_a_live_plain_flow_only_after_holder_timeout() {
+    assert_eq!(send_in_partition(50 * SECOND), None);
+    assert_eq!(
+        send_in_partition(140 * SECOND),
+        Some(FlowError::ResetByPeer)
+    );
+}
+
+/// The newcomer never hears the far gateway. At first its peer has not noticed the partition either.
+#[test]
+fn gateway_that_starts_in_a_partition_resets_no_flow_of_a_hidden_backend() {
+    for start_delay in [0, 10 * SECOND] {
+        let mut site = Site::new();
+        let [newcomer] = site.cluster.add_gateways();
+        let ([near, far], client) = (site.gateways, site.cluster.add_client(1));
+        site.cluster.run_for(70 * SECOND);
+        (site.cluster).update_gateway(newcomer, |gateway, now| gateway.controller.start_drain(now));
+        site.cluster.run_for(SECOND / 10);
+        site.cluster.kill(newcomer);
+        site.cluster.run_for(10 * SECOND);
+        partition_cluster(&mut site.cluster, &[near, newcomer, client], &[far]);
+        site.cluster.run_for(start_delay);
+        let newcomer = site.cluster.restart_gateway(newcomer);
+        let get_info = |id| site.cluster.get_gateway(id).unwrap().controller.get_info();
+        let near_side = [near, newcomer].map(get_info);
+        // The membership protocol has removed the far gateway 5 s into the partition.
+        site.cluster
+            .run_for((5 * SECOND).saturating_sub(start_delay));
+        for id in [near, newcomer] {
+            (site.cluster).update_gateway(id, |gateway, now| {
+                gateway.controller.set_peers(now, near_side)
+            });
+        }
+        let opener = open_hidden_flow(&mut site);
+        assert_eq!(send_through(&mut site, newcomer, opener), None);
+    }
+}
+
+#[test]
+fn dropped_flow_is_no_evidence_against_a_hidden_one_on_its_tuple() {
+    let mut site = Site::new();
+    let ([near, far], backend) = (site.gateways, site.cluster.add_backend(1));
+    site.cluster.run_for(70 * SECOND);
+    let old = site.cluster.start_connect(site.peer, CLIENT_PORT, SERVICE);
+    site.cluster.run_for(SECOND);
+    for end in [
+        old,
+        End {
+            process: backend,
+            index: 0,
+        },
+    ] {
+        site.cluster
+            .update_flow(end, |stack, flow, _| stack.forget(flow));
+    }
+    partition_cluster(&mut site.cluster, &[near, backend], &[far]);
+    site.cluster.run_for(10 * SECOND);
+    let opener = open_hidden_flow(&mut site);
+    assert_eq!(send_through(&mut site, near, opener), None);
+}
