@@ -27,6 +27,12 @@ The lookup's cost did not show beside the noise. These are the agents' CPU micro
 | backend | 122, 115, 108 | 119, 106, 108 |
 | client | 96, 93, 84 | 92, 85, 86 |
 
+## The same inference at the start
+
+A new agent resets each socket on an inner address that has neither a flow nor an entry. The tests lost entries only for a container, so the first version kept that.
+A trial with `conntrack --flush` during a restart then lost 5 of 5 connections of the host's own, translated by DNAT. Such a socket is now spared if it has the opener's address and port of a translated flow.
+That misses a socket whose source port the NAT had changed, which would not have got that port again either.
+
 ## The agent's own probes
 
 Without an entry, the host resets the answer to the agent's keepalive, which no plain connection would have sent.

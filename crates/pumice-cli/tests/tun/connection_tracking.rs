@@ -131,6 +131,31 @@ fn idle_flow_outlives_a_loss_of_its_nat_entry_while_no_agent_runs() {
     assert!(is_alive);
 }
 
+/// These sockets have an inner address, but no flow on their own tuple.
+#[test]
+fn new_agent_keeps_the_hosts_own_translated_sockets_without_their_entries() {
+    for index in [0, 1] {
+        let Some(network) = Network::start(&["nft", "conntrack"]) else {
+            return;
+        };
+        let (_container, mut agents, mut pairs) = open_translated_flows(&network);
+        let (host, agent) = (
+            [&network.client, &network.backend][index],
+            &mut agents[index],
+        );
+        // The host's own client, whose port no other flow has displaced.
+        let (client, server) = pairs.remove(0);
+        // After a full segment, the agents probe the flow for a stall.
+        std::thread::sleep(Duration::from_secs(2));
+        agent.process.kill();
+        host.run("conntrack --flush");
+        agent.restart(host);
+        assert_eq!(agent.get_status().counters.orphaned_sockets, 0);
+        std::thread::sleep(Duration::from_secs(1));
+        exchange_messages(&client, &server);
+    }
+}
+
 #[test]
 fn idle_flow_without_its_nat_entry_outlives_its_agents_keepalives() {
     for has_restart in [false, true] {

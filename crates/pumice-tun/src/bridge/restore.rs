@@ -143,12 +143,22 @@ impl Bridge {
             resolve_conflicts(slots, &sockets, diagnostics, queues)?,
         );
         let all_tuples: HashSet<Tuple> = sockets.iter().map(|socket| socket.tuple).collect();
+        // Without its tracking entry, a translated socket shares only the opener's address with its flow.
+        let translated_openers: HashSet<_> = (self.connections.0.iter().flatten())
+            .filter(|connection| connection.location == SocketLocation::Translated)
+            .map(|connection| match connection.handshake.is_opener {
+                true => connection.tuple.source,
+                false => connection.tuple.destination,
+            })
+            .collect();
         for socket in &sockets {
             let tuple = socket.tuple;
             if let Some(id) = self.agent.find_flow_by_tuple(&tuple) {
                 backoffs.extend(self.adopt_socket(now, id, socket));
             } else if self.device_addresses.contains(&tuple.source.ip)
                 && !all_tuples.contains(&tuple.reverse())
+                && !translated_openers.contains(&tuple.source)
+                && !translated_openers.contains(&tuple.destination)
                 // The table has the tuple of a translated socket in its outbound direction.
                 && diagnostics.find_translated_connection(&tuple.reverse()) == SocketState::Absent
             {
