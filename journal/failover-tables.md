@@ -47,3 +47,33 @@ False suspicions for each gateway and minute under overload, by the source of th
   - A gateway without a table sends no probe. A narrow firewall rule that passes a site's flows could drop it, and an upgrade would then turn `/ready` to 503 on every gateway.
 - **`pumice resilient-routes` keeps no state.** It reads the groups from the kernel at each change, so a restart moves no flow. BIRD 2.0.12 cannot create the groups. Its own route stays beneath the copy, so the router works without the command.
 - **Redirects are turned off on the router,** by a packaged sysctl file. A gateway without power cannot undo one.
+
+## Floating addresses
+
+A site without BGP had no failover. keepalived with 64 instances at 3 × 30 ms stalled for 214 and 424 ms, moved up to 44% of the flows, and knows nothing of a gateway's state. A prototype with rendezvous hashing stalled for 226 to 251 ms and moved only the dead gateway's share. Its traps became rules of `Election`:
+
+| trap | measured without the rule | rule |
+|---|---|---|
+| a gateway that cannot receive claims everything | 194 of 200 flows stalled | a peer's silence counts only up to the last frame received, and the router is asked for one |
+| announcements are lost | at 50% loss, seven repeats left flows stalled for 1.3 s | 19 announcements, 14 of them in 1.1 s |
+| a router ignores gratuitous ARP | no failover in 4 s | a request for the router's address follows each announcement |
+
+- **Heartbeats are Ethernet broadcasts.** UDP to each member would need a port and the membership, and could take another path than the ARP frames that it governs.
+- **Heavy loss must not look like death.** Five heartbeats in a timeout are all lost once in 32 tries at 50% loss. So a gateway that misses two asks all others to send ten times as often.
+- **Each heartbeat lists the sender's prefixes and timeout.** During a reload the gateways differ, and the hash could otherwise pick an owner that does not know the address.
+- **Only a stable peer causes a standby.** If every returning gateway waited, the first to return from a switch outage would carry all traffic for the whole delay. A gateway also yields only when all of its peers have missed it, so that a healed partition does not give everything to the isolated one.
+- **Any change among the candidates repeats all announcements.** A peer may have claimed an address for a moment, in heartbeats that were lost.
+
+### A loop that caused false failovers
+
+The first tests with real processes showed false failovers in about one run of five, just after a failback. CPU steal was the wrong guess: timing each `sendto` showed 12 ms of CPU time in single calls. An IPv6 router answers the solicitation that follows an announcement, at the floating address. That address is not local, so the owner's kernel forwarded the answer to the former owner, whose kernel returned it, 255 times. Over veth that work runs inside the sender's system call. Next hops now have a discard route, and 18 of 18 runs passed.
+
+## Results
+
+The longest stall of 40 Linux connections, each with a request every 5 ms, through three gateways on veth links without XDP. This is one run of a development build on a shared machine with a load average of 45 on 32 cores; the range covers IPv4 and IPv6.
+
+| fault | `[announce]` | `[floating]` |
+|---|---|---|
+| power loss, SIGKILL, SIGSTOP | 210 to 213 ms | 209 to 213 ms |
+| forward policy of drop | 432 ms | 425 to 463 ms |
+| drain, return, rolling restart | 38 ms, no retransmission | 36 ms, no retransmission |

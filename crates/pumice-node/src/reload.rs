@@ -144,8 +144,9 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
 /// Every key that is not named here needs a restart.
 fn merge_reloadable_keys(old: &NodeConfig, new: NodeConfig) -> NodeConfig {
     NodeConfig {
-        // Adding or removing the table needs a restart.
+        // Adding or removing a table needs a restart.
         announce: (old.announce.clone()).map(|table| new.announce.unwrap_or(table)),
+        floating: (old.floating.clone()).map(|table| new.floating.unwrap_or(table)),
         peers: new.peers,
         key_file: new.key_file,
         drain_timeout: new.drain_timeout,

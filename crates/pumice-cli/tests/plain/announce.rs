@@ -206,16 +206,16 @@ fn routes_return_after_the_loss_of_the_watchdog_or_its_device() {
     for signal in ["HUP", "INT", "TERM"] {
         host.run(&format!("kill -s {signal} {first_id}"));
     }
-    for command in ["ip route flush table 74", "ip link set pumice-route0 down"] {
+    for command in [
+        "ip route flush table 74",
+        "ip link set pumice-route0 down",
+        "ip link delete pumice-route0",
+    ] {
         host.run(command);
         wait_until("the routes are restored", has_routes);
     }
     assert_eq!(find_watchdog(gateway), Some(first_id));
-    for command in [
-        "kill -s KILL ID",
-        "kill -s STOP ID",
-        "ip link delete pumice-route0",
-    ] {
+    for command in ["kill -s KILL ID", "kill -s STOP ID"] {
         let old_id = find_watchdog(gateway).unwrap();
         host.run(&command.replace("ID", &old_id));
         wait_for_value("another watchdog runs", || {

@@ -66,14 +66,19 @@ impl FailoverTest {
         })
     }
 
-    /// Opens connections from `host` to both services, once every gateway has the backend.
-    pub fn open_connections(&self, host: &Namespace) -> Vec<EchoConnection> {
+    /// Waits until every gateway has the backend.
+    pub fn wait_for_backend(&self) {
         for &index in self.site.gateways.keys() {
             wait_until("the gateway has the backend", || {
                 (self.fetch_page(index, "/metrics"))
                     .contains(r#"pumice_service_backends{service="web",state="active"} 1"#)
             });
         }
+    }
+
+    /// Opens connections from `host` to both services.
+    pub fn open_connections(&self, host: &Namespace) -> Vec<EchoConnection> {
+        self.wait_for_backend();
         let addresses = self.services.repeat(CONNECTIONS_PER_SERVICE).into_iter();
         Vec::from_iter(
             addresses.map(|address| EchoConnection::open(host, &address.to_string()).unwrap()),

@@ -7,6 +7,7 @@ mod cookie_timestamps;
 mod device;
 mod failover_fixture;
 mod fixture;
+mod floating;
 mod inbound;
 mod ip_fields;
 mod outbound;

@@ -1,13 +1,15 @@
-//! The `[announce]` table, which makes routers leave a dead gateway.
+//! The `[announce]` and `[floating]` tables, which make routers leave a dead gateway.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ipnet::IpNet;
 use pumice_config::ConfigDuration;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::validate::{Check, check_range, refuse};
 use super::{NodeConfig, Prefix};
+use crate::failover::MAX_PREFIX_COUNT;
 
 /// Traffic leaves a dead gateway before a Linux client's first retransmission, at 200 ms or later.
 /// `journal/failover-tables.md` has the false failovers of shorter timeouts.
@@ -16,6 +18,8 @@ const TIMEOUT_RANGE: RangeInclusive<ConfigDuration> =
     ConfigDuration(Duration::from_millis(30))..=ConfigDuration(Duration::from_secs(60));
 /// The unspecified, default, main and local tables.
 const RESERVED_TABLES: [u32; 4] = [0, 253, 254, 255];
+/// Each costs a router an entry, and a failover about 30 frames.
+const MAX_FLOATING_ADDRESS_COUNT: usize = 1024;
 
 /// The `[announce]` table. The gateway keeps its prefixes in a kernel table, which a routing daemon exports.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,8 +60,96 @@ pub fn check_routing_table(table: u32) -> Result<u32, String> {
     }
 }
 
+/// The `[floating]` table. The gateways of a link share addresses, and take over those of a dead one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FloatingConfig {
+    /// If present, these float instead of the service and egress addresses. A file may have one or a list.
+    #[serde(deserialize_with = "deserialize_next_hops")]
+    pub next_hops: Option<Vec<Prefix>>,
+    /// The other gateways take over when they have not heard this one for this long.
+    pub timeout: ConfigDuration,
+}
+
+impl Default for FloatingConfig {
+    fn default() -> Self {
+        Self {
+            next_hops: None,
+            timeout: DEFAULT_TIMEOUT,
+        }
+    }
+}
+
+impl FloatingConfig {
+    pub(crate) fn list_next_hops(&self) -> Option<Vec<IpNet>> {
+        let prefixes = self.next_hops.as_ref()?;
+        Some(
+            prefixes
+                .iter()
+                .map(|prefix| prefix.to_canonical())
+                .collect(),
+        )
+    }
+
+    fn check_values(&self, config: &NodeConfig) -> Check {
+        const KEY: &str = "floating.next_hops";
+        check_range("floating.timeout", self.timeout, TIMEOUT_RANGE)?;
+        match &self.next_hops {
+            Some(prefixes) if prefixes.is_empty() => refuse(KEY, "expected at least one prefix"),
+            Some(prefixes) => {
+                check_shared_prefixes(KEY, prefixes, config)?;
+                let prefixes = self.list_next_hops().unwrap_or_default();
+                check_floating_prefixes(&prefixes).or_else(|cause| refuse(KEY, cause))
+            }
+            None if config.plain.is_some() => Ok(()),
+            None => refuse(KEY, "required without a `[plain]` table"),
+        }
+    }
+}
+
+fn deserialize_next_hops<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Vec<Prefix>>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a prefix or a list of prefixes")]
+    enum Texts {
+        One(String),
+        Many(Vec<String>),
+    }
+    let texts = match Option::deserialize(deserializer)? {
+        Some(Texts::One(text)) => vec![text],
+        Some(Texts::Many(texts)) => texts,
+        None => return Ok(None),
+    };
+    let prefixes: Result<_, _> = texts.into_iter().map(Prefix::try_from).collect();
+    prefixes.map(Some).map_err(serde::de::Error::custom)
+}
+
+/// Checks the limits of one link.
+pub(crate) fn check_floating_prefixes(prefixes: &[IpNet]) -> Result<(), String> {
+    let mut ips = prefixes.iter().flat_map(|&prefix| {
+        Prefix(prefix)
+            .iter_addresses()
+            .take(MAX_FLOATING_ADDRESS_COUNT + 1)
+    });
+    match prefixes.len() > MAX_PREFIX_COUNT || ips.nth(MAX_FLOATING_ADDRESS_COUNT).is_some() {
+        true => Err(format!(
+            "at most {MAX_FLOATING_ADDRESS_COUNT} addresses in {MAX_PREFIX_COUNT} prefixes can float"
+        )),
+        false => Ok(()),
+    }
+}
+
 pub(super) fn check_failover(config: &NodeConfig) -> Check {
-    (config.announce.as_ref()).map_or(Ok(()), |announce| announce.check_values(config))
+    match (&config.announce, &config.floating) {
+        (Some(_), Some(_)) => refuse(
+            "floating",
+            "a gateway has either `[announce]` or `[floating]`",
+        ),
+        (Some(announce), None) => announce.check_values(config),
+        (None, Some(floating)) => floating.check_values(config),
+        (None, None) => Ok(()),
+    }
 }
 
 /// Refuses a prefix that would attract the traffic of one gateway to all.

@@ -24,7 +24,8 @@ use serde::{Deserialize, Serialize};
 
 pub use addresses::{AdminAddress, Prefix};
 pub use admin_token::{AdminToken, AdminTokens};
-pub use failover::{AnnounceConfig, check_routing_table};
+pub(crate) use failover::check_floating_prefixes;
+pub use failover::{AnnounceConfig, FloatingConfig, check_routing_table};
 pub use plain::{EgressConfig, PlainConfig};
 pub(crate) use settings::convert_settings_error;
 pub use shared::SharedSettings;
@@ -84,6 +85,8 @@ pub struct NodeConfig {
     pub plain: Option<PlainConfig>,
     /// Failover through a routing daemon.
     pub announce: Option<AnnounceConfig>,
+    /// Failover through ARP and neighbour discovery.
+    pub floating: Option<FloatingConfig>,
     /// In-kernel forwarding.
     pub xdp: XdpConfig,
     /// The source addresses and ports of translated flows.
@@ -237,6 +240,7 @@ impl Default for NodeConfig {
             cache: CacheConfig::default(),
             flow_log: None,
             announce: None,
+            floating: None,
             xdp: XdpConfig::default(),
             public: PublicPoolConfig::default(),
             services: Vec::new(),

@@ -45,6 +45,7 @@ impl SharedSettings {
             drain_quiet_period: _,
             cache: _,
             announce: _,
+            floating: _,
             xdp: _,
         } = config;
         let mut settings = Self::default();

@@ -65,6 +65,23 @@ fn saved_file_loads_with_paths_relative_to_its_directory() {
 #[test]
 fn each_invalid_value_names_its_key_and_cause() {
     let cases = [
+        ("announce = {}\nfloating = {}", "floating", "either"),
+        ("floating = {}", "floating.next_hops", "[plain]"),
+        (
+            "floating.next_hops = 'fd00::/64'",
+            "floating.next_hops",
+            "at most 1024",
+        ),
+        (
+            "floating.next_hops = ['10.0.0.1/24']",
+            "floating.next_hops",
+            "host bits",
+        ),
+        (
+            "floating.next_hops = 7",
+            "floating.next_hops",
+            "a prefix or a list",
+        ),
         ("announce.table = 254", "announce.table", "reserves"),
         ("announce.timeout = '1ms'", "announce.timeout", "30ms"),
         (

@@ -108,6 +108,7 @@ impl Publisher for Announcer {
         PublisherStatus {
             failure: (self.failure.as_ref())
                 .map(|cause| format!("cannot announce routes: {cause}")),
+            ..PublisherStatus::default()
         }
     }
 }

@@ -7,12 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use ipnet::IpNet;
 use parking_lot::Mutex;
 use pumice_io::tun::RoutingMonitor;
 use pumice_io::{Waker, wait_readable};
 
 use super::forward_probe::ForwardProbe;
 use super::host_links::HostLinks;
+use super::route_set::{RouteSet, build_discard_route};
 use super::stall_detector::StallDetector;
 use crate::runtime::{EventLoop, LoopProgress};
 
@@ -32,6 +34,8 @@ pub(super) struct HealthLoop {
     health: Arc<Health>,
     threads: Vec<(LoopProgress, StallDetector)>,
     path_check: Option<PathCheck>,
+    /// Those of `[floating]`. A change of routes can block, so the liveness thread leaves it to this one.
+    discard_routes: Option<RouteSet>,
 }
 
 impl HealthLoop {
@@ -39,11 +43,13 @@ impl HealthLoop {
         health: Arc<Health>,
         threads: impl Iterator<Item = LoopProgress>,
         path_check: Option<PathCheck>,
+        discard_routes: Option<RouteSet>,
     ) -> Self {
         Self {
             health,
             threads: Vec::from_iter(threads.map(|thread| (thread, StallDetector::default()))),
             path_check,
+            discard_routes,
         }
     }
 
@@ -56,8 +62,14 @@ impl HealthLoop {
         self.check_health();
     }
 
+    pub fn set_discard_prefixes(&mut self, prefixes: Vec<IpNet>) {
+        if let Some(routes) = &mut self.discard_routes {
+            routes.replace_routes(prefixes.into_iter().map(build_discard_route).collect());
+        }
+    }
+
     /// Runs every check once, and publishes the result.
-    fn check_health(&mut self) {
+    pub fn check_health(&mut self) {
         let mut failure =
             (self.path_check.as_mut()).and_then(|check| check.find_failure(&self.health));
         for (thread, detector) in &mut self.threads {
@@ -78,6 +90,9 @@ impl EventLoop for HealthLoop {
         match wait_readable([waker.as_fd()], Some(CHECK_INTERVAL))? {
             [true] => waker.reset(),
             [false] => self.check_health(),
+        }
+        if let Some(Err(error)) = self.discard_routes.as_mut().map(RouteSet::repair_routes) {
+            tracing::warn!(%error, "cannot restore the routes that discard packets for next hops");
         }
         Ok(())
     }

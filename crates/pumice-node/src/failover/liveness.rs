@@ -45,16 +45,20 @@ impl LivenessLoop {
         }
     }
 
-    pub fn apply_inputs(&mut self, inputs: &Inputs) -> PublisherStatus {
+    pub fn apply_inputs(&mut self, inputs: &Inputs) -> (Rank, PublisherStatus) {
         self.base_rank = inputs.rank;
         self.publisher.apply_inputs(inputs);
-        self.publisher.get_status()
+        (self.get_rank(), self.publisher.get_status())
+    }
+
+    fn get_rank(&self) -> Rank {
+        (self.base_rank).demote_if(self.health.has_failure.load(Ordering::Relaxed))
     }
 }
 
 impl EventLoop for LivenessLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
-        let rank = (self.base_rank).demote_if(self.health.has_failure.load(Ordering::Relaxed));
+        let rank = self.get_rank();
         match self.published_rank.replace(rank) {
             None => {
                 if let Err(error) = raise_thread_priority() {

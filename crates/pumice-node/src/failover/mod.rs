@@ -6,14 +6,17 @@
 //! | [`health`] | its own thread | finds stalled threads, and a host that does not forward |
 //! | [`liveness`] | a real-time thread | publishes the gateway's [`Rank`] several times in each `timeout` |
 //! | [`watchdog`] | a child process | holds the routes of `[announce]` |
+//! | [`floating`] | the real-time thread | elects the owners of `[floating]`'s addresses, and answers for them |
 
 mod announcer;
 mod channel;
+mod floating;
 mod forward_probe;
 mod health;
 mod host_links;
 mod liveness;
 mod rank;
+mod route_set;
 mod stall_detector;
 mod watchdog;
 
@@ -29,14 +32,18 @@ use pumice_config::ConfigError;
 use pumice_gateway::Settings;
 use pumice_wire::GatewayState;
 
+pub(crate) use floating::MAX_PREFIX_COUNT;
 pub(crate) use stall_detector::ProgressSample;
 pub use watchdog::{WATCHDOG_COMMAND, run_watchdog};
 
 use self::announcer::Announcer;
+use self::floating::{FloatingAddresses, HeartbeatKeys};
 use self::forward_probe::ForwardProbe;
 use self::health::{Health, HealthLoop, PathCheck};
+use self::host_links::HostLinks;
 use self::liveness::{LivenessLoop, Publisher};
 use self::rank::Rank;
+use self::route_set::RouteSet;
 use crate::NodeError;
 use crate::config::NodeConfig;
 use crate::runtime::{ControlLoop, ExitSender, LoopHandle, LoopProgress, Node, RequestError};
@@ -52,13 +59,18 @@ struct Inputs {
     config: Arc<NodeConfig>,
     /// The service and egress addresses in force, if the gateway serves plain peers.
     plain_prefixes: Vec<IpNet>,
+    heartbeat_keys: HeartbeatKeys,
+    links: Arc<HostLinks>,
 }
 
-/// What a [`Publisher`] tells the operator.
+/// What a [`Publisher`] reports.
 #[derive(Clone, Default)]
 struct PublisherStatus {
     /// Why it does not attract all the traffic that it should, as a sentence.
     failure: Option<String>,
+    floating_address_count: usize,
+    /// The prefixes that the host must not forward.
+    discard_prefixes: Vec<IpNet>,
 }
 
 /// The access to the threads. They end when this is dropped.
@@ -67,7 +79,7 @@ pub(crate) struct Failover {
     health_thread: LoopHandle<HealthLoop>,
     /// Present if the configuration has a table for failover.
     liveness_thread: Option<LoopHandle<LivenessLoop>>,
-    status: Mutex<PublisherStatus>,
+    status: Mutex<(Rank, PublisherStatus)>,
 }
 
 impl Failover {
@@ -89,7 +101,14 @@ impl Failover {
             }
             None => None,
         };
-        let health_loop = HealthLoop::new(health.clone(), threads, path_check);
+        let discard_routes = (config
+            .floating
+            .as_ref()
+            .map(|_| RouteSet::create())
+            .transpose())
+        .map_err(|error| ConfigError::for_key(config_path, "floating", error))?;
+        let mut health_loop = HealthLoop::new(health.clone(), threads, path_check, discard_routes);
+        health_loop.check_health();
         let liveness_thread = publisher.map(|publisher| {
             let state = LivenessLoop::new(publisher, health.clone());
             LoopHandle::spawn("liveness".into(), state, exit_sender)
@@ -104,7 +123,23 @@ impl Failover {
 
     /// What keeps the gateway from getting or carrying its traffic, as a sentence.
     pub(crate) fn get_failure(&self) -> Option<String> {
-        (self.health.failure.lock().clone()).or_else(|| self.status.lock().failure.clone())
+        (self.health.failure.lock().clone()).or_else(|| self.status.lock().1.failure.clone())
+    }
+
+    /// The family, the label and the value of each gauge. A gateway without a table has none.
+    pub(crate) fn list_gauges(&self) -> Vec<(&'static str, &'static str, u64)> {
+        let (rank, status) = &*self.status.lock();
+        let gauges = [
+            ("failover", "rank", *rank as u64 + 1),
+            (
+                "failover",
+                "floating_addresses",
+                status.floating_address_count as u64,
+            ),
+        ];
+        self.liveness_thread
+            .as_ref()
+            .map_or(Vec::new(), |_| gauges.into())
     }
 }
 
@@ -116,6 +151,11 @@ fn start_publisher(
         let announcer = Announcer::start(announce)
             .map_err(|error| ConfigError::for_key(config_path, "announce", error))?;
         return Ok(Some(Box::new(announcer)));
+    }
+    if config.floating.is_some() {
+        let addresses = FloatingAddresses::open(config)
+            .map_err(|error| ConfigError::for_key(config_path, "floating", error))?;
+        return Ok(Some(Box::new(addresses)));
     }
     Ok(None)
 }
@@ -129,12 +169,15 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
     let mut probe_sources = Vec::new();
     loop {
         let (config, has_failure) = (node.get_config(), node.find_routing_failure().is_some());
+        let links = failover.health.links.lock().clone();
         let read_inputs = move |control: &mut ControlLoop| {
             let (controller, state) = (&control.controller, control.controller.get_state());
             let inputs = Inputs {
                 rank: Rank::from_state(state, controller.is_last_resort()).demote_if(has_failure),
                 plain_prefixes: list_plain_prefixes(&config, controller.get_settings()),
+                heartbeat_keys: HeartbeatKeys::derive(&controller.get_settings().keys),
                 config,
+                links,
             };
             (state, inputs)
         };
@@ -147,6 +190,11 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
         }
         let apply_inputs = move |thread: &mut LivenessLoop| thread.apply_inputs(&inputs);
         let status = liveness_thread.call(apply_inputs).await?;
+        if status.1.discard_prefixes != failover.status.lock().1.discard_prefixes {
+            let prefixes = status.1.discard_prefixes.clone();
+            let request = |thread: &mut HealthLoop| thread.set_discard_prefixes(prefixes);
+            failover.health_thread.call(request).await?;
+        }
         *failover.status.lock() = status;
         tokio::time::sleep(match state {
             GatewayState::Starting => STARTING_UPDATE_INTERVAL,

@@ -4,6 +4,7 @@ use pumice_wire::GatewayState;
 use serde::{Deserialize, Serialize};
 
 /// Traffic goes to the gateways with the lowest rank, so a fault that all of them have moves nothing.
+/// A floating heartbeat encodes the variant's index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Rank {
     Ready,

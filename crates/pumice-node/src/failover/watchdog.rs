@@ -9,21 +9,18 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_io::tun::{DeviceRoute, RoutingMonitor, TransientDevice};
-use pumice_io::{Signal, ignore_signal, read_clock, wait_readable};
+use pumice_io::tun::DeviceRoute;
+use pumice_io::{Signal, ignore_signal, wait_readable};
 use serde::{Deserialize, Serialize};
 
 use super::channel::Channel;
 use super::liveness::{INTERVALS_PER_TIMEOUT, raise_thread_priority};
 use super::rank::Rank;
+use super::route_set::{RouteSet, build_discard_route};
 use crate::config::AnnounceConfig;
 
 /// The argument with which the gateway's program must call [`run_watchdog`].
 pub const WATCHDOG_COMMAND: &str = "announce-watchdog";
-/// The least time between two attempts to restore routes that another program has deleted.
-const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
-/// Any other route of the main table for the same prefix is preferred.
-const DISCARD_METRIC: u32 = i32::MAX as u32;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -50,8 +47,7 @@ impl WatchdogSettings {
         }
     }
 
-    /// The routes of the main table discard packets for unused addresses, which the default route
-    /// would return to the router.
+    /// Without the discard routes, the default route would return packets for unused addresses to the router.
     fn build_routes(&self, rank: Rank) -> BTreeSet<DeviceRoute> {
         let routes = self.prefixes.iter().flat_map(|&prefix| {
             let announced = rank.get_metric().map(|metric| DeviceRoute {
@@ -59,9 +55,7 @@ impl WatchdogSettings {
                 prefix,
                 metric,
             });
-            announced
-                .into_iter()
-                .chain([DeviceRoute::in_main_table(prefix, DISCARD_METRIC)])
+            announced.into_iter().chain([build_discard_route(prefix)])
         });
         routes.collect()
     }
@@ -84,9 +78,9 @@ pub fn run_watchdog() -> io::Result<()> {
 }
 
 fn serve_gateway(channel: &mut Channel) -> io::Result<std::convert::Infallible> {
-    let (mut routes, monitor) = (InstalledRoutes::create()?, RoutingMonitor::open()?);
+    let mut routes = RouteSet::create()?;
     let mut settings = WatchdogSettings::new(&AnnounceConfig::default(), Vec::new());
-    let (mut rank, mut silent_count, mut next_repair_time) = (Rank::Withdrawn, 0, read_clock());
+    let (mut rank, mut silent_count) = (Rank::Withdrawn, 0);
     loop {
         let interval = settings.timeout / INTERVALS_PER_TIMEOUT;
         let [is_readable] = wait_readable([channel.as_fd()], Some(interval))?;
@@ -108,72 +102,10 @@ fn serve_gateway(channel: &mut Channel) -> io::Result<std::convert::Infallible> 
         if has_new_settings || rank != previous_rank {
             routes.replace_routes(settings.build_routes(rank));
         }
-        if read_clock() >= next_repair_time {
-            if monitor.take_changes() || routes.failure.is_some() {
-                routes.repair_routes()?;
-            }
-            next_repair_time = read_clock() + REPAIR_INTERVAL;
-        }
+        routes.repair_routes()?;
         if is_readable {
-            channel.queue_message(&routes.failure);
+            channel.queue_message(&routes.get_failure());
             channel.flush_output()?;
         }
     }
-}
-
-struct InstalledRoutes {
-    device: TransientDevice,
-    routes: BTreeSet<DeviceRoute>,
-    failure: Reply,
-}
-
-impl InstalledRoutes {
-    fn create() -> io::Result<Self> {
-        let device = TransientDevice::create("pumice-route").map_err(|error| {
-            io::Error::other(format!(
-                "cannot create a TUN device, which needs CAP_NET_ADMIN: {error}"
-            ))
-        })?;
-        Ok(Self {
-            device,
-            routes: BTreeSet::new(),
-            failure: None,
-        })
-    }
-
-    /// Adds before it deletes, so that a prefix whose metric changes always has a route.
-    fn replace_routes(&mut self, routes: BTreeSet<DeviceRoute>) {
-        let old_routes = std::mem::replace(&mut self.routes, routes);
-        let failure = add_routes(&mut self.device, self.routes.difference(&old_routes));
-        self.failure = failure.or(self.failure.take());
-        for &route in old_routes.difference(&self.routes) {
-            if let Err(error) = self.device.delete_route(route) {
-                tracing::error!(?route, %error, "cannot delete a route");
-            }
-        }
-    }
-
-    /// Fails if the device has been deleted.
-    fn repair_routes(&mut self) -> io::Result<()> {
-        self.device.set_up()?;
-        self.failure = add_routes(&mut self.device, self.routes.iter());
-        Ok(())
-    }
-}
-
-/// Continues after a failure, since a host without IPv6 must still announce its IPv4 prefixes.
-fn add_routes<'a>(
-    device: &mut TransientDevice,
-    routes: impl Iterator<Item = &'a DeviceRoute>,
-) -> Reply {
-    let mut failure = None;
-    for &route in routes {
-        if let Err(error) = device.add_route(route) {
-            failure = Some(format!(
-                "{} in table {}: {error}",
-                route.prefix, route.table
-            ));
-        }
-    }
-    failure
 }

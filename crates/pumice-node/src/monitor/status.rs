@@ -89,6 +89,11 @@ pub(crate) async fn collect_status(node: &Node) -> Result<Status, RequestError> 
     let mut threads = node.call_workers(|state| sample_worker(state)).await?;
     threads.push(control_samples);
     threads.extend(node.flow_log_retention.as_ref().map(sample_retention));
+    threads.push(Samples {
+        counters: Counters::default(),
+        runtime_counters: Vec::new(),
+        gauges: node.failover.list_gauges(),
+    });
     let usage = get_resource_usage();
     Ok(Status {
         version: env!("CARGO_PKG_VERSION").into(),

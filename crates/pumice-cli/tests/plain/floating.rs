@@ -1,0 +1,209 @@
+//! `[floating]`, behind a Linux router without a routing protocol.
+
+use std::net::IpAddr;
+
+use pumice_io::Signal;
+use pumice_testbed::{wait_for_value, wait_until};
+
+use crate::failover_fixture::{ALL_GATEWAYS, FailoverTest};
+use crate::fixture::assert_echoes;
+
+const NEXT_HOP_COUNT: usize = 32;
+const ON_LINK_SERVICES: [&str; 2] = ["10.1.1.200:80", "[fd01:1::200]:80"];
+
+/// Returns once the client has connections through the next hops of all gateways.
+fn start_with_next_hops() -> Option<FailoverTest> {
+    let mut test =
+        FailoverTest::start("[floating]\nnext_hops = ['10.1.1.128/27', 'fd01:1::100/123']")?;
+    for (prefix, is_ipv4) in [("192.0.2.0/28", true), ("2001:db8:2::/64", false)] {
+        let ips = (0..NEXT_HOP_COUNT).map(|index| match is_ipv4 {
+            true => format!("10.1.1.{}", 128 + index),
+            false => format!("fd01:1::{:x}", 0x100 + index),
+        });
+        let hops = String::from_iter(ips.clone().map(|ip| format!(" nexthop via {ip}")));
+        test.site
+            .router
+            .run(&format!("ip route add {prefix}{hops}"));
+        for ip in ips {
+            // The router resolves a next hop only when it has a packet for it.
+            let socket = test
+                .site
+                .router
+                .call(|| std::net::UdpSocket::bind("[::]:0"))
+                .unwrap();
+            wait_until("the router has resolved the next hop", || {
+                let _ = socket.send_to(b"", (ip.as_str(), 9));
+                (test.site.list_neighbor_gateways()).contains_key(&ip.parse().unwrap())
+            });
+        }
+    }
+    test.expect_gateways(&ALL_GATEWAYS);
+    test.connections = test.open_connections(&test.client);
+    Some(test)
+}
+
+/// Waits until the router resolves `ip` to a running gateway, and returns that gateway.
+fn wait_for_owner(test: &FailoverTest, ip: IpAddr) -> usize {
+    wait_for_value("a running gateway has the address", || {
+        let owner = test.site.list_neighbor_gateways().remove(&ip);
+        owner.filter(|index| test.site.gateways.contains_key(index))
+    })
+}
+
+/// Keeps the router from repairing an entry by its own requests, so that only announcements do.
+fn disable_unreachability_detection(test: &FailoverTest) {
+    for version in ["ipv4", "ipv6"] {
+        let key = format!("net/{version}/neigh/eth0/delay_first_probe_time");
+        test.site.router.set_sysctl(&key, "3600");
+    }
+}
+
+#[test]
+fn only_the_flows_of_a_dead_stopped_or_draining_gateway_move() {
+    if let Some(mut test) = start_with_next_hops() {
+        disable_unreachability_detection(&test);
+        test.run_process_faults();
+    }
+}
+
+#[test]
+fn gateway_that_cannot_forward_is_the_last_resort() {
+    if let Some(mut test) = start_with_next_hops() {
+        test.run_forwarding_faults();
+    }
+}
+
+#[test]
+fn gateway_that_cannot_receive_or_has_no_link_loses_its_addresses() {
+    let Some(mut test) = start_with_next_hops() else {
+        return;
+    };
+    disable_unreachability_detection(&test);
+    test.expect_failover(0, |test| {
+        (test.site.switch).run("nft add table bridge test ; add chain bridge test forward { type filter hook forward priority 0 ; } ; add rule bridge test forward oifname port2 drop");
+    });
+    test.site.switch.run("nft flush ruleset");
+    test.expect_failover(1, |test| test.site.set_link_state(1, false));
+    test.site.set_link_state(1, true);
+    test.expect_gateways(&ALL_GATEWAYS);
+}
+
+#[test]
+fn partition_between_gateways_breaks_no_flow_and_heals() {
+    let Some(test) = start_with_next_hops() else {
+        return;
+    };
+    let before = test.expect_gateways(&ALL_GATEWAYS);
+    let switch = &test.site.switch;
+    switch.run("nft add table bridge test ; add chain bridge test forward { type filter hook forward priority 0 ; }");
+    switch.run("nft add rule bridge test forward iifname port2 oifname != port1 drop ; add rule bridge test forward oifname port2 iifname != port1 drop");
+    let all_addresses = format!(
+        "pumice_failover_floating_addresses {}.0\n",
+        2 * NEXT_HOP_COUNT
+    );
+    wait_until("the isolated gateway owns every address", || {
+        test.fetch_page(0, "/metrics").contains(&all_addresses)
+    });
+    assert_echoes(&test.connections);
+    switch.run("nft flush ruleset");
+    wait_until("every flow is back at its gateway", || {
+        test.expect_gateways(&ALL_GATEWAYS) == before
+    });
+}
+
+#[test]
+fn failover_reaches_a_router_that_ignores_announcements_and_loses_half_of_its_frames() {
+    let Some(mut test) = start_with_next_hops() else {
+        return;
+    };
+    disable_unreachability_detection(&test);
+    let router = &test.site.router;
+    router.set_sysctl("net/ipv4/conf/eth0/drop_gratuitous_arp", "1");
+    router.set_sysctl("net/ipv6/conf/eth0/drop_unsolicited_na", "1");
+    router.run("nft add table netdev test ; add chain netdev test input { type filter hook ingress device eth0 priority 0 ; }");
+    router.run("nft add rule netdev test input meta protocol arp numgen random mod 2 0 drop");
+    router.run(
+        "nft add rule netdev test input icmpv6 type nd-neighbor-solicit numgen random mod 2 0 drop",
+    );
+    test.expect_failover(0, |test| test.site.cut_power(0));
+}
+
+#[test]
+fn service_addresses_on_the_link_need_no_route_and_outlive_each_owner() {
+    let Some(mut test) = FailoverTest::start_with("[floating]", ON_LINK_SERVICES) else {
+        return;
+    };
+    test.connections = test.open_connections(&test.client);
+    let neighbor = test.site.add_switch_host(100);
+    test.connections.extend(test.open_connections(&neighbor));
+    disable_unreachability_detection(&test);
+    for ip in test.get_service_ips() {
+        let owner = wait_for_owner(&test, ip);
+        test.site.cut_power(owner);
+        wait_for_owner(&test, ip);
+        assert_echoes(&test.connections);
+    }
+    // The last gateway answers a router that has forgotten the addresses, and its unicast probes.
+    test.site.router.run("ip neighbour flush dev eth0");
+    assert_echoes(&test.open_connections(&test.client));
+    for ip in test.get_service_ips() {
+        let router = &test.site.router;
+        let version = if ip.is_ipv4() { "ipv4" } else { "ipv6" };
+        router.set_sysctl(&format!("net/{version}/neigh/eth0/mcast_solicit"), "0");
+        router.run(&format!("ip neighbour change {ip} dev eth0 nud probe"));
+        wait_until("the probe is answered", || {
+            router
+                .run(&format!("ip neighbour show {ip}"))
+                .contains("REACHABLE")
+        });
+    }
+}
+
+#[test]
+fn floating_addresses_follow_the_configuration() {
+    let Some(mut test) = FailoverTest::start_with("[floating]", ON_LINK_SERVICES) else {
+        return;
+    };
+    // No connection is opened to the first address: the only backend could not take a second one from its port.
+    test.wait_for_backend();
+    let service = "{ name = 'web', address = '10.1.1.201:80', access = 'public' },";
+    test.reload_gateways("services = [", &format!("services = [{service}"));
+    test.services[0] = "10.1.1.201:80".parse().unwrap();
+    assert_echoes(&test.open_connections(&test.client));
+
+    test.reload_gateways("[floating]", "[floating]\nnext_hops = '10.7.0.0/28'");
+    wait_until("the gateway names the prefix", || {
+        (test.fetch_page(0, "/ready")).contains("10.7.0.0/28 is in no subnet")
+    });
+}
+
+#[test]
+fn restarted_gateway_takes_over_from_all_others() {
+    let Some(mut test) = start_with_next_hops() else {
+        return;
+    };
+    test.expect_failover(0, |test| test.signal_gateway(0, Signal::KILL));
+    test.site.start_gateway(0);
+    for index in [1, 2] {
+        test.site.cut_power(index);
+    }
+    test.expect_gateways(&[0]);
+}
+
+#[test]
+fn gateways_forward_no_packet_for_a_next_hop() {
+    let Some(mut test) = start_with_next_hops() else {
+        return;
+    };
+    for host in &test.site.gateway_hosts {
+        host.run("nft add table inet test ; add chain inet test forward { type filter hook forward priority 0 ; } ; add rule inet test forward iifname eth0 oifname eth0 counter");
+    }
+    // The router answers each announcement's solicitation, at the next hop's address.
+    test.expect_failover(0, |test| test.signal_gateway(0, Signal::STOP));
+    test.signal_gateway(0, Signal::CONT);
+    test.expect_gateways(&ALL_GATEWAYS);
+    for host in &test.site.gateway_hosts {
+        let rules = host.run("nft list ruleset");
+        assert!(rules.contains("packets 0 "), "{rules}");
+    }
+}
