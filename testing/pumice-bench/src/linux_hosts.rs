@@ -5,4 +5,5 @@ mod exchanges;
 pub mod failover;
 mod flood;
 mod network;
+pub mod outage;
 pub mod programs;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use pumice_testbed::{Namespace, Process, wait_until};
 
-const EVENT_RULES: &str = "table ip events {
+const EVENT_RULES: &str = "table inet events {
     chain prerouting {
         type nat hook prerouting priority dstnat - 1;
         ct event set assured,destroy

@@ -1,12 +1,12 @@
 //! The clusters that carry the clients' connections to the backends.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use pumice_node::config::NodeConfig;
 use pumice_node::local_cluster::LocalCluster;
-use pumice_testbed::{Process, wait_until};
+use pumice_testbed::{Namespace, Process, wait_until};
 use pumice_tun::TunInstance;
 
 use super::network::{Host, Network};
@@ -14,7 +14,16 @@ use crate::contenders::start_conntrackd;
 
 pub const SERVICE_ADDRESS: SocketAddr = LocalCluster::SERVICE_ADDRESS;
 pub const BACKEND_PORT: u16 = 8000;
+/// By IP version, like [`PUBLIC_PREFIXES`].
+pub const SERVICE_ADDRESSES: [SocketAddr; 2] = [
+    SERVICE_ADDRESS,
+    SocketAddr::new(
+        IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 2, 0, 0, 0, 0, 1)),
+        SERVICE_ADDRESS.port(),
+    ),
+];
 pub const PUBLIC_PREFIX: &str = "203.0.113.0/29";
+pub const PUBLIC_PREFIXES: [&str; 2] = [PUBLIC_PREFIX, "2001:db8:1::8/125"];
 
 /// Pumice, with a TUN agent on every backend, and on every client unless gateways serve plain peers.
 pub struct PumiceCluster {
@@ -130,34 +139,40 @@ impl PumiceCluster {
 
 /// Installs the same NAT rules on both gateways, and starts conntrackd. With `is_injected`, it writes
 /// each of the first one's connections to the second one's kernel as it is established.
-pub fn start_linux_nat(network: &Network, directory: &Path, is_injected: bool) -> [Process; 2] {
-    let format_element = |(index, host): (usize, &Host)| format!("{index} : {}", host.ip);
-    let elements: Vec<_> = network
-        .backends
-        .iter()
-        .enumerate()
-        .map(format_element)
-        .collect();
-    let rules = format!(
-        "table ip balancer {{
-            chain prerouting {{
-                type nat hook prerouting priority dstnat;
-                ip daddr {} tcp dport {} dnat to jhash ip saddr . tcp sport mod {} map {{ {} }} : {BACKEND_PORT}
-            }}
-            chain forward {{
-                type filter hook forward priority filter;
-                ct status ! dnat drop
-            }}
-            chain postrouting {{
-                type nat hook postrouting priority srcnat;
-                ct status dnat snat to {PUBLIC_PREFIX}
-            }}
-        }}",
-        SERVICE_ADDRESS.ip(), SERVICE_ADDRESS.port(), elements.len(), elements.join(", ")
-    );
+pub fn start_linux_nat(
+    [active, standby]: [&Namespace; 2],
+    backend_ips: &[IpAddr],
+    directory: &Path,
+    is_injected: bool,
+) -> [Process; 2] {
+    let mut rules = String::new();
+    for (version, family) in ["ip", "ip6"].into_iter().enumerate() {
+        let (service, public_prefix) = (SERVICE_ADDRESSES[version], PUBLIC_PREFIXES[version]);
+        let ips = (backend_ips.iter()).filter(|ip| ip.is_ipv4() == service.is_ipv4());
+        let elements = Vec::from_iter(ips.enumerate().map(|(index, ip)| format!("{index} : {ip}")));
+        if elements.is_empty() {
+            continue;
+        }
+        rules += &format!(
+            "table {family} balancer {{
+                chain prerouting {{
+                    type nat hook prerouting priority dstnat;
+                    {family} daddr {} tcp dport {} dnat to jhash {family} saddr . tcp sport mod {} map {{ {} }} : {BACKEND_PORT}
+                }}
+                chain forward {{
+                    type filter hook forward priority filter;
+                    ct status ! dnat drop
+                }}
+                chain postrouting {{
+                    type nat hook postrouting priority srcnat;
+                    ct status dnat snat to {public_prefix}
+                }}
+            }}\n",
+            service.ip(), service.port(), elements.len(), elements.join(", ")
+        );
+    }
     let path = directory.join("rules.nft");
     fs::write(&path, rules).unwrap();
-    let [active, standby] = network.gateways.each_ref().map(|host| &host.namespace);
     for namespace in [active, standby] {
         namespace.run(&format!("nft --file {}", path.display()));
         namespace.enable_forwarding();
@@ -175,4 +190,9 @@ pub fn start_linux_nat(network: &Network, directory: &Path, is_injected: bool) -
         standby.set_sysctl("net/netfilter/nf_conntrack_tcp_loose", "0");
     }
     start_conntrackd(active, standby, directory, is_injected)
+}
+
+pub fn read_conntrack_count(host: &Namespace) -> usize {
+    let text = host.call(|| fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count"));
+    text.unwrap().trim().parse().unwrap()
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
-use std::net::Ipv4Addr;
+use std::net::Ipv6Addr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -20,22 +20,22 @@ pub const WINDOW: Duration = Duration::from_millis(200);
 /// The gateway fails this long before the storm, so that no request can still pass it.
 pub const FAULT_LEAD_TIME: Duration = Duration::from_millis(10);
 /// A flow without a response for this long counts as broken. TCP retransmits six times in 13 s.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
+pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client sends at most this many requests before it reads responses.
-const BATCH_LENGTH: usize = 64;
+pub const BATCH_LENGTH: usize = 64;
 const LISTENER: Token = Token(usize::MAX);
 
-type Message = [u8; 100];
+pub type Message = [u8; 100];
 
 /// A connection, and the part of a message that it has received.
-struct Flow {
+pub struct Flow {
     stream: TcpStream,
     message: Message,
     received_length: usize,
 }
 
 impl Flow {
-    fn register(mut stream: TcpStream, poll: &Poll, index: usize, interest: Interest) -> Self {
+    pub fn register(mut stream: TcpStream, poll: &Poll, index: usize, interest: Interest) -> Self {
         // A reset at the exit leaves no socket behind for the next run.
         rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO)).unwrap();
         poll.registry()
@@ -49,7 +49,7 @@ impl Flow {
     }
 
     /// Returns the message once it is complete. A failed connection never completes one.
-    fn receive_message(&mut self) -> Option<Message> {
+    pub fn receive_message(&mut self) -> Option<Message> {
         self.received_length += self
             .stream
             .read(&mut self.message[self.received_length..])
@@ -64,7 +64,7 @@ impl Flow {
 /// Echoes each message until it is killed.
 pub fn run_server() {
     let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(BATCH_LENGTH));
-    let mut listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, BACKEND_PORT).into()).unwrap();
+    let mut listener = TcpListener::bind((Ipv6Addr::UNSPECIFIED, BACKEND_PORT).into()).unwrap();
     rustix::net::listen(&listener, 4096).unwrap();
     poll.registry()
         .register(&mut listener, LISTENER, Interest::READABLE)
@@ -200,7 +200,7 @@ impl Client {
     }
 }
 
-fn send_request(flow: &mut Flow) -> Message {
+pub fn send_request(flow: &mut Flow) -> Message {
     let nonce: [u8; 8] = rand::random::<u64>().to_ne_bytes();
     let message = std::array::from_fn(|index| nonce[index % nonce.len()]);
     // A failed write leaves the request unanswered.

@@ -11,10 +11,10 @@ use pumice_testbed::cpu::get_affinity;
 use pumice_testbed::{Process, wait_until};
 use pumice_wire::Instant;
 
-use super::balancer::{PumiceCluster, start_linux_nat};
+use super::balancer::{PumiceCluster, read_conntrack_count, start_linux_nat};
 use super::exchanges::{ClientOptions, FAULT_LEAD_TIME, run_client, run_server};
 use super::flood::{Flood, FloodKind};
-use super::network::{Host, Network};
+use super::network::{Host, Network, read_retransmission_count};
 use crate::comparison::{compare_cases, name_cases};
 use crate::contenders::{format_standby_command, read_external_count};
 use crate::memory::{read_numbers, read_process_bytes};
@@ -25,6 +25,8 @@ const DETECTION_TIME: Duration = Duration::from_millis(50);
 const LATE_DURATION: Duration = Duration::from_millis(400);
 /// The time from choosing the storm's start to that start, in which the profiler starts too.
 const START_DELAY: Duration = Duration::from_millis(700);
+/// The packets a second of `--flood`, and its longest duration.
+const FLOOD_LOAD: (u32, Duration) = (100_000, Duration::from_secs(60));
 const SAMPLES_PER_SECOND: f64 = 499.0;
 
 /// Compares the stalls of Linux's TCP when a gateway fails. It uses every core.
@@ -190,7 +192,10 @@ fn measure_storm(
         start_path.display()
     );
     let flood_cores = &all_cores[cores.len()..all_cores.len().min(cores.len() + 2)];
-    let flood = (arguments.flood).map(|kind| Flood::start(&network, kind, flood_cores));
+    let flood = (arguments.flood).map(|kind| {
+        let hosts = [&network.router, &network.clients[0].namespace];
+        Flood::start(hosts, kind, flood_cores, FLOOD_LOAD)
+    });
     let clients = start_role(&network.clients, &role);
     if !arguments.no_fault {
         balancer.prepare_standby(&network, early_count * host_count);
@@ -201,7 +206,7 @@ fn measure_storm(
             .clients
             .iter()
             .chain(&network.backends)
-            .map(Host::read_retransmission_count)
+            .map(|host| read_retransmission_count(&host.namespace))
             .sum()
     };
     let old_retransmission_count = count_retransmissions();
@@ -270,9 +275,12 @@ impl Balancer {
         }
         if let Case::Conntrackd | Case::ConntrackdCommit = case {
             let is_injected = case == Case::Conntrackd;
+            let gateways = network.gateways.each_ref().map(|host| &host.namespace);
+            let ips = Vec::from_iter(network.backends.iter().map(|host| host.ip.into()));
             return Self::LinuxNat {
-                processes: (gateway.call(|| start_linux_nat(network, directory, is_injected)))
-                    .into(),
+                processes: (gateway
+                    .call(|| start_linux_nat(gateways, &ips, directory, is_injected)))
+                .into(),
                 commit_directory: (!is_injected).then(|| directory.into()),
             };
         }
@@ -305,7 +313,7 @@ impl Balancer {
                         Some(directory) => {
                             read_external_count(&standby.namespace, directory) as usize
                         }
-                        None => read_conntrack_count(standby),
+                        None => read_conntrack_count(&standby.namespace),
                     }
             }),
             Self::Pumice(pumice) => pumice.add_gateway(network),
@@ -351,7 +359,7 @@ impl Balancer {
             Self::LinuxNat { processes, .. } => {
                 let [_, _, entry_bytes] = read_numbers("/proc/slabinfo", "nf_conntrack");
                 let table_bytes =
-                    read_conntrack_count(&network.gateways[index]) as f64 * entry_bytes;
+                    read_conntrack_count(&network.gateways[index].namespace) as f64 * entry_bytes;
                 (
                     0.0,
                     table_bytes + read_process_bytes(processes[index].get_id()),
@@ -367,11 +375,6 @@ impl Balancer {
             ),
         }
     }
-}
-
-fn read_conntrack_count(host: &Host) -> usize {
-    let text = host.call(|| fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count"));
-    text.unwrap().trim().parse().unwrap()
 }
 
 /// Samples every core with `perf`. The scheduler's figures omit softirqs that run on an idle core.

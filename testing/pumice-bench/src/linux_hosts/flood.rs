@@ -6,16 +6,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use pumice_testbed::Namespace;
 use pumice_wire::{PacketBuilder, SegmentHeader, SequenceNumber, TcpFlags, Tuple};
 use rustix::net::{AddressFamily, SendFlags, SocketType, ipproto};
 
 use super::balancer::SERVICE_ADDRESS;
-use super::network::Network;
 use crate::pin_thread;
 
-const PACKETS_PER_SECOND: u32 = 100_000;
-/// A flood ends by itself after this long.
-const MAX_DURATION: Duration = Duration::from_secs(60);
 const BURST_LENGTH: u32 = 32;
 /// The router discards the answers to this prefix.
 const SOURCE_PREFIX: (Ipv4Addr, u32) = (Ipv4Addr::new(100, 64, 0, 0), 10);
@@ -34,27 +31,30 @@ pub struct Flood {
 }
 
 impl Flood {
-    /// Starts one sending thread on each of `cores`.
-    pub fn start(network: &Network, kind: FloodKind, cores: &[usize]) -> Self {
-        assert!(
-            !cores.is_empty(),
-            "--flood needs a core beside --gateway-cores and --host-cores"
-        );
+    /// Starts one thread in `client` on each of `cores`. Together they send `rate` packets a second,
+    /// and they end by themselves after `max_duration`.
+    pub fn start(
+        [router, client]: [&Namespace; 2],
+        kind: FloodKind,
+        cores: &[usize],
+        (rate, max_duration): (u32, Duration),
+    ) -> Self {
+        assert!(!cores.is_empty(), "a flood needs a core of its own");
         let (prefix_ip, prefix_length) = SOURCE_PREFIX;
-        (network.router).run(&format!(
-            "ip route add blackhole {prefix_ip}/{prefix_length}"
+        router.run(&format!(
+            "ip route replace blackhole {prefix_ip}/{prefix_length}"
         ));
         let is_stopped = Arc::<AtomicBool>::default();
-        let rate = PACKETS_PER_SECOND / cores.len() as u32;
+        let rate = rate / cores.len() as u32;
         let start_thread = |&core: &usize| {
             let open_socket =
                 || rustix::net::socket(AddressFamily::INET, SocketType::RAW, Some(ipproto::RAW));
-            let socket = network.clients[0].namespace.call(open_socket).unwrap();
+            let socket = client.call(open_socket).unwrap();
             let is_stopped = is_stopped.clone();
             std::thread::spawn(move || {
                 pin_thread(0, &[core]);
                 let (start, mut count) = (Instant::now(), 0);
-                while !is_stopped.load(Relaxed) && start.elapsed() < MAX_DURATION {
+                while !is_stopped.load(Relaxed) && start.elapsed() < max_duration {
                     for _ in 0..BURST_LENGTH {
                         let packet = build_packet(kind);
                         let result = rustix::net::sendto(

@@ -29,25 +29,18 @@ impl Host {
     pub fn start_process(&self, command_line: &str) -> Process {
         self.call(|| self.namespace.start(command_line))
     }
+}
 
-    /// The segments that this host's TCP has retransmitted.
-    pub fn read_retransmission_count(&self) -> u64 {
-        let text = self
-            .namespace
-            .call(|| fs::read_to_string("/proc/thread-self/net/snmp"))
-            .unwrap();
-        let mut rows = text
-            .lines()
-            .filter(|line| line.starts_with("Tcp:"))
-            .map(|line| line.split(' '));
-        let mut fields = rows.next().unwrap().zip(rows.next().unwrap());
-        fields
-            .find(|(name, _)| *name == "RetransSegs")
-            .unwrap()
-            .1
-            .parse()
-            .unwrap()
-    }
+/// The segments that the TCP of `host` has retransmitted, over both IP versions.
+pub fn read_retransmission_count(host: &Namespace) -> u64 {
+    let text = (host.call(|| fs::read_to_string("/proc/thread-self/net/snmp"))).unwrap();
+    let mut rows = text
+        .lines()
+        .filter(|line| line.starts_with("Tcp:"))
+        .map(|line| line.split(' '));
+    let mut fields = rows.next().unwrap().zip(rows.next().unwrap());
+    let (_, value) = fields.find(|(name, _)| *name == "RetransSegs").unwrap();
+    value.parse().unwrap()
 }
 
 pub struct Network {
@@ -140,7 +133,7 @@ fn format_steering_script(device: &str, queue_cores: &[usize], receiver_cores: &
 }
 
 /// A CPU mask as sysfs takes it: 32-bit words, the highest first.
-fn format_mask(cores: &[usize]) -> String {
+pub fn format_mask(cores: &[usize]) -> String {
     let mut words = vec![0u32; cores.iter().max().unwrap() / 32 + 1];
     cores
         .iter()
