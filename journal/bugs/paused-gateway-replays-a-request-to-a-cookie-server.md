@@ -1,4 +1,4 @@
-# A paused gateway replays a request to a server that uses SYN cookies (open if the server aborts)
+# A paused gateway replays a request to a server that uses SYN cookies
 
 **Found by** an independent model tester. 0.3.0 has it too.
 
@@ -49,3 +49,5 @@ The lab's plain devices are agents with `is_plain_peer`, so they delayed their l
 
 Of two further runs one passed. In the other, two plain servers waited 2.4 s for an ACK, which by its timing is the guard of an inside client. That miss is the fix's own cost: `known_issue_fin_of_a_plain_server_is_acknowledged_within_2_s_after_a_resent_request`.
 A guard shorter than 2 s would need gateways to discard their queues after a shorter pause. That was not tried.
+
+[Deadlines on the first bytes](../expiring-first-bytes.md) have since replaced the guard, and closed both open cases.

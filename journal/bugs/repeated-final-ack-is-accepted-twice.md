@@ -19,7 +19,7 @@ No byte is lost or repeated in that row, and the client's stream is that of the 
 **Why the repeats stay.** In one execution the final ACK is lost after the gateway. In the other it arrives, the server aborts, and its RST is lost before a gateway.
 Every process of Pumice sees the same packets in both. The first needs the repeat, or a client that waits for a greeting hangs. In the second the repeat is accepted.
 
-**Test.** `known_issue_server_whose_reset_is_lost_accepts_a_silent_client_once`.
+**Test.** `server_whose_reset_is_lost_accepts_a_silent_client_again`, which asserts this as a documented limit.
 
 **Attempt.** The repeats end once the server has sent anything, so the host followed each final ACK with a probe. Its sequence number was 8 too low, which fails the cookie check.
 Its acknowledgment was 32,768 too low, so that the RST of a server without the connection would reset nothing. The test then passed, and the last row above had one accept. It was not kept:

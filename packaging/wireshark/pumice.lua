@@ -375,6 +375,7 @@ local frames = {
     [47] = { "PlainReject", { read_plain_reject_reason, read_attempt, read_packet } },
     [80] = { "CookieReject", { read_plain_reject_reason, read_attempt, read_syn_cookie, read_packet } },
     [81] = { "CookieSyn", { read_attempt, read_port, read_threshold, read_quota, read_syn_cookie, read_packet } },
+    [100] = { "PlainDeadline", { define_integer("deadline_millis", 8) } },
     [48] = { "PlainQuery", {
         read_lookup_id, define_address("peer"), define_address("destination"), read_tcp_sequence,
         define_list(define_integer("tcp_acknowledgment", 4)),

@@ -18,8 +18,8 @@ pub(crate) use gateway_table::GatewayTable;
 pub(crate) use queue_delay::QueueDelay;
 pub(crate) use resend_budget::ResendBudget;
 pub(crate) use resend_timer::{
-    BackoffInput, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, ResendTimer, TimeoutAction,
-    WaitReason,
+    BackoffInput, MAX_EARLY_SILENCE, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, ResendTimer,
+    TimeoutAction, WaitReason,
 };
 pub(crate) use return_route::ReturnRoute;
 pub(crate) use search::{Search, Silence};

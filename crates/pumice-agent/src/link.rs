@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Backup, DatagramFlags, DatagramHeader, DatagramToken, Frame, Instant, IpFields, LinkToken,
-    MacKey, Outbox, PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer, TcpFlags,
+    Backup, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH, Frame, Instant,
+    IpFields, LinkToken, MacKey, Outbox, PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET,
+    PacketBuilder, Route, Signer, TcpFlags,
 };
 
 use crate::nat_keepalive::AnycastCheck;
@@ -202,6 +203,32 @@ impl Link {
         let mut body = self
             .outbox
             .allocate_body(&route, is_single, PLAIN_FRAME_TYPE, length);
+        token.write(&mut body);
+        packet.write_with_fields(fields, body);
+    }
+
+    /// The longest packet that shares a datagram with its deadline.
+    pub fn get_max_expiring_length(&self, target: Target) -> usize {
+        let deadline_length = FRAME_HEADER_LENGTH + size_of::<u64>();
+        self.outbox.get_limit(&self.get_route(target)) - PLAIN_PACKET_OFFSET - deadline_length
+    }
+
+    /// Like [`Self::push_plain_packet`], for a packet that a gateway must drop after `deadline_millis`.
+    pub fn push_expiring_packet(
+        &mut self,
+        target: Target,
+        (token, deadline_millis): (LinkToken, u64),
+        fields: IpFields,
+        packet: &PacketBuilder<'_>,
+    ) {
+        let mut route = self.get_route(target);
+        // An open bundle would leave ahead of the flow's earlier single packets.
+        route.is_bundled &= !self.is_unbundled_requested || self.is_bundling_forced;
+        let (frame, length) = (
+            Frame::PlainDeadline { deadline_millis },
+            token.get_length() + packet.get_length(),
+        );
+        let mut body = (self.outbox).allocate_body_after(&route, &frame, PLAIN_FRAME_TYPE, length);
         token.write(&mut body);
         packet.write_with_fields(fields, body);
     }

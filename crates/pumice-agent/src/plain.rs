@@ -16,5 +16,5 @@ pub(crate) use claim_window::Match;
 pub use cookies::MAX_COOKIE_AGE;
 pub(crate) use cookies::{CookieJar, CookieMatch};
 pub(crate) use duplicate_acks::{Direction, RefreshAction};
-pub(crate) use flow::{Handshake, PlainFlow, PlainRecord, ReplayGuard};
+pub(crate) use flow::{Handshake, PlainFlow, PlainRecord};
 pub(crate) use table::PlainTable;

@@ -156,6 +156,11 @@ impl Registration {
         (now - self.start_time).as_millis() as u64 + 1
     }
 
+    pub fn get_cluster_time_millis(&self, time: Instant) -> u64 {
+        // The uptime is rounded up, which would advance the cluster time with each round trip.
+        (self.epoch).get_cluster_time_millis(self.get_uptime_millis(time) - 1)
+    }
+
     /// Whether a gateway has recently reported a younger process with this identity. This one must
     /// then not outrank it, deny its sessions or accept flows.
     pub fn is_contested(&self, now: Instant) -> bool {
@@ -411,8 +416,7 @@ impl Registration {
     pub fn build_heartbeat(&self, now: Instant) -> Heartbeat {
         let (epoch, uptime_millis) = (self.epoch.get_millis(), self.get_uptime_millis(now));
         Heartbeat {
-            // `uptime_millis` is rounded up, which would advance the cluster time with each round trip.
-            cluster_time_millis: self.epoch.get_cluster_time_millis(uptime_millis - 1).max(1),
+            cluster_time_millis: self.get_cluster_time_millis(now).max(1),
             takeover_count: self.takeover_count,
             precedence: Precedence {
                 settled_epoch: self.is_settled.then_some(epoch),

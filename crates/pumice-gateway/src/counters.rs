@@ -201,6 +201,8 @@ labelled_enum! {
         EnrollmentRate = "enrollment_rate",
         /// It is a SYN-ACK, and the flow log cannot be written.
         FlowLogBlocked = "flow_log_blocked",
+        /// It is a copy of a plain flow's first bytes, and its sender may have sent another since.
+        DeadlinePassed = "deadline_passed",
         /// It is a plain peer's, for no service address and no egress prefix.
         UnknownDestination = "unknown_destination",
         /// It is a plain peer's, and longer than the MSS allows.

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, Hash};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -65,6 +65,9 @@ pub(crate) struct Endpoint {
     pub busy_deadlines: Box<[AtomicInstant]>,
     /// Written by workers: until then, an outside opener needs a cookie.
     pub cookie_required_until: AtomicInstant,
+    /// The cluster time minus the monotonic clock, as its latest heartbeat was answered. So a jump of the cluster
+    /// time does not apply to its deadlines before it has been told.
+    pub clock_offset_millis: AtomicI64,
     /// Indexed by `FlowHashKind`, and shared by the successive entries of one identifier.
     pub accepted_draws: Arc<[AcceptedDraws; 2]>,
 }
@@ -94,6 +97,7 @@ impl Endpoint {
             saturated_until: AtomicInstant::default(),
             dropping_until: AtomicInstant::default(),
             cookie_required_until: AtomicInstant::default(),
+            clock_offset_millis: AtomicI64::new(0),
             accepted_draws: Arc::default(),
         }
     }
@@ -111,6 +115,12 @@ impl Endpoint {
             epoch: self.epoch,
             incarnation: self.get_incarnation(),
         }
+    }
+
+    /// The monotonic time at which this endpoint's cluster time is `millis`.
+    pub fn convert_cluster_time(&self, millis: u64) -> Instant {
+        let millis = millis.saturating_sub_signed(self.clock_offset_millis.load(Ordering::Relaxed));
+        Instant::from_micros(millis.saturating_mul(1000))
     }
 
     pub fn get_group_id(&self) -> Option<EndpointId> {

@@ -293,6 +293,9 @@ frames! {
     }
     /// Between a gateway and an inside endpoint: a packet as its plain peer sends or receives it.
     Plain = PLAIN_FRAME_TYPE { token: LinkToken, packet: &'a [u8] }
+    /// Inside endpoint to gateway: drop the [`Frame::Plain`] that follows in this datagram, once the cluster time
+    /// has reached `deadline_millis`.
+    PlainDeadline = 100 { deadline_millis: u64 }
     /// Gateway to backend: a plain client's SYN.
     PlainSyn = 46 { offer: PlainOffer, packet: &'a [u8] }
     /// Backend to gateway: the echo of a [`Frame::PlainSyn`] that it did not take.
@@ -394,6 +397,7 @@ impl<'a> Frame<'a> {
             self,
             Self::Packet { .. }
                 | Self::Plain { .. }
+                | Self::PlainDeadline { .. }
                 | Self::PlainReturn { .. }
                 | Self::Unreachable { .. }
                 | Self::Queued { .. }

@@ -131,8 +131,9 @@ impl Outbox {
         }
     }
 
+    /// The longest datagram on `route`.
     #[inline]
-    fn get_limit(&self, route: &Route<'_>) -> usize {
+    pub fn get_limit(&self, route: &Route<'_>) -> usize {
         match route.header.flags.contains(DatagramFlags::ANYCAST) {
             true => self.anycast_limit,
             false => self.datagram_limit,
@@ -226,18 +227,29 @@ impl Outbox {
         frame: &Frame<'_>,
         packet_length: usize,
     ) -> &mut [u8] {
+        self.allocate_body_after(route, frame, PACKET_FRAME_TYPE, packet_length)
+    }
+
+    /// Like [`Self::allocate_packet_after`], with a second frame of `frame_type`.
+    pub fn allocate_body_after(
+        &mut self,
+        route: &Route<'_>,
+        frame: &Frame<'_>,
+        frame_type: u8,
+        packet_length: usize,
+    ) -> &mut [u8] {
         let signer = route.signer.filter(|_| frame.requires_authentication());
         let body_length = frame.get_body_length();
         let length = 2 * FRAME_HEADER_LENGTH + body_length + packet_length;
         if HEADER_LENGTH + length + signer.map_or(0, |_| TRAILER_LENGTH) > self.get_limit(route) {
             self.push_frame(route, frame);
-            return self.allocate_packet(route, packet_length);
+            return self.allocate_frame(route, None, frame_type, packet_length);
         }
         let mut output = self.allocate_bytes(route, signer, length);
         (frame.get_type(), body_length as u16).write(&mut output);
         let (body, mut output) = output.split_at_mut(body_length);
         frame.write_body(body);
-        (PACKET_FRAME_TYPE, packet_length as u16).write(&mut output);
+        (frame_type, packet_length as u16).write(&mut output);
         output
     }
 

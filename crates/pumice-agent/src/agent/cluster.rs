@@ -112,11 +112,8 @@ impl Agent {
     pub fn poll_reset_deadline(&mut self, now: Instant) -> Option<Instant> {
         let is_silenced = self.is_silenced();
         let wait = (self.reset_wait.as_mut()).filter(|wait| now < wait.deadline && !is_silenced)?;
-        wait.next_index = (wait.next_index..self.flows.index_limit).find(|&index| {
-            self.flows.get(index).is_some_and(Flow::can_resend)
-                || (self.plain.get_replay_guard(index))
-                    .is_some_and(|guard| guard.delayed_segment.is_some())
-        })?;
+        wait.next_index = (wait.next_index..self.flows.index_limit)
+            .find(|&index| self.flows.get(index).is_some_and(Flow::can_resend))?;
         Some(wait.deadline)
     }
 
@@ -148,9 +145,6 @@ impl Agent {
 
     fn stop_agent(&mut self, state: AgentState) {
         self.final_state = Some(state);
-        for (_, id) in std::mem::take(&mut self.plain.guard_deadlines) {
-            self.end_replay_guard(id.index);
-        }
         let ids: Vec<FlowId> = self.flows.iter_ids().collect();
         if let Some(error) = state.get_error() {
             ids.into_iter()

@@ -76,20 +76,17 @@ impl Agent {
         (self.flows.get_by_id(id)).is_some_and(|flow| flow.sequences.is_answer_required())
     }
 
-    /// Whether the RST of a flow may take seconds to reach its plain peer: it is delayed by a replay guard, or
-    /// the flow was restored and may lack the exact sequence number.
+    /// Whether the RST of a flow may take seconds to reach its plain peer: the flow was restored, and may lack
+    /// the exact sequence number.
     pub fn has_slow_plain_reset(&self, id: FlowId) -> bool {
         (self.flows.get_by_id(id).zip(self.plain.get(id.index))).is_some_and(|(flow, plain)| {
-            flow.sequences.is_reset_unconfirmed()
-                && (plain.window.is_restored || plain.replay_guard.is_some())
+            flow.sequences.is_reset_unconfirmed() && plain.window.is_restored
         })
     }
 
     /// Reports that the connection is gone. [`NoticeKind::Expired`] follows after the linger.
     pub fn end_flow(&mut self, now: Instant, id: FlowId, ending: Ending) {
-        let guard = self.plain.get_replay_guard(id.index);
-        let deadline = guard.map_or(now, |guard| guard.deadline).max(now + LINGER);
-        self.set_ending(now, id, ending, deadline);
+        self.set_ending(now, id, ending, now + LINGER);
     }
 
     /// Reports that the connection has ended but still occupies its tuple, until [`Self::end_flow`].

@@ -97,13 +97,20 @@ impl Agent {
         header: &SegmentHeader,
         payload: [&[u8]; 2],
     ) {
-        if header.get_end_sequence(payload[0].len() + payload[1].len()) != header.sequence {
+        let length = payload[0].len() + payload[1].len();
+        if length > 0
+            && self
+                .find_copy_deadline(now, index, header.sequence)
+                .is_some()
+        {
+            return;
+        }
+        if header.get_end_sequence(length) != header.sequence {
             // Content carries the window, and has a whole `user_timeout`.
             self.flows[index].sequences.try_cancel_window_update();
         }
         let flow = &self.flows[index];
         let was_waiting = flow.sequences.is_waiting();
-        let length = payload[0].len() + payload[1].len();
         let counts = self.statistics.get_service_mut(flow.get_service_address());
         counts.sent_bytes += length as u64;
         if let Some(sampler) = &mut counts.response_sampler {
@@ -131,9 +138,6 @@ impl Agent {
         };
         let alternative = self.route_alternative(index).filter(|_| length == 0);
         if self.plain.get(index).is_some() {
-            if length > 0 {
-                self.guard_resent_bytes(now, index, header.sequence);
-            }
             for target in alternative.into_iter().chain([target]) {
                 self.push_plain_segment(now, index, target, header, payload);
                 self.count_duplicate_acks(now, index, Direction::Sent, header, length);

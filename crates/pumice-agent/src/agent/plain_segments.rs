@@ -117,11 +117,7 @@ impl Agent {
             }
         };
         let reply = reply.ok_or(DropReason::Unexpected)?;
-        if !(reply.flags.contains(TcpFlags::RST)
-            && self.try_delay_reset(index, arrival.sender, &reply))
-        {
-            self.push_plain_reply(arrival.sender, outer_tuple, &reply);
-        }
+        self.push_plain_reply(arrival.sender, outer_tuple, &reply);
         Ok(())
     }
 
@@ -321,7 +317,7 @@ impl Agent {
             self.plain.get_mut(index),
         ) {
             (Some(mtu), Some(flow)) if mtu < flow.path_mtu.into() => {
-                flow.path_mtu = mtu as u16;
+                (flow.path_mtu, flow.copy_deadline) = (mtu as u16, Instant::ZERO);
                 (self.plain.path_mtus).insert(now, error.tuple.destination.ip, mtu as u16);
                 self.request_resend(index);
             }
@@ -346,19 +342,14 @@ impl Agent {
         // The transport's tuple has the peer's own IP address.
         let cached_mtu =
             (self.plain.path_mtus).get_mtu(now, self.flows[index].tuple.destination.ip);
+        let length = payload[0].len() + payload[1].len();
+        let deadline_millis = (length > 0)
+            .then(|| self.start_expiring_copy(now, index, header.sequence))
+            .flatten();
         let (Some(token), Some(flow)) = (self.plain.token, self.plain.get_mut(index)) else {
             return;
         };
-        let length = payload[0].len() + payload[1].len();
-        let (tuple, mut header) = (flow.record.outer_tuple, flow.translate_sent(header, length));
-        if flow.replay_guard.is_some() && header.flags.contains(TcpFlags::RST) {
-            self.try_delay_reset(index, target, &header);
-            return;
-        }
-        // A server that has closed first keeps its state in TIME-WAIT.
-        if self.flows[index].sequences.is_last_ack_sender() {
-            flow.delay_last_ack(target, &mut header);
-        }
+        let (tuple, header) = (flow.record.outer_tuple, flow.translate_sent(header, length));
         if let Some(final_ack) = flow.build_final_ack()
             && final_ack.sequence != header.sequence
             && self.flows[index].is_active()
@@ -370,9 +361,18 @@ impl Agent {
             payload,
             ..PacketBuilder::for_plain_header(tuple, &header)
         };
-        segment.split_segment(flow.path_mtu.min(cached_mtu).into(), |part| {
-            (self.io.link).push_plain_packet(target, token, flow.take_ip_fields(), part);
-        });
+        let (link, max_length) = (&mut self.io.link, flow.path_mtu.min(cached_mtu).into());
+        match deadline_millis {
+            None => segment.split_segment(max_length, |part| {
+                link.push_plain_packet(target, token, flow.take_ip_fields(), part);
+            }),
+            Some(millis) => segment.split_segment(
+                max_length.min(link.get_max_expiring_length(target)),
+                |part| {
+                    link.push_expiring_packet(target, (token, millis), flow.take_ip_fields(), part);
+                },
+            ),
+        }
     }
 
     /// Sends a segment that the agent has made in the peer's numbering.
@@ -419,7 +419,6 @@ impl Agent {
 
     /// Frees the outer tuple of the flow at `index`, if it is a plain one.
     pub(super) fn expire_plain_flow(&mut self, index: u32) {
-        self.end_replay_guard(index);
         let has_handshake = (self.plain.get(index)).is_some_and(|flow| flow.handshake.is_some());
         let Some(PlainFlow { record, window, .. }) = self.plain.remove(index) else {
             return;

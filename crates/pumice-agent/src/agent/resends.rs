@@ -19,6 +19,13 @@ use crate::host::LOCAL_HOST;
 impl Agent {
     /// Handles the expired resend timer of the flow at `index`.
     pub(super) fn handle_resend_timeout(&mut self, now: Instant, index: u32) {
+        if let Some(deadline) = (self.plain.get(index))
+            .and_then(|plain| self.find_copy_deadline(now, index, plain.window.send_unacknowledged))
+        {
+            // The timer rounds down to milliseconds.
+            return (self.flows[index].resend_timer)
+                .set_deadline(deadline + Duration::from_millis(1));
+        }
         let flow = &mut self.flows[index];
         flow.proof_time = None;
         flow.resend_timer.allow_redirect();

@@ -52,7 +52,6 @@ impl Agent {
             self.quotas.get_deadline(),
             self.plain.get_deadline(),
             (self.plain.refresh_times.peek()).map(|&Reverse((deadline, _))| deadline),
-            (self.plain.guard_deadlines.front()).map(|&(deadline, _)| deadline),
         ];
         cluster_deadlines
             .into_iter()
@@ -116,7 +115,6 @@ impl Agent {
         }
         self.probe_full_sources(now);
         self.resend_plain_syn_acks(now);
-        self.expire_replay_guards(now);
         self.send_refresh_acks(now);
         if is_due(self.keepalive.deadline) {
             self.send_keepalives(now);

@@ -14,7 +14,7 @@ const TIMEOUT_MARGIN: Duration = Duration::from_millis(35);
 /// P4's bound. No estimate or backoff may leave a flow fewer than two resends within it.
 pub(crate) const RECOVERY_BOUND: Duration = Duration::from_secs(2);
 /// Half of [`RECOVERY_BOUND`]. It bounds the base timeout, and a longer silence starts a search.
-pub(super) const MAX_EARLY_SILENCE: Duration = Duration::from_secs(1);
+pub(crate) const MAX_EARLY_SILENCE: Duration = Duration::from_secs(1);
 /// The longest interval that begins within [`EARLY_DURATION`], so that a fourth resend meets P4.
 const MAX_EARLY_INTERVAL: Duration = Duration::from_micros(666_667);
 /// The third resend falls within this time, if the round trip is at most 100 ms.

@@ -13,7 +13,6 @@ use super::claim_window::ClaimWindow;
 use super::cookies::COOKIE_WINDOW_SCALE;
 use super::duplicate_acks::DuplicateAcks;
 use crate::failover::ReturnRoute;
-use crate::link::Target;
 
 /// The version in the envelope of a [`PlainRecord`]. No gateway seals a backup with it.
 const RECORD_VERSION: u8 = 0x81;
@@ -98,16 +97,6 @@ impl Handshake {
     }
 }
 
-/// An opener's state while a copy of its first bytes may be on its way to the server.
-#[derive(Debug, Default)]
-pub(crate) struct ReplayGuard {
-    pub deadline: Instant,
-    /// The acknowledgment that covers the server's FIN, once that has arrived.
-    pub fin_acknowledgment: Option<SequenceNumber>,
-    /// The RST or last ACK to send at `deadline`, in the peer's numbering.
-    pub delayed_segment: Option<(Target, SegmentHeader)>,
-}
-
 #[derive(Debug)]
 pub(crate) struct PlainFlow {
     pub record: PlainRecord,
@@ -116,7 +105,8 @@ pub(crate) struct PlainFlow {
     /// The sequence number of an opener's final ACK, until the server shows that it has the connection.
     /// A server that uses SYN cookies has no state before that ACK, and resets any later segment.
     pub final_ack_sequence: Option<SequenceNumber>,
-    pub replay_guard: Option<Box<ReplayGuard>>,
+    /// Until then a gateway may deliver the latest copy of an opener's first bytes.
+    pub copy_deadline: Instant,
     /// Lowered by the ICMP errors that quote this flow, each of which causes one resend.
     pub path_mtu: u16,
     pub return_route: ReturnRoute,
@@ -134,7 +124,7 @@ impl PlainFlow {
             window: ClaimWindow::default(),
             handshake: None,
             final_ack_sequence: None,
-            replay_guard: None,
+            copy_deadline: Instant::ZERO,
             path_mtu: u16::MAX,
             return_route: ReturnRoute::UNKNOWN,
             duplicate_acks: DuplicateAcks::default(),
@@ -263,25 +253,6 @@ impl PlainFlow {
     pub fn handle_received(&mut self, header: &SegmentHeader, payload_length: usize) {
         self.final_ack_sequence = None;
         self.window.handle_received(header, payload_length);
-        if let Some(guard) = &mut self.replay_guard
-            && header.flags.contains(TcpFlags::FIN)
-        {
-            guard.fin_acknowledgment = Some(header.get_end_sequence(payload_length));
-        }
-    }
-
-    /// Takes the ACK of the server's FIN out of `header`, which was just recorded as sent, and leaves it to
-    /// the guard if there is one.
-    #[inline]
-    pub fn delay_last_ack(&mut self, target: Target, header: &mut SegmentHeader) {
-        if (self.replay_guard.as_ref())
-            .is_some_and(|guard| guard.fin_acknowledgment == Some(header.acknowledgment))
-            && let (Some(last_ack), Some(guard)) =
-                (self.build_challenge_ack(), &mut self.replay_guard)
-        {
-            guard.delayed_segment.get_or_insert((target, last_ack));
-            header.acknowledgment = header.acknowledgment - 1;
-        }
     }
 
     /// The final ACK of an opener's handshake, while the server may lack it.

@@ -1,7 +1,7 @@
 //! The plain flows of an agent, by flow index and by outer tuple.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
@@ -15,7 +15,7 @@ use pumice_wire::{
 use super::cookies::MAX_COOKIE_AGE;
 use super::path_mtu_cache::PathMtuCache;
 use super::thresholds::Thresholds;
-use super::{CookieJar, PlainFlow, ReplayGuard};
+use super::{CookieJar, PlainFlow};
 use crate::FlowId;
 use crate::tombstones::Tombstones;
 
@@ -37,8 +37,6 @@ pub(crate) struct PlainTable {
     pub handshake_count: usize,
     /// The local ports on which the transport has refused the latest SYN that it answered.
     pub refusing_ports: BTreeSet<u16>,
-    /// The deadlines of the [`ReplayGuard`]s, in order. An entry is stale unless its guard has that deadline.
-    pub guard_deadlines: VecDeque<(Instant, FlowId)>,
     /// When to check each flow that may need a [refresh ACK](super::duplicate_acks).
     pub refresh_times: BinaryHeap<Reverse<(Instant, FlowId)>>,
     /// Parallel to the agent's flows. It is empty until the first plain flow.
@@ -64,7 +62,6 @@ impl PlainTable {
             spent_cookies: Tombstones::new(MAX_COOKIE_AGE, key.compute_hash(&[0])),
             handshake_count: 0,
             refusing_ports: BTreeSet::new(),
-            guard_deadlines: VecDeque::new(),
             refresh_times: BinaryHeap::new(),
             flows: Vec::new(),
             by_tuple: HashTable::new(),
@@ -83,10 +80,6 @@ impl PlainTable {
     #[inline]
     pub fn get_mut(&mut self, index: u32) -> Option<&mut PlainFlow> {
         self.flows.get_mut(index as usize)?.as_mut()
-    }
-
-    pub fn get_replay_guard(&self, index: u32) -> Option<&ReplayGuard> {
-        self.get(index)?.replay_guard.as_deref()
     }
 
     /// The flow that sends packets with `outer_tuple`, and its index.

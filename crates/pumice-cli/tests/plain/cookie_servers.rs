@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use pumice_io::Signal;
-use pumice_testbed::{Namespace, expect_failure, set_timeouts, wait_for_value, wait_until};
+use pumice_testbed::{Namespace, set_timeouts, wait_for_value, wait_until};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::fixture::*;
@@ -127,9 +127,9 @@ fn silent_client_of_serve_outlives_a_full_accept_queue() {
     assert_eq!(&greeting, b"hello");
 }
 
-/// A silent Linux client sends nothing after its final ACK, so the server accepts it once.
+/// The host cannot tell a lost RST from a lost final ACK, and repeats that ACK.
 #[test]
-fn known_issue_server_whose_reset_is_lost_accepts_a_silent_client_once() {
+fn server_whose_reset_is_lost_accepts_a_silent_client_again() {
     let Some(site) = Site::start(&["nft"]) else {
         return;
     };
@@ -147,12 +147,14 @@ fn known_issue_server_whose_reset_is_lost_accepts_a_silent_client_once() {
     let timeout = Some(Duration::from_secs(20));
     SockRef::from(&listener).set_read_timeout(timeout).unwrap();
     let connect = || TcpStream::connect((PEER_IPS[0], SERVER_PORT));
-    let _client = host.namespace.call(connect).unwrap();
+    let mut client = host.namespace.call(connect).unwrap();
     let (server, _) = listener.accept().unwrap();
     abort_stream(server);
-    expect_failure("a second accept", || {
-        assert!(listener.accept().is_err(), "a second accept");
-    });
+    let mut server = set_timeouts(listener.accept().unwrap().0);
+    client.write_all(b"request").unwrap();
+    let mut request = [0; 7];
+    server.read_exact(&mut request).unwrap();
+    assert_eq!(&request, b"request");
 }
 
 /// Completes one connection during a pause of its gateway, and passes its client and server to `end_connection`.
@@ -223,8 +225,8 @@ fn short_pause_of_a_gateway_replays_no_request_of_a_client_that_aborts() {
     assert_ne!(is_replayed, Some(true), "a request was read twice");
 }
 
-/// Restarts the TUN agent while it delays an RST. With `is_port_reused`, a new socket has the tuple by then.
-fn check_delayed_reset(is_port_reused: bool) {
+/// Restarts the TUN agent after a client has aborted. With `is_port_reused`, a new socket has the tuple by then.
+fn check_reset_after_resend(is_port_reused: bool) {
     let Some(site) = Site::start_with(&["nft"], "holder_timeout = '5s'") else {
         return;
     };
@@ -268,20 +270,17 @@ fn check_delayed_reset(is_port_reused: bool) {
 }
 
 #[test]
-fn delayed_reset_outlives_a_restart_of_the_tun_agent() {
-    check_delayed_reset(false);
+fn reset_after_a_resent_request_outlives_a_restart_of_the_tun_agent() {
+    check_reset_after_resend(false);
 }
 
 #[test]
-fn delayed_reset_outlives_a_restart_after_its_port_is_reused() {
-    check_delayed_reset(true);
+fn reset_after_a_resent_request_outlives_a_restart_after_its_port_is_reused() {
+    check_reset_after_resend(true);
 }
 
 #[test]
-fn known_issue_short_pause_of_a_gateway_replays_no_request_that_the_server_aborts() {
-    if let Some(is_replayed) = find_request_replay(20, |_, server| abort_stream(server)) {
-        expect_failure("a request was read twice", || {
-            assert!(!is_replayed, "a request was read twice");
-        });
-    }
+fn short_pause_of_a_gateway_replays_no_request_that_the_server_aborts() {
+    let is_replayed = find_request_replay(20, |_, server| abort_stream(server));
+    assert_ne!(is_replayed, Some(true), "a request was read twice");
 }

@@ -37,6 +37,13 @@ impl ClusterClock {
         self.read_wall_clock_millis(now) + self.lead_millis
     }
 
+    /// The cluster time minus the monotonic clock.
+    pub fn get_offset_millis(&self, now: Instant) -> i64 {
+        self.read_millis(now)
+            .wrapping_sub(now.as_micros() / 1000)
+            .cast_signed()
+    }
+
     /// Advances the clock to at least `reported_millis`, and returns the event to count, if any.
     pub fn advance_to(&mut self, now: Instant, reported_millis: u64) -> Option<Event> {
         let lead_millis = reported_millis.saturating_sub(self.read_wall_clock_millis(now));

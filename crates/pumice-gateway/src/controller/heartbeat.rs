@@ -1,6 +1,7 @@
 //! The directory rules: nonces, leases, incarnations, epochs, goodbyes and address takeover.
 
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pumice_wire::codec::Field;
@@ -247,6 +248,8 @@ impl Controller {
             return Ok(Some(self.accept_goodbye(sender)));
         };
         endpoint.lease_end.advance(lease_end);
+        (endpoint.clock_offset_millis)
+            .store(self.cluster_clock.get_offset_millis(now), Ordering::Relaxed);
         self.registry.changed_ids.push(endpoint_id);
         // `overdue_at` excludes the lease's credit. After it the backend keeps its flows, but placement
         // prefers other backends.

@@ -39,6 +39,7 @@ impl<'a> Turn<'a> {
             token: datagram.header.token,
             reply_budget: 0,
             needs_relay: false,
+            deadline_millis: None,
         };
         let is_unverified = matches!(input.sender, Sender::Unverified);
         if is_unverified && self.relay_datagram(&input.source, bytes) {
@@ -137,6 +138,10 @@ impl<'a> Turn<'a> {
                 self.handle_reject(input, rejection, backup, packet)
             }
             Frame::Plain { token, packet } => self.forward_to_peer(input, token, packet),
+            Frame::PlainDeadline { deadline_millis } => {
+                input.deadline_millis = Some(deadline_millis);
+                Ok(())
+            }
             Frame::PlainReturn { token, packet } => self.handle_plain_return(input, token, packet),
             Frame::PlainRelay { packet } => self.handle_plain_relay(input, packet),
             Frame::PlainReject {

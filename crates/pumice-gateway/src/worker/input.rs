@@ -25,6 +25,8 @@ pub(super) struct Input<'a> {
     pub reply_budget: isize,
     /// Set by a handler that another gateway could serve better, if the source is relayable.
     pub needs_relay: bool,
+    /// That of a `PlainDeadline`, until the next `Plain` takes it.
+    pub deadline_millis: Option<u64>,
 }
 
 impl Input<'_> {

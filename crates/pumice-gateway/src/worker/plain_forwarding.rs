@@ -21,7 +21,8 @@ pub(super) struct PlainState {
     pub holders: HolderCache,
     pub lookups: LookupTable,
     output_bytes: Vec<u8>,
-    output_lengths: Vec<usize>,
+    /// The length and the deadline of each packet in `output_bytes`.
+    output_lengths: Vec<(usize, Instant)>,
 }
 
 impl PlainState {
@@ -47,16 +48,24 @@ impl Worker {
         }
     }
 
-    /// Passes this turn's IP packets for plain peers to `send`.
-    pub fn drain_plain_packets(&mut self, mut send: impl FnMut(&[u8])) {
+    /// Passes this turn's IP packets for plain peers to `send`, except those whose deadline has passed. A pause
+    /// may come at any time, so it calls `read_clock` just before each packet that has one.
+    pub fn drain_plain_packets(
+        &mut self,
+        read_clock: impl Fn() -> Instant,
+        mut send: impl FnMut(&[u8]),
+    ) {
         let PlainState {
             output_bytes,
             output_lengths,
             ..
         } = &mut self.state.plain;
         let mut start = 0;
-        for length in output_lengths.drain(..) {
-            send(&output_bytes[start..start + length]);
+        for (length, deadline) in output_lengths.drain(..) {
+            match deadline == Instant::MAX || read_clock() < deadline {
+                true => send(&output_bytes[start..start + length]),
+                false => self.state.counters.count_drop(DropReason::DeadlinePassed),
+            }
             start += length;
         }
         output_bytes.clear();
@@ -286,6 +295,7 @@ impl<'a> Turn<'a> {
         token: LinkToken,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
+        let deadline_millis = input.deadline_millis.take();
         let packet = Packet::parse(bytes)?;
         let (endpoint, side) = self.authorize_sender(input, token, &packet.tuple)?;
         let flags = packet.get_flags();
@@ -338,7 +348,12 @@ impl<'a> Turn<'a> {
             self.log_plain_flow(kind, endpoint, side, packet.tuple);
         }
         self.state.plain.output_bytes.extend_from_slice(bytes);
-        self.state.plain.output_lengths.push(bytes.len());
+        let deadline =
+            deadline_millis.map_or(Instant::MAX, |millis| endpoint.convert_cluster_time(millis));
+        self.state
+            .plain
+            .output_lengths
+            .push((bytes.len(), deadline));
         self.count_event(Event::PacketForwarded);
         Ok(())
     }
@@ -396,7 +411,7 @@ impl<'a> Turn<'a> {
             PacketBuilder::for_plain_header(tuple, header),
             output_bytes.len(),
         );
-        output_lengths.push(packet.get_length());
+        output_lengths.push((packet.get_length(), Instant::MAX));
         output_bytes.resize(start + packet.get_length(), 0);
         packet.write_with_fields(fields, &mut output_bytes[start..]);
     }

@@ -250,6 +250,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::RoutedFlows { first_ip: tuple.source.ip, next_ip: Some(tuple.destination.ip), backups: &[2, 1, 2] },
         Frame::CookieReject { reason: RejectReason::NotListening, attempt: 1, cookie: 0x0102_0304, packet },
         Frame::CookieSyn { offer: PlainOffer { attempt: 2, port: 8080, threshold, quota: None }, cookie: 0x0102_0304, packet },
+        Frame::PlainDeadline { deadline_millis: 0x0102 },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -30,7 +30,7 @@ fn create_probe(
         let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
         gateway.send_frame(&backend, Frame::Plain { token, packet });
         let mut reaches_client = false;
-        (gateway.worker).drain_plain_packets(|_| reaches_client = true);
+        (gateway.worker).drain_plain_packets(|| gateway.now, |_| reaches_client = true);
         let output = gateway.send_open(&backend, gateway.now.as_micros() as u16, SERVER);
         let reaches_server = !output.get_frames(&Peer::create_server()).is_empty();
         [reaches_device, reaches_client, reaches_server]

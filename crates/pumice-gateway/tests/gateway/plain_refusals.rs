@@ -27,14 +27,17 @@ fn client_on_the_host_of_every_backend_is_reset() {
         gateway.advance(SECOND / 2);
         gateway.worker.handle_plain_packet(gateway.now, &syn);
         let mut reset_count = 0;
-        gateway.worker.drain_plain_packets(|bytes| {
-            reset_count += usize::from(
-                Packet::parse(bytes)
-                    .unwrap()
-                    .get_flags()
-                    .contains(TcpFlags::RST),
-            );
-        });
+        gateway.worker.drain_plain_packets(
+            || gateway.now,
+            |bytes| {
+                reset_count += usize::from(
+                    Packet::parse(bytes)
+                        .unwrap()
+                        .get_flags()
+                        .contains(TcpFlags::RST),
+                );
+            },
+        );
         assert_eq!(reset_count, expected_count, "backend {id}");
     }
 }
@@ -65,9 +68,12 @@ fn client_with_a_cookie_is_reset_if_the_next_backend_is_of_an_earlier_release() 
     };
     gateway.send_frame(&backends[0], rejection);
     let mut replies = Vec::new();
-    gateway.worker.drain_plain_packets(|bytes| {
-        let header = Packet::parse(bytes).unwrap().parse_header().unwrap();
-        replies.push((header.flags, header.sequence.0));
-    });
+    gateway.worker.drain_plain_packets(
+        || gateway.now,
+        |bytes| {
+            let header = Packet::parse(bytes).unwrap().parse_header().unwrap();
+            replies.push((header.flags, header.sequence.0));
+        },
+    );
     assert_eq!(replies, [(TcpFlags::RST, 71)]);
 }

@@ -315,11 +315,12 @@ impl EventLoop for WorkerLoop {
             && !flow_log.write_events(&mut self.worker, now)
         {
             self.worker.flush(now).clear();
-            self.worker.drain_plain_packets(|_| {});
+            self.worker.drain_plain_packets(read_clock, |_| {});
         }
         if let Some(queue) = &self.plain_queue {
-            (self.worker)
-                .drain_plain_packets(|packet| self.io.send_plain_packet(queue.as_fd(), packet));
+            (self.worker).drain_plain_packets(read_clock, |packet| {
+                self.io.send_plain_packet(queue.as_fd(), packet)
+            });
         }
         let outbox = self.worker.flush(now);
         let anycast_socket = self.sockets.anycast.as_ref().map(|group| &group.priority);

@@ -147,16 +147,19 @@ impl Process for Gateway {
                         datagram.source = self.anycast_address;
                     }
                 }
-                worker.drain_plain_packets(|bytes| {
-                    let packet = Packet::parse(bytes).expect("a worker sends valid packets");
-                    let mut datagram = Datagram::new(
-                        self.data_address,
-                        (packet.tuple.destination.ip, PLAIN_PEER_PORT).into(),
-                        &[],
-                    );
-                    wrap_plain_packet(&packet, &mut datagram.bytes);
-                    outbox.push(datagram);
-                });
+                worker.drain_plain_packets(
+                    || now,
+                    |bytes| {
+                        let packet = Packet::parse(bytes).expect("a worker sends valid packets");
+                        let mut datagram = Datagram::new(
+                            self.data_address,
+                            (packet.tuple.destination.ip, PLAIN_PEER_PORT).into(),
+                            &[],
+                        );
+                        wrap_plain_packet(&packet, &mut datagram.bytes);
+                        outbox.push(datagram);
+                    },
+                );
             }
         }
     }

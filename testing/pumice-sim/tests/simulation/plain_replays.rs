@@ -1,114 +1,137 @@
-//! A plain server that uses SYN cookies accepts a late copy of a flow's first bytes as a new connection,
-//! unless it still has the first one.
+//! A plain server that uses SYN cookies accepts a late copy of a flow's first bytes as a new connection, so no
+//! gateway may deliver one.
 
-use pumice_sim::{Connection, End, FilterAction, Micros, SECOND, TestCluster};
+use pumice_gateway::DropReason;
+use pumice_sim::{Connection, End, FilterAction, Micros, ProcessId, SECOND, TestCluster};
+use pumice_wire::Packet;
 
 use crate::plain_site::Site;
 
 /// A gateway that was paused for less than this delivers what it has queued.
 const MAX_PAUSE: Micros = 2 * SECOND;
 
-/// Opens a flow to the plain server and delivers a request, which is sent twice if `is_resent`.
-fn deliver_request(is_resent: bool) -> (TestCluster, Connection) {
+/// Opens a flow to the plain server, and returns it with its gateway. Replies take the other one.
+fn open_flow() -> (TestCluster, Connection, ProcessId) {
     let mut site = Site::new();
     let (host, server) = (site.cluster.add_backend(1), site.get_server_address());
     let mut cluster = site.cluster;
     cluster.run_for(5 * SECOND);
     let opener = cluster.start_connect(host, 0, server);
     cluster.run_for(SECOND / 10);
-    let server_underlay = cluster.get_address(site.peer);
-    let mut should_drop = is_resent;
+    let acceptor = End {
+        process: site.peer,
+        index: 0,
+    };
+    let gateway = cluster.find_gateway(opener).unwrap();
+    let other = site.gateways.into_iter().find(|&other| other != gateway);
+    site.router.route_all(cluster.get_address(other.unwrap()));
+    cluster.network.sent.clear();
+    (cluster, Connection { opener, acceptor }, gateway)
+}
+
+/// The sequence number of each packet with a payload that has left for `server`.
+fn list_delivered_sequences(cluster: &TestCluster, server: ProcessId) -> Vec<u32> {
+    let datagrams = (cluster.network.sent.iter())
+        .filter(|(_, datagram)| datagram.destination == cluster.get_address(server));
+    datagrams
+        .flat_map(|(_, datagram)| pumice_workload::unwrap_plain_packets(&datagram.bytes))
+        .filter_map(|bytes| {
+            let packet = Packet::parse(&bytes).unwrap();
+            (!packet.payload.is_empty()).then(|| packet.parse_header().unwrap().sequence.0)
+        })
+        .collect()
+}
+
+#[test]
+fn paused_gateway_delivers_no_second_copy_of_the_first_bytes() {
+    // The longer request fills a datagram, which then has no room for the deadline.
+    for length in [7, 1180] {
+        for pause in (1..MAX_PAUSE * 20 / SECOND).map(|count| count * SECOND / 20) {
+            let (mut cluster, Connection { opener, acceptor }, gateway) = open_flow();
+            cluster.set_paused(gateway, true);
+            cluster.send(opener, &vec![7; length]);
+            cluster.run_for(pause);
+            cluster.set_paused(gateway, false);
+            cluster.run_for(MAX_PAUSE - pause);
+            assert_eq!(cluster.get_flow(acceptor).received.len(), length);
+            let sequences = list_delivered_sequences(&cluster, acceptor.process);
+            let copy_count = (sequences.iter())
+                .filter(|&&other| other == sequences[0])
+                .count();
+            assert_eq!(copy_count, 1, "{length} bytes, a pause of {pause} us");
+        }
+    }
+}
+
+#[test]
+fn first_bytes_pass_a_queue_that_outlasts_every_deadline() {
+    let (mut cluster, Connection { opener, acceptor }, gateway) = open_flow();
+    let host_address = cluster.get_address(opener.process);
+    (cluster.network).add_filter(FilterAction::Delay(3 * SECOND / 2), move |datagram| {
+        datagram.source == host_address && !datagram.is_lease_traffic()
+    });
+    cluster.send(opener, b"request");
+    let delay = cluster.wait_until(|cluster| cluster.get_flow(acceptor).received == b"request");
+    assert!(delay < 8 * SECOND, "{delay}");
+    let counters = cluster.get_gateway(gateway).unwrap().sum_counters();
+    assert!(counters.get_drop(DropReason::DeadlinePassed) > 0);
+}
+
+#[test]
+fn jump_of_the_cluster_time_delays_no_first_bytes() {
+    let (mut cluster, Connection { opener, acceptor }, _) = open_flow();
+    cluster.wall_clock_millis += 86_400_000;
+    cluster.add_client(2);
+    cluster.run_for(SECOND / 50);
+    cluster.send(opener, b"request");
+    cluster.run_for(SECOND / 100);
+    assert_eq!(cluster.get_flow(acceptor).received, b"request");
+}
+
+/// Opens a flow to the plain server and delivers a request, whose first copy is lost.
+fn deliver_resent_request() -> (TestCluster, Connection) {
+    let (mut cluster, connection, _) = open_flow();
+    let (server_underlay, mut should_drop) =
+        (cluster.get_address(connection.acceptor.process), true);
     cluster.network.add_rule(move |datagram| {
         match datagram.destination == server_underlay && std::mem::take(&mut should_drop) {
             true => FilterAction::Drop,
             false => FilterAction::Pass,
         }
     });
-    let acceptor = End {
-        process: site.peer,
-        index: 0,
-    };
-    cluster.transfer(opener, acceptor, b"request");
-    (cluster, Connection { opener, acceptor })
+    cluster.transfer(connection.opener, connection.acceptor, b"request");
+    (cluster, connection)
 }
 
-/// Closes `connection` from its opener, and checks that both programs see that at once.
-fn close_from_client(cluster: &mut TestCluster, Connection { opener, acceptor }: Connection) {
+#[test]
+fn fin_of_a_plain_server_is_acknowledged_at_once_after_a_resent_request() {
+    let (mut cluster, Connection { opener, acceptor }) = deliver_resent_request();
     cluster.shutdown(opener);
     cluster.run_for(SECOND / 100);
     assert!(cluster.get_flow(acceptor).has_reached_end);
     cluster.shutdown(acceptor);
     cluster.run_for(SECOND / 100);
-    assert!(cluster.get_flow(opener).is_closed);
+    assert!(
+        [opener, acceptor]
+            .iter()
+            .all(|&end| cluster.get_flow(end).is_closed)
+    );
 }
 
 #[test]
-fn server_keeps_a_closed_connection_only_if_its_request_was_resent() {
-    for is_resent in [false, true] {
-        let (mut cluster, connection) = deliver_request(is_resent);
-        close_from_client(&mut cluster, connection);
-        let delay = cluster.wait_until(|cluster| cluster.get_flow(connection.acceptor).is_closed);
-        let expected = if is_resent {
-            MAX_PAUSE..3 * SECOND
-        } else {
-            0..SECOND / 100
-        };
-        assert!(expected.contains(&delay), "{delay}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the server's FIN waited")]
-fn known_issue_fin_of_a_plain_server_is_acknowledged_within_2_s_after_a_resent_request() {
-    let (mut cluster, connection) = deliver_request(true);
-    close_from_client(&mut cluster, connection);
-    let delay = cluster.wait_until(|cluster| cluster.get_flow(connection.acceptor).is_closed);
-    assert!(delay < 2 * SECOND, "the server's FIN waited {delay} us");
-}
-
-#[test]
-fn server_keeps_an_aborted_connection_only_if_its_request_was_resent() {
-    for is_resent in [false, true] {
-        let (mut cluster, Connection { opener, acceptor }) = deliver_request(is_resent);
+fn abort_after_a_resent_request_is_prompt_and_is_repeated() {
+    for loss_duration in [0, 4 * SECOND] {
+        let (mut cluster, Connection { opener, acceptor }) = deliver_resent_request();
+        cluster.run_for(SECOND / 10);
+        let underlay = cluster.get_address(acceptor.process);
+        let loss = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.destination == underlay && loss_duration > 0
+        });
         cluster.update_flow(opener, |stack, flow, now| stack.abort(now, flow));
-        // An aborted flow would answer this with another RST.
-        cluster.send(acceptor, b"response");
+        cluster.run_for(loss_duration);
+        assert_eq!(cluster.get_flow(acceptor).error, None);
+        cluster.network.remove_rule(loss);
         let delay = cluster.wait_until(|cluster| cluster.get_flow(acceptor).error.is_some());
-        let expected = if is_resent {
-            MAX_PAUSE..3 * SECOND
-        } else {
-            0..SECOND / 100
-        };
-        assert!(expected.contains(&delay), "{delay}");
+        assert!(loss_duration > 0 || delay < SECOND / 100, "{delay}");
     }
-}
-
-#[test]
-fn delayed_reset_is_repeated() {
-    let (mut cluster, Connection { opener, acceptor }) = deliver_request(true);
-    cluster.run_for(SECOND / 10);
-    let underlay = cluster.get_address(acceptor.process);
-    let loss = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
-        datagram.destination == underlay
-    });
-    cluster.update_flow(opener, |stack, flow, now| stack.abort(now, flow));
-    cluster.run_for(4 * SECOND);
-    assert_eq!(cluster.get_flow(acceptor).error, None);
-    cluster.network.remove_rule(loss);
-    cluster.wait_for_error(acceptor);
-}
-
-#[test]
-fn stopping_host_waits_for_its_delayed_ack_and_sends_it_when_it_leaves() {
-    let (mut cluster, connection) = deliver_request(true);
-    close_from_client(&mut cluster, connection);
-    let host = connection.opener.process;
-    let deadline = cluster.update_stack(host, |stack, now| {
-        stack.reset_flows(now);
-        stack.poll_reset_deadline(now)
-    });
-    assert!(deadline.is_some());
-    cluster.update_stack(host, |stack, now| stack.leave(now));
-    cluster.run_for(SECOND / 100);
-    assert!(cluster.get_flow(connection.acceptor).is_closed);
 }

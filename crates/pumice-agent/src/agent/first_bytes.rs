@@ -1,0 +1,60 @@
+//! Keeps at most one copy of an outbound plain flow's first bytes deliverable.
+//!
+//! A server that uses SYN cookies accepts a late copy as a new connection once it has forgotten the first one,
+//! and reads the bytes again. So each copy has a deadline, after which a gateway drops it, and before which the
+//! host sends no other.
+
+use std::time::Duration;
+
+use pumice_wire::{Instant, SequenceNumber};
+
+use super::Agent;
+use crate::failover::{MAX_EARLY_SILENCE, MIN_RESEND_INTERVAL};
+
+/// Later copies have no deadline, so that they pass a queue of any length. A gateway discards its queue after a
+/// pause of 2 s, so a late one of those takes a second fault.
+const MAX_EXPIRING_WAIT: Duration = Duration::from_millis(2500);
+
+impl Agent {
+    /// Whether the content of the flow at `index` from `sequence` on is an opener's first bytes.
+    #[inline]
+    fn is_first_sequence(&self, index: u32, sequence: SequenceNumber) -> bool {
+        let flow = &self.flows[index];
+        flow.is_opener && sequence == SequenceNumber(flow.flow_key) + 1
+    }
+
+    /// The deadline of an earlier copy of the payload at `sequence`, if a gateway may still deliver that copy.
+    #[inline]
+    pub(super) fn find_copy_deadline(
+        &self,
+        now: Instant,
+        index: u32,
+        sequence: SequenceNumber,
+    ) -> Option<Instant> {
+        let deadline = self.plain.get(index)?.copy_deadline;
+        (now < deadline && self.is_first_sequence(index, sequence)).then_some(deadline)
+    }
+
+    /// Returns the deadline on the cluster time for the payload at `sequence`, if it needs one. That is the time
+    /// of the next resend, but early enough for P4 after a move.
+    #[inline]
+    pub(super) fn start_expiring_copy(
+        &mut self,
+        now: Instant,
+        index: u32,
+        sequence: SequenceNumber,
+    ) -> Option<u64> {
+        let timer = &self.flows[index].resend_timer;
+        if !self.is_first_sequence(index, sequence) || now - timer.wait_start >= MAX_EXPIRING_WAIT {
+            return None;
+        }
+        let deadline =
+            now + (timer.get_deadline() - now).clamp(MIN_RESEND_INTERVAL, MAX_EARLY_SILENCE);
+        let deadline_millis = self
+            .registration
+            .as_ref()?
+            .get_cluster_time_millis(deadline);
+        self.plain.get_mut(index)?.copy_deadline = deadline;
+        Some(deadline_millis)
+    }
+}
