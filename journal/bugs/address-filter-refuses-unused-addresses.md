@@ -18,3 +18,5 @@ A false positive also kept a removed or renamed address at a start, undid an acc
 
 Open after a failed attempt. It salted the filter with one of eight values in turn, and a gateway combined the filters that had the same hash of the address set. Beside 1,000 constant addresses, the simulator then refused 0 of 200 single removals instead of 2.
 But when one further address got a flow each second, no filters could be combined, and each new salt brought new false positives. Gateways then undid 48 of the 200 accepted removals within 30 s, against 0 of 197 without the salt, which is worse than a refusal.
+
+**Fixed** by [the cluster configuration](../cluster-configuration.md), which replaces this mechanism.

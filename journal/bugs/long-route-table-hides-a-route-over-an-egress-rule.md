@@ -11,3 +11,5 @@
 ## Status
 
 No fix was tried. Endpoints would have to report the destinations of their egress flows, as they do for routed ones. A pool that shares no address and port with an egress rule is not affected.
+
+**Fixed** by [the cluster configuration](../cluster-configuration.md), which replaces this mechanism.

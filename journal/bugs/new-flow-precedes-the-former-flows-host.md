@@ -15,3 +15,5 @@ The first version replaced no backup for those 30 s. A tester's fuzzer of plan c
 
 The coded delay covers hosts that return within 30 s, if some backup has shown the former routes; with a long table none does. No delay covers every host. Take one execution in which the flow's host is paused, and one in which it has crashed at that instant:
 all other processes get the same inputs, and in the second the new `via` must eventually take flows, so in the first it does too if the pause lasts that long.
+
+**Fixed** by [the cluster configuration](../cluster-configuration.md), which replaces this mechanism.

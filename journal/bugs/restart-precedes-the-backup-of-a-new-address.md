@@ -11,3 +11,5 @@
 ## Status
 
 No fix was tried. A gateway could hold the first flows of a new address until the backend reports the new backup's digest, which would delay them after every such reload.
+
+**Fixed** by [the cluster configuration](../cluster-configuration.md), which replaces this mechanism.

@@ -187,6 +187,13 @@ local read_key_counts = define_list(define_group("key count", {
 local read_key = define_group("key", { read_key_id, define_hex("fingerprint", 8) })
 local read_key_summary = define_group("keys", { define_integer("oldest_key_id", 2), read_key })
 
+local read_config_version = define_group("version", { define_integer("generation", 8), define_hex("config_digest", 8) })
+local read_config_report = define_list(define_group("configuration", {
+    read_config_version, read_secret,
+    define_list(define_group("retired entry", { define_hex("retired_id", 8), define_integer("flow_count", 4) })),
+}))
+local read_page_index = define_integer("page_index", 2)
+
 local function read_padding(cursor, tree)
     take_bytes(cursor, read_padding_length(cursor, tree):uint())
 end
@@ -307,7 +314,10 @@ local frames = {
         define_suffix(8, { define_hex("digest", 8) }),
         define_suffix(8, { define_integer("reserved", 8) }),
         define_suffix(1, { define_list(define_hex("filter_word", 8)) }),
-        define_extensions({ [1] = read_cluster_time, [2] = define_integer("takeover_count", 8), [8] = read_key_counts }),
+        define_extensions({
+            [1] = read_cluster_time, [2] = define_integer("takeover_count", 8), [4] = read_config_report,
+            [8] = read_key_counts,
+        }),
         define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {
@@ -412,6 +422,16 @@ local frames = {
     [83] = { "PlanBackupRequest", { define_address("data address") } },
     [94] = { "RoutedFlowsRequest", { define_address("data address"), read_ip } },
     [95] = { "RoutedFlows", { read_ip, define_list(read_ip), define_rest("flow_backups", "bytes") } },
+    [105] = { "ConfigSummary", {
+        define_address("sender"), read_config_version, define_integer("is_provisional", 1),
+        define_integer("hears_all_holders", 1),
+    } },
+    [106] = { "ConfigOffer", { define_address("data address"), read_config_version } },
+    [107] = { "ConfigRequest", { read_token, define_address("gateway address"), read_page_index } },
+    [108] = { "ConfigPage", {
+        read_token, define_hex("copy_id", 8), read_page_index, define_integer("page_count", 2),
+        define_rest("page", "bytes"),
+    } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -4,6 +4,7 @@ mod acceptor;
 mod backups;
 mod closing;
 mod cluster;
+mod config_exchange;
 mod detour;
 mod discovery;
 mod first_bytes;
@@ -19,7 +20,6 @@ mod prefetch;
 mod refresh_acks;
 mod resends;
 mod restore;
-mod routed_flows;
 mod saved_cookies;
 mod steering;
 mod timers;
@@ -148,13 +148,7 @@ pub struct Agent {
     local_address_hash: Option<u32>,
     has_accepted_flow: bool,
     key_usages: KeyUsages,
-    /// The digest and the bytes of the latest `PlanBackup`.
-    plan_backup: Option<(u64, Box<[u8]>)>,
-    /// Whether `plan_backup` is a predecessor's, which may have had other claims.
-    is_plan_backup_restored: bool,
-    /// Since then, only gateways that do not replace `plan_backup` have been ready and accepted this endpoint.
-    plan_unmaintained_since: Option<Instant>,
-    routed_flows: Option<routed_flows::RoutedFlowIndex>,
+    config_copy: crate::config_copy::ConfigCopy,
     reseal: backups::Reseal,
     timers: TimerQueue,
     /// No flow times out earlier, because this process was paused.
@@ -264,10 +258,7 @@ impl Agent {
             former_sessions: FormerSessions::default(),
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
-            plan_backup: None,
-            is_plan_backup_restored: false,
-            plan_unmaintained_since: None,
-            routed_flows: None,
+            config_copy: Default::default(),
             local_address_hash: None,
             has_accepted_flow: false,
             reseal: backups::Reseal::default(),

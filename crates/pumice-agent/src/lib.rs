@@ -7,6 +7,7 @@
 mod agent;
 mod backup_store;
 mod config;
+mod config_copy;
 mod discovery;
 mod error;
 mod failover;

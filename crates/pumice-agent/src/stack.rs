@@ -282,6 +282,15 @@ impl Stack {
         &self.agent
     }
 
+    /// See [`Agent::replace_config_copy`].
+    pub fn replace_config_copy(
+        &mut self,
+        now: Instant,
+        bytes: &[u8],
+    ) -> Result<(), pumice_wire::ParseError> {
+        self.agent.replace_config_copy(now, bytes)
+    }
+
     /// See [`Agent::handle_route_change`].
     pub fn handle_route_change(&mut self, now: Instant) {
         self.agent.handle_route_change(now);

@@ -33,8 +33,15 @@ pub fn write_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> io::Result<()> {
+    write_rows(output, [header.map(String::from)].into_iter().chain(rows))
+}
+
+/// Like [`write_table`], without a header.
+pub fn write_rows<const N: usize>(
+    output: &mut impl Write,
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> io::Result<()> {
     let mut table = TabWriter::new(output).minwidth(0);
-    writeln!(table, "{}", header.join("\t"))?;
     for row in rows {
         writeln!(
             table,

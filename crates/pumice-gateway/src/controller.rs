@@ -1,26 +1,21 @@
 //! The part of a gateway that handles heartbeats and the messages of other gateways.
 
 mod acks;
-mod address_changes;
 mod backend_pools;
-mod captured_hosts;
 mod catch_up;
 mod cluster_clock;
-mod former_routes;
+mod configuration;
 mod heartbeat;
 mod key_reports;
 mod leases;
 mod peers;
 mod plain_reports;
-mod plan_backups;
 mod readiness;
 mod registry;
 mod relay_hints;
 mod reports;
-mod retired_addresses;
 mod service_bytes;
 mod silent_sockets;
-mod start_check;
 mod status;
 mod succession;
 mod visibility;
@@ -31,12 +26,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
-    Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo, GatewayState, Horizon, Instant,
-    Outbox, ServiceId, get_datagram_limit, is_heartbeat_datagram,
+    ConfigVersion, Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo, GatewayState, Horizon,
+    Instant, Outbox, ServiceId, get_datagram_limit, is_heartbeat_datagram,
 };
 
 use self::catch_up::CatchUp;
-pub(crate) use self::former_routes::DisputedRoutes;
 use self::key_reports::KeyReports;
 pub use self::leases::compute_min_lease;
 use self::peers::Peers;
@@ -46,12 +40,12 @@ use self::registry::Registry;
 use self::relay_hints::RelayHints;
 pub(crate) use self::relay_hints::{RedirectTargets, RelayGroups};
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
-use self::start_check::StartCheck;
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::visibility::Visibility;
+use crate::config::{ConfigStore, ConfigSync};
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
-use crate::plain::{Census, EgressConflicts, HolderCache, PlainSnapshot};
+use crate::plain::{Census, HolderCache, PlainSnapshot};
 use crate::policy::Policy;
 use crate::recovery_rate::{RateMeter, RecoveryRate};
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
@@ -80,18 +74,24 @@ pub struct Controller {
     peers: Peers,
     configured_peers: ConfiguredPeers,
     catch_up: CatchUp,
-    start_check: StartCheck,
-    plan_backups: plan_backups::PlanBackups,
-    former_routes: former_routes::FormerRoutes,
-    captured_hosts: captured_hosts::CapturedHosts,
-    retired_addresses: retired_addresses::RetiredAddresses,
+    config_store: ConfigStore,
+    config_sync: ConfigSync,
+    /// The version that the peers were last told, and whether it was provisional.
+    announced_config: (ConfigVersion, bool),
+    /// See [`Snapshot::config_current_since`].
+    config_current_since: Instant,
+    copy_refusal: Option<SettingsError>,
+    /// Whether the directory has every endpoint that may hold flows, if only as a lapsed one.
+    knows_all_holders: bool,
+    /// Whether this process has made generation 1, and no older endpoint has arrived with a copy.
+    is_first_gateway: bool,
+    started_at: Instant,
     cluster_clock: cluster_clock::ClusterClock,
     silent_sockets: silent_sockets::SilentSockets,
     relay_hints: RelayHints,
     key_reports: KeyReports,
     /// Present if the gateway serves plain peers.
     census: Option<Census>,
-    egress_conflicts: EgressConflicts,
     holder_cache: HolderCache,
     plain_snapshot: Arc<PlainSnapshot>,
     gateway_list: Arc<GatewayList>,
@@ -130,7 +130,8 @@ impl Controller {
         now: Instant,
     ) -> Result<Self, SettingsError> {
         config.validate()?;
-        let policy = Arc::new(Policy::new(settings)?);
+        let config_store = ConfigStore::new(settings, config.get_unix_seconds(now))?;
+        let policy = Arc::new(Policy::new(&config_store));
         let seed_hasher = Secret(random_seed).derive_hasher("pumice v1 process seed");
         let wait_deadline = config.expects_peers.then(|| now + config.catch_up_timeout);
         let state = if config.expects_peers {
@@ -158,7 +159,7 @@ impl Controller {
                 first_lease_end,
                 has_partial_directory: false,
                 late_backends: BTreeSet::new(),
-                disputed_routes: Vec::new(),
+                config_current_since: Instant::ZERO,
                 relay_groups: RelayGroups::default(),
                 redirect_targets: RedirectTargets::default(),
                 lapse_counter,
@@ -167,11 +168,14 @@ impl Controller {
             service_bytes: Default::default(),
             relay_hints: RelayHints::default(),
             silent_sockets: Default::default(),
-            start_check: StartCheck::new(now, &policy),
-            plan_backups: Default::default(),
-            former_routes: Default::default(),
-            captured_hosts: Default::default(),
-            retired_addresses: Default::default(),
+            announced_config: (config_store.get_version(), true),
+            config_store,
+            config_sync: ConfigSync::new(Secret(random_seed).derive_hasher("pumice v3 page token")),
+            config_current_since: Instant::ZERO,
+            copy_refusal: None,
+            knows_all_holders: false,
+            is_first_gateway: false,
+            started_at: now,
             key_reports: KeyReports::new(now),
             policy,
             registry: Registry::default(),
@@ -183,7 +187,6 @@ impl Controller {
             census: config
                 .holder_timeout
                 .map(|timeout| Census::new(now, timeout)),
-            egress_conflicts: EgressConflicts::default(),
             plain_snapshot: Arc::default(),
             holder_cache: HolderCache::try_new(
                 config.holder_timeout.map_or(0, |_| config.cache_capacity),
@@ -248,7 +251,9 @@ impl Controller {
                     self.handle_heartbeat(now, source, &datagram, body)
                 }
                 // It is handled with the heartbeat that precedes it.
-                Ok(Frame::PlanBackup { .. } | Frame::RoutedFlows { .. }) => Ok(()),
+                Ok(Frame::ConfigRequest { .. } | Frame::ConfigPage { .. }) if !is_from_peer => {
+                    Ok(())
+                }
                 Ok(Frame::SecretCheck { token }) if is_from_peer => {
                     self.reject_previous_secret(source, token, &datagram);
                     Ok(())
@@ -321,11 +326,13 @@ impl Controller {
                 data_address,
                 summary,
             } => self.peers.store_summary(now, data_address, summary),
-            Frame::Census { .. } | Frame::SilentBackends { .. } | Frame::EgressRule { .. } => {
+            Frame::Census { .. } | Frame::SilentBackends { .. } => {
                 self.handle_plain_report(now, source, frame)
             }
-            Frame::PlanDigest { .. } | Frame::PlanRequest { .. } | Frame::PlanPage { .. } => {
-                return self.handle_plan_frame(now, frame);
+            Frame::ConfigSummary { .. }
+            | Frame::ConfigRequest { .. }
+            | Frame::ConfigPage { .. } => {
+                return self.handle_config_frame(now, frame, None);
             }
             Frame::RareLeases {
                 data_address,
@@ -359,10 +366,7 @@ impl Controller {
             let interval = self.next_lease_check_at - now;
             self.check_leases(now);
             self.update_visibility(now, interval);
-            self.restore_used_addresses(now);
-            self.omit_capturing_prefixes(now);
-            self.omit_captured_hosts(now);
-            self.apply_former_routes(now);
+            self.release_retired_entries(now);
             self.update_plain_snapshot(now);
             self.update_relay_groups(now);
             self.check_silent_sockets();
@@ -373,7 +377,6 @@ impl Controller {
             (self.registry).advance_weights(&self.policy.settings, period_fraction);
         }
         self.next_catch_up_at = now + CATCH_UP_INTERVAL;
-        self.advance_start_check(now);
         self.advance_catch_up(now);
         if self.next_status_at <= now {
             self.send_plain_reports(now);
@@ -386,7 +389,8 @@ impl Controller {
     pub fn get_deadline(&self) -> Instant {
         let deadline = self
             .next_lease_check_at
-            .min(self.registry.pools.get_deadline());
+            .min(self.registry.pools.get_deadline())
+            .min(self.config_sync.get_deadline());
         match self.catch_up.is_active() {
             true => deadline.min(self.next_catch_up_at),
             false => deadline,
@@ -396,6 +400,7 @@ impl Controller {
     /// Publishes this turn's changes, so that workers know an endpoint before it learns that it
     /// is accepted. The caller finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
+        self.advance_config(now);
         let flags = self.get_datagram_flags();
         if self.registry.apply_changes(now, &self.policy.settings)
             | (std::mem::replace(&mut self.published_flags, flags) != flags)
@@ -417,13 +422,17 @@ impl Controller {
                 first_lease_end: self.first_lease_end,
                 has_partial_directory: self.visibility.has_partial_directory,
                 late_backends: self.visibility.late_backends.clone(),
-                disputed_routes: self.former_routes.disputed.clone(),
+                config_current_since: self.config_current_since,
                 relay_groups: Arc::clone(&self.relay_hints.groups),
                 redirect_targets: Arc::clone(&self.relay_hints.redirect_targets),
                 lapse_counter: self.lapse_counter,
             });
         }
-        self.remove_stale_holders();
+        // The XDP program takes an entry as authorization. Workers with the previous snapshot may have inserted some.
+        if !self.registry.stale_holder_ids.is_empty() {
+            let holder_ids = std::mem::take(&mut self.registry.stale_holder_ids);
+            self.holder_cache.remove_holders(&holder_ids);
+        }
         &mut self.outbox
     }
 
@@ -474,41 +483,9 @@ impl Controller {
         self.set_state(now, GatewayState::Draining);
     }
 
-    /// Replaces the settings at the next [`Self::flush`]. An error changes nothing.
-    pub fn replace_settings(
-        &mut self,
-        now: Instant,
-        settings: Settings,
-    ) -> Result<(), SettingsError> {
-        let is_same_cluster = self.policy.settings.keys.is_same_cluster(&settings.keys);
-        if !is_same_cluster && !self.has_wrong_key_file() {
-            return Err(SettingsError::ChangedClusterSecret);
-        }
-        let policy = Policy::new(settings)?;
-        self.check_address_changes(now, &policy)?;
-        self.start_check.record_reload(&policy.settings);
-        let old_policy = Arc::clone(&self.policy);
-        self.replace_policy(now, policy);
-        self.retire_addresses(now, &old_policy.settings);
-        Ok(())
-    }
-
-    fn replace_policy(&mut self, now: Instant, policy: Policy) {
-        let has_other_keys = policy.settings.keys != self.policy.settings.keys;
-        (self.key_reports).record_reload(now, &self.policy.settings.keys, &policy.settings.keys);
-        self.mark_stale_holders(&policy);
-        self.policy = Arc::new(policy);
-        self.service_ids = collect_service_ids(&self.policy.settings);
-        if has_other_keys {
-            self.configured_peers.clear_rejections();
-            self.compare_peer_keys();
-            self.update_state(now);
-            self.rebuild_gateway_list();
-        }
-        self.next_status_at = now;
-        self.registry.pools.invalidate_balancers();
-        self.registry.remove_invalid_credentials(&self.policy);
-        self.is_snapshot_stale = true;
+    /// Replaces the table of holders, with the one that the workers have been given.
+    pub fn set_holder_cache(&mut self, holders: HolderCache) {
+        self.holder_cache = holders;
     }
 
     /// The settings in force.

@@ -5,10 +5,10 @@
 //! Workers read that snapshot without locks and share no session state. Given the same seed and
 //! the same calls, both produce the same datagrams.
 
-mod address_plan;
 mod admission;
 mod backup_counts;
 mod balancer;
+mod config;
 mod controller;
 mod counters;
 mod digests;
@@ -37,6 +37,10 @@ mod token_bucket;
 mod worker;
 
 pub use backup_counts::BackupCounts;
+pub use config::{
+    ConfigAction, ConfigChange, ConfigConflict, ConfigOrigin, ConfigStatus, ConfigUpdate,
+    GenerationSummary, RetiredStatus, UpdatePreview,
+};
 pub use controller::{
     Controller, ControllerStatus, DirectoryEvent, DirectoryEventKind, EndpointState,
     EndpointStatus, PeerSummaries, UnreadyCause, compute_min_lease,
@@ -51,11 +55,13 @@ pub use limits::Limits;
 pub use offload::{FinSource, Lease};
 pub use plain::{EgressError, EgressRule, HolderCache, HolderSlots, PortBlock};
 pub use pool_use::OfferCounts;
+pub use pumice_wire::ConfigVersion;
 pub use record::{Locator, Session};
 pub use rotation::{ClusterKeyReports, EndpointCoverage, KeyInUse, RotationBlocker};
 pub use session_cache::{CachedFlow, Position, Region, ScanCursor, SessionStore};
 pub use settings::{
     Access, Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,
+    SharedConfig,
 };
 pub use statistics::{BackendCounts, CONNECTED, FlowSample, ResultName, TrafficStatistics};
 pub use worker::{Prediction, Worker, WorkerGauges};

@@ -18,9 +18,8 @@ const SOURCE_BUCKET_COUNT: usize = 1 << 18;
 
 /// The limits of one service address, or of all outbound flows. A source is an IPv4 address, an
 /// IPv6 /64 or an inside endpoint.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
-#[cfg_attr(feature = "serde", serde(default, deny_unknown_fields))]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// The connections of the service, over all its backends and addresses.
     pub connections: Option<NonZeroU32>,

@@ -4,19 +4,23 @@ use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::{HashMap, HashSet};
 use pumice_wire::{
-    Credential, Datagram, DatagramToken, EndpointId, Incarnation, InnerAddress, MacKey, ServiceId,
-    Signer,
+    Claims, Credential, Datagram, DatagramToken, EndpointId, Incarnation, InnerAddress, MacKey,
+    ServiceId, Signer,
 };
 
+use crate::config::{ConfigStore, Owner, RetiredIndex};
 use crate::keys::KeyedHasher;
 use crate::limits::Limiter;
 use crate::prefix_map::PrefixMap;
 use crate::sealer::Sealer;
-use crate::{Access, EgressRule, Secret, Service, Settings, SettingsError};
+use crate::{Access, EgressRule, Secret, Service, Settings};
 
 /// Validated settings, with their lookup tables and expanded keys.
 pub(crate) struct Policy {
     pub settings: Settings,
+    pub retired: RetiredIndex,
+    /// That of the store when the policy was built.
+    pub revision: u64,
     pub sealer: Sealer,
     /// Picks backends and public tuples, identically on every gateway.
     pub placement_hasher: KeyedHasher,
@@ -30,7 +34,6 @@ pub(crate) struct Policy {
     /// The limits on flows to outside servers.
     outbound_limiter: Limiter,
     services: HashMap<InnerAddress, ServicePolicy>,
-    service_ips: HashSet<IpAddr>,
     routes: PrefixMap<SocketAddr>,
     egress_rules: PrefixMap<EgressRule>,
     /// Sorted, so IPv4 addresses come first.
@@ -76,8 +79,8 @@ pub(crate) struct AcceptedSecret {
 }
 
 impl Policy {
-    pub fn new(settings: Settings) -> Result<Self, SettingsError> {
-        settings.validate()?;
+    pub fn new(store: &ConfigStore) -> Self {
+        let settings = store.get_settings().clone();
         let secret = &settings.keys.cluster_secret;
         let mut public_addresses = settings.public_addresses.clone();
         public_addresses.sort_unstable();
@@ -89,7 +92,9 @@ impl Policy {
         }));
         // Acceptors count a source by this hash, so it outlasts a rotation.
         let source_hasher = (settings.keys.hash_secret).derive_hasher("pumice v2 source");
-        Ok(Self {
+        Self {
+            retired: store.build_retired_index(),
+            revision: store.get_revision(),
             priority_tokens: [&secrets[0], &secrets[secrets.len() - 1]]
                 .map(|accepted| accepted.secret.derive_priority_token()),
             outbound_limiter: Limiter::new(settings.outbound_limits, source_hasher, 0),
@@ -105,7 +110,6 @@ impl Policy {
                 key: secrets[0].peer_key,
             },
             secrets,
-            service_ips: services.clone().map(|service| service.address.ip).collect(),
             services: services
                 .map(|service| (service.address, ServicePolicy::new(service, source_hasher)))
                 .collect(),
@@ -115,7 +119,7 @@ impl Policy {
                 .collect(),
             public_addresses,
             settings,
-        })
+        }
     }
 
     /// Whether a gateway of this cluster has signed `datagram`.
@@ -159,9 +163,60 @@ impl Policy {
         self.services.get(&address)
     }
 
-    /// Whether the address of `service` has its name.
-    pub fn has_service(&self, service: &Service) -> bool {
-        (self.find_service(service.address)).is_some_and(|own| own.service_id == service.service_id)
+    /// Who may hold a plain flow between `address` and `peer_ip`, by the current entry first and then by the retired ones.
+    pub fn iter_owners(
+        &self,
+        address: InnerAddress,
+        peer_ip: IpAddr,
+    ) -> impl Iterator<Item = Owner> {
+        let current = match self.find_service(address) {
+            Some(service) => Some(Owner::Service(service.service_id)),
+            None => (self.find_egress_rule(address.ip))
+                .filter(|rule| rule.allows_destination(peer_ip))
+                .and_then(|rule| rule.find_owner(address).map(Owner::Host)),
+        };
+        // Packets that the current entry accounts for do not search the retired ones.
+        let retired = std::iter::once_with(move || self.retired.iter_owners(address, peer_ip));
+        (current.into_iter()).chain(
+            retired
+                .flatten()
+                .filter_map(|(owner, is_reset)| (!is_reset).then_some(owner)),
+        )
+    }
+
+    /// The services whose backends may hold a plain flow between `address` and `peer_ip`.
+    pub fn iter_service_ids(
+        &self,
+        address: InnerAddress,
+        peer_ip: IpAddr,
+    ) -> impl Iterator<Item = ServiceId> {
+        (self.iter_owners(address, peer_ip)).filter_map(Owner::get_service_id)
+    }
+
+    /// The endpoints of `claims` that may hold plain flows under this policy which they may not under `new`.
+    pub fn select_unauthorized<'a>(
+        &self,
+        new: &Self,
+        claims: impl Iterator<Item = &'a Claims>,
+    ) -> Vec<EndpointId> {
+        let [old_services, new_services] = [self, new].map(|policy| {
+            let current = (policy.services.iter()).map(|(&address, own)| (address, own.service_id));
+            HashSet::<_>::from_iter(current.chain(policy.retired.iter_services()))
+        });
+        let [old_rules, new_rules] = [self, new].map(|policy| {
+            let retired = (policy.retired.iter_rules())
+                .filter_map(|(rule, is_reset)| (!is_reset).then_some(rule));
+            Vec::from_iter(policy.settings.egress_rules.iter().chain(retired))
+        });
+        let service_ids =
+            HashSet::<_>::from_iter(old_services.difference(&new_services).map(|&(_, id)| id));
+        let lost_rules = Vec::from_iter(old_rules.iter().filter(|old| !new_rules.contains(old)));
+        let claims = claims.filter(|claims| {
+            claims.services.iter().any(|id| service_ids.contains(id))
+                || (claims.iter_addresses())
+                    .any(|ip| lost_rules.iter().any(|old| old.inner.contains(&ip)))
+        });
+        claims.map(|claims| claims.endpoint_id).collect()
     }
 
     /// Whether `source_ip` may use a flow whose restricted service address is gone, and whose service is one of
@@ -189,11 +244,6 @@ impl Policy {
     /// The egress rule whose public prefix contains `ip`.
     pub fn find_egress_rule(&self, ip: IpAddr) -> Option<&EgressRule> {
         self.egress_rules.find_longest_match(ip)
-    }
-
-    /// Whether `ip` is in one of [`Settings::iter_plain_prefixes`].
-    pub fn has_plain_address(&self, ip: IpAddr) -> bool {
-        self.service_ips.contains(&ip) || self.find_egress_rule(ip).is_some()
     }
 
     /// The public addresses with the IP version of `ip`, sorted.

@@ -11,8 +11,7 @@ use crate::settings::DEFAULT_HEARTBEAT_PERIOD;
 use crate::{ClusterKeys, Secret, compute_min_lease};
 
 /// What one gateway knows of the keys of all members.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ClusterKeyReports {
     /// The reports of the last lease, sorted by data address.
     pub reports: Vec<KeyReport>,
@@ -63,7 +62,9 @@ pub enum RotationBlocker {
     OldCredentials(BTreeSet<EndpointId>),
     #[error("handshakes under an older key may still be in flight")]
     Unsettled,
-    #[error("{0} backups are still sealed with an older key")]
+    #[error(
+        "{0} backups or saved copies of the cluster configuration are still sealed with an older key"
+    )]
     OldBackups(u64),
     #[error("at least {count} endpoints have neither reported nor departed: {}", join_ids(.ids))]
     UnreportedEndpoints {

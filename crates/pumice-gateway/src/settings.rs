@@ -2,24 +2,46 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
-use std::ops::RangeInclusive;
+use std::ops::{Deref, DerefMut, RangeInclusive};
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, ServiceId};
+use pumice_wire::{
+    ConfigVersion, DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, Instant, ServiceId,
+};
 
 use crate::plain::validate_egress_rules;
-use crate::{ClusterKeys, EgressError, EgressRule, Limits};
+use crate::{ClusterKeys, ConfigChange, EgressError, EgressRule, Limits};
 
 pub(crate) const DEFAULT_HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 
-/// The values that all gateways of a cluster share. They apply to new flows only, except for
-/// `keys` and `revoked_endpoints`: an established flow needs nothing but its record. One with a plain
-/// peer also needs its service address or egress rule.
+/// The contents of a key file, and the shared keys of a configuration. It dereferences to the latter.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// The secrets.
     pub keys: ClusterKeys,
+    /// Everything else.
+    pub shared: SharedConfig,
+}
+
+impl Deref for Settings {
+    type Target = SharedConfig;
+
+    fn deref(&self) -> &SharedConfig {
+        &self.shared
+    }
+}
+
+impl DerefMut for Settings {
+    fn deref_mut(&mut self) -> &mut SharedConfig {
+        &mut self.shared
+    }
+}
+
+/// The values that all gateways of a cluster share. They apply to new flows only, except for
+/// `revoked_endpoints`. A flow with a plain peer keeps its service address or egress rule as a retired entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SharedConfig {
     /// The service addresses. One service may have several.
     pub services: Vec<Service>,
     /// The source addresses of translated flows, of either IP version.
@@ -38,6 +60,8 @@ pub struct Settings {
     pub drained_endpoints: BTreeSet<EndpointId>,
     /// How each service picks its backends. A service without an entry has the default.
     pub balancing: BTreeMap<ServiceId, Balancing>,
+    /// The names from which the services' identifiers derive, as far as they are known.
+    pub service_names: BTreeMap<ServiceId, String>,
 }
 
 /// How a service's new flows are spread over its backends.
@@ -52,9 +76,8 @@ pub struct Balancing {
 }
 
 /// What the choice of a backend depends on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
-#[cfg_attr(feature = "serde", serde(rename_all = "kebab-case"))]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Algorithm {
     /// The opener's address and port.
     #[default]
@@ -81,9 +104,8 @@ pub struct Service {
 }
 
 /// The kinds of opener that may connect to a service address.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
-#[cfg_attr(feature = "serde", serde(rename_all = "kebab-case"))]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Access {
     /// Only endpoints with a credential.
     #[default]
@@ -115,7 +137,7 @@ pub struct OutsideRoute {
 }
 
 /// Why [`Settings`] or a [`GatewayConfig`] cannot be used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum SettingsError {
     #[error("public_ports must be a non-empty range above 0")]
@@ -133,25 +155,27 @@ pub enum SettingsError {
     )]
     ChangedClusterSecret,
     #[error(
-        "service address {0} cannot get another name while endpoint {1} may hold its plain flows; set `access = \"inside\"` and wait for the service's connections to end, or stop its backends"
+        "new flows of `{key}` could get the public tuples of established flows on the {retired}; use other public addresses or ports, or first apply a configuration with neither and wait for the release, which `pumice config release --reset-flows` forces"
     )]
-    RenamedService(InnerAddress, EndpointId),
+    SharedTuples { key: &'static str, retired: String },
+    #[error("the configuration has changed meanwhile, and is now at version {0}")]
+    VersionMismatch(ConfigVersion),
     #[error(
-        "service address {0} had another name before, and may have plain flows of that name; set `access = \"inside\"`, wait for the service's connections to end, and reload"
+        "two changes were made at once, and their versions {0}; choose the configuration with `pumice config apply --resolve`"
     )]
-    RenamedAtStart(InnerAddress),
+    Conflict(String),
     #[error(
-        "service address {0} may have plain flows, which a move would break; add the new address beside it, set `access = \"inside\"` on it, and remove it once they have ended"
+        "the file changes {0}, which the cluster has changed otherwise since this gateway last read it; copy those values from `pumice config show`, or use `pumice config apply`"
     )]
-    MovedService(InnerAddress),
-    #[error(
-        "service address {0} may have plain flows, which its removal would stall; set `access = \"inside\"` on it, and remove it once they have ended or their backends have restarted"
-    )]
-    RemovedService(InnerAddress),
-    #[error(
-        "addresses of {0} would get another `via`, whose server does not know the tuples of the former one's flows; change `public` to other addresses or ports in the same reload, or, if those flows have ended, first reload without any route that covers them"
-    )]
-    ChangedRoute(IpNet),
+    FileConflict(String),
+    #[error("this gateway is still fetching the cluster's configuration; try again")]
+    CatchingUp,
+    #[error("generation {0} is not in the history, or is too old to return to")]
+    UnknownGeneration(u64),
+    #[error("the configuration takes {0} bytes after compression, and the limit is 4 MiB")]
+    ConfigTooLarge(usize),
+    #[error("the copy of the cluster configuration cannot be used: {0}")]
+    InvalidConfigCopy(String),
     #[error(
         "{0} is the underlay address of endpoint {1}, which a gateway with `[plain]` would no longer reach; use an address that no host has"
     )]
@@ -160,10 +184,6 @@ pub enum SettingsError {
         "{0} is the address of another gateway or a route's `via`, which a gateway with `[plain]` would no longer reach; use an address that no host has"
     )]
     CapturedHost(IpAddr),
-    #[error(
-        "a removed or renamed service address or egress rule may have plain flows at an endpoint that this gateway does not hear; reload once it hears the endpoints and peers that the others do"
-    )]
-    PartialDirectory,
     #[error("cannot allocate 13 bytes for each of {0} flows, as `[plain]` needs at the start")]
     HolderTableTooLarge(usize),
     #[error("no gateway counts outbound connections; use `connections_per_source`")]
@@ -179,6 +199,14 @@ impl Settings {
     pub fn new(keys: ClusterKeys) -> Self {
         Self {
             keys,
+            shared: SharedConfig::default(),
+        }
+    }
+}
+
+impl Default for SharedConfig {
+    fn default() -> Self {
+        Self {
             services: Vec::new(),
             public_addresses: Vec::new(),
             public_ports: 1024..=u16::MAX,
@@ -188,9 +216,12 @@ impl Settings {
             revoked_endpoints: BTreeSet::new(),
             drained_endpoints: BTreeSet::new(),
             balancing: BTreeMap::new(),
+            service_names: BTreeMap::new(),
         }
     }
+}
 
+impl SharedConfig {
     /// How `service_id` picks its backends.
     pub fn get_balancing(&self, service_id: ServiceId) -> Balancing {
         self.balancing.get(&service_id).copied().unwrap_or_default()
@@ -203,6 +234,11 @@ impl Settings {
             .iter()
             .map(|service| service.address.ip.into());
         services.chain(self.egress_rules.iter().map(|rule| rule.public))
+    }
+
+    /// The entries in which `new` differs.
+    pub fn list_changes(&self, new: &Self) -> Vec<ConfigChange> {
+        crate::config::list_changes(self, new)
     }
 
     /// Checks that the values are consistent.
@@ -305,6 +341,10 @@ impl GatewayConfig {
             requests_unbundled: false,
             wall_clock_offset_micros: 0,
         }
+    }
+
+    pub(crate) fn get_unix_seconds(&self, now: Instant) -> u64 {
+        now.as_micros().wrapping_add(self.wall_clock_offset_micros) / 1_000_000
     }
 
     /// One worker's part of `limit`, at least 1.

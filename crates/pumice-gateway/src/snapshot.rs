@@ -50,7 +50,9 @@ pub(crate) struct Snapshot {
     pub has_partial_directory: bool,
     /// The backends that may have just fallen silent here, and that a peer may still hear.
     pub late_backends: BTreeSet<(ServiceId, EndpointId)>,
-    pub disputed_routes: crate::controller::DisputedRoutes,
+    /// Since then, `policy` has had the latest generation that the gateway knows of. It is [`Instant::MAX`]
+    /// while a later one is fetched.
+    pub config_current_since: Instant,
     pub relay_groups: crate::controller::RelayGroups,
     pub redirect_targets: crate::controller::RedirectTargets,
     /// Starts at a random value, and advances after any lease has lapsed.
@@ -83,6 +85,12 @@ impl Snapshot {
         self.state == GatewayState::Ready
             && now >= self.first_lease_end
             && !self.has_partial_directory
+    }
+
+    /// Whether the gateway has had the cluster's configuration since `time`, as far as it knows. Only then is
+    /// the absence of a flow evidence.
+    pub fn has_current_config(&self, time: Instant) -> bool {
+        self.state != GatewayState::Starting && self.config_current_since <= time
     }
 
     /// Whether placement skips a backend of `service_id` that may be running.

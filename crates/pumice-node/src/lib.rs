@@ -4,6 +4,7 @@
 //! socket, and the calling thread for signals and the admin API.
 
 pub mod admin;
+mod cluster_config;
 pub mod config;
 mod error;
 mod failover;
@@ -17,6 +18,7 @@ mod monitor;
 mod reload;
 mod reports;
 mod runtime;
+mod state_directory;
 
 pub use error::NodeError;
 pub use failover::{WATCHDOG_COMMAND, run_watchdog};

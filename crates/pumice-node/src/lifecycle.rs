@@ -15,17 +15,21 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
 use crate::admin::AdminServer;
+use crate::cluster_config::follow_config;
 use crate::config::NodeConfig;
 use crate::failover::run_failover;
 use crate::flow_log::FlowLogWriter;
 use crate::monitor::run_monitor;
 use crate::reload::reload_files;
 use crate::runtime::{ControlLoop, Node, RequestError, WorkerLoop};
+use crate::state_directory::save_config_changes;
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the exit waits for the last writes of a slow flow log.
 const FLOW_LOG_CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the exit waits for a save or a reload, whose disk may hang.
+const FILE_OPERATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The events that show that an endpoint still uses this gateway.
 const TRAFFIC_EVENTS: [Event; 5] = [
     Event::PacketForwarded,
@@ -46,7 +50,7 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    runtime.block_on(async {
+    let result = runtime.block_on(async {
         let mut stop_signals = StopSignals::register()?;
         let hangups = signal(SignalKind::hangup())?;
         let (exit_sender, mut exits) = mpsc::unbounded_channel();
@@ -59,6 +63,8 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
             ),
             None => None,
         };
+        tokio::spawn(follow_config(node.clone()));
+        tokio::spawn(save_config_changes(node.clone()));
         tokio::spawn(reload_on_signal(node.clone(), hangups));
         tokio::spawn(run_failover(node.clone()));
         tokio::spawn(notify_when_ready(node.clone()));
@@ -69,7 +75,9 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
                 result.map_err(|error| NodeError::ThreadFailed(error.thread_name))
             }
         }
-    })
+    });
+    runtime.shutdown_timeout(FILE_OPERATION_TIMEOUT);
+    result
 }
 
 struct StopSignals {

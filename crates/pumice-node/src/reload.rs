@@ -1,25 +1,34 @@
 //! Replaces the configuration and the keys of a running gateway.
 
-use std::path::Path;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pumice_config::ConfigError;
-use pumice_gateway::{Controller, Settings, SettingsError};
+use pumice_gateway::{ClusterKeys, Controller, SettingsError};
 use pumice_io::read_clock;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 
-use crate::config::{NodeConfig, convert_settings_error};
+use crate::cluster_config::{call_with_retries, commit_change};
+use crate::config::{NodeConfig, SharedKeys, check_new_shadowing, convert_settings_error};
 use crate::keys::KeyNames;
-use crate::runtime::{ControlLoop, Node, RequestError, list_plain_prefixes};
+use crate::runtime::{ControlLoop, Node, RequestError, check_plain_prefixes};
 
 /// The result of a successful reload, and the body of `POST /reload`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReloadOutcome {
-    /// The configuration keys whose new values are in force.
+    /// The configuration keys that have changed since the file was last read, and whose changes are in force.
     pub changed_keys: Vec<String>,
     /// The configuration keys that keep their old values until a restart.
     pub restart_keys: Vec<String>,
+    /// The shared keys that stay in force although the file has lost them, because it has none left.
+    #[serde(default)]
+    pub kept_keys: Vec<String>,
+    /// A digest of each shared key's value in the file that the gateway has read.
+    #[serde(default)]
+    pub file_digests: BTreeMap<String, String>,
+    /// Why the gateway has not saved the cluster configuration in its `state_directory`.
+    pub save_failure: Option<String>,
     /// The keys of the key file.
     #[serde(flatten)]
     pub keys: KeyNames,
@@ -41,23 +50,33 @@ pub(crate) enum ReloadError {
 type SharedResult = Result<ReloadOutcome, Arc<ReloadError>>;
 
 /// At most one reload runs, and one waits. Every request that arrives meanwhile shares the latter.
-#[derive(Default)]
 pub(crate) struct ReloadQueue {
-    /// Keeps a slow reload from overwriting a later one.
-    running: Mutex<()>,
+    /// The shared keys of the file that was last read. The lock keeps a slow reload from overwriting a later one.
+    file_keys: Mutex<SharedKeys>,
     waiting: parking_lot::Mutex<Option<watch::Receiver<Option<SharedResult>>>>,
 }
 
-/// Reads the gateway's files again, and applies all of their reloadable values or none.
+impl ReloadQueue {
+    pub(crate) fn new(file_keys: SharedKeys) -> Self {
+        Self {
+            file_keys: file_keys.into(),
+            waiting: Default::default(),
+        }
+    }
+}
+
+/// Reads the gateway's files again, and applies all of their reloadable changes or none.
 pub(crate) async fn reload_files(node: Arc<Node>) -> SharedResult {
     let spawn_reload = || {
         let ((sender, receiver), node) = (watch::channel(None), node.clone());
         // As a task, it completes even if the admin client disconnects.
         tokio::spawn(async move {
-            let _guard = node.reloads.running.lock().await;
+            let mut file_keys = node.reloads.file_keys.lock().await;
             // This reload may miss the edit of a later request.
             *node.reloads.waiting.lock() = None;
-            sender.send_replace(Some(run_reload(&node).await.map_err(Arc::new)));
+            sender.send_replace(Some(
+                run_reload(&node, &mut file_keys).await.map_err(Arc::new),
+            ));
         });
         receiver
     };
@@ -67,8 +86,8 @@ pub(crate) async fn reload_files(node: Arc<Node>) -> SharedResult {
         .unwrap_or_else(|| Err(ReloadError::Aborted.into()))
 }
 
-async fn run_reload(node: &Node) -> Result<ReloadOutcome, ReloadError> {
-    let result = apply_files(node).await;
+async fn run_reload(node: &Node, file_keys: &mut SharedKeys) -> Result<ReloadOutcome, ReloadError> {
+    let result = apply_files(node, file_keys).await;
     log_result(&result);
     let has_failed = result.is_err();
     let count_reload = move |control: &mut ControlLoop| {
@@ -88,6 +107,9 @@ fn log_result(result: &Result<ReloadOutcome, ReloadError>) {
             let (changed_keys, restart_keys) = (&outcome.changed_keys, &outcome.restart_keys);
             let secrets = &outcome.keys.secrets;
             tracing::info!(?changed_keys, ?secrets, "configuration reloaded");
+            if !outcome.kept_keys.is_empty() {
+                tracing::warn!(kept_keys = ?outcome.kept_keys, "the file has no shared key, so the cluster keeps its own");
+            }
             if !restart_keys.is_empty() {
                 tracing::warn!(?restart_keys, "these keys take effect only at a restart");
             }
@@ -98,10 +120,17 @@ fn log_result(result: &Result<ReloadOutcome, ReloadError>) {
     }
 }
 
-async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
-    let (path, old_config) = (node.config_path.clone(), node.get_config());
+async fn apply_files(
+    node: &Node,
+    file_keys: &mut SharedKeys,
+) -> Result<ReloadOutcome, ReloadError> {
+    let (path, mut old_config) = (
+        node.config_path.clone(),
+        NodeConfig::clone(&node.get_config()),
+    );
+    old_config.set_shared_keys(file_keys.clone());
     let info = (node.control.call(|control| control.controller.get_info())).await?;
-    let (config, settings, outcome) = tokio::task::spawn_blocking(move || {
+    let (mut config, settings, mut outcome) = tokio::task::spawn_blocking(move || {
         let mut file_config = NodeConfig::load(&path)?;
         // Writing down a port that the kernel picked is no change.
         if file_config.get_control_address() == info.control_address {
@@ -113,31 +142,46 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
         let config = merge_reloadable_keys(&old_config, file_config.clone());
         config.validate(&path)?;
         let settings = config.load_settings(&path)?;
-        list_plain_prefixes(&config)
+        check_new_shadowing(&old_config.egress, &config.egress, &path)?;
+        check_plain_prefixes(config.plain.as_ref(), settings.iter_plain_prefixes())
             .map_err(|error| ConfigError::for_key(&path, "plain", error))?;
+        let mut applied_config = config.clone();
+        if config.get_shared_keys() == SharedKeys::default() {
+            applied_config.set_shared_keys(old_config.get_shared_keys());
+        }
         let outcome = ReloadOutcome {
-            changed_keys: list_different_keys(&old_config, &config),
+            changed_keys: list_different_keys(&old_config, &applied_config),
+            kept_keys: list_different_keys(&applied_config, &config),
             restart_keys: list_different_keys(&config, &file_config),
+            file_digests: SharedKeys::from(&settings.shared).compute_digests(),
+            save_failure: None,
             keys: KeyNames::new(&settings.keys),
         };
-        Ok::<_, ConfigError>((Arc::new(config), settings, outcome))
+        Ok::<_, ConfigError>((config, settings, outcome))
     })
     .await??;
-    let get_delay =
-        |control: &mut ControlLoop| (control.controller.get_reload_delay(&settings), settings);
-    let (delay, settings) = node.control.call(get_delay).await?;
-    tokio::time::sleep(delay).await;
-    let (path, new_config) = (node.config_path.clone(), Arc::clone(&config));
-    let apply_config = move |control: &mut ControlLoop| {
-        replace_settings(&mut control.controller, settings, &new_config, &path)?;
-        control.set_seeds(&new_config.peers);
-        Ok::<_, ConfigError>(())
+    let (key_file, uses_xdp) = (config.key_file.clone(), config.xdp.is_enabled());
+    let check_keys = move |control: &mut ControlLoop| {
+        check_key_change(&control.controller, &settings.keys, uses_xdp).map(|()| settings)
     };
-    node.control.call(apply_config).await??;
-    if let Some(routes) = &node.plain_routes {
-        routes.set_config(Arc::clone(&config)).await?;
-    }
-    node.config.send_replace(config);
+    let settings = (node.control.call(check_keys).await?)
+        .map_err(|cause| ConfigError::for_file(&key_file, cause))?;
+    let apply_settings = move |controller: &mut Controller| {
+        controller.replace_settings(read_clock(), settings.clone())
+    };
+    (call_with_retries(node, apply_settings).await?).map_err(|error| match error {
+        SettingsError::ChangedClusterSecret => ConfigError::for_file(&key_file, error),
+        _ => convert_settings_error(&node.config_path, error),
+    })?;
+    let peers = config.peers.clone();
+    let set_seeds = move |control: &mut ControlLoop| control.set_seeds(&peers);
+    node.control.call(set_seeds).await?;
+    *file_keys = config.get_shared_keys();
+    node.config.send_modify(|running| {
+        config.set_shared_keys(running.get_shared_keys());
+        *running = Arc::new(config);
+    });
+    outcome.save_failure = commit_change(node).await?;
     Ok(outcome)
 }
 
@@ -171,31 +215,15 @@ fn list_different_keys(left: &NodeConfig, right: &NodeConfig) -> Vec<String> {
         .collect()
 }
 
-fn replace_settings(
-    controller: &mut Controller,
-    settings: Settings,
-    config: &NodeConfig,
-    path: &Path,
-) -> Result<(), ConfigError> {
-    let create_key_error = |cause: String| ConfigError::for_file(&config.key_file, cause);
-    if config.xdp.is_enabled()
-        && settings.keys.hash_secret != controller.get_settings().keys.hash_secret
-    {
-        return Err(create_key_error(
-            "the XDP program changes to another cluster's secret only at a restart".into(),
-        ));
+/// Returns why a running gateway cannot change to `keys`.
+fn check_key_change(
+    controller: &Controller,
+    keys: &ClusterKeys,
+    uses_xdp: bool,
+) -> Result<(), String> {
+    if uses_xdp && keys.hash_secret != controller.get_settings().keys.hash_secret {
+        return Err("the XDP program changes to another cluster's secret only at a restart".into());
     }
-    (controller.check_keys_in_use(read_clock(), &settings.keys))
-        .map_err(|error| create_key_error(format!("{error}; only a restart drops a key in use")))?;
-    (controller.replace_settings(read_clock(), settings)).map_err(|error| match error {
-        SettingsError::Egress(_)
-        | SettingsError::CapturedEndpoint(..)
-        | SettingsError::CapturedHost(_)
-        | SettingsError::ChangedRoute(_)
-        | SettingsError::MovedService(_)
-        | SettingsError::PartialDirectory
-        | SettingsError::RemovedService(_)
-        | SettingsError::RenamedService(..) => convert_settings_error(path, error),
-        _ => create_key_error(error.to_string()),
-    })
+    (controller.check_keys_in_use(read_clock(), keys))
+        .map_err(|error| format!("{error}; only a restart drops a key in use"))
 }

@@ -7,10 +7,11 @@ use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pumice_wire::Backup;
 use pumice_wire::codec::{Field, read_bytes};
+use pumice_wire::{Backup, MAX_CONFIG_COPY_LENGTH};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
@@ -33,7 +34,7 @@ const FIRST_FLOW_SLOT: u32 = 2;
 const FILE_MODE: u32 = 0o600;
 /// Linux's `MAXSYMLINKS`.
 const MAX_LINK_COUNT: usize = 40;
-const PLAN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 type SlotBytes = [u8; SLOT_LENGTH];
 
@@ -47,13 +48,13 @@ pub(super) struct StateFile {
     free_slots: Vec<u32>,
     /// Those that [`Self::read_flows`] has passed, with their slots.
     cookie_records: Vec<(u32, CookieRecord)>,
-    /// A plan backup exceeds a slot, so it has a file of its own: `CRC-32 (4) | digest (8) | backup`. As the
-    /// query socket, it is beside the configured path, not beside a symbolic link's target.
-    plan_path: PathBuf,
-    /// The `backup` of the latest [`Self::write_plan_backup`]. Its tag covers the digest.
-    plan_backup: Vec<u8>,
+    /// The copy of the cluster configuration has a file of its own: `CRC-32 (4) | copy`. As the query
+    /// socket, it is beside the configured path, not beside a symbolic link's target.
+    copy_path: PathBuf,
+    /// The `copy` of the latest [`Self::write_config_copy`].
+    config_copy: Arc<[u8]>,
     /// When that write is repeated, if it has failed.
-    plan_retry_at: Option<Instant>,
+    copy_retry_at: Option<Instant>,
 }
 
 impl StateFile {
@@ -94,9 +95,9 @@ impl StateFile {
             slot_count: FIRST_FLOW_SLOT,
             free_slots: Vec::new(),
             cookie_records: Vec::new(),
-            plan_path: path.with_added_extension("plan"),
-            plan_backup: Vec::new(),
-            plan_retry_at: None,
+            copy_path: path.with_added_extension("config"),
+            config_copy: Arc::default(),
+            copy_retry_at: None,
         })
     }
 
@@ -210,48 +211,52 @@ impl StateFile {
         self.file.write_all_at(&[0; SLOT_LENGTH], get_offset(slot))
     }
 
-    /// The digest and the bytes of the saved plan backup, if it is intact.
-    pub fn read_plan_backup(&self) -> Option<(u64, Vec<u8>)> {
-        let opened = open_trusted_file(&self.plan_path, File::options().read(true).clone());
+    /// The saved copy of the cluster configuration, if it is intact.
+    pub fn read_config_copy(&self) -> Option<Vec<u8>> {
+        let opened = open_trusted_file(&self.copy_path, File::options().read(true).clone());
         let mut bytes = Vec::new();
-        (opened.ok()?.0.take(u16::MAX.into()).read_to_end(&mut bytes)).ok()?;
+        let mut reader = opened.ok()?.0.take(4 + MAX_CONFIG_COPY_LENGTH as u64);
+        reader.read_to_end(&mut bytes).ok()?;
         let input = &mut bytes.as_slice();
-        let is_intact = u32::read(input).ok()? == crc32fast::hash(input);
-        is_intact.then_some((u64::read(input).ok()?, input.to_vec()))
+        (u32::read(input).ok()? == crc32fast::hash(input)).then(|| input.to_vec())
     }
 
-    /// Saves `backup`, unless it is saved already. Only its first failure is returned, and later calls retry.
-    pub fn write_plan_backup(&mut self, digest: u64, backup: &[u8]) -> io::Result<()> {
-        let is_new = self.plan_backup != backup;
-        if !is_new && self.plan_retry_at.is_none_or(|time| Instant::now() < time) {
+    /// Saves `copy`, unless it is saved already. Only its first failure is returned, and later calls retry.
+    pub fn write_config_copy(&mut self, copy: &Arc<[u8]>) -> io::Result<()> {
+        let is_new = !Arc::ptr_eq(&self.config_copy, copy);
+        if !is_new && self.copy_retry_at.is_none_or(|time| Instant::now() < time) {
             return Ok(());
         }
-        self.plan_backup = backup.to_vec();
-        let result = self.write_plan_file(digest, backup);
-        self.plan_retry_at = (result.is_err()).then(|| Instant::now() + PLAN_RETRY_INTERVAL);
+        self.config_copy = Arc::clone(copy);
+        let result = self.write_copy_file(copy);
+        self.copy_retry_at = (result.is_err()).then(|| Instant::now() + COPY_RETRY_INTERVAL);
         if is_new { result } else { Ok(()) }
     }
 
-    fn write_plan_file(&self, digest: u64, backup: &[u8]) -> io::Result<()> {
+    fn write_copy_file(&self, copy: &[u8]) -> io::Result<()> {
         // A cleanup runs an agent after `delete`.
         if self.file.metadata()?.nlink() == 0 {
             return Ok(());
         }
         let mut options = File::options();
         options.write(true).create(true).mode(FILE_MODE);
-        let (file, _) = open_trusted_file(&self.plan_path, options)?;
-        let body = [&digest.to_be_bytes(), backup].concat();
+        let (file, _) = open_trusted_file(&self.copy_path, options)?;
         file.set_len(0)?;
-        file.write_all_at(
-            &[&crc32fast::hash(&body).to_be_bytes()[..], &body].concat(),
-            0,
-        )
+        file.write_all_at(&[&crc32fast::hash(copy).to_be_bytes(), copy].concat(), 0)?;
+        self.remove_plan_file();
+        Ok(())
+    }
+
+    /// Version 0.3.1 kept an extract of the gateways' file there, which a configuration copy includes.
+    fn remove_plan_file(&self) {
+        let _ = fs::remove_file(self.copy_path.with_extension("plan"));
     }
 
     /// Deletes the file, so that the next agent starts a new incarnation.
     pub fn delete(&self) -> io::Result<()> {
         // It may not exist, and no agent reads it without restored flows.
-        let _ = fs::remove_file(&self.plan_path);
+        let _ = fs::remove_file(&self.copy_path);
+        self.remove_plan_file();
         fs::remove_file(&self.path)
     }
 
@@ -541,24 +546,29 @@ mod tests {
     }
 
     #[test]
-    fn failed_write_of_the_plan_backup_is_retried() {
+    fn failed_write_of_the_config_copy_is_retried_and_then_replaces_the_plan_file() {
         let directory = tempfile::tempdir().unwrap();
-        let mut file = StateFile::open(&directory.path().join("state")).unwrap();
-        fs::create_dir(&file.plan_path).unwrap();
-        file.write_plan_backup(7, b"plan").unwrap_err();
-        fs::remove_dir(&file.plan_path).unwrap();
-        std::thread::sleep(PLAN_RETRY_INTERVAL);
-        file.write_plan_backup(7, b"plan").unwrap();
-        assert_eq!(file.read_plan_backup(), Some((7, b"plan".to_vec())));
+        let plan_path = directory.path().join("agent.state.plan");
+        fs::write(&plan_path, b"plan").unwrap();
+        let mut file = StateFile::open(&directory.path().join("agent.state")).unwrap();
+        let copy = Arc::from(*b"copy");
+        fs::create_dir(&file.copy_path).unwrap();
+        file.write_config_copy(&copy).unwrap_err();
+        assert!(plan_path.exists());
+        fs::remove_dir(&file.copy_path).unwrap();
+        std::thread::sleep(COPY_RETRY_INTERVAL);
+        file.write_config_copy(&copy).unwrap();
+        assert_eq!(file.read_config_copy(), Some(b"copy".to_vec()));
+        assert!(!plan_path.exists());
     }
 
     #[test]
-    fn deleted_state_file_gets_no_plan_backup() {
+    fn deleted_state_file_gets_no_config_copy() {
         let directory = tempfile::tempdir().unwrap();
         let mut file = StateFile::open(&directory.path().join("state")).unwrap();
         file.delete().unwrap();
-        file.write_plan_backup(7, b"plan").unwrap();
-        assert!(!file.plan_path.exists());
+        file.write_config_copy(&Arc::from(*b"copy")).unwrap();
+        assert!(!file.copy_path.exists());
     }
 
     #[test]

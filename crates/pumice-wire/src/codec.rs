@@ -184,6 +184,28 @@ impl<'a, T: Field<'a>, const N: usize> Field<'a> for ArrayVec<T, N> {
     }
 }
 
+/// The item count in four bytes, then the items. No item may have an empty encoding.
+#[cfg(feature = "std")]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct List<T>(pub Vec<T>);
+
+#[cfg(feature = "std")]
+impl<'a, T: Field<'a>> Field<'a> for List<T> {
+    fn get_length(&self) -> usize {
+        4 + self.0.iter().map(T::get_length).sum::<usize>()
+    }
+
+    fn write(&self, output: &mut &mut [u8]) {
+        (self.0.len() as u32).write(output);
+        self.0.iter().for_each(|item| item.write(output));
+    }
+
+    fn read(input: &mut &'a [u8]) -> Result<Self, ParseError> {
+        let items = (0..u32::read(input)?).map(|_| T::read(input));
+        items.collect::<Result<_, _>>().map(Self)
+    }
+}
+
 /// A 16-bit count, then that many ignored bytes. It makes a request as long as its reply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Padding(pub u16);

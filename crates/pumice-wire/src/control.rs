@@ -5,8 +5,6 @@ use core::time::Duration;
 
 use arrayvec::ArrayVec;
 
-#[cfg(feature = "std")]
-use crate::InnerAddress;
 use crate::codec::Field;
 use crate::{
     BackupKey, DEFAULT_PATH_MTU, EndpointId, FRAME_HEADER_LENGTH, GroupMember, HEADER_LENGTH,
@@ -20,8 +18,8 @@ pub const MAX_SERVICES: usize = 16;
 pub const MAX_KEY_USAGES: usize = 8;
 /// The most keys, and key ids, that a heartbeat reports. A rotation needs two, and an upgrade one more.
 pub const MAX_KEY_COUNTS: usize = 3;
-/// The most [`Heartbeat::filter_words`].
-pub const MAX_FILTER_WORDS: usize = 128;
+/// The longest [`Heartbeat::reserved_words`] of a 0.3.1 sender.
+const MAX_RESERVED_WORDS: usize = 128;
 /// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
 /// replayed from a spoofed address is not amplified.
 pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 134;
@@ -193,17 +191,18 @@ wire_message! {
         pub answering_gateway_count: u8,
         /// The highest `leased_count` in the answers that `answering_gateway_count` counts.
         pub max_leased_count: u32,
-        /// The service addresses of the sender's inbound plain flows, and with port 0 the public addresses
-        /// of its outbound ones.
-        pub plain_addresses: AddressFilter,
-        /// That of the sender's [`PlanBackup`](crate::Frame::PlanBackup), or [`EMPTY_PLAN_DIGEST`].
-        pub plan_digest: u64,
+        /// Zeros, and ignored.
+        pub reserved_filter: [u8; 16],
+        /// Not 0 if the sender handles [`CookieSyn`](crate::Frame::CookieSyn). See [`HANDOVER_MARK`].
+        pub handover_mark: u64,
         /// Always 0, which tells a gateway of version 0.3.1 not to rely on `uptime_millis` alone.
         pub reserved: u64,
-        /// A second Bloom filter of the addresses of `plain_addresses`, which grows with their number.
-        pub filter_words: ArrayVec<u64, MAX_FILTER_WORDS>,
+        /// Empty, and ignored.
+        pub reserved_words: ArrayVec<u64, MAX_RESERVED_WORDS>,
     }
     extensions {
+        /// The sender's copy of the cluster configuration. Absent if it cannot hold one.
+        pub config: Option<crate::ConfigReport> = 4,
         /// The backups of `key_usages` by key check, for the first keys.
         pub key_counts: ArrayVec<(BackupKey, u32), MAX_KEY_COUNTS> = 8,
         /// The sender's reading of the cluster time. Only version 0.3 omits it.
@@ -213,50 +212,25 @@ wire_message! {
     }
 }
 
-/// The `plan_digest` of an endpoint that has not been sent a [`PlanBackup`](crate::Frame::PlanBackup).
-pub const EMPTY_PLAN_DIGEST: u64 = 1;
-
-wire_struct! {
-    /// A Bloom filter of service addresses. The default is unknown, and may contain every address.
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-    pub struct AddressFilter {
-        bytes: [u8; 16],
-    }
-}
-
-#[cfg(feature = "std")]
-impl AddressFilter {
-    /// The filter of exactly `addresses`.
-    pub fn from_addresses(addresses: impl Iterator<Item = InnerAddress>) -> Self {
-        let bits = addresses.fold(1, |bits, address| bits | Self::compute_bits(address));
-        Self {
-            bytes: bits.to_be_bytes(),
-        }
-    }
-
-    /// Whether the sender has reported the filter.
-    pub fn is_known(&self) -> bool {
-        *self != Self::default()
-    }
-
-    /// False only if the filter was built without `address`.
-    pub fn may_contain(&self, address: InnerAddress) -> bool {
-        let bits = u128::from_be_bytes(self.bytes);
-        bits == 0 || Self::compute_bits(address) & !bits == 0
-    }
-
-    fn compute_bits(address: InnerAddress) -> u128 {
-        let hash_bytes = crate::hash_underlay_address(address.into()).to_be_bytes();
-        (hash_bytes.iter()).fold(0, |bits, byte| bits | 1 << (byte % 128))
-    }
-}
+/// The `handover_mark` that senders use. A 0.3.1 gateway requests no address plan from a sender of this value.
+pub const HANDOVER_MARK: u64 = 1;
 
 impl Heartbeat {
-    /// Omits the offers' response times if this exceeds the smallest datagram, which takes about [`MAX_SERVICES`]
-    /// services.
+    /// Makes the heartbeat fit the smallest datagram, which only one with many services exceeds. It omits the
+    /// response times, and then replaces a service's two thresholds by one that covers every tuple.
     pub fn shrink_to_fit(&mut self) {
         if self.get_length() > MAX_HEARTBEAT_LENGTH {
             (self.offers.iter_mut()).for_each(|offer| offer.response_times = None);
+        }
+        let mut index = 0;
+        while self.get_length() > MAX_HEARTBEAT_LENGTH && index < self.thresholds.len() {
+            let service_id = self.thresholds[index].service_id;
+            let last_index = (self.thresholds.iter()).rposition(|own| own.service_id == service_id);
+            if let Some(last_index) = last_index.filter(|&last_index| last_index > index) {
+                self.thresholds.remove(last_index);
+                self.thresholds[index].max_draw = u32::MAX;
+            }
+            index += 1;
         }
     }
 
@@ -297,12 +271,13 @@ impl Heartbeat {
             socket_identity: 0,
             answering_gateway_count: 0,
             max_leased_count: 0,
-            plain_addresses: AddressFilter::default(),
-            plan_digest: 0,
+            reserved_filter: [0; 16],
+            handover_mark: 0,
             reserved: 0,
             cluster_time_millis: 0,
             takeover_count: 0,
-            filter_words: ArrayVec::new(),
+            reserved_words: ArrayVec::new(),
+            config: None,
         }
     }
 }

@@ -318,8 +318,6 @@ frames! {
     /// Between control addresses: a hash of the sender's endpoints, and when it will trust that list.
     /// `partial_hashes` are the terms of `digest` for the endpoints that not every gateway has in lease.
     Census = 53 { process_id: u64, digest: u64, warm_up_millis: u32, partial_hashes: &'a [u8] }
-    /// Between control addresses: the public prefix and a hash of one of the sender's egress rules.
-    EgressRule = 54 { public_ip: core::net::IpAddr, prefix_length: u8, fingerprint: u64 }
     /// Between data addresses: a plain peer's packet, whose holder the sender cannot reach.
     PlainRelay = 55 { packet: &'a [u8] }
     /// Between control addresses: backends without a lease, each with the highest draw of each kind among
@@ -328,29 +326,21 @@ frames! {
     /// Device to gateway, and back with the current version when the gateway drains or lists one that the
     /// device may not know.
     ListWatch = 57 { token: u32, list_version: u64 }
-    /// Between control addresses: a hash of the sender's service names, public pool, routes and egress
-    /// rules. They are final once no other gateway's can replace them.
-    PlanDigest = 60 { sender: SocketAddr, digest: u64, uptime_millis: u64, is_final: bool }
-    /// Between control addresses: asks for those settings from byte `offset` on.
-    PlanRequest = 61 { token: u64, requester: SocketAddr, offset: u32 }
-    /// The answer to [`Frame::PlanRequest`]. The last page is shorter than the others.
-    PlanPage = 62 { token: u64, digest: u64, offset: u32, bytes: &'a [u8] }
     /// Between control addresses: the sender's endpoints in lease that at most half of the gateways answer.
     RareLeases = 63 { data_address: SocketAddr, endpoint_ids: &'a [u8] }
     /// Ahead of the first [`Frame::DirectoryPage`]: the last known sockets of silent endpoints.
     SilentSockets = 64 { token: u64, sockets: &'a [u8] }
     /// Gateway to endpoint, ahead of an `Unreachable`: the peer at `gateway` reaches the session's holder.
     Redirect = 70 { session_id: SessionId, gateway: SocketAddr }
-    /// Gateway to inside endpoint: store `backup`, the part of the plan with `digest` on which your flows
-    /// depend. It returns behind a [`Frame::Heartbeat`] that only names the sender.
-    PlanBackup = 82 { digest: u64, backup: &'a [u8] }
-    /// Gateway to inside endpoint: send `gateway` your [`Frame::PlanBackup`].
-    PlanBackupRequest = 83 { gateway: SocketAddr }
-    /// Gateway to inside endpoint: send `gateway` the page of [`Frame::RoutedFlows`] that starts at `first_ip`.
-    RoutedFlowsRequest = 94 { gateway: SocketAddr, first_ip: core::net::IpAddr }
-    /// Behind a [`Frame::Heartbeat`] that only names the sender: for each destination from `first_ip` and below
-    /// `next_ip`, the [`Backup`] of one flow to an outside acceptor.
-    RoutedFlows = 95 { first_ip: core::net::IpAddr, next_ip: Option<core::net::IpAddr>, backups: &'a [u8] }
+    /// Between control addresses: the sender's cluster configuration.
+    ConfigSummary = 105 { summary: crate::ConfigSummary }
+    /// Gateway to inside endpoint: if your copy still has `replaced_version`, fetch that of `gateway`.
+    ConfigOffer = 106 { gateway: SocketAddr, replaced_version: crate::ConfigVersion }
+    /// Asks for the pages of the receiver's copy from `first_index` on. A gateway names the address to answer
+    /// to. An endpoint names the gateway, and sends this behind a [`Frame::Heartbeat`] that only names itself.
+    ConfigRequest = 107 { token: u64, gateway: SocketAddr, first_index: u16 }
+    /// An answer to [`Frame::ConfigRequest`]. An endpoint sends it behind such a heartbeat too.
+    ConfigPage = 108 { header: crate::PageHeader, bytes: &'a [u8] }
 }
 
 impl<'a> Frame<'a> {

@@ -10,6 +10,9 @@ mod authentication;
 mod backup;
 pub mod checksum;
 pub mod codec;
+#[cfg(feature = "std")]
+mod config_copy;
+mod config_report;
 mod control;
 mod datagram;
 mod error;
@@ -25,8 +28,6 @@ mod key_report;
 mod outbox;
 mod packet;
 mod plain;
-#[cfg(feature = "std")]
-mod plain_addresses;
 mod reasons;
 mod seal;
 mod segment;
@@ -41,12 +42,19 @@ pub use authentication::{Credential, EnrollmentRequest, GroupMember, MacKey, Sig
 pub use backup::{
     BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH, SessionFlags,
 };
+#[cfg(feature = "std")]
+pub use config_copy::{
+    CONFIG_PAGE_LENGTH, ConfigDownload, CopyHeader, FlowKind, FlowSelector, MAX_CONFIG_COPY_LENGTH,
+    iter_config_pages,
+};
+pub use config_report::{
+    ConfigReport, ConfigSummary, ConfigVersion, MAX_RETIRED_COUNTS, PageHeader, RetiredCount,
+};
 pub use control::{
-    AddressFilter, Claims, DirectoryEntry, EMPTY_PLAN_DIGEST, EndpointHint, GatewayInfo,
-    GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce, MAX_FILTER_WORDS,
-    MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_COUNTS, MAX_KEY_USAGES,
-    MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, Precedence, ResponseTimes, ServiceOffer, Verdict,
-    is_heartbeat_datagram,
+    Claims, DirectoryEntry, EndpointHint, GatewayInfo, GatewayState, HANDOVER_MARK, Heartbeat,
+    HeartbeatAck, KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH,
+    MAX_KEY_COUNTS, MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, Precedence,
+    ResponseTimes, ServiceOffer, Verdict, is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,
@@ -84,8 +92,6 @@ pub use plain::{
     MAX_THRESHOLDS, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, PlainOffer, SegmentSummary, SequenceTag,
     Threshold, compute_draw, get_max_plain_packet_length, hash_tuple, mix_bits,
 };
-#[cfg(feature = "std")]
-pub use plain_addresses::PlainAddresses;
 pub use reasons::{DenyReason, RefuseReason, RejectReason, ResetCause};
 pub use seal::{SEAL_OVERHEAD, SealError, SealingKey};
 pub use segment::{

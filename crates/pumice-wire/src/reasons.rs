@@ -41,7 +41,7 @@ wire_enum! {
         OwnService = 7,
         #[error("the service's `access` or `allowed_sources` excludes the opener")]
         AccessDenied = 8,
-        #[error("the gateways' egress rules for the opener's public address conflict")]
+        #[error("conflicting changes of the configuration have given its public tuples two owners")]
         EgressConflict = 9,
         #[error("the service or the opener has reached one of the service's `limits`")]
         LimitReached = 10,

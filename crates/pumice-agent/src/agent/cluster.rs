@@ -201,14 +201,14 @@ impl Agent {
                 ack.list_version,
             );
             self.start_reseal(now, &ack);
-            self.expire_plan_backup(now, &ack);
+            (self.config_copy).record_period(Duration::from_millis(ack.period_millis.into()));
         }
         self.update_inside_list(now);
         Ok(())
     }
 
     pub(super) fn send_heartbeats(&mut self, now: Instant) {
-        self.routed_flows.take_if(|index| index.expires_at <= now);
+        self.count_retired_flows(now);
         let Some(registration) = &mut self.registration else {
             return;
         };
@@ -219,7 +219,7 @@ impl Agent {
                     .complete_offer(now, &credential.claims, offer);
             }
         }
-        let mut heartbeat = Heartbeat {
+        let heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
             offers,
@@ -229,15 +229,10 @@ impl Agent {
             socket_identity: self.config.socket_identity,
             answering_gateway_count: registration.count_answering_gateways(),
             max_leased_count: registration.get_max_leased_count(),
-            plan_digest: match self.plan_backup {
-                None => pumice_wire::EMPTY_PLAN_DIGEST,
-                // No plan has this digest, so a starting gateway requests the backup, and a ready one replaces it.
-                Some((digest, _)) if self.is_plan_backup_restored => !digest,
-                Some((digest, _)) => digest,
-            },
+            handover_mark: pumice_wire::HANDOVER_MARK,
+            config: Some(self.config_copy.get_report().clone()),
             ..registration.build_heartbeat(now)
         };
-        heartbeat.set_plain_addresses(self.plain.iter_addresses());
         let horizon = self.hosts[LOCAL_HOST as usize].get_horizon();
         registration.send_heartbeats(
             now,
@@ -247,56 +242,6 @@ impl Agent {
             self.config.user_timeout,
         );
         self.update_inside_list(now);
-    }
-
-    /// The digest and the bytes of the latest `PlanBackup`, which a successor with this agent's flows needs.
-    pub fn get_plan_backup(&self) -> Option<(u64, &[u8])> {
-        (self.plan_backup.as_ref()).map(|(digest, backup)| (*digest, &**backup))
-    }
-
-    /// Discards the plan backup while only gateways of version 0.3.0 run, since their plan may change unnoticed.
-    /// Those report no `leased_count`, and a later version omits it only until its next pass over the directory.
-    fn expire_plan_backup(&mut self, now: Instant, ack: &HeartbeatAck) {
-        if ack.leased_count > 0 {
-            self.plan_unmaintained_since = None;
-        } else if ack.gateway.state == pumice_wire::GatewayState::Ready {
-            let duration = now - *self.plan_unmaintained_since.get_or_insert(now);
-            if duration.as_millis() >= 3 * u128::from(ack.period_millis) {
-                self.plan_backup = None;
-            }
-        }
-    }
-
-    /// Takes over a predecessor's [`Self::get_plan_backup`].
-    pub fn restore_plan_backup(&mut self, digest: u64, backup: &[u8]) {
-        self.plan_backup = Some((digest, backup.into()));
-        self.is_plan_backup_restored = true;
-    }
-
-    /// Returns the stored `PlanBackup` to a starting `gateway`.
-    pub(super) fn send_plan_backup(
-        &mut self,
-        gateway: std::net::SocketAddr,
-    ) -> Result<(), DropReason> {
-        let (digest, backup) = &self.plan_backup.clone().ok_or(DropReason::Unexpected)?;
-        let digest = *digest;
-        self.send_to_controller(gateway, Frame::PlanBackup { digest, backup })
-    }
-
-    /// Sends `frame` behind a heartbeat that only names this endpoint, so that no registration is needed.
-    pub(super) fn send_to_controller(
-        &mut self,
-        gateway: std::net::SocketAddr,
-        frame: Frame<'_>,
-    ) -> Result<(), DropReason> {
-        let credential = (self.config.credential.as_ref()).ok_or(DropReason::Unexpected)?;
-        let body = &pumice_wire::codec::encode(&Heartbeat {
-            member: credential.member,
-            ..Heartbeat::new(credential.claims.clone(), 0, 0)
-        });
-        let frames = [Frame::Heartbeat { body }, frame];
-        self.io.link.push_heartbeat(gateway, &frames);
-        Ok(())
     }
 
     pub(super) fn update_inside_list(&mut self, now: Instant) {

@@ -192,14 +192,10 @@ impl Agent {
             Frame::Cookie { nonce, cookie } => self.handle_cookie(arrival, nonce, cookie),
             Frame::Query { session_id } => self.handle_query(arrival, session_id),
             Frame::Repair { backup } => self.handle_repair(arrival, backup),
-            Frame::PlanBackup { digest, backup } if self.endpoint_id.is_inside() => {
-                self.plan_backup = Some((digest, backup.into()));
-                (self.is_plan_backup_restored, self.plan_unmaintained_since) = (false, None);
-                Ok(())
-            }
-            Frame::PlanBackupRequest { gateway } => self.send_plan_backup(gateway),
-            Frame::RoutedFlowsRequest { gateway, first_ip } if self.endpoint_id.is_inside() => {
-                self.send_routed_flows(arrival.now, gateway, first_ip)
+            Frame::ConfigOffer { .. } | Frame::ConfigRequest { .. } | Frame::ConfigPage { .. }
+                if self.endpoint_id.is_inside() =>
+            {
+                self.handle_config_frame(arrival.now, &frame)
             }
             Frame::AddressChallenge {
                 session_id,

@@ -48,6 +48,7 @@ impl Agent {
             Some(self.resend_budget.deadline),
             self.reseal.scan.deadline,
             self.keepalive.deadline,
+            self.config_copy.get_deadline(),
             self.turnover_scan.deadline,
             self.quotas.get_deadline(),
             self.plain.get_deadline(),
@@ -100,6 +101,7 @@ impl Agent {
         ) {
             self.send_heartbeats(now);
         }
+        self.request_config_pages(now);
         for (entry, host_index) in self.host_timers.pop_due(now) {
             if (self.hosts.get_mut(host_index as usize))
                 .is_some_and(|host| host.timer.take_if_live(entry))

@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    AddressCounter, Backup, BackupContents, InnerAddress, Instant, IpFields, KeyId,
-    MAX_BACKUP_LENGTH, SegmentHeader, SequenceNumber, ServiceId, SessionId, TcpFlags, Threshold,
-    Timestamps, Tuple, wire_struct,
+    AddressCounter, Backup, BackupContents, Instant, IpFields, KeyId, MAX_BACKUP_LENGTH,
+    SegmentHeader, SequenceNumber, SessionId, TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
 };
 
 use super::claim_window::ClaimWindow;
@@ -43,15 +42,6 @@ wire_struct! {
 }
 
 impl PlainRecord {
-    /// The address and service of an inbound flow, or the public address of an outbound one with port 0.
-    pub fn get_own_address(&self) -> (InnerAddress, Option<ServiceId>) {
-        let source = self.outer_tuple.source;
-        match self.threshold {
-            Some(threshold) => (source, Some(threshold.service_id)),
-            None => (InnerAddress { port: 0, ..source }, None),
-        }
-    }
-
     pub fn write_backup<'a>(
         &self,
         session_id: SessionId,

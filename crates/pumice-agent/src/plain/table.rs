@@ -1,14 +1,14 @@
 //! The plain flows of an agent, by flow index and by outer tuple.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
 use hashbrown::HashTable;
 use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::{
-    InnerAddress, Instant, LinkToken, MacKey, PlainOffer, ServiceId, SessionId, SourceQuota, Tuple,
+    InnerAddress, Instant, LinkToken, MacKey, PlainOffer, SessionId, SourceQuota, Tuple,
     hash_tuple, mix_bits,
 };
 
@@ -27,8 +27,6 @@ pub(crate) struct PlainTable {
     /// Absent for an outside endpoint, which has no plain peers.
     pub token: Option<LinkToken>,
     pub thresholds: Thresholds,
-    /// The number of flows of each [own address](super::PlainRecord::get_own_address) that has any.
-    address_counts: BTreeMap<(InnerAddress, Option<ServiceId>), usize>,
     pub path_mtus: PathMtuCache,
     pub cookies: CookieJar,
     /// The cookies that have opened a flow, for at least as long as they are valid.
@@ -56,7 +54,6 @@ impl PlainTable {
         Self {
             token,
             thresholds: Thresholds::default(),
-            address_counts: BTreeMap::new(),
             path_mtus: PathMtuCache::default(),
             cookies: CookieJar::new(key),
             spent_cookies: Tombstones::new(MAX_COOKIE_AGE, key.compute_hash(&[0])),
@@ -121,10 +118,6 @@ impl PlainTable {
         if let Some(threshold) = flow.record.threshold {
             self.thresholds.add_flow(threshold);
         }
-        *self
-            .address_counts
-            .entry(flow.record.get_own_address())
-            .or_default() += 1;
         self.handshake_count += usize::from(flow.handshake.is_some());
         let length = self.flows.len().max(index as usize + 1);
         self.flows.resize_with(length, || None);
@@ -150,19 +143,7 @@ impl PlainTable {
         if let Some(threshold) = flow.record.threshold {
             self.thresholds.remove_flow(threshold);
         }
-        let address = flow.record.get_own_address();
-        match self.address_counts.get_mut(&address) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = self.address_counts.remove(&address),
-        }
         Some(flow)
-    }
-
-    /// The service and public addresses of the flows.
-    pub fn iter_addresses(
-        &self,
-    ) -> impl ExactSizeIterator<Item = (InnerAddress, Option<ServiceId>)> + Clone {
-        self.address_counts.keys().copied()
     }
 
     pub fn finish_handshake(&mut self, index: u32) {

@@ -8,6 +8,8 @@ use pumice_node::admin::{AdminClient, AdminToken};
 use pumice_node::config::{AdminAddress, NodeConfig};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A gateway may delay a change until a release, and its answer until its disk has it.
+pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Gateway")]

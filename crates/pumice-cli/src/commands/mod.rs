@@ -69,7 +69,7 @@ pub enum Command {
     /// Manage the credentials of inside endpoints
     #[command(subcommand)]
     Credential(credential::Command),
-    /// Check configuration, credential and scenario files
+    /// Change, show or roll back the cluster configuration, and check files
     #[command(subcommand)]
     Config(config::Command),
     /// Kill every gateway of a local cluster under load, and check that no flow breaks

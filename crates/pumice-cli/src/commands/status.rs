@@ -9,6 +9,7 @@ use pumice_config::ConfigDuration;
 use pumice_node::admin::{AdminClient, ClusterStatus, EndpointEntry, GatewayEntry};
 
 use super::admin_arguments::AdminArguments;
+use super::config::write_retired_entries;
 use crate::table::{escape_controls, format_list, write_table};
 
 const MIN_WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -17,7 +18,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-The exit status is 1 if gateways have different settings or key files, or if
+The exit status is 1 if gateways have different generations, settings or key files, or if
 --wait-for-agreement times out.
 
 Examples:
@@ -34,7 +35,7 @@ pub struct Arguments {
     /// Wait until every gateway reports the same shared settings and keys
     #[arg(long, value_name = "TIMEOUT", conflicts_with = "watch")]
     wait_for_agreement: Option<ConfigDuration>,
-    /// The most rows of the endpoint table, which has the busiest first
+    /// The most rows of the tables of endpoints and of retired entries, which have the busiest first
     #[arg(long, value_name = "COUNT", default_value = "20")]
     limit: usize,
     #[command(flatten)]
@@ -143,6 +144,7 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
             "CPU",
             "KEYS",
             "VERSION",
+            "GENERATION",
         ],
         cluster.gateways.iter().map(format_gateway),
     )?;
@@ -162,6 +164,10 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
         services,
     )?;
     writeln!(output)?;
+    if !cluster.retired_entries.is_empty() {
+        write_retired_entries(&mut output, &cluster.retired_entries, arguments.limit)?;
+        writeln!(output)?;
+    }
     (cluster.endpoints).sort_by_key(|entry| {
         (
             entry.state == "departed",
@@ -190,14 +196,19 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
     Ok(String::from_utf8(output)?)
 }
 
-fn format_gateway(entry: &GatewayEntry) -> [String; 12] {
+fn format_gateway(entry: &GatewayEntry) -> [String; 13] {
     let mut row = std::array::from_fn(|_| "-".to_owned());
     row[0] = entry.info.data_address.to_string();
     row[1] = format!("{:?}", entry.info.state).to_lowercase();
+    if let Some(version) = entry.config_version {
+        let is_file_outdated =
+            (entry.summary.as_ref()).is_some_and(|summary| summary.is_file_outdated);
+        row[12] = version.generation.to_string() + if is_file_outdated { ",old-file" } else { "" };
+    }
     match &entry.summary {
         Some(_) if entry.is_silent() => row[1] = format!("silent {:.0}s", entry.summary_age_s),
         Some(summary) => {
-            row[2..].clone_from_slice(&[
+            row[2..12].clone_from_slice(&[
                 format_duration(summary.uptime_s),
                 summary.leased_endpoint_count.to_string(),
                 summary.cached_flow_count.to_string(),

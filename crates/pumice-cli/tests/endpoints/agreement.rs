@@ -18,57 +18,67 @@ fn get_result(output: Output) -> (i32, String) {
     )
 }
 
-fn swap_service_addresses(fixture: &mut Fixture, index: usize) {
-    let path = fixture.cluster.get_config_path(index);
-    let config = fixture.cluster.get_gateway_config_mut(index);
-    let [first, second] = &mut config.services[..] else {
-        panic!("expected two services");
-    };
-    std::mem::swap(&mut first.address, &mut second.address);
+fn run(fixture: &Fixture, index: usize, arguments: &str) -> (i32, String) {
+    get_result(run_command(fixture, index, arguments))
+}
+
+#[test]
+fn config_check_names_the_shared_keys_that_differ_from_the_cluster() {
+    let mut fixture = Fixture::start_with(3, |config| {
+        (config.services).push(ServiceConfig::new("db", "192.0.2.2:80".parse().unwrap()));
+    });
+    assert_eq!(run(&fixture, 0, "status --wait-for-agreement 90s").0, 0);
+    assert_eq!(run(&fixture, 2, "config check --cluster").0, 0);
+
+    let path = fixture.cluster.get_config_path(2);
+    let config = fixture.cluster.get_gateway_config_mut(2);
+    config.services[1].name = "cache".into();
     config.save(&path).unwrap();
+    let assert_difference = |index| {
+        let (code, text) = run(&fixture, index, "config check --cluster");
+        let is_named = text.contains("services[192.0.2.2:80]: ") && text.contains("cache");
+        assert!(code == 1 && is_named, "{text}");
+    };
+    assert_difference(2);
+    assert_eq!(run(&fixture, 2, "reload").0, 0);
+    assert_eq!(run(&fixture, 0, "status --wait-for-agreement 90s").0, 0);
+    assert_eq!(run(&fixture, 2, "config check --cluster").0, 0);
+    assert_difference(0);
+    wait_until("status marks the other two files", || {
+        run(&fixture, 2, "status").1.matches("old-file").count() == 2
+    });
+    wait_for_metric(&fixture, 0, "pumice_config_file_outdated", 1.0);
 }
 
 #[test]
 fn differing_keys_are_named_until_the_gateways_agree() {
-    let mut fixture = Fixture::start_with(3, |config| {
-        (config.services).push(ServiceConfig::new("db", "192.0.2.2:80".parse().unwrap()));
-    });
+    let mut fixture = Fixture::start(3);
     let addresses = fixture.cluster.get_data_addresses();
-    let run =
-        |fixture: &Fixture, index, arguments| get_result(run_command(fixture, index, arguments));
-    assert_eq!(run(&fixture, 0, "status --wait-for-agreement 90s").0, 0);
-    assert_eq!(run(&fixture, 2, "config check --cluster").0, 0);
-
-    swap_service_addresses(&mut fixture, 2);
-    let (code, text) = run(&fixture, 2, "config check --cluster");
-    assert!(
-        code == 1 && text.contains("services[192.0.2.2:80].name: "),
-        "{text}"
-    );
-    assert_eq!(run(&fixture, 2, "reload").0, 0);
+    fixture.cluster.get_gateway_config_mut(2).path_mtu = 1400;
+    fixture.cluster.restart_gateway(2).unwrap();
     let (first, second) = (
         addresses[0].min(addresses[1]),
         addresses[0].max(addresses[1]),
     );
     let expected = format!(
-        "settings_differ services[192.0.2.1:80].name: \"db\" at {}; \"web\" at {first}, {second}\n",
+        "settings_differ path_mtu: 1400 at {}; 1280 at {first}, {second}\n",
         addresses[2]
     );
     wait_until("status names the key", || {
         let (code, text) = run(&fixture, 0, "status");
         code == 1 && text.contains(&expected)
     });
-    let series = r#"pumice_problem{kind="settings_differ",subject="services[192.0.2.2:80].name"}"#;
+    let series = r#"pumice_problem{kind="settings_differ",subject="path_mtu"}"#;
     wait_for_metric(&fixture, 1, series, 1.0);
     let series = format!(
-        r#"pumice_differing_setting{{key="services[192.0.2.2:80].name",sides="{} against {first}, {second}"}}"#,
+        r#"pumice_differing_setting{{key="path_mtu",sides="{} against {first}, {second}"}}"#,
         addresses[2]
     );
     wait_for_metric(&fixture, 1, &series, 1.0);
     assert_eq!(run(&fixture, 0, "status --wait-for-agreement 1s").0, 1);
 
-    swap_service_addresses(&mut fixture, 2);
-    assert_eq!(run(&fixture, 2, "reload").0, 0);
+    fixture.cluster.get_gateway_config_mut(2).path_mtu = 1280;
+    fixture.cluster.restart_gateway(2).unwrap();
     assert_eq!(run(&fixture, 0, "status --wait-for-agreement 90s").0, 0);
 }
 

@@ -413,13 +413,13 @@ fn moved_directory_is_created_again() {
 }
 
 /// A file system of 16 pages and 8 inodes, in a mount namespace that ends with the process.
-struct SmallDisk {
-    path: PathBuf,
+pub struct SmallDisk {
+    pub path: PathBuf,
     _process: Process,
 }
 
 impl SmallDisk {
-    fn mount() -> Option<Self> {
+    pub fn mount() -> Option<Self> {
         if !check_requirements(&["unshare", "mount"]) {
             return None;
         }

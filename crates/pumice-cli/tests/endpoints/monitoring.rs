@@ -231,9 +231,9 @@ fn status_shows_the_whole_cluster_from_every_gateway() {
     watch.wait_for_line("Cluster as seen by");
     fixture.cluster.kill_gateway(0).unwrap();
     watch.wait_for_line("error: request to the admin API");
-    fixture.cluster.get_gateway_config_mut(0).public.ports = PortRange(1..=9);
+    fixture.cluster.get_gateway_config_mut(0).path_mtu = 1400;
     fixture.cluster.restart_gateway(0).unwrap();
-    watch.wait_for_line("problem: settings_differ public.ports");
+    watch.wait_for_line("problem: settings_differ path_mtu");
     wait_for_metric(&fixture, 1, "pumice_members_with_other_settings", 1.0);
 }
 

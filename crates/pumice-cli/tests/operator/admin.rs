@@ -136,11 +136,31 @@ fn read_only_token_changes_nothing() {
         std::fs::write(path.join("bad.toml"), text).unwrap();
         expect_exit(path, "config check --config bad.toml", 2, expected);
     }
+    std::fs::write(path.join("site.toml"), "revoked_endpoints = [7]").unwrap();
     let keys = "admin_token_file = 'token'\nadmin_read_token_file = 'read-token'";
     let (_gateway, address) = start_gateway(path, &format!("{LOOPBACK_CONFIG}{keys}"));
     for (command, token_file, code, expected) in [
         ("status", "read-token", 0, "GATEWAY"),
         ("reload", "read-token", 1, "the token is read-only"),
+        ("config show", "read-token", 0, "[public]"),
+        (
+            "config rollback 1",
+            "read-token",
+            1,
+            "the token is read-only",
+        ),
+        (
+            "config apply site.toml",
+            "read-token",
+            1,
+            "the token is read-only",
+        ),
+        (
+            "config apply site.toml",
+            "token",
+            0,
+            "+ revoked_endpoints[7]",
+        ),
         ("reload", "token", 0, "Reloaded"),
     ] {
         let arguments = format!("{command} --admin {address} --token-file {token_file}");

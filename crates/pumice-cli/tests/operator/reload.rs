@@ -7,7 +7,7 @@ use std::path::Path;
 
 use crate::{create_cluster_directory, expect_exit};
 
-/// Answers on `admin.sock` like version 0.1.0, which has no `/settings`.
+/// Confirms every reload on `admin.sock`.
 fn start_admin_mock(directory: &Path) {
     let listener = UnixListener::bind(directory.join("admin.sock")).unwrap();
     std::thread::spawn(move || {
@@ -28,16 +28,6 @@ fn start_admin_mock(directory: &Path) {
             lines.for_each(drop);
         }
     });
-}
-
-#[test]
-fn reload_succeeds_at_a_gateway_that_reports_no_settings() {
-    let directory = create_cluster_directory();
-    let path = directory.path();
-    start_admin_mock(path);
-    let text = "admin = 'unix:admin.sock'\nrevoked_endpoints = [2]";
-    fs::write(path.join("a.toml"), text).unwrap();
-    expect_exit(path, "reload --config a.toml", 0, "Reloaded.");
 }
 
 /// Status 2 says that nothing has changed.

@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use pumice_io::Signal;
-use pumice_testbed::{Namespace, set_timeouts, wait_until};
+use pumice_testbed::{Namespace, set_timeouts, wait_for_value, wait_until};
 
 use crate::fixture::*;
 use crate::outbound::add_tun_client;
@@ -207,7 +207,7 @@ fn gateway_takes_a_route_from_another_gateway_of_its_host_only_after_that_one_ha
 /// The device's route covers every port of a service's IP address, and must not capture the gateway's output.
 #[test]
 fn new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
-    let Some(mut site) = Site::start(&[]) else {
+    let Some(mut site) = Site::start_with(&[], "holder_timeout = '3s'") else {
         return;
     };
     site.kill_gateway(1);
@@ -241,13 +241,11 @@ fn new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
 
     let (is_reloaded, output) = site.reload_gateway(0, &services, "services = [");
     assert!(is_reloaded, "{output}");
-    let routes = list_routing(gateway);
-    assert!(
-        PEER_IPS
-            .iter()
-            .all(|ip| !routes.contains(&format!("{ip} "))),
-        "{routes}"
-    );
+    let routes = wait_for_value("the retired addresses are released", || {
+        let has_route = |routes: &str, ip| routes.contains(&format!("{ip} "));
+        Some(list_routing(gateway))
+            .filter(|routes| !PEER_IPS.iter().any(|ip| has_route(routes, ip)))
+    });
     assert_eq!(routes.matches("iif pumice-plain").count(), 2);
 }
 

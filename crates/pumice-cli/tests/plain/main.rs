@@ -2,6 +2,7 @@
 
 mod announce;
 mod client_ports;
+mod config_changes;
 mod cookie_servers;
 mod cookie_timestamps;
 mod device;

@@ -1,17 +1,15 @@
 //! Inside hosts that connect to a plain server.
 
 use std::collections::BTreeSet;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::time::Duration;
 
-use pumice_io::Signal;
 use pumice_testbed::{set_timeouts, wait_until};
 
 use crate::fixture::*;
 use crate::streams::assert_reset;
 
-const SERVERS: [&str; 2] = ["10.9.1.2:8000", "[fd09:1::2]:8000"];
+pub const SERVERS: [&str; 2] = ["10.9.1.2:8000", "[fd09:1::2]:8000"];
 
 pub fn add_tun_client(site: &Site, id: usize) -> InsideHost {
     site.add_inside_host(
@@ -164,7 +162,7 @@ fn server_is_reset_after_its_client_has_restarted() {
 }
 
 #[test]
-fn rule_can_be_drained_but_not_changed_and_a_conflict_refuses_new_flows() {
+fn rule_can_be_drained_but_its_ports_cannot_move() {
     let Some(site) = Site::start(&[]) else {
         return;
     };
@@ -175,7 +173,7 @@ fn rule_can_be_drained_but_not_changed_and_a_conflict_refuses_new_flows() {
     let old_connection = open_connection().unwrap();
     let (is_reloaded, output) = reload_gateway(0, "10.0.0.0/28", "10.0.0.0/27");
     assert!(
-        !is_reloaded && output.contains("draining = true"),
+        !is_reloaded && output.contains("198.51.100.0/31"),
         "{output}"
     );
     assert!(reload_gateway(0, "10.0.0.0/27", "10.0.0.0/28").0);
@@ -188,21 +186,6 @@ fn rule_can_be_drained_but_not_changed_and_a_conflict_refuses_new_flows() {
         SocketAddr::from(([198, 51, 100, 10], 0)).ip()
     );
     let connections = [old_connection, new_connection];
-    assert_echoes(&connections);
-
-    for (index, inner) in ["10.0.0.2/31", "10.0.0.0/30"].into_iter().enumerate() {
-        let rule = format!("egress = [{{ inner = '{inner}', public = '198.51.100.11' }},");
-        assert!(reload_gateway(index, "egress = [", &rule).0);
-    }
-    wait_until("a connection is refused for the conflict", || {
-        let address = SERVERS[0].parse().unwrap();
-        drop(
-            host.namespace.call(|| {
-                TcpStream::connect_timeout(&address, std::time::Duration::from_millis(200))
-            }),
-        );
-        site.sum_counter("refusal.egress_conflict") > 0
-    });
     assert_echoes(&connections);
 }
 
@@ -248,41 +231,15 @@ fn restart_of_all_gateways_and_a_tun_agent_keeps_the_egress_rule_of_its_flow() {
     start_echo_server(&site.peer, 0);
     let mut host = add_tun_client(&site, 2);
     let connection = EchoConnection::open(&host.namespace, SERVERS[0]).unwrap();
-    wait_until("the plan backup is saved", || {
-        std::fs::metadata(site.get_path("2.state.plan")).is_ok_and(|file| file.len() > 0)
+    wait_until("the agent has saved its copy of the configuration", || {
+        std::fs::metadata(site.get_path("2.state.config")).is_ok_and(|file| file.len() > 0)
     });
     (0..2).for_each(|index| site.kill_gateway(index));
     site.restart_endpoint(&mut host);
     let rule = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
     site.start_edited_gateway(0, |config| config.replace(rule, ""));
-    wait_until("the gateway keeps the rule", || {
-        site.fetch_status(0).gauges["config.reload_failed"] == 1
-    });
-    assert_echoes(&[connection]);
-}
-
-#[test]
-fn restored_plan_backup_is_replaced_after_a_change_of_the_credential() {
-    let Some(site) = Site::start(&[]) else {
-        return;
-    };
-    start_echo_server(&site.peer, 0);
-    let mut host = add_tun_client(&site, 2);
-    let connection = EchoConnection::open(&host.namespace, SERVERS[0]).unwrap();
-    let read_backup = || std::fs::read(site.get_path("2.state.plan")).unwrap_or_default();
-    let mut former_backup = Vec::new();
-    wait_until("the plan backup is saved", || {
-        former_backup = read_backup();
-        !former_backup.is_empty()
-    });
-    host.process.kill();
-    std::fs::remove_file(site.get_path("2.credential")).unwrap();
-    site.run_pumice(
-        "credential issue --id 2 --address 10.0.0.2 --address fd00::2 --output 2.credential",
-    );
-    site.restart_endpoint(&mut host);
-    wait_until("the plan backup lacks the service `web`", || {
-        (1..former_backup.len()).contains(&read_backup().len())
+    wait_until("the gateway retires the rule", || {
+        site.fetch_status(0).gauges["config.retired_entries"] == 1
     });
     assert_echoes(&[connection]);
 }
@@ -299,53 +256,6 @@ fn status_reports_a_host_without_forwarding() {
         process.wait_for_exit();
         process.read_output().contains("host_not_ready")
     });
-}
-
-#[test]
-fn host_cannot_use_a_public_address_after_the_removal_of_its_rule() {
-    const HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
-    let Some(mut site) = Site::start_with(&[], &format!("holder_timeout = '{HOLDER_TIMEOUT:?}'"))
-    else {
-        return;
-    };
-    site.kill_gateway(1);
-    let listener = site.peer.call(|| TcpListener::bind(SERVERS[0])).unwrap();
-    let mut host = add_tun_client(&site, 2);
-    let mut client = host
-        .namespace
-        .call(|| TcpStream::connect(SERVERS[0]))
-        .unwrap();
-    let mut server = set_timeouts(listener.accept().unwrap().0);
-    wait_until("the flow has taken the XDP program", || {
-        client.write_all(b"!").unwrap();
-        server.read_exact(&mut [0]).unwrap();
-        !HAS_XDP || site.sum_counter("xdp.forwarded") > 10
-    });
-    let rule = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
-    let (is_applied, output) = site.reload_gateway(0, rule, "");
-    assert!(
-        !is_applied && output.contains("may have plain flows"),
-        "{output}"
-    );
-    // A host keeps a rule only if it is heard within `holder_timeout` of the removal.
-    host.process.send_signal(Signal::STOP);
-    wait_until("the rule is removed", || site.reload_gateway(0, rule, "").0);
-    std::thread::sleep(HOLDER_TIMEOUT);
-    host.process.send_signal(Signal::CONT);
-    client.write_all(b"?").unwrap();
-    server.set_nonblocking(true).unwrap();
-    // The first transmissions can precede the host's new lease, without which the XDP program forwards none.
-    wait_until(
-        "a worker refuses the segment and its retransmissions",
-        || {
-            let is_refused = site.sum_counter("drop.forbidden_source") > 3;
-            assert!(
-                server.peek(&mut [0]).is_err(),
-                "the server has received the segment"
-            );
-            is_refused
-        },
-    );
 }
 
 #[test]
@@ -373,16 +283,20 @@ fn explain_names_the_via_that_a_restarted_gateway_keeps() {
     let Some(mut site) = Site::start(&[]) else {
         return;
     };
-    (0..2).for_each(|index| site.kill_gateway(index));
-    for (index, via) in ["10.9.1.7:7500", "10.9.1.8:7500"].into_iter().enumerate() {
-        let routes =
-            format!("routes = [{{ prefix = '198.18.0.0/15', via = '{via}' }}]\nservices = [");
-        site.start_edited_gateway(index, |config| config.replace("services = [", &routes));
-    }
+    let _host = add_tun_client(&site, 2);
+    let format_routes =
+        |via| format!("routes = [{{ prefix = '198.18.0.0/15', via = '{via}' }}]\nservices = [");
+    assert!(
+        site.reload_gateway(0, "services = [", &format_routes("10.9.1.7:7500"))
+            .0
+    );
+    site.kill_gateway(1);
+    site.start_edited_gateway(1, |config| {
+        config.replace("services = [", &format_routes("10.9.1.8:7500"))
+    });
     wait_until("the gateway keeps the route", || {
         site.fetch_status(1).gauges["config.reload_failed"] == 1
     });
-    let _host = add_tun_client(&site, 2);
     let output = site.run_pumice(
         "explain --config 1.toml --endpoint 2 --from 10.0.0.2:40000 --to 198.18.0.1:80",
     );

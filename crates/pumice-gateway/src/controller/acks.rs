@@ -57,9 +57,9 @@ impl Controller {
             .fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
-    pub(super) fn get_ack_route<'a>(&self, receiver: &'a Receiver) -> Route<'a> {
+    pub(super) fn get_ack_route<'a>(&self, address: SocketAddr, signer: &'a Signer) -> Route<'a> {
         Route {
-            address: receiver.address,
+            address,
             // An answer comes from the data address, so it has the header that a worker would send.
             header: DatagramHeader {
                 flags: self.get_datagram_flags(),
@@ -68,7 +68,7 @@ impl Controller {
                 token: self.policy.priority_tokens[0],
             },
             is_bundled: false,
-            signer: Some(&receiver.signer),
+            signer: Some(signer),
         }
     }
 
@@ -119,16 +119,15 @@ impl Controller {
         };
         let mut buffer = [0; MAX_HEARTBEAT_ACK_LENGTH];
         ack.write(&mut buffer.as_mut_slice());
-        let mut route = self.get_ack_route(receiver);
+        let mut route = self.get_ack_route(receiver.address, &receiver.signer);
         if verdict == Verdict::Revoked {
             route.header.token = DatagramToken::NONE;
         }
         let body = &buffer[..ack.get_length()];
-        // A request precedes the answer, so that the backup arrives before the heartbeat that registers.
-        if let (Verdict::Accepted | Verdict::Challenge, Some(heartbeat)) = (verdict, heartbeat) {
-            self.exchange_plan_backup(now, &route, heartbeat, verdict == Verdict::Accepted);
-        }
         (self.ack_outbox).push_frame(&route, &Frame::HeartbeatAck { body });
+        if verdict == Verdict::Accepted && heartbeat.is_some() {
+            self.offer_config(receiver.signer.endpoint_id);
+        }
         self.counters.count_event(match verdict {
             Verdict::Accepted => Event::HeartbeatAccepted,
             Verdict::Challenge => Event::ChallengeSent,

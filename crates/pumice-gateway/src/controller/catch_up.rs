@@ -121,7 +121,7 @@ impl Controller {
             catch_up.challenged.clear();
         }
         let is_caught_up = match catch_up.progress {
-            _ if self.start_check.is_waiting() => false,
+            _ if self.config_sync.is_fetching() => false,
             Progress::Nothing => false,
             Progress::Partial => is_settled,
             Progress::Complete => catch_up.challenged.is_empty(),
@@ -197,9 +197,9 @@ impl Controller {
         requester: SocketAddr,
         mut first_id: EndpointId,
     ) {
-        // The requester must not become ready before it has compared its settings.
+        // The requester must not become ready before it has the configuration.
         if first_id == FIRST_ID {
-            self.send_plan_digest(requester);
+            self.send_config_summary(requester);
             self.send_silent_sockets(now, token, requester);
         }
         let max_length = get_datagram_limit(self.config.path_mtu)
@@ -333,7 +333,6 @@ impl Controller {
         if self.policy.is_credential_revoked(&credential) {
             self.record_revoked_host(endpoint_id, hint.incarnation);
         }
-        (self.start_check.hinted_addresses).insert(endpoint_id, hint.address.ip());
         let receiver = Receiver {
             secret_fingerprint: hint.secret_fingerprint,
             address: hint.address,

@@ -15,6 +15,7 @@ use super::registry::Report;
 use super::succession::ProcessOrder;
 use super::{Controller, DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
 use crate::backup_counts::BackupCounts;
+use crate::config::Source;
 use crate::directory::{Endpoint, IncarnationOrder, create_signer};
 use crate::keys::derive_credential;
 use crate::{DropReason, Event};
@@ -78,24 +79,9 @@ impl Controller {
         let (credential, secret_fingerprint) = (self
             .authenticate_heartbeat(&heartbeat, address, datagram))
         .ok_or(DropReason::Unauthenticated)?;
-        match datagram.iter_frames().nth(1) {
-            Some(Ok(pumice_wire::Frame::PlanBackup { digest, backup })) => {
-                return self.handle_plan_backup(now, &heartbeat.claims, digest, backup);
-            }
-            Some(Ok(pumice_wire::Frame::RoutedFlows {
-                first_ip,
-                next_ip,
-                backups,
-            })) => {
-                let receiver = Receiver {
-                    address,
-                    signer: create_signer(&credential, trailer.incarnation),
-                    secret_fingerprint,
-                };
-                let route = self.get_ack_route(&receiver);
-                return self.handle_routed_flows(&route, endpoint_id, (first_ip, next_ip), backups);
-            }
-            _ => {}
+        if let Some(frame) = datagram.iter_frames().nth(1) {
+            let sender = (address, create_signer(&credential, trailer.incarnation));
+            return self.handle_config_frame(now, &frame?, Some(sender));
         }
         let issued_at = self.get_issue_time(heartbeat.nonce);
         let sender = HeartbeatSender {
@@ -116,7 +102,7 @@ impl Controller {
                 socket_identity: heartbeat.socket_identity,
                 answering_gateway_count: heartbeat.answering_gateway_count,
                 max_leased_count: heartbeat.max_leased_count,
-                plain_addresses: pumice_wire::PlainAddresses::from_heartbeat(&heartbeat),
+                config: heartbeat.config.clone(),
                 flow_count: heartbeat.flow_count,
                 offers: heartbeat.offers.to_vec(),
                 backup_counts: BackupCounts::from_heartbeat(&heartbeat),
@@ -165,7 +151,8 @@ impl Controller {
         });
     }
 
-    /// Applies a heartbeat. There is no verdict while the registered process is challenged.
+    /// Applies a heartbeat. There is no verdict while the registered process is challenged, or the
+    /// sender's configuration is fetched.
     fn evaluate_heartbeat(
         &mut self,
         now: Instant,
@@ -221,6 +208,10 @@ impl Controller {
                 entry.endpoint.is_leased(now) && entry.endpoint.address == sender.address
             })
             .map_or(now, |entry| entry.leased_since);
+        let source = Source::Endpoint(sender.address, sender.get_receiver().signer);
+        if !self.check_endpoint_config(now, heartbeat, source) {
+            return Ok(None);
+        }
         let verdict = self.claim_identifier(now, sender);
         if verdict == Some(Verdict::Fenced) {
             self.report_sender(DirectoryEventKind::Fenced, sender);
@@ -496,7 +487,7 @@ impl Controller {
             sender.address,
         );
         // The release that added the frame also added this field, which is never 0.
-        endpoint.supports_handover = heartbeat.plan_digest != 0;
+        endpoint.supports_handover = heartbeat.handover_mark != 0;
         let has_unknown_service = |report: &Report| {
             (report.offers.iter()).any(|offer| !self.service_ids.contains(&offer.service_id))
         };

@@ -202,7 +202,11 @@ impl Controller {
                 (self.key_reports.coverage_start - self.key_reports.start_time).as_millis() as u64,
             ),
         };
-        let mut silences = Vec::new();
+        // A gateway without the previous secret could not continue from a copy that it has signed.
+        let previous_fingerprint = keys.get_previous_secret().map(Secret::get_fingerprint);
+        let count_old_copy = |fingerprint| u64::from(Some(fingerprint) == previous_fingerprint);
+        report.old_backup_count = count_old_copy(self.config_store.get_saved_fingerprint());
+        let mut silences = Vec::from_iter((report.old_backup_count > 0).then_some(0));
         for (&endpoint_id, entry) in &self.registry.entries {
             if entry.endpoint.is_departed {
                 continue;
@@ -210,8 +214,9 @@ impl Controller {
             let old_backup_count = entry.report.backup_counts.count_outdated(
                 current_key,
                 keys.get_oldest_current_id(),
-                keys.get_previous_secret().is_some(),
-            );
+                previous_fingerprint.is_some(),
+            ) + (entry.report.config.as_ref())
+                .map_or(0, |own| count_old_copy(own.secret_fingerprint));
             // The heartbeat was sent after its nonce was issued, however long it was delayed.
             let has_reported = settled_at <= entry.report.proven_at;
             let has_old_credential = entry.report.secret_fingerprint != report.secrets[0];

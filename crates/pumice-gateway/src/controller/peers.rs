@@ -229,7 +229,7 @@ impl Controller {
     fn send_status(&mut self, address: SocketAddr) {
         let body = &self.key_reports.encoded_report.clone();
         self.send_to_peer(address, &Frame::KeyReport { body });
-        self.send_plan_digest(address);
+        self.send_config_summary(address);
         let unserved_services = self.peers.unserved_services.iter().take(MAX_UNSERVED_COUNT);
         let frame = Frame::PeerStatus {
             unserved_services: &Vec::from_iter(unserved_services.flat_map(encode)),

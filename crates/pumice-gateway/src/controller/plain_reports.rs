@@ -4,24 +4,20 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ipnet::IpNet;
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Frame, Instant, PlainAddresses, ServiceId};
+use pumice_wire::{Frame, Instant};
 
 use super::Controller;
 use super::peers::Peers;
 use super::registry::Registry;
 use crate::plain::{CensusMember, PlainSnapshot};
 
-/// A conflict ends when the peer has not repeated it for this many periods.
-const CONFLICT_PERIOD_COUNT: u32 = 3;
 /// The bytes of 85 entries, which fit the smallest datagram.
 const MAX_BOUNDS_LENGTH: usize = 85 * 12;
 
 impl Controller {
     pub(super) fn update_plain_snapshot(&mut self, now: Instant) {
         let is_partitioned = self.is_partitioned(now) || self.has_empty_directory();
-        let backend_addresses = self.list_backend_addresses(now);
         if let Some(census) = &mut self.census {
             let members = iter_members(&self.registry, &self.peers);
             self.plain_snapshot = Arc::new(PlainSnapshot {
@@ -32,31 +28,9 @@ impl Controller {
                     self.visibility.all_heard_at,
                     members,
                 ),
-                conflicts: self.egress_conflicts.clone(),
-                backend_addresses,
             });
             self.is_snapshot_stale = true;
         }
-    }
-
-    /// The services and addresses of each backend's plain flows, if some may be of another plan.
-    fn list_backend_addresses(&self, now: Instant) -> Vec<(Vec<ServiceId>, PlainAddresses)> {
-        let holder_timeout = self.config.holder_timeout;
-        if !holder_timeout.is_some_and(|timeout| self.start_check.has_other_plan(now, timeout)) {
-            return Vec::new();
-        }
-        (self.iter_possible_holders(now, &self.policy))
-            .filter(|entry| !entry.endpoint.is_departed)
-            .map(|entry| &entry.report)
-            .filter(|report| report.plain_addresses.is_known() && !report.thresholds.is_empty())
-            .map(|report| {
-                let ids = report
-                    .thresholds
-                    .iter()
-                    .map(|threshold| threshold.service_id);
-                (ids.collect(), report.plain_addresses.clone())
-            })
-            .collect()
     }
 
     /// Reports a changed list before workers can use it, so that no peer resets the flows of an
@@ -95,17 +69,6 @@ impl Controller {
         frames.extend(
             (bounds.chunks(MAX_BOUNDS_LENGTH))
                 .map(|bounds| Frame::SilentBackends { process_id, bounds }),
-        );
-        frames.extend(
-            self.policy
-                .settings
-                .egress_rules
-                .iter()
-                .map(|rule| Frame::EgressRule {
-                    public_ip: rule.public.network(),
-                    prefix_length: rule.public.prefix_len(),
-                    fingerprint: rule.compute_fingerprint(),
-                }),
         );
         for address in Vec::from_iter(self.peers.iter().map(|peer| peer.control_address)) {
             frames
@@ -155,22 +118,6 @@ impl Controller {
             ) => {
                 let bounds = std::iter::from_fn(|| Field::read(&mut bounds).ok());
                 census.handle_silent_bounds(now, period, process_id, bounds);
-            }
-            (
-                &Frame::EgressRule {
-                    public_ip,
-                    prefix_length,
-                    fingerprint,
-                },
-                _,
-            ) => {
-                let public = IpNet::new(public_ip, prefix_length).ok();
-                for rule in &self.policy.settings.egress_rules {
-                    if public.is_some_and(|public| rule.conflicts_with(public, fingerprint)) {
-                        self.egress_conflicts
-                            .insert(rule, now + period * CONFLICT_PERIOD_COUNT);
-                    }
-                }
             }
             _ => {}
         }

@@ -43,7 +43,7 @@ pub(super) struct Report {
     pub socket_identity: u64,
     pub answering_gateway_count: u8,
     pub max_leased_count: u32,
-    pub plain_addresses: pumice_wire::PlainAddresses,
+    pub config: Option<pumice_wire::ConfigReport>,
     pub flow_count: u32,
     /// The offers as they were reported, with their counts.
     pub offers: Vec<ServiceOffer>,
@@ -225,6 +225,10 @@ impl Registry {
         self.known_ids.insert(endpoint_id);
         self.is_directory_changed = true;
         self.changed_ids.push(endpoint_id);
+    }
+
+    pub fn iter_claims(&self) -> impl Iterator<Item = &Claims> {
+        (self.entries.values()).map(|entry| &entry.endpoint.credential.claims)
     }
 
     /// Stops serving the credentials that `policy` has revoked, or whose secret it lacks.

@@ -278,7 +278,7 @@ impl Controller {
     }
 
     /// Whether the gateway has neither configured nor former peers.
-    fn is_standalone(&self) -> bool {
+    pub(super) fn is_standalone(&self) -> bool {
         !self.config.expects_peers
             && !self.visibility.has_peer_list
             && !self.peers.has_had_members()

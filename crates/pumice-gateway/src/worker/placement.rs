@@ -43,11 +43,8 @@ impl<'a> Turn<'a> {
             let underlay = (snapshot.policy.find_route(destination.ip))
                 .filter(|_| opener.get_endpoint_id().is_inside())
                 .ok_or(Failure::Refused(RefuseReason::NoRoute))?;
-            if (snapshot.disputed_routes.iter())
-                .filter_map(|plan| plan.vias.find_longest_match(destination.ip))
-                .any(|&former_underlay| former_underlay != underlay)
-            {
-                return Err(Failure::Unreachable);
+            if snapshot.policy.retired.is_route_blocked(destination.ip) {
+                return Err(Failure::Refused(RefuseReason::EgressConflict));
             }
             return Ok(Placement {
                 locator: Locator::Outside(underlay),

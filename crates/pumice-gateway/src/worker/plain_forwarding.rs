@@ -4,15 +4,16 @@ use std::net::IpAddr;
 
 use pumice_wire::{
     AddressCounter, EndpointId, Frame, IcmpError, InnerAddress, Instant, IpFields, LinkToken,
-    Packet, PacketBuilder, ParseError, SegmentHeader, SegmentSummary, ServiceId, SessionFlags,
-    SessionId, TcpFlags, Tuple, get_max_plain_packet_length,
+    Packet, PacketBuilder, ParseError, SegmentHeader, SegmentSummary, SessionFlags, SessionId,
+    TcpFlags, Tuple, get_max_plain_packet_length,
 };
 
 use super::input::{Input, Sender};
 use super::{Turn, Worker};
+use crate::config::Owner;
 use crate::directory::Endpoint;
 use crate::flow_events::DeferredSegment;
-use crate::plain::{Arrival, HolderCache, LookupTable};
+use crate::plain::{Arrival, HolderCache, LookupTable, is_routable};
 use crate::record::Side;
 use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
@@ -168,6 +169,11 @@ impl<'a> Turn<'a> {
         packet: &Packet<'_>,
         arrival: Arrival,
     ) -> Result<(), DropReason> {
+        if !self.snapshot.policy.retired.is_empty() && self.is_reset_ordered(&packet.tuple) {
+            packet.verify_checksums()?;
+            self.reset_segment(packet);
+            return Ok(());
+        }
         let holder_id = self.find_likely_holder(&packet.tuple)?;
         match holder_id.and_then(|id| self.snapshot.directory.get_leased(self.now, id)) {
             // A relayed packet is forwarded only after its holder has claimed it. A wrong holder would
@@ -190,53 +196,72 @@ impl<'a> Turn<'a> {
         }
     }
 
+    /// Whether only entries whose flows an operator has ended account for a peer's `tuple`.
+    #[cold]
+    fn is_reset_ordered(&self, tuple: &Tuple) -> bool {
+        let (policy, address, peer_ip) =
+            (&self.snapshot.policy, tuple.destination, tuple.source.ip);
+        policy.iter_owners(address, peer_ip).next().is_none()
+            && policy
+                .retired
+                .iter_owners(address, peer_ip)
+                .next()
+                .is_some()
+            && self.snapshot.has_current_config(self.now)
+    }
+
+    /// Answers a peer's `packet` with an RST, unless it is one.
+    pub(super) fn reset_segment(&mut self, packet: &Packet<'_>) {
+        if let Some(reset) = (packet.parse_header().ok()).and_then(|own| own.build_reset_reply()) {
+            self.count_event(Event::UnclaimedSegmentReset);
+            self.send_to_peer(packet.tuple.reverse(), &reset);
+        }
+    }
+
     /// The cached holder of a client's `tuple`, or the owner of the port that a server's is sent to.
     #[inline]
     fn find_likely_holder(&self, tuple: &Tuple) -> Result<Option<EndpointId>, DropReason> {
-        if let Some(service) = self.snapshot.policy.find_service(tuple.destination) {
-            return Ok(self.find_cached_holder(tuple, service.service_id));
+        let (policy, address) = (&self.snapshot.policy, tuple.destination);
+        let mut owners = policy.iter_owners(address, tuple.source.ip);
+        match owners.next() {
+            None if policy.find_egress_rule(address.ip).is_none() => {
+                Err(DropReason::UnknownDestination)
+            }
+            // A new gateway may have only its file's rule so far, which may name another host.
+            Some(owner @ Owner::Host(inner_ip))
+                if self.now >= self.snapshot.first_lease_end
+                    && (policy.retired.is_empty() || owners.all(|other| other == owner)) =>
+            {
+                let host = self.snapshot.directory.find_by_inner_address(inner_ip);
+                Ok(host.map(Endpoint::get_id))
+            }
+            _ => Ok(self.find_cached_holder(tuple)),
         }
-        let rule = (self.snapshot.policy.find_egress_rule(tuple.destination.ip))
-            .ok_or(DropReason::UnknownDestination)?;
-        // The rule may name another host than the one that holds the flow. A new gateway has not yet
-        // compared it with its peers' rules.
-        if self.now < self.snapshot.first_lease_end
-            || self.snapshot.plain.conflicts.contains(self.now, rule)
-        {
-            return Ok(self.state.plain.holders.find_holder(tuple));
-        }
-        Ok(self
-            .find_port_owner(tuple.destination)
-            .map(Endpoint::get_id))
     }
 
-    /// The cached holder of a client's `tuple`, unless its credential lacks `service_id`. Such an
-    /// entry is stale, or has the fingerprint of another tuple.
+    /// The cached holder of a peer's `tuple`, unless its credential allows no such flow. Such an entry is
+    /// stale, or has the fingerprint of another tuple.
     #[inline]
-    pub(super) fn find_cached_holder(
-        &self,
-        tuple: &Tuple,
-        service_id: ServiceId,
-    ) -> Option<EndpointId> {
+    pub(super) fn find_cached_holder(&self, tuple: &Tuple) -> Option<EndpointId> {
+        let mut owners = (self.snapshot.policy).iter_owners(tuple.destination, tuple.source.ip);
         (self.state.plain.holders.find_holder(tuple)).filter(|&id| {
-            (self.snapshot.directory.get(id))
-                .is_none_or(|holder| holder.credential.claims.services.contains(&service_id))
+            (self.snapshot.directory.get(id)).is_none_or(|holder| {
+                owners.any(|owner| owner.is_claimed(&holder.credential.claims))
+            })
         })
     }
 
-    /// Whether a peer gateway has another rule for the public address `ip`.
-    pub(super) fn has_egress_conflict(&self, ip: IpAddr) -> bool {
-        (self.snapshot.policy.find_egress_rule(ip))
-            .is_some_and(|rule| self.snapshot.plain.conflicts.contains(self.now, rule))
-    }
-
-    pub(super) fn find_port_owner(&self, address: InnerAddress) -> Option<&'a Endpoint> {
-        let inner_ip = self
-            .snapshot
-            .policy
-            .find_egress_rule(address.ip)?
-            .find_owner(address)?;
-        self.snapshot.directory.find_by_inner_address(inner_ip)
+    /// The hosts that own the port to which a server sends `tuple`.
+    pub(super) fn iter_port_owners(
+        &self,
+        tuple: &Tuple,
+    ) -> impl Iterator<Item = &'a Endpoint> + use<'a> {
+        let snapshot = self.snapshot;
+        let owners = (snapshot.policy).iter_owners(tuple.destination, tuple.source.ip);
+        owners.filter_map(|owner| match owner {
+            Owner::Host(inner_ip) => snapshot.directory.find_by_inner_address(inner_ip),
+            Owner::Service(_) => None,
+        })
     }
 
     fn look_up_packet(
@@ -268,7 +293,7 @@ impl<'a> Turn<'a> {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let packet = Packet::parse(bytes)?;
-        if let Err(reason) = self.authorize_sender(input, token, &packet.tuple.reverse()) {
+        if let Err(reason) = self.authorize_sender(input, token, &packet.tuple.reverse(), false) {
             // The XDP program follows an entry without knowing credentials. The packet is not trusted,
             // so the peer's retransmission starts the lookup.
             if reason == DropReason::ForbiddenSource {
@@ -297,8 +322,9 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         let deadline_millis = input.deadline_millis.take();
         let packet = Packet::parse(bytes)?;
-        let (endpoint, side) = self.authorize_sender(input, token, &packet.tuple)?;
         let flags = packet.get_flags();
+        let is_reset = flags.contains(TcpFlags::RST);
+        let (endpoint, side) = self.authorize_sender(input, token, &packet.tuple, is_reset)?;
         let holders = &mut self.state.plain.holders;
         // Workers need no entry to forward an outbound flow, but the XDP program knows no rules.
         if side == Side::Opener {
@@ -359,13 +385,14 @@ impl<'a> Turn<'a> {
     }
 
     /// The endpoint that `token` names and its side of the flow, if it may send packets with `tuple`.
-    /// A peer gateway gets the frame if it may know the endpoint, or has another egress rule.
+    /// A peer gateway gets the frame if it may know the endpoint. An entry that is reset passes only an RST.
     #[inline]
     fn authorize_sender(
         &self,
         input: &mut Input<'a>,
         token: LinkToken,
         tuple: &Tuple,
+        is_reset: bool,
     ) -> Result<(&'a Endpoint, Side), DropReason> {
         let (policy, source) = (&self.snapshot.policy, input.source.address);
         let Some(endpoint) = (self.snapshot.find_sender(self.now, token.endpoint_id))
@@ -375,20 +402,21 @@ impl<'a> Turn<'a> {
             return Err(DropReason::Unauthenticated);
         };
         let claims = &endpoint.credential.claims;
-        let side = match policy.find_service(tuple.source) {
-            _ if self.state.config.holder_timeout.is_none() => None,
-            Some(service) => claims
-                .services
-                .contains(&service.service_id)
-                .then_some(Side::Acceptor),
-            None => (policy.find_egress_rule(tuple.source.ip))
-                .filter(|rule| rule.allows_destination(tuple.destination.ip))
-                .and_then(|rule| rule.find_owner(tuple.source))
-                .filter(|&owner| claims.get_address_for(owner) == Some(owner))
-                .map(|_| Side::Opener),
-        };
-        input.needs_relay |= side.is_none() && self.has_egress_conflict(tuple.source.ip);
-        Ok((endpoint, side.ok_or(DropReason::ForbiddenSource)?))
+        let (address, peer_ip) = (tuple.source, tuple.destination.ip);
+        let owner = (policy.iter_owners(address, peer_ip))
+            .find(|owner| owner.is_claimed(claims))
+            .or_else(|| {
+                let mut owners = policy
+                    .retired
+                    .iter_owners(address, peer_ip)
+                    .map(|(own, _)| own);
+                owners.find(|owner| is_reset && owner.is_claimed(claims))
+            });
+        match owner.filter(|_| self.state.config.holder_timeout.is_some()) {
+            Some(Owner::Service(_)) => Ok((endpoint, Side::Acceptor)),
+            Some(Owner::Host(_)) if is_routable(peer_ip) => Ok((endpoint, Side::Opener)),
+            _ => Err(DropReason::ForbiddenSource),
+        }
     }
 
     pub(super) fn send_to_peer(&mut self, tuple: Tuple, header: &SegmentHeader) {

@@ -4,13 +4,14 @@ use std::net::IpAddr;
 
 use pumice_wire::{
     EndpointId, FlowHashKind, Frame, PacketBuilder, PlainOffer, RefuseReason, RejectReason,
-    SegmentHeader, SequenceNumber, ServiceId, TcpFlags, Threshold, Tuple, compute_draw,
+    SegmentHeader, SequenceNumber, TcpFlags, Threshold, Tuple, compute_draw,
 };
 
 use super::Turn;
 use super::input::{Input, Sender};
 use super::placement::Failure;
 use crate::balancer::Backend;
+use crate::config::Owner;
 use crate::counters::REFUSAL_LABELS;
 use crate::directory::Endpoint;
 use crate::plain::{FlowHashes, is_routable};
@@ -48,9 +49,7 @@ impl<'a> Turn<'a> {
                     None => self.offer_plain_syn(bytes, Some(rejection), false),
                     // The relaying gateway may have chosen another backend for it.
                     Some(_) if input.source.is_relayed => Err(DropReason::UnexpectedFrame),
-                    Some(cookie) => {
-                        self.hand_over_client(bytes, service.service_id, cookie, rejection)
-                    }
+                    Some(cookie) => self.hand_over_client(bytes, cookie, rejection),
                 }
             }
             _ => Err(DropReason::Unauthenticated),
@@ -61,14 +60,13 @@ impl<'a> Turn<'a> {
     fn hand_over_client(
         &mut self,
         bytes: &[u8],
-        service_id: ServiceId,
         cookie: u32,
         rejection @ (rejecter_id, reason, attempt): Rejection,
     ) -> Result<(), DropReason> {
         let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
         let tuple = packet.tuple;
         // A copy of the frame must not give the client a second holder.
-        if (self.find_cached_holder(&tuple, service_id)).is_some_and(|id| id != rejecter_id) {
+        if (self.find_cached_holder(&tuple)).is_some_and(|id| id != rejecter_id) {
             return Err(DropReason::UnexpectedFrame);
         }
         let placement = match reason {
@@ -119,17 +117,25 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         let (packet, mut header) = self.parse_syn(bytes, TcpFlags::SYN)?;
         let tuple = packet.tuple;
-        let service = self
-            .snapshot
-            .policy
-            .find_service(tuple.destination)
-            .ok_or(DropReason::UnknownDestination)?;
+        let (policy, address) = (&self.snapshot.policy, tuple.destination);
+        let service = policy.find_service(address);
+        let mut retired_owners = policy.retired.iter_owners(address, tuple.source.ip);
+        if service.is_none() && !retired_owners.any(|(owner, _)| matches!(owner, Owner::Service(_)))
+        {
+            return Err(DropReason::UnknownDestination);
+        }
         if !is_routable(tuple.source.ip) {
             return Err(DropReason::ForbiddenSource);
         }
-        let result = match service.allows_opener(false, tuple.source.ip) {
-            true => self.admit_plain_syn(&tuple, rejection),
-            false => Err(Failure::Refused(RefuseReason::AccessDenied)),
+        let result = match service {
+            None => Err(Failure::Refused(RefuseReason::NoRoute)),
+            Some(service) if !service.allows_opener(false, tuple.source.ip) => {
+                Err(Failure::Refused(RefuseReason::AccessDenied))
+            }
+            Some(_) if policy.retired.is_service_blocked(address) => {
+                Err(Failure::Refused(RefuseReason::EgressConflict))
+            }
+            Some(_) => self.admit_plain_syn(&tuple, rejection),
         };
         let (backend, offer) = match result {
             Ok(placement) => placement,
@@ -156,7 +162,7 @@ impl<'a> Turn<'a> {
             }
         };
         // Anyone can forge a SYN, so it displaces only the entry of a backend that has rejected it.
-        let holder_id = self.find_cached_holder(&tuple, service.service_id);
+        let holder_id = self.find_cached_holder(&tuple);
         if holder_id.is_none() || holder_id == rejection.map(|(id, ..)| id) {
             self.state.plain.holders.insert(&tuple, backend.get_id());
         }
@@ -316,7 +322,7 @@ impl<'a> Turn<'a> {
         let mut rules = (policy.settings.egress_rules.iter())
             .filter(|rule| !rule.is_draining && rule.allows_destination(destination.ip));
         match rules.find_map(|rule| Some((rule, rule.find_block(tuple.source.ip)?))) {
-            Some((rule, _)) if self.snapshot.plain.conflicts.contains(self.now, rule) => {
+            Some((rule, _)) if policy.retired.is_rule_blocked(rule.public) => {
                 Err(Failure::Refused(RefuseReason::EgressConflict))
             }
             result => Ok(result.map(|(_, block)| block)),

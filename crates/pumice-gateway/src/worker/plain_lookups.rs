@@ -2,9 +2,7 @@
 
 use std::cmp::Reverse;
 
-use pumice_wire::{
-    Claim, EndpointId, Frame, GatewayState, IcmpError, Packet, SegmentSummary, Tuple,
-};
+use pumice_wire::{Claim, EndpointId, Frame, IcmpError, Packet, SegmentSummary, Tuple};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -156,11 +154,8 @@ impl<'a> Turn<'a> {
                 if let Some(lookup) = lookups.remove(id)
                     && step == Step::Reset
                     && let Ok(packet) = Packet::parse(&lookup.packet)
-                    && let Ok(header) = packet.parse_header()
-                    && let Some(reset) = header.build_reset_reply()
                 {
-                    self.count_event(Event::UnclaimedSegmentReset);
-                    self.send_to_peer(packet.tuple.reverse(), &reset);
+                    self.reset_segment(&packet);
                 }
             }
         }
@@ -168,9 +163,8 @@ impl<'a> Turn<'a> {
 
     /// Ends a round in which no candidate has claimed the segment.
     fn finish_round(&mut self, id: u64) {
-        let has_conflict = self.has_lookup_conflict(id);
         if let Some(lookup) = self.state.plain.lookups.get_mut(id)
-            && (has_conflict || self.snapshot.plain.holders.has_disagreeing_peer)
+            && self.snapshot.plain.holders.has_disagreeing_peer
             && std::mem::take(&mut lookup.is_relayable)
         {
             let (source, packet) = (lookup.segment.tuple.source, lookup.packet.clone());
@@ -179,12 +173,6 @@ impl<'a> Turn<'a> {
         let evidence = self.evaluate_evidence(id);
         let step = self.state.plain.lookups.finish_round(id, evidence);
         self.take_step(id, step);
-    }
-
-    fn has_lookup_conflict(&mut self, id: u64) -> bool {
-        (self.state.plain.lookups.get_mut(id))
-            .map(|lookup| lookup.segment.tuple.destination.ip)
-            .is_some_and(|ip| self.has_egress_conflict(ip))
     }
 
     /// Queries up to `count` more candidates, and ends the round if no answer is then outstanding.
@@ -239,13 +227,8 @@ impl<'a> Turn<'a> {
 
     fn iter_candidates(&self, tuple: &Tuple) -> impl Iterator<Item = (u32, EndpointId)> + use<'a> {
         let (snapshot, hashes) = (self.snapshot, self.compute_flow_hashes(tuple));
-        let service = snapshot.policy.find_service(tuple.destination);
-        service.into_iter().flat_map(move |service| {
-            snapshot
-                .plain
-                .holders
-                .iter_candidates(service.service_id, hashes)
-        })
+        let service_ids = (snapshot.policy).iter_service_ids(tuple.destination, tuple.source.ip);
+        service_ids.flat_map(move |id| snapshot.plain.holders.iter_candidates(id, hashes))
     }
 
     /// Every possible holder of `tuple`, the most likely one last.
@@ -256,12 +239,15 @@ impl<'a> Turn<'a> {
     ) -> Vec<EndpointId> {
         let mut candidates = Vec::from_iter(self.iter_candidates(tuple));
         candidates.sort_unstable_by_key(|&candidate| Reverse(candidate));
+        // A backend may have both the current and a retired service of the address.
+        candidates.dedup();
         let mut ids = Vec::from_iter(candidates.into_iter().map(|(_, id)| id));
         // A new flow's backend may not have reported its threshold yet.
-        let expected = (self.find_port_owner(tuple.destination))
-            .or_else(|| Some(self.place_plain_flow(tuple, None)?.0))
-            .map(Endpoint::get_id);
-        for id in [expected, former_holder_id].into_iter().flatten() {
+        let placed = self
+            .place_plain_flow(tuple, None)
+            .map(|(backend, _)| backend);
+        let expected = self.iter_port_owners(tuple).chain(placed);
+        for id in expected.map(Endpoint::get_id).chain(former_holder_id) {
             if !ids.contains(&id) {
                 ids.insert(0, id);
             }
@@ -274,7 +260,6 @@ impl<'a> Turn<'a> {
     /// dropped, or whose holder has ended.
     fn evaluate_evidence(&mut self, id: u64) -> Evidence {
         let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
-        let has_conflict = self.has_lookup_conflict(id);
         let state = &mut self.state.plain;
         // Evidence counts only after every answer. An RST or an ICMP error never draws an RST.
         let Some(lookup) = state.lookups.get_mut(id).filter(|lookup| {
@@ -284,25 +269,26 @@ impl<'a> Turn<'a> {
         }) else {
             return Evidence::Unavailable;
         };
-        let destination = lookup.segment.tuple.destination;
-        let service_id =
-            (snapshot.policy.find_service(destination)).map(|service| service.service_id);
+        let (address, peer_ip) = (
+            lookup.segment.tuple.destination,
+            lookup.segment.tuple.source.ip,
+        );
+        let policy = &snapshot.policy;
         let has_holder_ended = lookup.is_closed
             || (state.holders.identify_sender(&lookup.segment))
                 .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
-        // A peer with other settings may have a service on a port that no host owns.
-        let is_unassigned = service_id.is_none()
-            && (snapshot.policy.find_egress_rule(destination.ip))
-                .is_some_and(|rule| rule.find_owner(destination).is_none());
-        if has_conflict || is_unassigned || snapshot.state == GatewayState::Starting {
+        // A peer with a later generation may have an entry for a tuple that has no owner here.
+        if policy.iter_owners(address, peer_ip).next().is_none()
+            || !snapshot.has_current_config(lookup.arrived_at)
+        {
             Evidence::Unavailable
         } else if has_holder_ended {
             Evidence::Conclusive
-        } else if !index.is_warm
-            || service_id.is_some_and(|id| snapshot.plain.has_foreign_holder(destination, id))
-        {
+        } else if !index.is_warm {
             Evidence::Unavailable
-        } else if index.is_complete(service_id, lookup.arrived_at) {
+        } else if (policy.iter_owners(address, peer_ip))
+            .all(|owner| index.is_complete(owner.get_service_id(), lookup.arrived_at))
+        {
             Evidence::Complete
         } else {
             Evidence::Pending

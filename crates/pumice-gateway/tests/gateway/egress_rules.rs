@@ -1,6 +1,6 @@
 //! The egress rules that a gateway refuses at a reload.
 
-use pumice_gateway::{EgressError, EgressRule, Settings, SettingsError};
+use pumice_gateway::{EgressRule, Settings, SettingsError};
 
 use crate::fixture::*;
 
@@ -18,12 +18,13 @@ fn create_rule(public: &str, destinations: Option<&[&str]>) -> EgressRule {
     }
 }
 
-fn try_reload(gateway: &mut Gateway, edit: impl FnOnce(&mut Settings)) -> Option<EgressError> {
+/// Returns the retired entry with which the edit could share a tuple, if it is refused.
+fn try_reload(gateway: &mut Gateway, edit: impl FnOnce(&mut Settings)) -> Option<String> {
     let mut settings = gateway.controller.get_settings().clone();
     edit(&mut settings);
     match gateway.controller.replace_settings(gateway.now, settings) {
         Ok(()) => None,
-        Err(SettingsError::Egress(error)) => Some(error),
+        Err(SettingsError::SharedTuples { retired, .. }) => Some(retired),
         Err(error) => panic!("{error}"),
     }
 }
@@ -38,17 +39,13 @@ fn rule_shares_no_port_with_the_pool_toward_a_routed_server() {
         (POOL_ADDRESS, None, 2048, true),
         ("198.51.100.2/32", None, 1024, true),
     ] {
-        let settings = Settings {
-            egress_rules: vec![create_rule(public, destinations)],
-            public_ports: first_pool_port..=u16::MAX,
-            ..create_settings()
-        };
+        let mut settings = create_settings();
+        settings.egress_rules = vec![create_rule(public, destinations)];
+        settings.public_ports = first_pool_port..=u16::MAX;
         // A destination is either routed or plain, so only a change of routes can mix the two kinds.
         assert_eq!(settings.validate(), Ok(()));
-        let unrouted = Settings {
-            routes: Vec::new(),
-            ..settings.clone()
-        };
+        let mut unrouted = settings.clone();
+        unrouted.routes.clear();
         for (old, new, expected) in [
             (&unrouted, &settings, is_valid),
             (&settings, &unrouted, is_valid),
@@ -75,22 +72,28 @@ fn rule_takes_no_port_of_the_flows_of_a_route_that_the_same_reload_removes() {
 }
 
 #[test]
-fn reload_widens_the_destinations_of_a_rule_and_never_narrows_them() {
+fn rule_retires_exactly_the_destinations_that_it_loses() {
     let mut gateway = Gateway::new(10, |_| {});
-    for (destinations, is_accepted) in [
-        (Some(&["100.64.0.0/24"][..]), true),
-        (Some(&["100.64.0.0/25"]), false),
-        (Some(&["100.64.0.128/25", "100.64.0.0/25"]), true),
-        (Some(&["100.64.0.128/25", "100.65.0.0/16"]), false),
-        (Some(&["100.64.0.0/10"]), true),
-        (None, true),
-        (Some(&["100.64.0.0/10"]), false),
-        (Some(&["0.0.0.0/0"]), true),
+    for (destinations, expected_ranges) in [
+        (&["100.64.0.0/24"][..], &[][..]),
+        (&["100.64.0.0/25"], &["100.64.0.128-100.64.0.255"]),
+        (&["100.64.0.128/25", "100.64.0.0/25"], &[]),
+        (
+            &["100.64.0.128/25", "100.65.0.0/16"],
+            &["100.64.0.0-100.64.0.127"],
+        ),
+        (
+            &["100.64.0.0/26", "100.64.0.128/25", "100.65.0.0/16"],
+            &["100.64.0.64-100.64.0.127"],
+        ),
+        (&["100.64.0.0/10"], &[]),
     ] {
-        let error = try_reload(&mut gateway, |settings| {
-            settings.egress_rules = vec![create_rule("198.51.100.2/32", destinations)];
+        gateway.replace_settings(|settings| {
+            settings.egress_rules = vec![create_rule("198.51.100.2/32", Some(destinations))];
         });
-        assert_eq!(error.is_none(), is_accepted, "{destinations:?}");
+        let retired = gateway.controller.get_config_status(gateway.now).retired;
+        let ranges = (retired.iter()).map(|own| own.description.rsplit_once(' ').unwrap().1);
+        assert_eq!(Vec::from_iter(ranges), expected_ranges, "{destinations:?}");
     }
 }
 
@@ -112,16 +115,12 @@ fn reload_finds_the_one_change_among_300_000_prefixes() {
         (prefixes.into_iter()).map(|prefix| pumice_gateway::OutsideRoute { prefix, ..route }),
     );
     let mut gateway = Gateway::with_settings(10, settings, |_| {});
-    let error = try_reload(&mut gateway, |settings| _ = settings.routes.pop());
-    assert!(
-        matches!(error, Some(EgressError::OverlappingPool(_, prefix)) if prefix == create_prefix(299_999))
-    );
     let error = try_reload(&mut gateway, |settings| {
-        settings.egress_rules[0]
-            .destinations
-            .as_mut()
-            .unwrap()
-            .pop();
+        (settings.routes).retain(|route| route.prefix != create_prefix(299_999))
     });
-    assert!(matches!(error, Some(EgressError::NarrowedDestinations(_))));
+    assert!(
+        error
+            .unwrap()
+            .contains(&format!(" to {}-", create_prefix(299_999).addr()))
+    );
 }

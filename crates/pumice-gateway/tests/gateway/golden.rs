@@ -184,6 +184,10 @@ fn every_frame_type_has_its_bytes() {
         service,
         underlay: address,
     });
+    let version = ConfigVersion {
+        generation: 2,
+        digest: token,
+    };
     #[rustfmt::skip]
     let frames = [
         Frame::Packet { packet },
@@ -232,25 +236,21 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlainError { error: IcmpError { tuple, sequence: 1, mtu: Some(1400) } },
         Frame::PlainGrant { nonce, public_ip: tuple.source.ip, port_range: (1024, 2047) },
         Frame::Census { process_id: 9, digest: token, warm_up_millis: 120_000, partial_hashes: &[] },
-        Frame::EgressRule { public_ip: tuple.source.ip, prefix_length: 28, fingerprint: hash_tuple(1, &tuple) },
         Frame::PlainRelay { packet },
         Frame::SilentBackends { process_id: 9, bounds: &[0, 0, 0, 7, 0, 1, 0, 0, 0, 0, 0, 0] },
         Frame::TaggedDeny { session_id, peer_id: endpoint_id, nonce_tag: nonce.get_tag(), is_closed: true },
         Frame::SynReceipt { session_id, is_dropped: true },
-        Frame::PlanDigest { sender: address, digest: token, uptime_millis: 5000, is_final: true },
-        Frame::PlanRequest { token, requester: address, offset: 1100 },
-        Frame::PlanPage { token, digest: token, offset: 1100, bytes: &[1, 2, 3] },
         Frame::ListWatch { token: 7, list_version },
         Frame::RareLeases { data_address: address, endpoint_ids: &[0, 0, 0, 7] },
         Frame::SilentSockets { token, sockets: &[1, 2, 3] },
         Frame::Redirect { session_id, gateway: address },
-        Frame::PlanBackup { digest: token, backup: &[1, 2, 3] },
-        Frame::PlanBackupRequest { gateway: address },
-        Frame::RoutedFlowsRequest { gateway: address, first_ip: tuple.source.ip },
-        Frame::RoutedFlows { first_ip: tuple.source.ip, next_ip: Some(tuple.destination.ip), backups: &[2, 1, 2] },
         Frame::CookieReject { reason: RejectReason::NotListening, attempt: 1, cookie: 0x0102_0304, packet },
         Frame::CookieSyn { offer: PlainOffer { attempt: 2, port: 8080, threshold, quota: None }, cookie: 0x0102_0304, packet },
         Frame::PlainDeadline { deadline_millis: 0x0102 },
+        Frame::ConfigSummary { summary: ConfigSummary { sender: address, version, is_provisional: false, hears_all_holders: true } },
+        Frame::ConfigOffer { gateway: address, replaced_version: version },
+        Frame::ConfigRequest { token, gateway: address, first_index: 16 },
+        Frame::ConfigPage { header: PageHeader { token, copy_id: 9, index: 16, page_count: 17 }, bytes: &[1, 2, 3] },
     ];
     let mut text = String::new();
     for frame in &frames {
@@ -371,13 +371,25 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         .into_iter()
         .collect();
     heartbeat.key_counts = [(BackupKey::new(DERIVED_KEY_ID, [1; 2]), 1); MAX_KEY_COUNTS].into();
+    let count = RetiredCount {
+        id: 1,
+        flow_count: 1,
+    };
+    heartbeat.config = Some(ConfigReport {
+        flow_counts: [count; MAX_RETIRED_COUNTS].into(),
+        ..ConfigReport::default()
+    });
     (heartbeat.cluster_time_millis, heartbeat.takeover_count) = (1, 1);
-    let ip = [192, 0, 2, 1].into();
-    heartbeat.set_plain_addresses((0..1000).map(|port| (InnerAddress { ip, port }, None)));
     heartbeat.shrink_to_fit();
     // An IPv6 header and a UDP header take 48 bytes.
     let length = 48 + overhead + encode(&heartbeat).len();
-    assert!(length <= 1280, "{length}");
+    assert!(length <= 1280, "length = {length}");
+    let sender = Heartbeat {
+        member: heartbeat.member,
+        ..Heartbeat::new(heartbeat.claims, 0, 0)
+    };
+    let page_length = FRAME_HEADER_LENGTH + 20 + CONFIG_PAGE_LENGTH;
+    assert!(48 + overhead + encode(&sender).len() + page_length <= 1280);
 }
 
 #[test]

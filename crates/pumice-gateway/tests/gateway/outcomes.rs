@@ -437,7 +437,7 @@ fn denial_resets_the_other_end_only_if_it_comes_from_an_end() {
                 cause: ResetCause::Denied,
             });
             assert_eq!(output.get_frames(&backend), reset.as_slice());
-            assert_eq!(gateway.get_event(Event::SegmentDenied), is_reset.into());
+            assert_eq!(gateway.get_event(Event::SegmentDenied), u64::from(is_reset));
         }
     }
 }

@@ -42,12 +42,9 @@ fn routed_address_gets_another_acceptor_only_with_other_public_tuples() {
             ),
         ];
         for (edit, is_accepted) in edits {
-            let mut gateway = Gateway::new(10, |_| {});
-            gateway.replace_settings(|settings| settings.routes.clear());
-            gateway.replace_settings(|settings| {
-                (settings.routes, settings.public_ports) = (build_routes(old_routes), 2000..=2999);
-            });
-            let mut settings = gateway.controller.get_settings().clone();
+            let mut settings = create_settings();
+            (settings.routes, settings.public_ports) = (build_routes(old_routes), 2000..=2999);
+            let mut gateway = Gateway::with_settings(10, settings.clone(), |_| {});
             settings.routes = build_routes(new_routes);
             edit(&mut settings);
             let result = gateway.controller.replace_settings(gateway.now, settings);

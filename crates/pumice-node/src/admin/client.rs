@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
-use hyper::{Method, Request, StatusCode, header};
+use hyper::http::request::Builder;
+use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -73,7 +74,7 @@ impl AdminClient {
     #[cfg(feature = "fault-injection")]
     pub fn fetch_text(&self, path: &str) -> Result<String, AdminError> {
         self.block_on(async {
-            let body = self.send_request(Method::GET, path, Body::empty()).await?;
+            let body = self.send_request(Request::get(path), Body::empty()).await?;
             Ok(String::from_utf8(body.into())?)
         })
     }
@@ -81,7 +82,7 @@ impl AdminClient {
     /// Sends `GET path` and deserializes the response.
     pub fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, AdminError> {
         self.block_on(async {
-            let body = self.send_request(Method::GET, path, Body::empty()).await?;
+            let body = self.send_request(Request::get(path), Body::empty()).await?;
             Ok(serde_json::from_slice(&body)?)
         })
     }
@@ -110,10 +111,18 @@ impl AdminClient {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, AdminError> {
+        self.send_json(Request::post(path), body)
+    }
+
+    pub(super) fn send_json<T: DeserializeOwned>(
+        &self,
+        head: Builder,
+        body: &impl Serialize,
+    ) -> Result<T, AdminError> {
         self.block_on(async {
             let body = serde_json::to_vec(body)?.into();
             Ok(serde_json::from_slice(
-                &self.send_request(Method::POST, path, body).await?,
+                &self.send_request(head, body).await?,
             )?)
         })
     }
@@ -132,8 +141,8 @@ impl AdminClient {
         .map_err(|source| self.create_error(source))
     }
 
-    async fn send_request(&self, method: Method, path: &str, body: Body) -> Result<Bytes, Cause> {
-        let mut builder = (Request::builder().method(method).uri(path))
+    async fn send_request(&self, head: Builder, body: Body) -> Result<Bytes, Cause> {
+        let mut builder = head
             .header(header::HOST, "localhost")
             .header(header::CONTENT_TYPE, "application/json");
         if let Some(token) = &self.token {

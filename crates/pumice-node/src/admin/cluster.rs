@@ -12,7 +12,6 @@ use pumice_wire::{GatewayInfo, ServiceId};
 use super::cluster_status::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceEntry};
 use super::error::ApiError;
 use super::problems::find_problems;
-use crate::config::SharedSettings;
 use crate::keys::KeyNames;
 use crate::runtime::{Node, RequestError};
 
@@ -35,22 +34,34 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
                 controller.list_backup_keys(),
             ),
             Vec::from_iter(controller.iter_endpoints(read_clock())),
+            controller.get_config_status(read_clock()),
         )
     });
-    let (reporter, gateways, mut reports, key_reports, (key_names, backup_keys), endpoints) =
-        copies.await?;
-    // After a reload, this gateway's latest summary still has the old hash and key.
+    let (
+        reporter,
+        gateways,
+        mut reports,
+        key_reports,
+        (key_names, backup_keys),
+        endpoints,
+        config_status,
+    ) = copies.await?;
+    // After a reload, this gateway's latest summary still has the old keys.
     let config = node.get_config();
-    let settings = SharedSettings::new(&config);
     if let Some((_, summary)) = reports.summaries.get_mut(&reporter) {
         summary.keys = key_names;
-        summary.settings_hash = settings.compute_hash();
-        (reports.settings).insert(summary.settings_hash.clone(), Arc::new(settings));
+        summary.is_file_outdated = config_status.is_file_outdated;
     }
     let describe_gateway = |info: GatewayInfo| {
         let report = reports.summaries.get(&info.data_address);
+        let peer_version = (config_status.peer_versions.iter())
+            .find_map(|&(address, version)| version.filter(|_| address == info.data_address));
         GatewayEntry {
             info,
+            config_version: match info.data_address == reporter {
+                true => Some(config_status.version),
+                false => peer_version,
+            },
             summary: report.map(|(_, summary)| summary.clone()),
             summary_age_s: report.map_or(0.0, |(time, _)| (read_clock() - *time).as_secs_f64()),
         }
@@ -78,9 +89,10 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         gateways: gateways.into_iter().map(describe_gateway).collect(),
         services,
         endpoints,
+        retired_entries: config_status.retired.clone(),
         problems: Vec::new(),
     };
-    cluster.problems = find_problems(&cluster, &reports, &key_reports);
+    cluster.problems = find_problems(&cluster, &config, &config_status, &key_reports);
     Ok(cluster)
 }
 

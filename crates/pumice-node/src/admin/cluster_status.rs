@@ -2,11 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
+use pumice_gateway::{ConfigVersion, RetiredStatus};
 use pumice_wire::{EndpointId, GatewayInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::reports::{GatewaySummary, Problem, ProblemKind};
+
+/// A gateway whose report is older has missed two, since they come once a second.
+pub(super) const MAX_REPORT_AGE: Duration = Duration::from_millis(2500);
 
 /// The body of `/cluster`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +24,9 @@ pub struct ClusterStatus {
     pub services: Vec<ServiceEntry>,
     /// The directory, by identifier.
     pub endpoints: Vec<EndpointEntry>,
+    /// The entries of former generations that still serve established flows.
+    #[serde(default)]
+    pub retired_entries: Vec<RetiredStatus>,
     /// What any gateway has diagnosed, the most severe first.
     pub problems: Vec<Problem>,
 }
@@ -29,6 +37,8 @@ pub struct GatewayEntry {
     /// Its addresses and state.
     #[serde(flatten)]
     pub info: GatewayInfo,
+    /// The version of its cluster configuration. Absent until it has announced one.
+    pub config_version: Option<ConfigVersion>,
     /// Its latest figures. Absent during its first second as a member.
     pub summary: Option<GatewaySummary>,
     /// The seconds since `summary` arrived. Above 2, the gateway has missed a report.
@@ -96,9 +106,9 @@ impl EndpointEntry {
 }
 
 impl GatewayEntry {
-    /// Whether it has missed two of its reports, which come once a second.
+    /// Whether it has missed two of its reports.
     pub fn is_silent(&self) -> bool {
-        self.summary_age_s > 2.5
+        self.summary_age_s > MAX_REPORT_AGE.as_secs_f64()
     }
 }
 
@@ -111,9 +121,7 @@ impl ClusterStatus {
                 own_summary
                     .zip(entry.summary.as_ref())
                     .is_some_and(|(own, other)| {
-                        !entry.is_silent()
-                            && own.settings_hash == other.settings_hash
-                            && own.keys.is_match(&other.keys)
+                        !entry.is_silent() && own.keys.is_match(&other.keys)
                     })
             })
     }
@@ -134,19 +142,26 @@ impl ClusterStatus {
         (self.problems.iter()).any(|problem| {
             matches!(
                 problem.kind,
-                ProblemKind::SettingsDiffer
+                ProblemKind::ConfigConflict
+                    | ProblemKind::StaleConfig
+                    | ProblemKind::SettingsDiffer
                     | ProblemKind::SettingsNotApplied
                     | ProblemKind::WrongKeyFile
             )
         })
     }
 
-    /// The gateways whose shared settings differ from those of the one that answered.
+    /// The gateways that report another generation or other common settings than the one that answered.
     pub fn iter_differing_gateways(&self) -> impl Iterator<Item = &GatewayEntry> {
-        let own_summary = self.get_reporter_summary();
+        fn get_settings(entry: &GatewayEntry) -> Option<impl PartialEq> {
+            (entry.config_version).zip(entry.summary.as_ref()?.common_settings.as_ref())
+        }
+        let own_entry =
+            (self.gateways.iter()).find(|entry| entry.info.data_address == self.reporter);
+        let own_settings = own_entry.and_then(get_settings);
         self.gateways.iter().filter(move |entry| {
-            (own_summary.zip(entry.summary.as_ref()))
-                .is_some_and(|(own, other)| own.settings_hash != other.settings_hash)
+            (own_settings.as_ref().zip(get_settings(entry)))
+                .is_some_and(|(own, other)| *own != other)
         })
     }
 

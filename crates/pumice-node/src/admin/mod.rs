@@ -4,6 +4,7 @@ mod access;
 mod client;
 mod cluster;
 mod cluster_status;
+mod config;
 mod error;
 mod explain;
 mod flows;
@@ -17,6 +18,7 @@ mod server;
 
 pub use client::{AdminClient, AdminError, fetch_status};
 pub use cluster_status::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceEntry};
+pub use config::{ConfigRequest, UpdateOptions, UpdateOutcome};
 pub use explain::{ExplainQuery, Explanation, Outcome};
 pub use flows::{FlowEntry, FlowPage, FlowQuery};
 pub use port_owner::PortOwner;

@@ -40,9 +40,9 @@ pub(super) async fn get_port_owner(
     State(node): State<Arc<Node>>,
     Query(query): Query<OwnerQuery>,
 ) -> Result<Json<Option<PortOwner>>, ApiError> {
-    // The rules in force may be former ones, which the file no longer has.
+    // Retired rules still have flows.
     let get_rules =
-        |control: &mut ControlLoop| control.controller.get_settings().egress_rules.clone();
+        |control: &mut ControlLoop| Vec::from_iter(control.controller.iter_egress_rules().cloned());
     let (cluster, rules) = (
         collect_cluster(&node).await?,
         node.control.call(get_rules).await?,

@@ -3,20 +3,29 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pumice_gateway::format_fingerprint;
+use pumice_gateway::{ConfigStatus, format_fingerprint};
 use pumice_wire::{EndpointId, KeyReport};
 
-use super::cluster_status::{ClusterStatus, GatewayEntry};
-use crate::config::SharedSettings;
-use crate::reports::{Problem, ProblemKind, ReportStore};
+use super::cluster_status::ClusterStatus;
+use crate::config::{CommonSettings, NodeConfig, iter_shadowed_rules};
+use crate::reports::{Problem, ProblemKind};
+
+/// The most keys of a conflict that its problem names.
+const MAX_NAMED_KEY_COUNT: usize = 8;
 
 /// Sorted by severity, with one entry for each kind and subject.
 pub(super) fn find_problems(
     cluster: &ClusterStatus,
-    reports: &ReportStore,
+    config: &NodeConfig,
+    config_status: &ConfigStatus,
     key_reports: &[KeyReport],
 ) -> Vec<Problem> {
-    let mut problems = find_differing_settings(cluster, reports);
+    let mut problems = find_differing_settings(cluster);
+    problems.extend(find_version_problems(cluster, config_status));
+    problems.extend(
+        iter_shadowed_rules(&config.egress)
+            .map(|rule| Problem::new(ProblemKind::ShadowedEgressRule, rule.format_key(), rule)),
+    );
     problems.extend(find_differing_key_files(cluster, key_reports));
     for entry in &cluster.gateways {
         if entry.is_silent() {
@@ -83,33 +92,56 @@ fn find_slow_applications(cluster: &ClusterStatus, service_name: &str) -> Vec<Pr
     }))
 }
 
-fn find_differing_settings(cluster: &ClusterStatus, reports: &ReportStore) -> Vec<Problem> {
-    let find_settings =
-        |entry: &GatewayEntry| reports.settings.get(&entry.summary.as_ref()?.settings_hash);
+fn find_differing_settings(cluster: &ClusterStatus) -> Vec<Problem> {
     let owners = Vec::from_iter(cluster.gateways.iter().filter_map(|entry| {
-        Some((
-            entry.info.data_address.to_string(),
-            find_settings(entry)?.as_ref(),
-        ))
+        let settings = entry.summary.as_ref()?.common_settings.as_ref()?;
+        Some((entry.info.data_address.to_string(), settings))
     }));
-    let keys =
-        (SharedSettings::describe_differences(&owners).into_iter()).map(|(key, detail)| Problem {
-            sides: Vec::from_iter(
-                (SharedSettings::group_owners(key, &owners).into_iter()).map(|(_, names)| names),
-            ),
-            ..Problem::new(ProblemKind::SettingsDiffer, key, detail)
+    let differences = CommonSettings::list_differences(&owners).into_iter();
+    Vec::from_iter(differences.map(|difference| Problem {
+        sides: difference.sides,
+        ..Problem::new(
+            ProblemKind::SettingsDiffer,
+            difference.key,
+            difference.detail,
+        )
+    }))
+}
+
+/// A conflict, and the gateways that lack the latest generation.
+fn find_version_problems(cluster: &ClusterStatus, status: &ConfigStatus) -> Vec<Problem> {
+    let mut problems = Vec::from_iter(status.conflict.iter().map(|conflict| {
+        let sides = conflict.others.iter().map(|(version, changes)| {
+            let keys = changes.iter().map(|change| change.key.as_str());
+            let keys = Vec::from_iter(keys.take(MAX_NAMED_KEY_COUNT)).join(", ");
+            format!("{version} differs in {} entries ({keys})", changes.len())
         });
-    let unknown = (cluster.iter_differing_gateways())
-        .filter(|entry| find_settings(entry).is_none())
-        .map(|entry| {
-            let detail = "its settings have another hash, and have not arrived yet";
-            let address = entry.info.data_address;
-            Problem {
-                sides: vec![vec![address.to_string()]],
-                ..Problem::new(ProblemKind::SettingsDiffer, address, detail)
-            }
-        });
-    keys.chain(unknown).collect()
+        let detail = format!(
+            "it is in force, and {}; `pumice config show --conflict` prints the values, and `pumice config apply --resolve FILE` ends the conflict",
+            Vec::from_iter(sides).join(", and ")
+        );
+        Problem::new(ProblemKind::ConfigConflict, conflict.in_force, detail)
+    }));
+    let generation = status.version.generation;
+    if status.is_catching_up {
+        let detail = format!("it has generation {generation}, and is fetching a later one");
+        problems.push(Problem::new(
+            ProblemKind::StaleConfig,
+            cluster.reporter,
+            detail,
+        ));
+    }
+    // A silent gateway is a problem of its own, and may be dead.
+    for entry in cluster.gateways.iter().filter(|entry| !entry.is_silent()) {
+        let address = entry.info.data_address;
+        if let Some(version) =
+            (entry.config_version).filter(|_| status.lagging_peers.contains(&address))
+        {
+            let detail = format!("it has version {version}, and lacks {}", status.version);
+            problems.push(Problem::new(ProblemKind::StaleConfig, address, detail));
+        }
+    }
+    problems
 }
 
 fn find_differing_key_files(cluster: &ClusterStatus, key_reports: &[KeyReport]) -> Option<Problem> {

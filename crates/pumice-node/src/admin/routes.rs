@@ -1,8 +1,9 @@
 //! The routes of the admin API.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
@@ -11,19 +12,30 @@ use pumice_wire::GatewayState;
 
 use super::error::ApiError;
 use super::operations::{get_keys, post_reload};
-use super::{cluster, explain, flows, metrics};
-use crate::config::SharedSettings;
+use super::{cluster, config, explain, flows, metrics};
+use crate::config::CommonSettings;
 use crate::monitor::{Status, collect_status};
 use crate::runtime::{ControlLoop, Node};
 
 /// On an answer to `/ready`, it asks for a route that routers use only if they have no other.
 const LAST_RESORT_HEADER: &str = "pumice-last-resort";
+/// JSON names every key, so it is longer than the file with the same configuration.
+const MAX_CONFIG_BYTES: usize = 2 * pumice_config::MAX_FILE_BYTES as usize;
 
-/// Access is checked before any of these. A route that changes anything uses POST.
+/// Access is checked before any of these. A route that changes anything uses POST or PUT.
 pub(super) fn build_router() -> Router<Arc<Node>> {
     Router::new()
         .route("/keys", get(get_keys))
         .route("/reload", post(post_reload))
+        .route(
+            "/config",
+            (get(config::get_config).put(config::put_config))
+                .layer(DefaultBodyLimit::max(MAX_CONFIG_BYTES)),
+        )
+        .route("/config/history", get(config::get_history))
+        .route("/config/status", get(config::get_config_status))
+        .route("/config/rollback", post(config::post_rollback))
+        .route("/config/release", post(config::post_release))
         .route("/live", get(get_liveness))
         .route("/ready", get(get_readiness))
         .route("/status", get(get_status))
@@ -78,8 +90,8 @@ async fn get_status(State(node): State<Arc<Node>>) -> Result<Json<Status>, ApiEr
     Ok(Json(collect_status(&node).await?))
 }
 
-async fn get_settings(State(node): State<Arc<Node>>) -> Json<SharedSettings> {
-    Json(SharedSettings::new(&node.get_config()))
+async fn get_settings(State(node): State<Arc<Node>>) -> Json<BTreeMap<String, String>> {
+    Json(CommonSettings::list_with_shared_keys(&node.get_config()))
 }
 
 #[cfg(test)]

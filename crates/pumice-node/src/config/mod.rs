@@ -2,9 +2,11 @@
 
 mod addresses;
 mod admin_token;
+mod common;
 mod failover;
 mod plain;
 mod settings;
+mod shadowing;
 mod shared;
 #[cfg(test)]
 mod tests;
@@ -24,11 +26,13 @@ use serde::{Deserialize, Serialize};
 
 pub use addresses::{AdminAddress, Prefix};
 pub use admin_token::{AdminToken, AdminTokens};
+pub use common::{CommonSettings, SettingDifference};
 pub(crate) use failover::check_floating_prefixes;
 pub use failover::{AnnounceConfig, FloatingConfig, check_routing_table};
 pub use plain::{EgressConfig, PlainConfig};
 pub(crate) use settings::convert_settings_error;
-pub use shared::SharedSettings;
+pub(crate) use shadowing::{check_new_shadowing, iter_shadowed_rules};
+pub use shared::{SharedKeys, SiteFile};
 pub use validate::parse_service_name;
 pub use xdp::XdpConfig;
 
@@ -59,6 +63,8 @@ pub struct NodeConfig {
     pub workers: usize,
     /// The cluster's key file. In a file, it is relative to that file's directory.
     pub key_file: PathBuf,
+    /// Where the cluster configuration is saved. Without it, a start relies on peers, endpoints and the file.
+    pub state_directory: Option<PathBuf>,
     /// The largest underlay IP packet that reaches every endpoint unfragmented.
     pub path_mtu: u16,
     /// The longest time that a worker polls for the next datagram instead of sleeping, while nearly
@@ -179,7 +185,7 @@ pub struct ServiceConfig {
     /// from, and inside endpoints by their inner address.
     pub allowed_sources: Option<Vec<Prefix>>,
     /// Limits on the connections to `address`.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub limits: Limits,
     /// How backends are picked. It applies to every entry with this name.
     #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
@@ -230,6 +236,7 @@ impl Default for NodeConfig {
             peers: Vec::new(),
             workers: 1,
             key_file: "keys.toml".into(),
+            state_directory: None,
             path_mtu: 1280,
             busy_poll: pumice_io::BusyPoll::DEFAULT_TIMEOUT.into(),
             max_batch_delay: Duration::from_millis(3).into(),
@@ -305,11 +312,15 @@ impl NodeConfig {
 
     fn resolve_paths(mut config: Self, path: &Path) -> Self {
         config.key_file = resolve_path(path, &config.key_file);
-        if let Some(flow_log) = &mut config.flow_log {
-            flow_log.directory = resolve_path(path, &flow_log.directory);
+        let flow_log_directory = (config.flow_log.as_mut()).map(|flow_log| &mut flow_log.directory);
+        for directory in flow_log_directory
+            .into_iter()
+            .chain(&mut config.state_directory)
+        {
+            *directory = resolve_path(path, directory);
             // An empty path can be joined with a name, but neither listed nor synchronized.
-            if flow_log.directory.as_os_str().is_empty() {
-                flow_log.directory.push(".");
+            if directory.as_os_str().is_empty() {
+                directory.push(".");
             }
         }
         for token_path in
@@ -353,4 +364,8 @@ impl NodeConfig {
         };
         self.control.unwrap_or((self.listen.ip(), port).into())
     }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }

@@ -1,241 +1,305 @@
-//! The part of a configuration that all gateways of a cluster must share, in a form to compare.
+//! The keys of the cluster configuration as files and the admin API write them, and their conversion to and
+//! from [`SharedConfig`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
-use pumice_gateway::{Access, Algorithm};
-use serde::de::DeserializeOwned;
+use ipnet::IpNet;
+use pumice_config::{ConfigError, PortRange, load_text, parse_toml};
+use pumice_gateway::{Balancing, Limits, OutsideRoute, Service, SharedConfig};
+use pumice_wire::{EndpointId, ServiceId};
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value, json};
 
-use super::NodeConfig;
+use super::{
+    EgressConfig, NodeConfig, PlainConfig, Prefix, PublicPoolConfig, RouteConfig, ServiceConfig,
+    convert_settings_error, is_default,
+};
 
-/// Each shared key that is set, with its value in JSON. A table of a list is named by its address or
-/// prefix, as in `services[192.0.2.1:80].name`, and lists are sorted, so no order matters.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SharedSettings(pub BTreeMap<String, String>);
+/// The body of `GET` and `PUT /config`. Each field is that of [`NodeConfig`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[allow(missing_docs, reason = "`NodeConfig` documents each field")]
+pub struct SharedKeys {
+    pub revoked_endpoints: Vec<u32>,
+    pub drained_endpoints: Vec<u32>,
+    pub public: PublicPoolConfig,
+    #[serde(skip_serializing_if = "is_default")]
+    pub outbound_limits: Limits,
+    pub services: Vec<ServiceConfig>,
+    pub routes: Vec<RouteConfig>,
+    pub egress: Vec<EgressConfig>,
+}
 
-impl SharedSettings {
-    /// The shared keys of `config`. The key file is not among them.
-    pub fn new(config: &NodeConfig) -> Self {
-        // The pattern is exhaustive, so that each new key is classified as shared or local.
-        let NodeConfig {
-            anycast,
-            path_mtu,
-            revoked_endpoints,
-            drained_endpoints,
-            flow_log,
-            public,
-            services,
-            routes,
-            plain,
-            egress,
-            outbound_limits,
-            listen: _,
-            advertise: _,
-            control: _,
-            admin: _,
-            admin_token_file: _,
-            admin_read_token_file: _,
-            peers: _,
-            workers: _,
-            key_file: _,
-            busy_poll: _,
-            max_batch_delay: _,
-            drain_timeout: _,
-            drain_quiet_period: _,
-            cache: _,
-            announce: _,
-            floating: _,
-            xdp: _,
-        } = config;
-        let mut settings = Self::default();
-        for (key, value) in [
-            ("anycast", json!(anycast)),
-            ("path_mtu", json!(path_mtu)),
-            ("revoked_endpoints", json!(revoked_endpoints)),
-            ("drained_endpoints", json!(drained_endpoints)),
-            ("flow_log", json!(flow_log.is_some())),
-            ("public", json!(public)),
-            ("outbound_limits", json!(outbound_limits)),
-            (
-                "plain.holder_timeout",
-                json!(plain.as_ref().map(|plain| plain.holder_timeout)),
-            ),
-        ] {
-            settings.insert_value(key.into(), value);
+/// A file for `pumice config apply`.
+#[derive(Debug)]
+pub struct SiteFile {
+    /// Its part of the cluster configuration.
+    pub shared_keys: SharedKeys,
+    /// Its `[plain]` table, which only a gateway's own file can set.
+    pub plain: Option<PlainConfig>,
+    /// Its other top-level keys, which belong to one gateway.
+    pub local_keys: Vec<String>,
+}
+
+impl SiteFile {
+    /// Reads the file at `path`, which may also be a gateway's whole configuration.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text = load_text(path)?;
+        let config: NodeConfig = parse_toml(&text, path)?;
+        let keys = parse_toml::<BTreeMap<String, serde::de::IgnoredAny>>(&text, path)?.into_keys();
+        let (shared_keys, mut local_keys): (Vec<_>, Vec<_>) =
+            keys.partition(|key| SharedKeys::NAMES.contains(&key.as_str()));
+        if shared_keys.is_empty() {
+            let cause = format!("expected at least one of {}", SharedKeys::NAMES.join(", "));
+            return Err(ConfigError::for_file(path, cause));
         }
-        for service in services {
-            // A key at its default value equals an absent one.
-            let mut service = service.clone();
-            service.name.make_ascii_lowercase();
-            service
-                .access
-                .take_if(|access| *access == Access::default());
-            service
-                .algorithm
-                .take_if(|algorithm| *algorithm == Algorithm::default());
-            service.fail_open.take_if(|fail_open| *fail_open);
-            settings.insert_value(format!("services[{}]", service.address), json!(service));
-        }
-        // The first matching rule wins, so their order matters.
-        for (index, rule) in egress.iter().enumerate() {
-            settings.insert_value(format!("egress[{index}]"), json!(rule));
-        }
-        for route in routes {
-            settings.insert_value(format!("routes[{}]", route.prefix.0), json!(route));
-        }
-        (settings.0).retain(|key, _| !key.ends_with("].address") && !key.ends_with("].prefix"));
-        settings
-    }
-
-    fn insert_value(&mut self, key: String, value: Value) {
-        match value {
-            Value::Null => {}
-            Value::Object(fields) => {
-                for (name, value) in fields {
-                    self.insert_value(format!("{key}.{name}"), value);
-                }
-            }
-            Value::Array(mut items) => {
-                items.sort_by_cached_key(Value::to_string);
-                items.dedup();
-                self.0.insert(key, Value::Array(items).to_string());
-            }
-            _ => drop(self.0.insert(key, value.to_string())),
-        }
-    }
-
-    /// Returns `base` with the `public`, `services`, `routes` and `egress` of these settings, without limits.
-    pub(crate) fn build_config(&self, base: &NodeConfig) -> serde_json::Result<NodeConfig> {
-        let mut config = NodeConfig {
-            public: serde_json::from_value(self.collect_tables("public.")?.remove("").into())?,
-            services: self.read_list("services[", Some("address"))?,
-            routes: self.read_list("routes[", Some("prefix"))?,
-            egress: self.read_list("egress[", None)?,
-            ..base.clone()
-        };
-        for service in &mut config.services {
-            service.access.get_or_insert_default();
-        }
-        Ok(config)
-    }
-
-    /// The list whose keys start with `prefix`. Each table gets its name as `name_key`, or else is named by its index.
-    fn read_list<T: DeserializeOwned>(
-        &self,
-        prefix: &str,
-        name_key: Option<&str>,
-    ) -> serde_json::Result<Vec<T>> {
-        let mut tables = Vec::from_iter(self.collect_tables(prefix)?);
-        tables.sort_by_key(|(name, _)| name.parse::<usize>().ok());
-        let read_table = |(name, mut table): (&str, Map<_, _>)| {
-            table.extend(name_key.map(|key| (key.into(), name.into())));
-            serde_json::from_value(table.into())
-        };
-        tables.into_iter().map(read_table).collect()
-    }
-
-    /// The values of the keys that start with `prefix`, by the name of their table. Nested tables are omitted.
-    fn collect_tables(
-        &self,
-        prefix: &str,
-    ) -> serde_json::Result<BTreeMap<&str, Map<String, Value>>> {
-        let mut tables = BTreeMap::<_, Map<_, _>>::new();
-        for (key, value) in &self.0 {
-            if let Some(rest) = key.strip_prefix(prefix)
-                && let (name, field) = rest.rsplit_once("].").unwrap_or(("", rest))
-                && !field.contains('.')
-            {
-                (tables.entry(name).or_default())
-                    .insert(field.into(), serde_json::from_str(value)?);
-            }
-        }
-        Ok(tables)
-    }
-
-    /// The JSON encoding.
-    pub(crate) fn encode(&self) -> String {
-        json!(self).to_string()
-    }
-
-    /// 64 bits in hexadecimal.
-    pub(crate) fn compute_hash(&self) -> String {
-        blake3::hash(self.encode().as_bytes()).to_hex()[..16].into()
-    }
-
-    /// Each value of `key` with the names of its `owners`. The rarest comes first, as the likely mistake.
-    pub(crate) fn group_owners<'a>(
-        key: &str,
-        owners: &[(String, &'a Self)],
-    ) -> Vec<(&'a str, Vec<String>)> {
-        let mut names_by_value = BTreeMap::<_, Vec<_>>::new();
-        for (name, settings) in owners {
-            let value = settings.0.get(key).map_or("unset", String::as_str);
-            names_by_value.entry(value).or_default().push(name.clone());
-        }
-        let mut groups = Vec::from_iter(names_by_value);
-        groups.sort_by_key(|(_, names)| names.len());
-        groups
-    }
-
-    /// Each key in which any two of `owners` differ, with a description of who has which value.
-    pub fn describe_differences<'a>(owners: &[(String, &'a Self)]) -> BTreeMap<&'a str, String> {
-        let mut distinct = Vec::<&Self>::new();
-        for (_, settings) in owners {
-            if !distinct.contains(settings) {
-                distinct.push(settings);
-            }
-        }
-        let keys = (distinct.iter().flat_map(|settings| settings.0.keys())).filter(|&key| {
-            distinct
-                .iter()
-                .any(|other| other.0.get(key) != distinct[0].0.get(key))
-        });
-        keys.map(|key| (key.as_str(), describe_values(key, owners)))
-            .collect()
+        local_keys.retain(|key| key != "plain");
+        Ok(Self {
+            shared_keys: config.get_shared_keys(),
+            plain: config.plain,
+            local_keys,
+        })
     }
 }
 
-fn describe_values(key: &str, owners: &[(String, &SharedSettings)]) -> String {
-    let parts = (SharedSettings::group_owners(key, owners).into_iter())
-        .map(|(value, names)| format!("{value} at {}", names.join(", ")));
-    Vec::from_iter(parts).join("; ")
+impl NodeConfig {
+    /// Its part of the cluster configuration.
+    pub fn get_shared_keys(&self) -> SharedKeys {
+        SharedKeys {
+            revoked_endpoints: self.revoked_endpoints.clone(),
+            drained_endpoints: self.drained_endpoints.clone(),
+            public: self.public.clone(),
+            outbound_limits: self.outbound_limits,
+            services: self.services.clone(),
+            routes: self.routes.clone(),
+            egress: self.egress.clone(),
+        }
+    }
+
+    /// Replaces its part of the cluster configuration.
+    pub fn set_shared_keys(&mut self, keys: SharedKeys) {
+        SharedKeys {
+            revoked_endpoints: self.revoked_endpoints,
+            drained_endpoints: self.drained_endpoints,
+            public: self.public,
+            outbound_limits: self.outbound_limits,
+            services: self.services,
+            routes: self.routes,
+            egress: self.egress,
+        } = keys;
+    }
+}
+
+impl SharedKeys {
+    const NAMES: [&str; 7] = [
+        "revoked_endpoints",
+        "drained_endpoints",
+        "public",
+        "outbound_limits",
+        "services",
+        "routes",
+        "egress",
+    ];
+
+    /// Checks the keys, and converts them. `path` names their file in errors.
+    pub fn build_config(&self, path: &Path) -> Result<SharedConfig, ConfigError> {
+        self.validate(path)?;
+        let services = self.services.iter().map(|service| Service {
+            service_id: ServiceId::from_name(&service.name),
+            address: service.address.into(),
+            limits: service.limits,
+            access: service.access.unwrap_or_default(),
+            allowed_sources: (service.allowed_sources.as_ref()).map(|prefixes| {
+                Vec::from_iter(prefixes.iter().map(|prefix| prefix.to_canonical()))
+            }),
+        });
+        let service_names = self.services.iter().map(|service| {
+            let name = service.name.to_ascii_lowercase();
+            (ServiceId::from_name(&name), name)
+        });
+        let routes = self.routes.iter().map(|route| OutsideRoute {
+            prefix: route.prefix.0,
+            underlay: route.via,
+        });
+        let convert_ids = |ids: &[u32]| ids.iter().copied().map(EndpointId).collect();
+        let config = SharedConfig {
+            services: services.collect(),
+            service_names: service_names.collect(),
+            public_addresses: (self.public.addresses.iter())
+                .flat_map(Prefix::iter_addresses)
+                .collect(),
+            public_ports: self.public.ports.0.clone(),
+            routes: routes.collect(),
+            egress_rules: self.egress.iter().map(EgressConfig::build_rule).collect(),
+            outbound_limits: self.outbound_limits,
+            revoked_endpoints: convert_ids(&self.revoked_endpoints),
+            drained_endpoints: convert_ids(&self.drained_endpoints),
+            balancing: self.build_balancing(path)?,
+        };
+        (config.validate()).map_err(|error| convert_settings_error(path, error))?;
+        Ok(config)
+    }
+
+    /// Logs each entry that is valid, but probably not what the operator of the file at `path` meant.
+    pub fn log_warnings(&self, path: &Path) {
+        let path = path.display();
+        for service in (self.services.iter()).filter(|service| service.access.is_none()) {
+            tracing::warn!(
+                "{path}: the service `{}` at {} has no `access` key, so it refuses clients without a credential; add `access = \"public\"` to admit them, or `access = \"inside\"`",
+                service.name,
+                service.address,
+            );
+        }
+        for rule in super::iter_shadowed_rules(&self.egress) {
+            tracing::warn!("{path}: key `{}`: {rule}", rule.format_key());
+        }
+    }
+
+    /// Merges the entries of each service name, which must not contradict each other.
+    fn build_balancing(&self, path: &Path) -> Result<BTreeMap<ServiceId, Balancing>, ConfigError> {
+        let mut choices = BTreeMap::<_, (_, _, _)>::new();
+        for (index, service) in self.services.iter().enumerate() {
+            let service_id = ServiceId::from_name(&service.name);
+            let (algorithm, slow_start, fail_open) = choices.entry(service_id).or_default();
+            for (key, is_consistent) in [
+                ("algorithm", merge_value(algorithm, service.algorithm)),
+                ("slow_start", merge_value(slow_start, service.slow_start)),
+                ("fail_open", merge_value(fail_open, service.fail_open)),
+            ] {
+                if !is_consistent {
+                    let key = format!("services[{index}].{key}");
+                    let cause = "an earlier entry with this name has another value";
+                    return Err(ConfigError::for_key(path, key, cause));
+                }
+            }
+        }
+        let balancing = choices
+            .into_iter()
+            .map(|(id, (algorithm, slow_start, fail_open))| {
+                let balancing = Balancing {
+                    algorithm: algorithm.unwrap_or_default(),
+                    slow_start: slow_start.map(|duration| duration.0).unwrap_or_default(),
+                    fails_closed: fail_open == Some(false),
+                };
+                (id, balancing)
+            });
+        Ok(balancing.collect())
+    }
+
+    /// A digest of each top-level key's value.
+    pub fn compute_digests(&self) -> BTreeMap<String, String> {
+        let values = serde_json::json!(self);
+        let compute_digest = |key: &str| {
+            let digest = blake3::hash(values[key].to_string().as_bytes());
+            (key.to_owned(), digest.to_hex()[..16].to_owned())
+        };
+        Self::NAMES.into_iter().map(compute_digest).collect()
+    }
+
+    /// The keys as a file.
+    pub fn format_toml(&self) -> Result<String, toml::ser::Error> {
+        let mut table = toml::Table::try_from(self)?;
+        // A later `[[routes]]` table could not be appended to `routes = []`.
+        table.retain(|_, value| value.as_array().is_none_or(|items| !items.is_empty()));
+        toml::to_string(&table)
+    }
+}
+
+/// Equivalent configurations give equal keys: lists are sorted, and defaults omitted.
+impl From<&SharedConfig> for SharedKeys {
+    fn from(config: &SharedConfig) -> Self {
+        let convert_prefixes =
+            |prefixes: &Vec<IpNet>| prefixes.iter().copied().map(Prefix).collect();
+        let mut services = Vec::from_iter(config.services.iter().map(|service| {
+            let balancing = config.get_balancing(service.service_id);
+            let name = config.service_names.get(&service.service_id);
+            ServiceConfig {
+                name: name.cloned().unwrap_or_default(),
+                address: service.address.into(),
+                access: Some(service.access),
+                allowed_sources: service.allowed_sources.as_ref().map(convert_prefixes),
+                limits: service.limits,
+                algorithm: Some(balancing.algorithm).filter(|value| !is_default(value)),
+                slow_start: (!balancing.slow_start.is_zero()).then(|| balancing.slow_start.into()),
+                fail_open: balancing.fails_closed.then_some(false),
+            }
+        }));
+        services.sort_by_key(|service| service.address);
+        let mut routes = Vec::from_iter(config.routes.iter().map(|route| RouteConfig {
+            prefix: Prefix(route.prefix),
+            via: route.underlay,
+        }));
+        routes.sort_by_key(|route| route.prefix.0);
+        let egress = config.egress_rules.iter().map(|rule| EgressConfig {
+            inner: Prefix(rule.inner),
+            public: Prefix(rule.public),
+            ports: PortRange(rule.ports.clone()),
+            destinations: rule.destinations.as_ref().map(convert_prefixes),
+            draining: rule.is_draining,
+        });
+        let addresses = Vec::from_iter(config.public_addresses.iter().map(|&ip| IpNet::from(ip)));
+        let convert_ids = |ids: &BTreeSet<EndpointId>| ids.iter().map(|id| id.0).collect();
+        Self {
+            revoked_endpoints: convert_ids(&config.revoked_endpoints),
+            drained_endpoints: convert_ids(&config.drained_endpoints),
+            public: PublicPoolConfig {
+                addresses: convert_prefixes(&IpNet::aggregate(&addresses)),
+                ports: PortRange(config.public_ports.clone()),
+            },
+            outbound_limits: config.outbound_limits,
+            services,
+            routes,
+            egress: egress.collect(),
+        }
+    }
+}
+
+/// Sets `merged` if it is unset, and returns whether it agrees with `value`.
+fn merge_value<T: Copy + PartialEq>(merged: &mut Option<T>, value: Option<T>) -> bool {
+    value.is_none_or(|value| *merged.get_or_insert(value) == value)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn parse_settings(text: &str) -> SharedSettings {
-        SharedSettings::new(&toml::from_str(text).unwrap())
+    fn normalize_keys(text: &str) -> SharedKeys {
+        let keys: SharedKeys = toml::from_str(text).unwrap();
+        SharedKeys::from(&keys.build_config(Path::new("")).unwrap())
     }
 
     #[test]
-    fn address_plan_is_rebuilt_from_the_shared_keys() {
-        let rules = String::from_iter((0..12).map(|index| {
-            format!("{{inner = '10.0.0.{index}', public = '198.51.100.{index}', ports = '2000-2999', destinations = ['100.64.0.0/10']}},")
-        }));
-        let settings = parse_settings(&format!(
-            "public = {{addresses = ['203.0.113.0/30'], ports = '3000-3999'}}
-            services = [{{name = 'a', address = '[2001:db8::1]:80', access = 'public', allowed_sources = ['10.0.0.0/8']}}, {{name = 'b', address = '192.0.2.1:80'}}]
-            routes = [{{prefix = '198.18.0.0/15', via = '10.1.0.1:7400'}}]
-            egress = [{rules}]"
-        ));
-        for settings in [settings, parse_settings("")] {
-            let config = settings.build_config(&NodeConfig::default()).unwrap();
-            assert_eq!(SharedSettings::new(&config), settings);
-        }
+    fn every_key_survives_the_cluster_a_file_and_json() {
+        let text = "revoked_endpoints = [1, 2]
+            drained_endpoints = [3]
+            public = {addresses = ['203.0.113.0/30', '2001:db8:1::/126'], ports = '3000-3999'}
+            outbound_limits = {rate_per_source = 5}
+            routes = [{prefix = '198.18.0.0/15', via = '10.1.0.1:7400'}]
+            services = [
+                {name = 'b', address = '192.0.2.1:80', access = 'inside', algorithm = 'source-affinity', slow_start = '1500ms', fail_open = false},
+                {name = 'a', address = '[2001:db8::1]:80', access = 'public', allowed_sources = ['10.0.0.0/8'], limits = {connections = 7}},
+            ]
+            egress = [
+                {inner = '10.0.0.9', public = '198.51.100.9', ports = '2000-2999', destinations = ['100.64.0.0/10']},
+                {inner = '10.0.0.1', public = '198.51.100.1', draining = true},
+            ]";
+        let keys = normalize_keys(text);
+        assert_eq!(keys, toml::from_str(text).unwrap());
+        assert_eq!(normalize_keys(&keys.format_toml().unwrap()), keys);
+        let json = serde_json::json!(keys);
+        assert!((json.as_object().unwrap().keys()).eq(keys.compute_digests().keys()));
+        assert_eq!(serde_json::from_value::<SharedKeys>(json).unwrap(), keys);
     }
 
     #[test]
-    fn order_case_defaults_and_local_keys_do_not_matter() {
+    fn order_case_and_defaults_do_not_matter() {
         assert_eq!(
-            parse_settings(
-                "workers = 2\nrevoked_endpoints = [2, 1]
-                services = [{name = 'B', address = '192.0.2.2:80', access = 'inside'}, {name = 'a', address = '192.0.2.1:80'}]"
+            normalize_keys(
+                "public.addresses = ['203.0.113.1', '203.0.113.0']\nrevoked_endpoints = [2, 1]
+                services = [{name = 'B', address = '192.0.2.2:80', access = 'inside', fail_open = true}, {name = 'a', address = '192.0.2.1:80'}]"
             ),
-            parse_settings(
-                "revoked_endpoints = [1, 2]
+            normalize_keys(
+                "public.addresses = ['203.0.113.0/31']\nrevoked_endpoints = [1, 2]
                 services = [{name = 'a', address = '192.0.2.1:80'}, {name = 'b', address = '192.0.2.2:80'}]"
             )
         );

@@ -37,6 +37,7 @@ fn template_comments_are_valid_and_state_the_defaults() {
         control: Some(template.get_control_address()),
         peers: uncommented.peers.clone(),
         admin_token_file: uncommented.admin_token_file.clone(),
+        state_directory: uncommented.state_directory.clone(),
         admin_read_token_file: uncommented.admin_read_token_file.clone(),
         flow_log: Some(FlowLogConfig::new("flow-log")),
         anycast: uncommented.anycast,

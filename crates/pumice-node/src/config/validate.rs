@@ -9,7 +9,7 @@ use std::time::Duration;
 use pumice_config::{ConfigDuration, ConfigError, ConfigSize, PATH_MTU_RANGE};
 use pumice_io::MAX_WORKER_COUNT;
 
-use super::{AdminAddress, NodeConfig};
+use super::{AdminAddress, NodeConfig, SharedKeys};
 use crate::membership::MAX_MEMBER_COUNT;
 
 /// Over 300 times the largest gateway that the design plans for.
@@ -40,11 +40,10 @@ impl NodeConfig {
             .and_then(|()| self.check_sockets())
             .and_then(|()| self.check_xdp())
             .and_then(|()| super::failover::check_failover(self))
-            .and_then(|()| self.check_public_pool())
-            .and_then(|()| self.check_services())
             .and_then(|()| self.check_routes())
             .and_then(|()| self.check_plain())
-            .map_err(|(key, cause)| ConfigError::for_key(path, key, cause))
+            .map_err(|(key, cause)| ConfigError::for_key(path, key, cause))?;
+        self.get_shared_keys().validate(path)
     }
 
     fn check_limits(&self) -> Check {
@@ -80,14 +79,6 @@ impl NodeConfig {
                 "peers",
                 format!("expected at most {MAX_MEMBER_COUNT} entries"),
             );
-        }
-        for (key, ids) in [
-            ("revoked_endpoints", &self.revoked_endpoints),
-            ("drained_endpoints", &self.drained_endpoints),
-        ] {
-            if let Some(index) = ids.iter().position(|&id| id == 0) {
-                return refuse(format!("{key}[{index}]"), "no credential has identifier 0");
-            }
         }
         Ok(())
     }
@@ -171,39 +162,6 @@ impl NodeConfig {
         )
     }
 
-    fn check_public_pool(&self) -> Check {
-        let mut address_count = 0;
-        for (index, prefix) in self.public.addresses.iter().enumerate() {
-            let key = format!("public.addresses[{index}]");
-            for address in prefix.iter_addresses() {
-                check_unicast(&key, address)?;
-                address_count += 1;
-                if address_count > MAX_PUBLIC_ADDRESS_COUNT {
-                    return refuse(
-                        key,
-                        format!("the pool exceeds {MAX_PUBLIC_ADDRESS_COUNT} addresses"),
-                    );
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn check_services(&self) -> Check {
-        for (index, service) in self.services.iter().enumerate() {
-            parse_service_name(&service.name)
-                .map_err(|cause| (format!("services[{index}].name"), cause))?;
-            let key = format!("services[{index}].address");
-            check_unicast(&key, service.address.ip())?;
-            check_port(&key, service.address)?;
-            if let Some(slow_start) = service.slow_start {
-                let key = format!("services[{index}].slow_start");
-                check_range(&key, slow_start, Duration::ZERO.into()..=MAX_TIMEOUT)?;
-            }
-        }
-        Ok(())
-    }
-
     fn check_plain(&self) -> Check {
         match &self.plain {
             Some(plain) if !(1..16).contains(&plain.device.len()) => {
@@ -246,6 +204,61 @@ impl NodeConfig {
             );
         }
         check_unicast(key, address.ip())
+    }
+}
+
+impl SharedKeys {
+    /// The checks that need no key of a gateway.
+    pub(super) fn validate(&self, path: &Path) -> Result<(), ConfigError> {
+        (self.check_endpoint_ids())
+            .and_then(|()| self.check_public_pool())
+            .and_then(|()| self.check_services())
+            .map_err(|(key, cause)| ConfigError::for_key(path, key, cause))
+    }
+
+    fn check_endpoint_ids(&self) -> Check {
+        for (key, ids) in [
+            ("revoked_endpoints", &self.revoked_endpoints),
+            ("drained_endpoints", &self.drained_endpoints),
+        ] {
+            if let Some(index) = ids.iter().position(|&id| id == 0) {
+                return refuse(format!("{key}[{index}]"), "no credential has identifier 0");
+            }
+        }
+        Ok(())
+    }
+
+    fn check_public_pool(&self) -> Check {
+        let mut address_count = 0;
+        for (index, prefix) in self.public.addresses.iter().enumerate() {
+            let key = format!("public.addresses[{index}]");
+            for address in prefix.iter_addresses() {
+                check_unicast(&key, address)?;
+                address_count += 1;
+                if address_count > MAX_PUBLIC_ADDRESS_COUNT {
+                    return refuse(
+                        key,
+                        format!("the pool exceeds {MAX_PUBLIC_ADDRESS_COUNT} addresses"),
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_services(&self) -> Check {
+        for (index, service) in self.services.iter().enumerate() {
+            parse_service_name(&service.name)
+                .map_err(|cause| (format!("services[{index}].name"), cause))?;
+            let key = format!("services[{index}].address");
+            check_unicast(&key, service.address.ip())?;
+            check_port(&key, service.address)?;
+            if let Some(slow_start) = service.slow_start {
+                let key = format!("services[{index}].slow_start");
+                check_range(&key, slow_start, Duration::ZERO.into()..=MAX_TIMEOUT)?;
+            }
+        }
+        Ok(())
     }
 }
 

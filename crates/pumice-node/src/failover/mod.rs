@@ -29,7 +29,7 @@ use std::time::Duration;
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use pumice_config::ConfigError;
-use pumice_gateway::Settings;
+use pumice_gateway::Controller;
 use pumice_wire::GatewayState;
 
 pub(crate) use floating::MAX_PREFIX_COUNT;
@@ -174,7 +174,7 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
             let (controller, state) = (&control.controller, control.controller.get_state());
             let inputs = Inputs {
                 rank: Rank::from_state(state, controller.is_last_resort()).demote_if(has_failure),
-                plain_prefixes: list_plain_prefixes(&config, controller.get_settings()),
+                plain_prefixes: list_plain_prefixes(&config, controller),
                 heartbeat_keys: HeartbeatKeys::derive(&controller.get_settings().keys),
                 config,
                 links,
@@ -204,9 +204,9 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
     }
 }
 
-fn list_plain_prefixes(config: &NodeConfig, settings: &Settings) -> Vec<IpNet> {
+fn list_plain_prefixes(config: &NodeConfig, controller: &Controller) -> Vec<IpNet> {
     Vec::from_iter(
-        settings
+        controller
             .iter_plain_prefixes()
             .filter(|_| config.plain.is_some()),
     )

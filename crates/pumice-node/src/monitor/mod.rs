@@ -6,7 +6,6 @@ mod memory;
 mod status;
 mod storm;
 mod summary;
-mod upgrade_check;
 mod xdp_check;
 
 use std::convert::Infallible;
@@ -21,11 +20,10 @@ pub(crate) use status::collect_status;
 use self::diagnosis::Diagnosis;
 use self::memory::ShrinkDetector;
 use self::storm::StormDetector;
-use self::summary::Reporter;
-use self::upgrade_check::UpgradeCheck;
 use self::xdp_check::XdpCheck;
 use crate::reports::{Problem, ProblemKind};
 use crate::runtime::{Node, RequestError};
+use crate::state_directory::StateDirectory;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Losses are logged as one line in this many samples.
@@ -37,18 +35,15 @@ const OFFER_HALF_LIFE_SAMPLE_COUNT: u64 = 30;
 pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError> {
     let mut ticks = interval(SAMPLE_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut reporter = Reporter::default();
     let mut diagnosis = Diagnosis::default();
     let mut xdp_check = XdpCheck::default();
     let mut storm = StormDetector::default();
     let mut cache_size = ShrinkDetector::default();
-    let mut upgrade_check = UpgradeCheck::default();
     let mut previous = collect_status(node).await?;
     let mut reported = previous.clone();
     let mut sample_count = 0;
     loop {
         ticks.tick().await;
-        upgrade_check.compare_with_peers(node).await?;
         let status = collect_status(node).await?;
         let statistics = take_statistics(node).await?;
         (node.traffic.lock()).add_statistics(&statistics, &node.get_config());
@@ -56,7 +51,9 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
         node.traffic.lock().latencies = diagnosis.list_latencies();
         let mut summary = summary::build_summary(node, &previous, &status).await?;
         summary.problems.extend(diagnosis.find_problems(&status));
-        summary.problems.extend(apply_start_refusal(node).await?);
+        summary
+            .problems
+            .extend(find_own_problems(node, &status).await?);
         (summary.problems).extend(xdp_check.find_problem(node, &status).await?);
         if let Some(failure) = node.find_host_failure() {
             let info = (node.control.call(|control| control.controller.get_info())).await?;
@@ -82,7 +79,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
                 _ => {}
             }
         }
-        reporter.broadcast_summary(node, summary).await?;
+        summary::broadcast_summary(node, summary).await?;
         sample_count += 1;
         if sample_count % LOSS_REPORT_SAMPLE_COUNT == 0 {
             log_losses(&reported, &status);
@@ -95,28 +92,21 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     }
 }
 
-/// Routes the addresses that the gateway keeps against its file, and reports the cause.
-async fn apply_start_refusal(node: &Node) -> Result<Option<Problem>, RequestError> {
-    let refusal = node.control.call(|control| {
-        let controller = &control.controller;
-        let detail = format!(
-            "it keeps a former value until a reload: {}",
-            controller.get_start_refusal()?
-        );
-        let (address, settings) = (
-            controller.get_info().data_address,
-            controller.get_settings(),
-        );
-        Some((
-            Problem::new(ProblemKind::SettingsNotApplied, address, detail),
-            Vec::from_iter(settings.iter_plain_prefixes()),
-        ))
-    });
-    let (problem, prefixes) = refusal.await?.unzip();
-    if let Some(routes) = &node.plain_routes {
-        routes.set_inherited_prefixes(prefixes);
-    }
-    Ok(problem)
+/// The problems of this gateway's file, disk and host.
+async fn find_own_problems(node: &Node, status: &Status) -> Result<Vec<Problem>, RequestError> {
+    let refusal = (node.control).call(|control| control.controller.get_start_refusal());
+    let refusal =
+        (refusal.await?).map(|error| format!("it runs without its file's change: {error}"));
+    let save_failure = (node.state_directory.as_ref()).and_then(StateDirectory::get_failure);
+    let details = [
+        (ProblemKind::SettingsNotApplied, refusal),
+        (ProblemKind::ConfigNotSaved, save_failure),
+        (ProblemKind::HostNotReady, node.find_host_failure()),
+    ];
+    let create_problem = |(kind, detail): (_, Option<String>)| {
+        Some(Problem::new(kind, status.data_address, detail?))
+    };
+    Ok(details.into_iter().filter_map(create_problem).collect())
 }
 
 /// Sums the workers' counts since the last call, and logs one flow for each cause of failure.

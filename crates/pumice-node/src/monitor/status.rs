@@ -125,6 +125,7 @@ pub(crate) async fn collect_status(node: &Node) -> Result<Status, RequestError> 
 
 fn sample_control(control: &ControlLoop) -> Samples {
     let status = control.controller.get_status(read_clock());
+    let config = control.controller.get_config_status(read_clock());
     let sockets = control.get_socket_counters();
     let lapsed_count =
         status.endpoint_count - status.leased_endpoint_count - status.departed_endpoint_count;
@@ -173,6 +174,16 @@ fn sample_control(control: &ControlLoop) -> Samples {
                 "reload_failed",
                 (reloads.has_last_failed || control.controller.get_start_refusal().is_some())
                     .into(),
+            ),
+            ("config", "generation", config.version.generation),
+            ("config", "conflict", config.conflict.is_some().into()),
+            ("config", "stale", config.is_catching_up.into()),
+            ("config", "file_outdated", config.is_file_outdated.into()),
+            ("config", "retired_entries", config.retired.len() as u64),
+            (
+                "config",
+                "retired_flows",
+                config.retired.iter().map(|entry| entry.flow_count).sum(),
             ),
             ("membership", "gateways", status.gateway_count as u64),
         ]

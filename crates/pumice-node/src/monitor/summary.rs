@@ -1,17 +1,13 @@
 //! Builds and sends this gateway's reports.
 
-use std::sync::Arc;
-
 use super::Status;
-use crate::config::{NodeConfig, SharedSettings};
+use crate::config::CommonSettings;
 use crate::keys::KeyNames;
 use crate::reports::{GatewaySummary, MAX_REPORT_BYTES, Problem, ProblemKind, Report};
 use crate::runtime::{ControlLoop, Node, RequestError};
 
 /// The most problems that fit in one report datagram.
 const MAX_PROBLEM_COUNT: usize = 8;
-/// The settings of about 90 services each second.
-const MAX_PAGES_PER_SAMPLE: usize = 16;
 
 pub(super) async fn build_summary(
     node: &Node,
@@ -37,7 +33,8 @@ pub(super) async fn build_summary(
         cpu_percent: (100.0 * (new.cpu_s - old.cpu_s) / new.get_interval_s(old)).round() as u64,
         flow_log_span_s: new.gauges.get("flow_log.span_seconds").copied(),
         keys: node.control.call(get_keys).await?,
-        settings_hash: String::new(),
+        common_settings: Some(CommonSettings::new(&node.get_config())),
+        is_file_outdated: new.get_gauge("config.file_outdated") > 0,
         problems: node.control.call(find_key_problems).await?,
     })
 }
@@ -63,46 +60,18 @@ fn find_key_problems(control: &mut ControlLoop) -> Vec<Problem> {
     }
 }
 
-/// Sends this gateway's summary and, while any member has other settings, some pages of its own.
-#[derive(Default)]
-pub(super) struct Reporter {
-    /// The configuration from which `settings_hash` and `pages` derive.
-    config: Option<Arc<NodeConfig>>,
-    settings_hash: String,
-    pages: Vec<Report>,
-}
-
-impl Reporter {
-    pub(super) async fn broadcast_summary(
-        &mut self,
-        node: &Node,
-        mut summary: GatewaySummary,
-    ) -> Result<(), RequestError> {
-        let config = node.get_config();
-        if !(self.config.replace(config.clone())).is_some_and(|old| Arc::ptr_eq(&old, &config)) {
-            let settings = SharedSettings::new(&config);
-            self.settings_hash = settings.compute_hash();
-            self.pages = Report::split_settings(&settings);
-        }
-        summary.settings_hash = self.settings_hash.clone();
-        summary.problems.sort_by_key(|problem| problem.kind);
-        summary.problems.truncate(MAX_PROBLEM_COUNT);
-        while Report::Summary(summary.clone()).encode().len() > MAX_REPORT_BYTES
-            && summary.problems.pop().is_some()
-        {}
-        let page_count = self.pages.len().min(MAX_PAGES_PER_SAMPLE);
-        let pages = self.pages[..page_count].to_vec();
-        self.pages.rotate_left(page_count);
-        let send_reports = move |control: &mut ControlLoop| {
-            let hash = summary.settings_hash.clone();
-            control.broadcast_report(Report::Summary(summary));
-            (control.reports).retain_members(control.controller.get_gateways());
-            if control.reports.has_other_settings(&hash) {
-                pages
-                    .into_iter()
-                    .for_each(|page| control.broadcast_report(page));
-            }
-        };
-        node.control.call(send_reports).await
-    }
+/// Sends `summary` with as many of its problems as fit a datagram.
+pub(super) async fn broadcast_summary(
+    node: &Node,
+    mut summary: GatewaySummary,
+) -> Result<(), RequestError> {
+    summary.problems.sort_by_key(|problem| problem.kind);
+    summary.problems.truncate(MAX_PROBLEM_COUNT);
+    while Report::Summary(summary.clone()).encode().len() > MAX_REPORT_BYTES
+        && summary.problems.pop().is_some()
+    {}
+    (node
+        .control
+        .call(|control| control.broadcast_summary(summary)))
+    .await
 }

@@ -42,10 +42,18 @@ impl Problem {
 pub enum ProblemKind {
     /// A gateway has other keys or another secret than its cluster.
     WrongKeyFile,
-    /// Gateways have different values of a shared configuration key.
+    /// Two updates of the cluster configuration were made without knowledge of each other.
+    ConfigConflict,
+    /// A gateway lacks the latest generation of the cluster configuration.
+    StaleConfig,
+    /// Gateways have different values of a key that should be equal in their files.
     SettingsDiffer,
-    /// A gateway has a change in its file that would break flows, and runs without it.
+    /// A gateway has a change in its file that the cluster configuration refuses.
     SettingsNotApplied,
+    /// A gateway cannot write to its `state_directory`.
+    ConfigNotSaved,
+    /// An egress rule can never match.
+    ShadowedEgressRule,
     /// A gateway's host lacks the anycast address, or does not route plain peers to it.
     HostNotReady,
     /// A service has no active backend.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Problem;
+use crate::config::CommonSettings;
 use crate::keys::KeyNames;
 
 /// One gateway over its latest second. Another version's missing fields take their defaults.
@@ -32,8 +33,10 @@ pub struct GatewaySummary {
     /// The keys of its key file.
     #[serde(flatten)]
     pub keys: KeyNames,
-    /// A hash of the settings that all gateways must share, other than the keys.
-    pub settings_hash: String,
+    /// The keys of its own file that should be equal on all gateways.
+    pub common_settings: Option<CommonSettings>,
+    /// Whether another gateway has read a later file than this one's.
+    pub is_file_outdated: bool,
     /// What it has diagnosed. The least severe are left out if they do not fit a datagram.
     pub problems: Vec<Problem>,
 }

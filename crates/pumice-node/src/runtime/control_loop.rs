@@ -8,6 +8,7 @@ use std::time::Duration;
 use pumice_gateway::Controller;
 use pumice_io::{Steering, UdpSocket, Waker, read_clock, wait_readable};
 use pumice_wire::{DatagramToken, Instant, is_heartbeat_datagram};
+use tokio::sync::watch;
 
 use super::XdpSamples;
 use super::event_log::EventLogger;
@@ -16,7 +17,7 @@ use super::plain_device::MAX_PAUSE;
 use super::socket_io::{SocketCounters, SocketIo};
 use super::xdp::XdpPath;
 use crate::membership::Membership;
-use crate::reports::{Report, ReportStore};
+use crate::reports::{GatewaySummary, Report, ReportStore};
 
 /// Small datagrams in one turn: about a millisecond of heartbeats between publications.
 const WORK_BUDGET: usize = 256;
@@ -40,6 +41,8 @@ pub(crate) struct ControlLoop {
     pub(crate) refused_gossip_count: u64,
     pub(crate) reload_counts: ReloadCounts,
     pub(crate) reports: ReportStore,
+    /// The controller's, as of the last turn.
+    settings_revision: watch::Sender<u64>,
     /// Absent after leaving the cluster.
     membership: Option<Membership>,
     socket: UdpSocket,
@@ -74,6 +77,7 @@ impl ControlLoop {
                 rand::random(),
                 now,
             )),
+            settings_revision: watch::Sender::new(controller.get_settings_revision()),
             controller,
             refused_gossip_count: 0,
             reports: ReportStore::default(),
@@ -100,11 +104,18 @@ impl ControlLoop {
         }
     }
 
-    /// Sends `report` to every member, and stores it as this gateway's.
-    pub(crate) fn broadcast_report(&mut self, report: Report) {
+    /// Changes after each turn in which the settings in force or the retired entries may have changed.
+    pub(crate) fn watch_settings(&self) -> watch::Receiver<u64> {
+        self.settings_revision.subscribe()
+    }
+
+    /// Sends `summary` to every member, and stores it as this gateway's.
+    pub(crate) fn broadcast_summary(&mut self, summary: GatewaySummary) {
+        let report = Report::Summary(summary);
         self.controller.broadcast_summary(&report.encode());
         let address = self.controller.get_info().data_address;
         self.reports.insert_report(read_clock(), address, report);
+        self.reports.retain_members(self.controller.get_gateways());
     }
 
     pub(crate) fn read_xdp_samples(&self) -> XdpSamples {
@@ -214,6 +225,9 @@ impl EventLoop for ControlLoop {
         self.io
             .send((&self.heartbeat_socket, None), acks, now, drop);
         self.event_logger.log_changes(&mut self.controller);
+        let revision = self.controller.get_settings_revision();
+        (self.settings_revision)
+            .send_if_modified(|old| std::mem::replace(old, revision) != revision);
         // A wake-up with cold caches costs several times as much as a heartbeat.
         if !is_woken
             && !has_backlog

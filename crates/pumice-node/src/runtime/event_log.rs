@@ -24,11 +24,14 @@ impl EventLogger {
         {
             tracing::error!("the gateway is not ready: {cause}");
         }
+        if let Some(error) = controller.poll_copy_refusal() {
+            tracing::warn!(%error, "refused a copy of the cluster configuration");
+        }
         let refusal = controller.get_start_refusal();
-        if std::mem::replace(&mut self.start_refusal, refusal) != refusal
+        if std::mem::replace(&mut self.start_refusal, refusal.clone()) != refusal
             && let Some(refusal) = refusal
         {
-            tracing::error!("the gateway keeps a former value until a reload: {refusal}");
+            tracing::error!("the gateway runs without the change in its file: {refusal}");
         }
         let gateways = controller.get_gateways();
         if self.gateways == gateways {

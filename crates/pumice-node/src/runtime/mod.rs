@@ -17,9 +17,10 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use ipnet::IpNet;
 use parking_lot::Mutex;
 use pumice_config::ConfigError;
-use pumice_gateway::Controller;
+use pumice_gateway::{ConfigVersion, Controller};
 use pumice_io::{SocketOptions, UdpSocket, WorkerSockets, bind_socket_group, read_clock};
 use pumice_wire::Instant;
 use tokio::sync::watch;
@@ -27,17 +28,18 @@ use tokio::sync::watch;
 pub use cleanup::clean_up_host;
 pub(crate) use control_loop::ControlLoop;
 pub(crate) use event_loop::{EventLoop, ExitSender, LoopHandle, LoopProgress, RequestError};
-pub(crate) use plain_device::list_plain_prefixes;
 use plain_routes::PlainRoutes;
+pub(crate) use plain_routes::check_plain_prefixes;
 pub(crate) use socket_io::SocketCounters;
 pub(crate) use worker_loop::WorkerLoop;
 
 use crate::NodeError;
-use crate::config::{NodeConfig, convert_settings_error};
+use crate::config::{NodeConfig, SharedKeys, convert_settings_error};
 use crate::failover::Failover;
 use crate::flow_log::{FlowLogWriter, Retention};
 use crate::reload::ReloadQueue;
 use crate::reports::TrafficTotals;
+use crate::state_directory::StateDirectory;
 
 /// For each data socket. It queues about 160,000 small datagrams: a worker's share of a storm.
 const DATA_BUFFER_BYTES: usize = 64 << 20;
@@ -72,8 +74,13 @@ pub(crate) struct Node {
     pub(crate) failover: Failover,
     pub(crate) config_path: PathBuf,
     pub(crate) start_time: Instant,
-    /// The configuration in force.
+    /// The configuration in force: the cluster's shared keys, and the file's other ones.
     pub(crate) config: watch::Sender<Arc<NodeConfig>>,
+    /// The service and egress addresses, retired ones included.
+    pub(crate) plain_prefixes: watch::Sender<Arc<[IpNet]>>,
+    /// That of the shared keys in `config`. The lock orders their updates.
+    pub(crate) published_version: tokio::sync::Mutex<Option<ConfigVersion>>,
+    pub(crate) state_directory: Option<StateDirectory>,
     pub(crate) traffic: Mutex<TrafficTotals>,
     pub(crate) reloads: ReloadQueue,
 }
@@ -115,9 +122,15 @@ impl Node {
         let wall_clock = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
         gateway_config.wall_clock_offset_micros =
             (wall_clock.as_micros() as u64).wrapping_sub(now.as_micros());
+        let file_prefixes = Vec::from_iter(settings.iter_plain_prefixes());
         let mut controller = Controller::new(gateway_config, settings, rand::random(), now)
             .map_err(|error| convert_settings_error(config_path, error))?;
         tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");
+        let state_directory = (config.state_directory.as_deref())
+            .map(|path| StateDirectory::open(path, &mut controller));
+        let mut running_config = config.clone();
+        running_config.set_shared_keys(SharedKeys::from(&controller.get_settings().shared));
+        let plain_prefixes = Arc::from_iter(controller.iter_plain_prefixes());
 
         let mut worker_states: Vec<_> = (0..config.workers as u8)
             .map(|lane| controller.create_worker(lane, now))
@@ -143,7 +156,10 @@ impl Node {
         let mut plain_queues = plain_device::open_plain_queues(config)
             .map_err(|error| ConfigError::for_key(config_path, "plain", error))?;
         let plain_routes = (config.plain.as_ref())
-            .map(|_| PlainRoutes::start(Arc::new(config.clone()), exit_sender))
+            .map(|plain| {
+                check_plain_prefixes(Some(plain), file_prefixes.iter().copied())?;
+                PlainRoutes::start(plain, Arc::clone(&plain_prefixes), exit_sender)
+            })
             .transpose()
             .map_err(|error| ConfigError::for_key(config_path, "plain", error))?;
         let probe_queue = (plain_queues.first())
@@ -197,8 +213,11 @@ impl Node {
             config_path: config_path.to_owned(),
             start_time: now,
             traffic: Mutex::default(),
-            reloads: ReloadQueue::default(),
-            config: watch::Sender::new(Arc::new(config.clone())),
+            reloads: ReloadQueue::new(config.get_shared_keys()),
+            config: watch::Sender::new(Arc::new(running_config)),
+            plain_prefixes: watch::Sender::new(plain_prefixes),
+            published_version: Default::default(),
+            state_directory,
         })
     }
 

@@ -5,12 +5,10 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::path::Path;
 use std::time::Duration;
 
-use ipnet::IpNet;
 use pumice_gateway::Worker;
-use pumice_io::tun::{TunQueue, list_host_addresses};
+use pumice_io::tun::TunQueue;
 use pumice_io::{SendDeadline, read_clock};
 use pumice_wire::Instant;
 
@@ -25,55 +23,6 @@ const MAX_TURN_INTERVAL: Duration = Duration::from_millis(500);
 /// Packets that have waited this long are discarded: without timestamps, a flow at 10 Gbit/s
 /// reuses a sequence number after 3.4 s.
 pub(super) const MAX_PAUSE: Duration = Duration::from_secs(2);
-
-/// The service addresses and egress prefixes of `config`.
-pub(super) fn list_unchecked_prefixes(config: &NodeConfig) -> Vec<IpNet> {
-    let service_prefixes = config
-        .services
-        .iter()
-        .map(|service| IpNet::from(service.address.ip()));
-    Vec::from_iter(service_prefixes.chain(config.egress.iter().map(|rule| rule.public.0)))
-}
-
-/// The prefixes that `config` routes to its device, after a check that the kernel would forward them.
-pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>> {
-    let Some(plain) = &config.plain else {
-        return Ok(Vec::new());
-    };
-    let prefixes = list_unchecked_prefixes(config);
-    let host_addresses = list_host_addresses()?;
-    for prefix in &prefixes {
-        if let Some(address) = host_addresses
-            .iter()
-            .find(|address| prefix.contains(&address.prefix.addr()))
-        {
-            return Err(io::Error::other(format!(
-                "{} is an address of this host, whose kernel would reset its connections; route it here without assigning it",
-                address.prefix.addr()
-            )));
-        }
-        let directory = Path::new("/proc/sys/net/ipv6/conf").join(&plain.device);
-        if prefix.addr().is_ipv6()
-            && (std::fs::read(directory.join("disable_ipv6"))).is_ok_and(|value| value != b"0\n")
-        {
-            return Err(io::Error::other(format!(
-                "{prefix} needs `sysctl net/ipv6/conf/{}/disable_ipv6=0`",
-                plain.device
-            )));
-        }
-        let key = if prefix.addr().is_ipv4() {
-            "net.ipv4.ip_forward"
-        } else {
-            "net.ipv6.conf.all.forwarding"
-        };
-        if std::fs::read(format!("/proc/sys/{}", key.replace('.', "/")))
-            .is_ok_and(|value| value == b"0\n")
-        {
-            return Err(io::Error::other(format!("{prefix} needs `sysctl {key}=1`")));
-        }
-    }
-    Ok(prefixes)
-}
 
 /// Creates the device of `config`, if it has one, and returns a queue for each worker.
 pub(super) fn open_plain_queues(config: &NodeConfig) -> io::Result<Vec<PlainQueue>> {

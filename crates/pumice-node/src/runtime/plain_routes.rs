@@ -6,13 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_io::tun::{Device, RoutingMonitor};
+use pumice_io::tun::{Device, RoutingMonitor, list_host_addresses};
 use pumice_io::{Waker, read_clock, wait_readable};
 use tokio::sync::watch;
 
 use super::event_loop::{EventLoop, ExitSender, LoopHandle, RequestError};
-use super::plain_device::{list_plain_prefixes, list_unchecked_prefixes};
-use crate::config::NodeConfig;
+use crate::config::PlainConfig;
 
 /// The least time between two checks. The forwarding settings are polled, and routes are read after a change.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -23,36 +22,25 @@ const CHECK_TIME_DIVISOR: u32 = 20;
 pub(crate) struct PlainRoutes {
     thread: LoopHandle<RouteLoop>,
     failure: watch::Receiver<Option<String>>,
-    inherited_prefixes: watch::Sender<Option<Vec<IpNet>>>,
 }
 
 impl PlainRoutes {
-    /// Sets the routes of `config`, which has a `[plain]` table, and starts the thread.
-    pub(super) fn start(config: Arc<NodeConfig>, exit_sender: &ExitSender) -> io::Result<Self> {
-        list_plain_prefixes(&config)?;
-        let monitor = RoutingMonitor::open()?;
-        let inherited_prefixes = watch::Sender::default();
+    /// Routes `prefixes` to the device, and starts the thread.
+    pub(super) fn start(
+        config: &PlainConfig,
+        prefixes: Arc<[IpNet]>,
+        exit_sender: &ExitSender,
+    ) -> io::Result<Self> {
         let (sender, failure) = watch::channel(None);
         let mut state = RouteLoop {
-            config,
-            monitor,
+            config: config.clone(),
+            prefixes,
+            monitor: RoutingMonitor::open()?,
             failure: sender,
-            inherited_prefixes: inherited_prefixes.subscribe(),
         };
         state.update_routes()?;
         let thread = LoopHandle::spawn("plain-routes".into(), state, exit_sender)?;
-        Ok(Self {
-            thread,
-            failure,
-            inherited_prefixes,
-        })
-    }
-
-    /// Routes `prefixes`, if present, instead of those of the file, since the gateway keeps former values.
-    pub(crate) fn set_inherited_prefixes(&self, prefixes: Option<Vec<IpNet>>) {
-        if *self.inherited_prefixes.borrow() != prefixes {
-            self.inherited_prefixes.send_replace(prefixes);
-        }
+        Ok(Self { thread, failure })
     }
 
     /// Why the host does not pass plain peers' packets to the device, if it does not.
@@ -60,23 +48,63 @@ impl PlainRoutes {
         self.failure.borrow().clone()
     }
 
-    /// Sets the routes of `config`. After a failure, the thread keeps trying.
-    pub(crate) async fn set_config(&self, config: Arc<NodeConfig>) -> Result<(), RequestError> {
-        self.set_inherited_prefixes(None);
-        let apply_config = |state: &mut RouteLoop| {
-            state.config = config;
-            let result = state.update_routes();
-            state.record_result(result);
+    /// Routes `prefixes` instead of the former ones. After a failure, the thread keeps trying.
+    pub(crate) async fn set_prefixes(&self, prefixes: Arc<[IpNet]>) -> Result<(), RequestError> {
+        let apply_prefixes = |state: &mut RouteLoop| {
+            if state.prefixes != prefixes {
+                state.prefixes = prefixes;
+                let result = state.update_routes();
+                state.record_result(result);
+            }
         };
-        self.thread.call(apply_config).await
+        self.thread.call(apply_prefixes).await
     }
 }
 
+/// Checks that this host's kernel would forward `prefixes` to the device of `config`, if there is one.
+pub(crate) fn check_plain_prefixes(
+    config: Option<&PlainConfig>,
+    prefixes: impl Iterator<Item = IpNet> + Clone,
+) -> io::Result<()> {
+    let Some(PlainConfig { device, .. }) = config else {
+        return Ok(());
+    };
+    for address in list_host_addresses()? {
+        let ip = address.prefix.addr();
+        if prefixes.clone().any(|prefix| prefix.contains(&ip)) {
+            return Err(io::Error::other(format!(
+                "{ip} is an address of this host, whose kernel would reset its connections; route it here without assigning it"
+            )));
+        }
+    }
+    // The name of a device may contain a dot.
+    let disable_ipv6 = format!("net/ipv6/conf/{device}/disable_ipv6");
+    for (is_ipv4, key, must_be_zero) in [
+        (false, disable_ipv6.as_str(), true),
+        (true, "net.ipv4.ip_forward", false),
+        (false, "net.ipv6.conf.all.forwarding", false),
+    ] {
+        let path = match key.contains('/') {
+            true => format!("/proc/sys/{key}"),
+            false => format!("/proc/sys/{}", key.replace('.', "/")),
+        };
+        if let Some(prefix) = (prefixes.clone()).find(|prefix| prefix.addr().is_ipv4() == is_ipv4)
+            && std::fs::read(path).is_ok_and(|value| (value == b"0\n") != must_be_zero)
+        {
+            let value = u8::from(!must_be_zero);
+            return Err(io::Error::other(format!(
+                "{prefix} needs `sysctl {key}={value}`"
+            )));
+        }
+    }
+    Ok(())
+}
+
 struct RouteLoop {
-    config: Arc<NodeConfig>,
+    config: PlainConfig,
+    prefixes: Arc<[IpNet]>,
     monitor: RoutingMonitor,
     failure: watch::Sender<Option<String>>,
-    inherited_prefixes: watch::Receiver<Option<Vec<IpNet>>>,
 }
 
 impl RouteLoop {
@@ -85,11 +113,8 @@ impl RouteLoop {
         &mut self,
         change: fn(&mut Device, &str, &[IpNet]) -> io::Result<T>,
     ) -> io::Result<T> {
-        let prefixes = (self.inherited_prefixes.borrow_and_update().clone())
-            .unwrap_or_else(|| list_unchecked_prefixes(&self.config));
-        let plain = self.config.plain.as_ref().ok_or(io::ErrorKind::NotFound)?;
-        let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
-        change(&mut device, &plain.device, &prefixes)
+        let mut device = Device::find(&self.config.device)?.ok_or(io::ErrorKind::NotFound)?;
+        change(&mut device, &self.config.device, &self.prefixes)
     }
 
     fn update_routes(&mut self) -> io::Result<()> {
@@ -97,9 +122,6 @@ impl RouteLoop {
     }
 
     fn repair_routes(&mut self) -> io::Result<()> {
-        if self.inherited_prefixes.has_changed().unwrap_or(false) {
-            return self.update_routes();
-        }
         if (self.monitor.take_changes() || self.failure.borrow().is_some())
             && self.change_routes(Device::repair_transit_routes)?
         {
@@ -123,7 +145,8 @@ impl EventLoop for RouteLoop {
         let start = read_clock();
         // A host setting that fails one prefix must not stop the repair of the others' routes.
         let result = self.repair_routes();
-        self.record_result(list_plain_prefixes(&self.config).and(result));
+        let host_result = check_plain_prefixes(Some(&self.config), self.prefixes.iter().copied());
+        self.record_result(host_result.and(result));
         let interval = ((read_clock() - start) * CHECK_TIME_DIVISOR).max(MIN_CHECK_INTERVAL);
         wait_readable([waker.as_fd()], Some(interval))?;
         waker.reset();

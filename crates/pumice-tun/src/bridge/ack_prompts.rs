@@ -43,7 +43,7 @@ impl Bridge {
 
     pub fn handle_timeout(&mut self, now: Instant, output: &mut Coalescer) {
         self.agent.handle_timeout(now);
-        self.save_plan_backup();
+        self.save_config_copy();
         self.report_dropped_syns(now);
         while let Some((_, id, end)) = self.ack_timers.0.pop_front_if(|(time, ..)| *time <= now) {
             let connection = self.connections.get_mut(id);

@@ -108,9 +108,10 @@ impl Bridge {
         self.counters.lost_slots = lost_count as u64;
         self.counters.restored_flows = restored_ids.len() as u64;
         if !(restored_ids.is_empty() && self.conflicting_slots.is_empty())
-            && let Some((digest, backup)) = self.state_file.read_plan_backup()
+            && let Some(copy) = self.state_file.read_config_copy()
+            && let Err(error) = self.agent.replace_config_copy(now, &copy)
         {
-            self.agent.restore_plan_backup(digest, &backup);
+            tracing::warn!(%error, "cannot read the saved copy of the cluster configuration");
         }
         for id in restored_ids {
             self.schedule_check(id, now);
@@ -118,12 +119,12 @@ impl Bridge {
         Ok(())
     }
 
-    /// Saves a new plan backup. A failure affects no flow, and any ready gateway sends a successor another.
-    pub(super) fn save_plan_backup(&mut self) {
-        if let Some((digest, backup)) = self.agent.get_plan_backup()
-            && let Err(error) = self.state_file.write_plan_backup(digest, backup)
+    /// A failure affects no flow, and any gateway sends a successor another copy.
+    pub(super) fn save_config_copy(&mut self) {
+        if let Some(copy) = self.agent.get_config_copy()
+            && let Err(error) = self.state_file.write_config_copy(copy)
         {
-            tracing::warn!(%error, "cannot save the plan backup beside the state file");
+            tracing::warn!(%error, "cannot save the cluster configuration beside the state file");
         }
     }
 

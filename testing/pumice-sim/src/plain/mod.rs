@@ -3,6 +3,7 @@
 mod checks;
 mod faults;
 mod router;
+mod updates;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -16,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::router::Router;
+use self::updates::Operator;
 use crate::{End, Marks, ProcessId, SERVICE, SERVICE_V6, SeedResult, TestCluster};
 
 /// The seeds from this one on have plain peers.
@@ -47,6 +49,7 @@ struct Stream {
 struct PlainRun {
     cluster: TestCluster,
     random: ChaCha8Rng,
+    operator: Operator,
     router: Rc<RefCell<Router>>,
     gateways: Vec<ProcessId>,
     /// The running inside endpoints, with their identifiers. Each is a backend and a client.
@@ -69,6 +72,7 @@ pub(crate) fn execute_plain_seed(seed: u64, is_tracing: bool) -> SeedResult {
             3..7 => run.use_stream(),
             _ => run.inject_fault(),
         }
+        run.draw_update();
         // Short gaps put faults inside handshakes, and long ones outlast leases.
         let max_gap = *[1000, 30_000, SECOND / 2, SECOND]
             .choose(&mut run.random)
@@ -78,6 +82,7 @@ pub(crate) fn execute_plain_seed(seed: u64, is_tracing: bool) -> SeedResult {
     }
     run.heal_cluster();
     run.check_streams();
+    run.check_convergence();
     for gateway in run.gateways.clone() {
         run.kill_gateway(gateway);
     }
@@ -128,6 +133,7 @@ impl PlainRun {
         );
         let router = Router::install(&mut cluster, random.random());
         let mut run = Self {
+            operator: Operator::new(seed, cluster.settings.shared.clone()),
             cluster,
             random,
             router,

@@ -154,10 +154,17 @@ impl Run<'_> {
 
     pub fn reload_settings(&mut self, index: u32) {
         let settings = self.read_settings(index);
+        let mut result = Ok(());
         self.update_gateway(index, |gateway, now| {
-            (gateway.controller.replace_settings(now, settings))
-                .expect("generated settings are valid");
+            result = gateway.controller.replace_settings(now, settings)
         });
+        match result {
+            // The runtime retries too.
+            Err(pumice_gateway::SettingsError::CatchingUp) => {
+                self.schedule_task(self.cluster.now() + SECOND / 20, Task::Reload(index))
+            }
+            result => result.expect("generated settings are valid"),
+        }
     }
 
     pub fn revoke_replaced_identities(&mut self) {

@@ -127,11 +127,14 @@ fn create_settings(script: &Script, plan: &Plan, keys: ClusterKeys) -> Settings 
             underlay: get_socket_address(socket, script.tuning.is_underlay_ipv6),
         });
     Settings {
-        services: services.collect(),
-        public_addresses: plan.iter_public_addresses().collect(),
-        public_ports: script.scenario.cluster.public_ports.0.clone(),
-        routes: routes.collect(),
-        ..Settings::new(keys)
+        keys,
+        shared: pumice_gateway::SharedConfig {
+            services: services.collect(),
+            public_addresses: plan.iter_public_addresses().collect(),
+            public_ports: script.scenario.cluster.public_ports.0.clone(),
+            routes: routes.collect(),
+            ..Default::default()
+        },
     }
 }
 

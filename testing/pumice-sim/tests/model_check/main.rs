@@ -1,4 +1,4 @@
-//! Exhaustive checks of three small models of `docs/protocol.md`.
+//! Exhaustive checks of small models of `docs/protocol.md`.
 //!
 //! In each, the network is a set that only grows. Any message in it can be delivered at any time,
 //! or never, which covers loss, duplication, reordering, delay and partitions.
@@ -6,6 +6,7 @@
 mod handshake;
 mod migration;
 mod plain_resets;
+mod release;
 mod reset_rules;
 
 use std::fmt::Debug;

@@ -5,7 +5,7 @@ use pumice_gateway::{Service, SettingsError, issue_credential};
 use pumice_sim::{Connection, End, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{Claims, Frame, InnerAddress, ServiceId};
 
-use crate::fixtures::count_frames;
+use crate::fixtures::{clear_caches, count_frames};
 use crate::plain_site::Site;
 
 const CLIENT_PORT: u16 = 5000;
@@ -85,6 +85,14 @@ impl Site {
         self.cluster.run_for(3 * SECOND);
     }
 
+    /// Checks that the flow on the retired name is found without a cache entry, long after the rename.
+    fn assert_flow_outlasts_rename(&mut self, Connection { opener, acceptor }: Connection) {
+        self.rename_service().unwrap();
+        self.cluster.run_for(70 * SECOND);
+        clear_caches(&mut self.cluster, self.gateways[0]);
+        self.cluster.exchange(opener, acceptor);
+    }
+
     /// Checks that a new connection on the old tuple reaches `backend`, and no segment `former_holder`.
     fn assert_tuple_moves(&mut self, former_holder: ProcessId, backend: ProcessId) {
         self.cluster.run_for(SECOND);
@@ -121,15 +129,9 @@ fn backend_that_has_joined_another_service_gets_no_segment_of_a_reused_tuple() {
 }
 
 #[test]
-fn address_passes_to_another_service_only_after_its_flows_have_ended() {
+fn address_passes_to_another_service_while_it_has_flows() {
     let (mut site, connection) = create_site();
     let backend = site.add_api_backend(2);
-    assert!(matches!(
-        site.rename_service(),
-        Err(SettingsError::RenamedService(SERVICE, _))
-    ));
-    site.cluster
-        .exchange(connection.opener, connection.acceptor);
     // A draining backend's flows count too.
     (site.cluster).update_stack(connection.acceptor.process, |stack, now| {
         let address = InnerAddress {
@@ -139,14 +141,33 @@ fn address_passes_to_another_service_only_after_its_flows_have_ended() {
         stack.stop_listening(now, address)
     });
     site.cluster.run_for(3 * SECOND);
-    assert!(site.rename_service().is_err());
+    site.assert_flow_outlasts_rename(connection);
+    let other_opener = site
+        .cluster
+        .start_connect(site.peer, CLIENT_PORT + 1, SERVICE);
+    site.cluster.run_for(SECOND);
+    let other_acceptor = End {
+        process: backend,
+        index: 0,
+    };
+    clear_caches(&mut site.cluster, site.gateways[0]);
+    site.cluster.exchange(other_opener, other_acceptor);
+    site.cluster
+        .exchange(connection.opener, connection.acceptor);
+}
+
+#[test]
+fn backend_of_a_released_name_gets_no_segment_of_a_reused_tuple() {
+    let (mut site, connection) = create_site();
+    let backend = site.add_api_backend(2);
     site.close_flow(connection);
     site.rename_service().unwrap();
+    site.cluster.run_for(7 * SECOND);
     site.assert_tuple_moves(connection.acceptor.process, backend);
 }
 
 #[test]
-fn address_keeps_its_name_while_a_backend_has_flows_on_its_former_port() {
+fn flow_on_the_former_port_of_a_backend_outlasts_a_rename() {
     let (mut site, connection) = create_site();
     let result = (site.cluster).update_stack(connection.acceptor.process, |stack, now| {
         let [old_address, address] = [8080, 8081].map(|port| InnerAddress {
@@ -166,9 +187,7 @@ fn address_keeps_its_name_while_a_backend_has_flows_on_its_former_port() {
     });
     result.unwrap();
     site.cluster.run_for(3 * SECOND);
-    assert!(site.rename_service().is_err());
-    site.close_flow(connection);
-    site.rename_service().unwrap();
+    site.assert_flow_outlasts_rename(connection);
 }
 
 /// A site whose only backend serves `web` and `api`, and has a flow of `web` at another address than [`SERVICE`].
@@ -228,10 +247,13 @@ fn flow_of_the_new_name_does_not_stop_a_rolling_rename() {
 }
 
 #[test]
-fn flow_of_the_former_name_stops_a_rename_at_a_shared_backend() {
-    let (mut site, _) = create_shared_backend_site();
-    site.cluster.start_connect(site.peer, CLIENT_PORT, SERVICE);
+fn flow_of_the_former_name_outlasts_a_rename_at_a_shared_backend() {
+    let (mut site, backend) = create_shared_backend_site();
+    let opener = site.cluster.start_connect(site.peer, CLIENT_PORT, SERVICE);
     site.cluster.run_for(3 * SECOND);
-    let result = site.rename_service();
-    assert!(matches!(result, Err(SettingsError::RenamedService(..))));
+    let acceptor = End {
+        process: backend,
+        index: 1,
+    };
+    site.assert_flow_outlasts_rename(Connection { opener, acceptor });
 }

@@ -39,11 +39,8 @@ fn gateway_that_does_not_know_an_anycast_backend_relays_its_segments() {
 }
 
 #[test]
-fn gateway_that_restarts_with_another_egress_rule_relays_its_flows() {
-    for (anycast, is_reloaded) in [None, Some(ANYCAST)]
-        .into_iter()
-        .flat_map(|anycast| [(anycast, false), (anycast, true)])
-    {
+fn gateway_that_restarts_with_another_egress_rule_sends_no_segment_to_its_owner() {
+    for anycast in [None, Some(ANYCAST)] {
         let mut site = Site::new();
         site.cluster.agent_config.anycast = anycast;
         let [other_host, host] = [1, 2].map(|id| site.cluster.add_client(id));
@@ -51,26 +48,10 @@ fn gateway_that_restarts_with_another_egress_rule_relays_its_flows() {
         // Each host's ports now belong to the previous one.
         site.cluster.settings.egress_rules[0].ports = 1040..=2063;
         let gateway = site.cluster.restart_gateway(site.gateways[0]);
-        // A start keeps the peer's rule, so only its removal lets the two gateways conflict. That is
-        // refused once the host has registered.
-        if is_reloaded {
-            let mut settings = site.cluster.settings.clone();
-            for rules in [Vec::new(), settings.egress_rules.clone()] {
-                settings.egress_rules = rules;
-                site.cluster.update_gateway(gateway, |gateway, now| {
-                    gateway
-                        .controller
-                        .replace_settings(now, settings.clone())
-                        .unwrap()
-                });
-            }
-        }
+        site.cluster.send(acceptor, b"early");
         site.cluster.run_for(5 * SECOND);
         let controller = &site.cluster.get_gateway(gateway).unwrap().controller;
-        assert_eq!(
-            *controller.get_settings() == site.cluster.settings,
-            is_reloaded
-        );
+        assert!(controller.get_start_refusal().is_some());
         site.cluster.exchange(acceptor, opener);
         let other_address = site.cluster.get_address(other_host);
         let segment_count = count_frames(&site.cluster, |datagram, frame| {

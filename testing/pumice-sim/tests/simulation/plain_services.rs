@@ -276,19 +276,10 @@ fn prediction_names_the_backend_of_a_plain_client() {
     }
 }
 
+/// Removes 200 addresses, while one backend has a plain flow on each of the others.
 #[test]
-fn unused_address_can_be_removed_beside_many_used_ones() {
-    remove_unused_addresses(150);
-}
-
-#[test]
-#[should_panic(expected = "an address without flows cannot be removed")]
-fn known_issue_unused_address_can_be_removed_beside_a_thousand_used_ones() {
-    remove_unused_addresses(1000);
-}
-
-/// Removes 200 addresses, while one backend has a plain flow on each of `used_count` others.
-fn remove_unused_addresses(used_count: usize) {
+fn unused_address_can_be_removed_beside_a_thousand_used_ones() {
+    let used_count = 1000;
     let ports = (1000..).take(used_count + 200);
     let addresses = Vec::from_iter(ports.map(|port| InnerAddress { port, ..SERVICE }));
     let mut site = Site::with_config(|cluster| {
@@ -309,8 +300,13 @@ fn remove_unused_addresses(used_count: usize) {
     let result = (site.cluster).update_gateway(site.gateways[0], |gateway, now| {
         gateway.controller.replace_settings(now, settings)
     });
-    assert!(
-        result.unwrap().is_ok(),
-        "an address without flows cannot be removed"
+    result.unwrap().unwrap();
+    site.cluster.run_for(7 * SECOND);
+    let status = (site.cluster).update_gateway(site.gateways[1], |gateway, now| {
+        gateway.controller.get_config_status(now)
+    });
+    assert_eq!(
+        status.map(|own| (own.version.generation, own.retired)),
+        Some((2, Vec::new()))
     );
 }

@@ -73,6 +73,9 @@ fn seeds_with_plain_peers_keep_every_promise() {
     for mark in [
         ("plain", "live stream"),
         ("plain", "lost stream"),
+        ("plain", "apply"),
+        ("plain", "rollback"),
+        ("plain", "conflict"),
         ("event", "packet_returned"),
         ("event", "unclaimed_segment_reset"),
     ] {

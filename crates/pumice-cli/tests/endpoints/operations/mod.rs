@@ -1,11 +1,13 @@
 //! Changes to a running cluster, each under load and with a gateway killed half-way.
 
 mod balancing;
+mod cluster_config;
 mod credentials;
 mod fleet;
 mod load;
 mod reload;
 mod rotation;
+mod state_directory;
 
 use std::collections::BTreeMap;
 use std::io;

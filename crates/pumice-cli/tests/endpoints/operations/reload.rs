@@ -48,16 +48,8 @@ fn sighup_applies_a_valid_file_and_an_invalid_one_changes_nothing() {
     fs::write(&path, text.replace("workers = 1", "workers = 2")).unwrap();
     (site.fixture.cluster.signal_gateway(0, Signal::HUP)).unwrap();
     wait_for_counter(&site, "config.reloads", 1);
-    // Summaries are sent once a second, so a young cluster may not show the difference yet.
-    wait_until(
-        "`status` has the summary of a gateway that has not reloaded",
-        || {
-            let mut command = std::process::Command::new(super::PROGRAM);
-            command.args(["status", "--config"]).arg(&path);
-            command.output().unwrap().status.code() == Some(1)
-        },
-    );
-    assert!(site.run_command(0, "status", 1).contains("192.0.2.2:443"));
+    site.run_command(0, "status --wait-for-agreement 90s", 0);
+    assert!(site.run_command(1, "status", 0).contains("192.0.2.2:443"));
     let output = site.run_command(0, "reload", 0);
     assert!(output.ends_with("at a restart: workers\n"), "{output}");
     site.finish_load(load);

@@ -9,6 +9,14 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "cache_bytes" => "Memory of the session cache.",
         "cache_capacity_flows" => "The limit of cached flows.",
         "cache_flows" => "Flows in the session cache.",
+        "config_conflict" => "1 while two updates of the cluster configuration conflict.",
+        "config_file_outdated" => "1 if another gateway has read a later file than this one's.",
+        "config_generation" => "The generation of the cluster configuration in force.",
+        "config_retired_entries" => {
+            "Removed or changed entries that still serve established flows."
+        }
+        "config_retired_flows" => "The flows that endpoints report on retired entries.",
+        "config_stale" => "1 while the gateway knows of a generation that it lacks.",
         "config_reload_failed" => "1 if the latest reload failed.",
         "config_reload_failures" => "Reloads that failed, and so changed nothing.",
         "config_reloads" => "Successful reloads.",

@@ -13,7 +13,7 @@ use crate::fixtures::clear_caches;
 use crate::plain_site::Site;
 
 fn set_algorithm(site: &mut Site, algorithm: Algorithm) {
-    let settings = &mut site.cluster.settings;
+    let settings = &mut site.cluster.settings.shared;
     let balancing = Balancing {
         algorithm,
         ..Balancing::default()

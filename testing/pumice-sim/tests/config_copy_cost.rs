@@ -1,4 +1,4 @@
-//! The work of a gateway for each plan backup. This is its own binary because `allocation_counter` replaces the allocator.
+//! The work of a gateway for each endpoint's copy of the configuration. This is its own binary because `allocation_counter` replaces the allocator.
 
 use std::net::{IpAddr, Ipv4Addr};
 
@@ -34,7 +34,7 @@ fn measure_restart_bytes(host_count: u32) -> u64 {
 }
 
 #[test]
-fn equal_plan_backups_do_not_expand_the_pool_for_each_host() {
+fn equal_copies_do_not_expand_the_pool_for_each_host() {
     let host_bytes = (measure_restart_bytes(21) - measure_restart_bytes(1)) / 20;
     let pool_bytes = u64::from(POOL_LENGTH) * size_of::<IpAddr>() as u64;
     println!("host_bytes = {host_bytes}, pool_bytes = {pool_bytes}");

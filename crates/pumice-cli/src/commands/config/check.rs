@@ -1,4 +1,4 @@
-//! `pumice config`.
+//! `pumice config check`.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -9,19 +9,12 @@ use pumice_check::Scenario;
 use pumice_config::{ConfigError, CredentialFile};
 use pumice_gateway::{ClusterKeyReports, Secret};
 use pumice_node::admin::{ClusterStatus, Problem, ProblemKind};
-use pumice_node::config::{AdminAddress, NodeConfig, SharedSettings};
+use pumice_node::config::{AdminAddress, CommonSettings, NodeConfig, SharedKeys};
 use pumice_node::keys::{KeyNames, load_keys};
 use pumice_wire::MAX_REPORTED_KEYS;
 
-use super::admin_arguments::create_client_for;
+use crate::commands::admin_arguments::create_client_for;
 use crate::table::escape_controls;
-
-#[derive(clap::Subcommand)]
-#[command(after_help = "Example:\n  pumice config check --config gateway.toml")]
-pub enum Command {
-    /// Validate files, and the files that they name
-    Check(CheckArguments),
-}
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
@@ -54,7 +47,7 @@ pub struct CheckArguments {
 /// Validates a file and summarizes its contents.
 type Check = fn(&Path) -> Result<String, ConfigError>;
 
-pub fn run(Command::Check(arguments): Command) -> anyhow::Result<ExitCode> {
+pub fn run(arguments: CheckArguments) -> anyhow::Result<ExitCode> {
     let checks: [(_, Check); 4] = [
         (arguments.config.clone(), check_gateway),
         (arguments.endpoint, check_endpoint),
@@ -93,19 +86,28 @@ pub fn run(Command::Check(arguments): Command) -> anyhow::Result<ExitCode> {
 fn compare_with_cluster(path: &Path, address: Option<AdminAddress>) -> anyhow::Result<bool> {
     let config = NodeConfig::load(path)?;
     let client = create_client_for(path, &config, address)?;
-    let (cluster, running): (ClusterStatus, SharedSettings) = (
+    let (cluster, running): (ClusterStatus, CommonSettings) = (
         client.fetch_json("/cluster")?,
         client.fetch_json("/settings")?,
     );
-    let (name, own) = (path.display().to_string(), SharedSettings::new(&config));
+    let (name, own) = (path.display().to_string(), CommonSettings::new(&config));
     let owners = [
         (name.clone(), &own),
         (cluster.reporter.to_string(), &running),
     ];
     let mut lines = Vec::from_iter(
-        (SharedSettings::describe_differences(&owners).iter())
-            .map(|(key, detail)| format!("{key}: {detail}")),
+        (CommonSettings::list_differences(&owners).iter())
+            .map(|difference| format!("{}: {}", difference.key, difference.detail)),
     );
+    // A file without shared keys leaves the cluster's as they are.
+    if config.get_shared_keys() != SharedKeys::default() {
+        let cluster_config = (client.fetch_json::<SharedKeys>("/config")?).build_config(path)?;
+        let changes = cluster_config.list_changes(&config.get_shared_keys().build_config(path)?);
+        lines.extend(changes.into_iter().map(|change| {
+            let [old, new] = [change.old, change.new].map(|value| value.unwrap_or("unset".into()));
+            format!("{}: {new} at {name}; {old} in the cluster", change.key)
+        }));
+    }
     let reports: ClusterKeyReports = client.fetch_json("/keys")?;
     let keys = load_keys(&config.key_file)?;
     for report in &reports.reports {
@@ -128,8 +130,9 @@ fn compare_with_cluster(path: &Path, address: Option<AdminAddress>) -> anyhow::R
             entry.info.data_address, cluster.reporter
         ));
     }
-    // `/settings` has the values of the gateway's file, which are then not all in force.
-    let is_unapplied = |problem: &&Problem| problem.kind == ProblemKind::SettingsNotApplied;
+    let is_unapplied = |problem: &&Problem| {
+        [ProblemKind::SettingsNotApplied, ProblemKind::ConfigConflict].contains(&problem.kind)
+    };
     for problem in cluster.problems.iter().filter(is_unapplied) {
         lines.push(format!("{}: {}", problem.subject, problem.detail));
     }

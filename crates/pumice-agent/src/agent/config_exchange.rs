@@ -1,0 +1,114 @@
+//! Connects the [`ConfigCopy`](crate::config_copy::ConfigCopy) to the gateways and to the flows.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pumice_wire::{FlowKind, Frame, Heartbeat, Instant, ParseError, iter_config_pages};
+
+use super::Agent;
+use super::input::DropReason;
+use crate::config_copy::{FlowAddresses, FlowSource};
+use crate::discovery::GatewayKey;
+use crate::flow_table::FlowTable;
+use crate::plain::PlainTable;
+use crate::{FlowError, FlowId};
+
+struct AgentFlows<'a>(&'a FlowTable, &'a PlainTable);
+
+impl FlowSource for AgentFlows<'_> {
+    fn iter_flow_ids(&self) -> impl Iterator<Item = FlowId> {
+        self.0.iter_ids()
+    }
+
+    fn find_addresses(&self, id: FlowId) -> Option<FlowAddresses> {
+        let flow = self.0.get_by_id(id).filter(|flow| flow.is_active())?;
+        let Some(record) = self.1.get(id.index).map(|plain| &plain.record) else {
+            return (flow.is_opener && !flow.peer_id.is_inside()).then_some(FlowAddresses {
+                kind: FlowKind::Routed,
+                service_id: None,
+                tuple: flow.tuple,
+            });
+        };
+        Some(FlowAddresses {
+            kind: (record.threshold).map_or(FlowKind::Egress, |_| FlowKind::Inbound),
+            service_id: record.threshold.map(|threshold| threshold.service_id),
+            tuple: record.outer_tuple,
+        })
+    }
+}
+
+impl Agent {
+    /// The copy of the cluster configuration, which a successor with this agent's flows needs.
+    pub fn get_config_copy(&self) -> Option<&Arc<[u8]>> {
+        self.config_copy.get_bytes()
+    }
+
+    /// Takes a gateway's copy, or a predecessor's [`Self::get_config_copy`].
+    pub fn replace_config_copy(&mut self, now: Instant, bytes: &[u8]) -> Result<(), ParseError> {
+        let flows = AgentFlows(&self.flows, &self.plain);
+        for id in self.config_copy.replace_copy(now, bytes, &flows)? {
+            self.fail_flow(id.index, FlowError::Aborted);
+        }
+        Ok(())
+    }
+
+    /// Call it before a heartbeat is built.
+    pub(super) fn count_retired_flows(&mut self, now: Instant) {
+        let flows = AgentFlows(&self.flows, &self.plain);
+        for id in self.config_copy.count_flows(now, &flows) {
+            self.fail_flow(id.index, FlowError::Aborted);
+        }
+    }
+
+    pub(super) fn handle_config_frame(
+        &mut self,
+        now: Instant,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        match *frame {
+            Frame::ConfigOffer {
+                gateway,
+                replaced_version,
+            } => (self.config_copy).handle_offer(now, gateway, replaced_version),
+            Frame::ConfigPage { header, bytes } => {
+                if let Some(copy) = self.config_copy.add_page(now, header, bytes) {
+                    self.replace_config_copy(now, &copy)?;
+                }
+            }
+            Frame::ConfigRequest {
+                token,
+                gateway,
+                first_index,
+            } => {
+                let copy = Arc::clone(self.get_config_copy().ok_or(DropReason::Unexpected)?);
+                for page in iter_config_pages(&copy, token, first_index) {
+                    self.send_to_controller(gateway, page);
+                }
+                // That gateway has ignored the latest heartbeat, for lack of this copy.
+                if let Some(registration) = &mut self.registration {
+                    registration.expedite_heartbeat(now, GatewayKey::from_address(gateway));
+                }
+            }
+            _ => return Err(DropReason::Unexpected),
+        }
+        self.request_config_pages(now);
+        Ok(())
+    }
+
+    pub(super) fn request_config_pages(&mut self, now: Instant) {
+        if let Some((gateway, request)) = self.config_copy.poll_request(now) {
+            self.send_to_controller(gateway, request);
+        }
+    }
+
+    /// Sends `frame` behind a heartbeat that only names this endpoint, so that no registration is needed.
+    fn send_to_controller(&mut self, gateway: SocketAddr, frame: Frame<'_>) {
+        if let Some(credential) = &self.config.credential {
+            let body = &pumice_wire::codec::encode(&Heartbeat {
+                member: credential.member,
+                ..Heartbeat::new(credential.claims.clone(), 0, 0)
+            });
+            (self.io.link).push_heartbeat(gateway, &[Frame::Heartbeat { body }, frame]);
+        }
+    }
+}

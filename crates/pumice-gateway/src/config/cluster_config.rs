@@ -1,0 +1,216 @@
+//! The replicated value, and the two pure functions that produce a new one: a transition and a join.
+
+use std::cmp::Reverse;
+
+use pumice_wire::ConfigVersion;
+use serde::{Deserialize, Serialize};
+
+use super::entries::Entries;
+use super::generation::{Generation, Revision, join_keys};
+use super::retired::{Coverage, RetiredEntry};
+use super::{ConfigConflict, ConfigOrigin, compute_digest};
+use crate::{SettingsError, SharedConfig};
+
+/// Every flow that any generation in its history has opened is accounted for by a current entry of the
+/// first head, or by one of `retired`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ClusterConfig {
+    /// The generations without a descendant, highest version first. A fork gives several.
+    heads: Vec<Generation>,
+    /// They are not in the version, since each gateway releases them on its own evidence.
+    pub retired: Vec<RetiredEntry>,
+}
+
+/// The result of [`ClusterConfig::check_transition`].
+pub(super) struct Transition {
+    pub config: ClusterConfig,
+    pub shared: SharedConfig,
+    /// Why `config` must not be used.
+    pub refusals: Vec<SettingsError>,
+}
+
+impl ClusterConfig {
+    pub fn new(file: Entries, unix_seconds: u64) -> Self {
+        Self {
+            heads: vec![Generation::new(file, unix_seconds)],
+            retired: Vec::new(),
+        }
+    }
+
+    /// The generation in force.
+    pub fn get_head(&self) -> &Generation {
+        &self.heads[0]
+    }
+
+    pub fn is_forked(&self) -> bool {
+        self.heads.len() > 1
+    }
+
+    /// It depends only on the set of heads.
+    pub fn get_version(&self) -> ConfigVersion {
+        let mut version = self.get_head().get_version();
+        if self.is_forked() {
+            let versions = self.heads.iter().map(Generation::get_version);
+            version.digest = compute_digest(&Vec::from_iter(versions));
+        }
+        version
+    }
+
+    /// Whether a copy with `version` is known to add nothing to this one.
+    pub fn includes(&self, version: ConfigVersion) -> bool {
+        self.heads.iter().any(|head| head.includes(version)) || version == self.get_version()
+    }
+
+    /// The entries of the first head, with the revocations of all.
+    pub fn get_entries(&self) -> Entries {
+        let mut entries = self.get_head().entries.clone();
+        (self.heads[1..].iter()).for_each(|head| entries.add_revocations(&head.entries));
+        entries
+    }
+
+    /// The shared keys in force. It fails if a head has an entry of a later release.
+    pub fn decode_shared(&self) -> Result<SharedConfig, SettingsError> {
+        if self.heads.is_empty() {
+            return Err(SettingsError::InvalidConfigCopy(
+                "it has no generation".into(),
+            ));
+        }
+        self.get_entries().to_shared()
+    }
+
+    /// A fork whose heads have equal entries is no conflict, and the next generation ends it.
+    pub fn find_conflict(&self) -> Option<ConfigConflict> {
+        let head = self.get_head();
+        let others = (self.heads[1..].iter()).map(|other| {
+            (
+                other.get_version(),
+                head.entries.list_changes(&other.entries),
+            )
+        });
+        let others = Vec::from_iter(others.filter(|(_, changes)| !changes.is_empty()));
+        (!others.is_empty()).then(|| ConfigConflict {
+            in_force: head.get_version(),
+            others,
+        })
+    }
+
+    pub fn check_no_conflict(&self) -> Result<(), SettingsError> {
+        self.find_conflict().map_or(Ok(()), |conflict| {
+            let (version, changes) = &conflict.others[0];
+            let keys = join_keys(&Vec::from_iter(changes.iter().map(|change| &*change.key)));
+            let text = format!("{} and {version} differ in {keys}", conflict.in_force);
+            Err(SettingsError::Conflict(text))
+        })
+    }
+
+    /// The revision that applies a gateway's change from `old_file` to `new_file`, if one is needed. It ends a
+    /// conflict whose other sides are only the old file or the result, since that discards nobody's edit.
+    pub fn merge_file(
+        &self,
+        old_file: &Entries,
+        new_file: &Entries,
+    ) -> Result<Option<Revision>, SettingsError> {
+        let head = self.get_head();
+        let revision = head.merge_file(old_file, new_file)?;
+        let entries = revision.as_ref().map_or(&head.entries, |own| &own.entries);
+        let is_superseded = |other: &Generation| {
+            other.entries == *entries || other.is_from_file() && other.entries == *old_file
+        };
+        match self.check_no_conflict() {
+            Err(_) if old_file != new_file && self.heads[1..].iter().all(is_superseded) => {
+                Ok(revision.or_else(|| {
+                    Some(Revision {
+                        origin: ConfigOrigin::File,
+                        entries: head.entries.clone(),
+                        file: None,
+                    })
+                }))
+            }
+            Err(error) if revision.is_some() => Err(error),
+            _ => Ok(revision),
+        }
+    }
+
+    /// The configuration that follows this one with `revision`. It retires whatever that removes or changes.
+    pub fn check_transition(
+        &self,
+        revision: Revision,
+        unix_seconds: u64,
+    ) -> Result<Transition, SettingsError> {
+        let (shared, origin) = (revision.entries.to_shared()?, revision.origin);
+        let (old_coverage, coverage) = (
+            Coverage::new(&self.decode_shared()?),
+            Coverage::new(&shared),
+        );
+        let head = (self.get_head()).create_child(&self.heads[1..], revision, unix_seconds);
+        let generation = head.get_version().generation;
+        let old_refusals = old_coverage.list_refusals(&self.retired);
+        let old_entries =
+            old_coverage.into_entries(self.get_head().get_version().digest, generation);
+        let entries = self.retired.iter().cloned().chain(old_entries);
+        let mut retired =
+            Vec::from_iter(entries.filter_map(|entry| coverage.subtract_from(entry, generation)));
+        for entry in &mut retired {
+            if origin == ConfigOrigin::ResetRetiredFlows && entry.is_reserved {
+                entry.order_reset(generation, &coverage);
+            }
+            // The ancestors now include the other branches, whose copies lack the entry.
+            if self.is_forked() {
+                entry.generation = generation;
+            }
+        }
+        // An overlap that a fork has caused cannot be undone, and its entries open no flow until the release.
+        let mut refusals = coverage.list_refusals(&retired);
+        refusals.retain(|(id, _)| old_refusals.iter().all(|(old_id, _)| old_id != id));
+        if self.is_forked() && self.heads.iter().any(|old| old.entries == head.entries) {
+            refusals.clear();
+        }
+        Ok(Transition {
+            config: Self {
+                heads: vec![head],
+                retired,
+            },
+            shared,
+            refusals: refusals.into_iter().map(|(_, refusal)| refusal).collect(),
+        })
+    }
+
+    /// The least configuration that includes this one and `other`, unless that is this one. Its heads do
+    /// not depend on the order of joins, so gateways converge without a quorum.
+    pub fn join(&self, other: Self) -> Result<Option<Self>, SettingsError> {
+        let list_new_heads = |own: &Self, other: &Self| {
+            let heads = own.heads.iter();
+            Vec::from_iter(
+                heads
+                    .filter(|head| !other.includes(head.get_version()))
+                    .cloned(),
+            )
+        };
+        let mut heads = list_new_heads(&other, self);
+        if heads.is_empty() {
+            return Ok(None);
+        }
+        if list_new_heads(self, &other).is_empty() {
+            return Ok(Some(other));
+        }
+        let own_heads = self.heads.iter();
+        let own_heads =
+            own_heads.filter(|own| !heads.iter().any(|new| new.includes(own.get_version())));
+        heads.extend(Vec::from_iter(own_heads.cloned()));
+        heads.sort_by_key(|head| Reverse(head.get_version()));
+        let generation = heads[0].get_version().generation;
+        let mut entries = [self.retired.clone(), other.retired].concat();
+        for head in &heads[1..] {
+            let coverage = Coverage::new(&head.entries.to_shared()?);
+            entries.extend(coverage.into_entries(head.get_version().digest, generation));
+        }
+        let coverage = Coverage::new(&heads[0].entries.to_shared()?);
+        let mut retired = Vec::from_iter(
+            (entries.into_iter()).filter_map(|entry| coverage.subtract_from(entry, generation)),
+        );
+        retired.sort_by_key(|entry| (entry.id, entry.reset.is_none(), !entry.is_reserved));
+        retired.dedup_by_key(|entry| entry.id);
+        Ok(Some(Self { heads, retired }))
+    }
+}

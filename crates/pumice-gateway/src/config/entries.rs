@@ -1,0 +1,211 @@
+//! The canonical form of a [`SharedConfig`]: named entries, which are the unit of differences and merges.
+//!
+//! To add a key, give it an entry here or a field in one. Omit it at its default, so that existing
+//! configurations keep their digests. A gateway refuses an entry or a field that it does not know.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use ipnet::IpNet;
+use pumice_wire::{EndpointId, ServiceId};
+use serde::{Deserialize, Serialize};
+
+use super::{ConfigChange, encode_json};
+use crate::{
+    Access, Algorithm, Balancing, Limits, OutsideRoute, Service, SettingsError, SharedConfig,
+};
+
+/// The new value of each entry that differs, or `None` for one that is removed.
+pub(super) type Patch = BTreeMap<String, Option<String>>;
+
+/// Values in JSON, by key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Entries(BTreeMap<String, String>);
+
+/// One service address, with all values of its service.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ServiceEntry {
+    #[serde(skip_serializing_if = "is_default")]
+    name: String,
+    /// Present if `name` is unknown.
+    #[serde(skip_serializing_if = "is_default")]
+    id: Option<u64>,
+    #[serde(skip_serializing_if = "is_default")]
+    access: Access,
+    #[serde(skip_serializing_if = "is_default")]
+    allowed_sources: Option<Vec<IpNet>>,
+    #[serde(skip_serializing_if = "is_default")]
+    limits: Limits,
+    #[serde(skip_serializing_if = "is_default")]
+    algorithm: Algorithm,
+    #[serde(skip_serializing_if = "is_default")]
+    slow_start_millis: u64,
+    #[serde(skip_serializing_if = "is_default")]
+    fails_closed: bool,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl Entries {
+    pub fn from_shared(shared: &SharedConfig) -> Self {
+        let pool = Vec::from_iter(shared.public_addresses.iter().map(|&ip| IpNet::from(ip)));
+        let mut entries = BTreeMap::from([
+            (
+                "public.addresses".into(),
+                encode_json(&IpNet::aggregate(&pool)),
+            ),
+            ("public.ports".into(), encode_json(&shared.public_ports)),
+            ("egress".into(), encode_json(&shared.egress_rules)),
+            (
+                "outbound_limits".into(),
+                encode_json(&shared.outbound_limits),
+            ),
+        ]);
+        for service in &shared.services {
+            let name = shared.service_names.get(&service.service_id);
+            let balancing = shared.get_balancing(service.service_id);
+            let entry = ServiceEntry {
+                name: name.cloned().unwrap_or_default(),
+                id: name.is_none().then_some(service.service_id.0),
+                access: service.access,
+                allowed_sources: service.allowed_sources.as_ref().map(IpNet::aggregate),
+                limits: service.limits,
+                algorithm: balancing.algorithm,
+                slow_start_millis: balancing.slow_start.as_millis() as u64,
+                fails_closed: balancing.fails_closed,
+            };
+            let address = SocketAddr::from(service.address);
+            entries.insert(format!("services[{address}]"), encode_json(&entry));
+        }
+        for OutsideRoute { prefix, underlay } in &shared.routes {
+            entries.insert(format!("routes[{}]", prefix.trunc()), encode_json(underlay));
+        }
+        for (name, ids) in [
+            ("revoked_endpoints", &shared.revoked_endpoints),
+            ("drained_endpoints", &shared.drained_endpoints),
+        ] {
+            entries.extend((ids.iter()).map(|id| (format!("{name}[{}]", id.0), "true".into())));
+        }
+        Self(entries)
+    }
+
+    /// Decodes and validates the entries.
+    pub fn to_shared(&self) -> Result<SharedConfig, SettingsError> {
+        let mut shared = SharedConfig::default();
+        for (key, value) in &self.0 {
+            decode_entry(&mut shared, key, value).map_err(|cause| {
+                SettingsError::InvalidConfigCopy(format!("entry {key} is not supported: {cause}"))
+            })?;
+        }
+        shared.validate()?;
+        Ok(shared)
+    }
+
+    /// A file without any shared key leaves them all to the other gateways and to the API.
+    pub fn is_default(&self) -> bool {
+        *self == Self::from_shared(&SharedConfig::default())
+    }
+
+    pub fn get(&self, key: &str) -> Option<&String> {
+        self.0.get(key)
+    }
+
+    /// The patch that turns these entries into `new`.
+    pub fn compute_patch(&self, new: &Self) -> Patch {
+        let changed = (new.0.iter()).filter(|&(key, value)| self.get(key) != Some(value));
+        let removed = self.0.keys().filter(|&key| new.get(key).is_none());
+        (changed.map(|(key, value)| (key.clone(), Some(value.clone()))))
+            .chain(removed.map(|key| (key.clone(), None)))
+            .collect()
+    }
+
+    pub fn apply_patch(mut self, patch: &Patch) -> Self {
+        for (key, value) in patch {
+            match value {
+                Some(value) => self.0.insert(key.clone(), value.clone()),
+                None => self.0.remove(key),
+            };
+        }
+        self
+    }
+
+    pub fn list_changes(&self, new: &Self) -> Vec<ConfigChange> {
+        let changes = self.compute_patch(new).into_iter();
+        Vec::from_iter(changes.map(|(key, new)| ConfigChange {
+            old: self.get(&key).cloned(),
+            key,
+            new,
+        }))
+    }
+
+    /// Adds the revocations of `other`.
+    pub fn add_revocations(&mut self, other: &Self) {
+        let revocations = (other.0.iter()).filter(|(key, _)| key.starts_with("revoked_endpoints["));
+        (self.0).extend(revocations.map(|(key, value)| (key.clone(), value.clone())));
+    }
+}
+
+fn decode_entry(
+    shared: &mut SharedConfig,
+    key: &str,
+    value: &str,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let indexed_key = key.strip_suffix(']').and_then(|key| key.split_once('['));
+    match indexed_key.unwrap_or((key, "")) {
+        ("public.addresses", "") => {
+            let prefixes: Vec<IpNet> = serde_json::from_str(value)?;
+            shared.public_addresses = prefixes.iter().flat_map(iter_addresses).collect();
+        }
+        ("public.ports", "") => shared.public_ports = serde_json::from_str(value)?,
+        ("egress", "") => shared.egress_rules = serde_json::from_str(value)?,
+        ("outbound_limits", "") => shared.outbound_limits = serde_json::from_str(value)?,
+        ("services", address) => {
+            add_service(shared, address.parse()?, serde_json::from_str(value)?)
+        }
+        ("routes", prefix) => shared.routes.push(OutsideRoute {
+            prefix: prefix.parse()?,
+            underlay: serde_json::from_str(value)?,
+        }),
+        ("revoked_endpoints", id) => _ = shared.revoked_endpoints.insert(EndpointId(id.parse()?)),
+        ("drained_endpoints", id) => _ = shared.drained_endpoints.insert(EndpointId(id.parse()?)),
+        _ => return Err("a later release may have added it".into()),
+    }
+    Ok(())
+}
+
+fn add_service(shared: &mut SharedConfig, address: SocketAddr, entry: ServiceEntry) {
+    let service_id = (entry.id).map_or_else(|| ServiceId::from_name(&entry.name), ServiceId);
+    let balancing = Balancing {
+        algorithm: entry.algorithm,
+        slow_start: Duration::from_millis(entry.slow_start_millis),
+        fails_closed: entry.fails_closed,
+    };
+    if !is_default(&balancing) {
+        shared.balancing.insert(service_id, balancing);
+    }
+    if entry.id.is_none() {
+        shared.service_names.insert(service_id, entry.name);
+    }
+    shared.services.push(Service {
+        service_id,
+        address: address.into(),
+        access: entry.access,
+        allowed_sources: entry.allowed_sources,
+        limits: entry.limits,
+    });
+}
+
+/// Every address of `prefix`, unlike [`IpNet::hosts`].
+fn iter_addresses(prefix: &IpNet) -> impl Iterator<Item = IpAddr> + use<> {
+    let hosts = prefix.subnets(prefix.max_prefix_len()).into_iter();
+    hosts.flatten().map(|host| host.addr())
+}
+
+/// The entries in which `old` and `new` differ.
+pub(crate) fn list_changes(old: &SharedConfig, new: &SharedConfig) -> Vec<ConfigChange> {
+    Entries::from_shared(old).list_changes(&Entries::from_shared(new))
+}

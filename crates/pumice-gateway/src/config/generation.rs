@@ -1,0 +1,219 @@
+//! One generation of the shared keys, with its history and the state of the gateways' files.
+
+use pumice_wire::ConfigVersion;
+use serde::{Deserialize, Serialize};
+
+use super::entries::{Entries, Patch};
+use super::{ConfigOrigin, GenerationSummary, compute_digest};
+use crate::SettingsError;
+
+/// The generations and the files that are remembered. An earlier generation counts as an ancestor.
+const MAX_HISTORY_LENGTH: usize = 256;
+/// The bytes of undo patches, apart from the latest one. They bound how far a rollback reaches.
+const MAX_UNDO_LENGTH: usize = 256 << 10;
+const MAX_LISTED_KEY_COUNT: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HistoryEntry {
+    version: ConfigVersion,
+    origin: ConfigOrigin,
+    /// It is not in the digest.
+    unix_seconds: u64,
+    changed_keys: Vec<String>,
+    change_count: usize,
+    /// The other branches' generations that this one has replaced.
+    merged_versions: Vec<ConfigVersion>,
+    /// Gives the entries of the previous generation.
+    undo: Option<Patch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Generation {
+    pub entries: Entries,
+    /// Gives the entries as the gateways' files last had them.
+    file_patch: Patch,
+    /// The digests of the files that have made generations, oldest first.
+    file_digests: Vec<u64>,
+    /// Oldest first. It ends with this generation.
+    history: Vec<HistoryEntry>,
+}
+
+/// The contents of a new generation.
+pub(super) struct Revision {
+    pub origin: ConfigOrigin,
+    pub entries: Entries,
+    /// If a file makes it: that file's digest, and the entries as all files together then have them.
+    pub file: Option<(u64, Entries)>,
+}
+
+impl Generation {
+    /// Generation 1. Equal files give equal versions.
+    pub fn new(file: Entries, unix_seconds: u64) -> Self {
+        let digest = compute_digest(&file);
+        Self {
+            entries: file,
+            file_patch: Patch::new(),
+            file_digests: vec![digest],
+            history: vec![HistoryEntry {
+                version: ConfigVersion {
+                    generation: 1,
+                    digest,
+                },
+                origin: ConfigOrigin::File,
+                unix_seconds,
+                changed_keys: Vec::new(),
+                change_count: 0,
+                merged_versions: Vec::new(),
+                undo: None,
+            }],
+        }
+    }
+
+    /// The child of this generation and of `other_parents`, which are no later. Its digest depends on nothing
+    /// local, so gateways that make the same change at once make one generation.
+    pub fn create_child(
+        &self,
+        other_parents: &[Self],
+        revision: Revision,
+        unix_seconds: u64,
+    ) -> Self {
+        let mut file_digests = self.file_digests.clone();
+        let other_digests = other_parents.iter().flat_map(|other| &other.file_digests);
+        for &digest in other_digests.chain(revision.file.as_ref().map(|(digest, _)| digest)) {
+            file_digests.retain(|&known| known != digest);
+            file_digests.push(digest);
+        }
+        file_digests.drain(..file_digests.len().saturating_sub(MAX_HISTORY_LENGTH));
+        let file = (revision.file).map_or_else(|| self.get_file(), |(_, file)| file);
+        let (entries, origin) = (revision.entries, revision.origin);
+        let file_patch = entries.compute_patch(&file);
+        let other_versions = other_parents.iter().flat_map(Self::iter_versions);
+        let merged_versions = Vec::from_iter(other_versions.filter(|&old| !self.includes(old)));
+        let parent = self.get_version();
+        let undo = entries.compute_patch(&self.entries);
+        let mut history = self.history.clone();
+        history.push(HistoryEntry {
+            version: ConfigVersion {
+                generation: parent.generation + 1,
+                digest: compute_digest(&(
+                    parent,
+                    &merged_versions,
+                    origin,
+                    &undo,
+                    &entries,
+                    &file_patch,
+                )),
+            },
+            origin,
+            unix_seconds,
+            changed_keys: undo.keys().take(MAX_LISTED_KEY_COUNT).cloned().collect(),
+            change_count: undo.len(),
+            merged_versions,
+            undo: Some(undo),
+        });
+        trim_history(&mut history);
+        Self {
+            entries,
+            file_patch,
+            file_digests,
+            history,
+        }
+    }
+
+    pub fn get_version(&self) -> ConfigVersion {
+        (self.history.last()).map_or_else(ConfigVersion::default, |entry| entry.version)
+    }
+
+    pub fn is_from_file(&self) -> bool {
+        (self.history.last()).is_some_and(|entry| entry.origin == ConfigOrigin::File)
+    }
+
+    fn iter_versions(&self) -> impl Iterator<Item = ConfigVersion> {
+        let entries = self.history.iter();
+        entries.flat_map(|entry| entry.merged_versions.iter().copied().chain([entry.version]))
+    }
+
+    /// Whether `version` is that of this generation or of an ancestor.
+    pub fn includes(&self, version: ConfigVersion) -> bool {
+        let first_generation = (self.history.first()).map_or(0, |entry| entry.version.generation);
+        version.generation < first_generation || self.iter_versions().any(|own| own == version)
+    }
+
+    /// The entries as the gateways' files last had them.
+    pub fn get_file(&self) -> Entries {
+        self.entries.clone().apply_patch(&self.file_patch)
+    }
+
+    /// Whether `file` has made this generation or an ancestor.
+    pub fn has_file(&self, file: &Entries) -> bool {
+        self.file_digests.contains(&compute_digest(file))
+    }
+
+    /// The revision that applies a gateway's change from `old_file` to `new_file`. There is none if other
+    /// gateways have applied all of it.
+    pub fn merge_file(
+        &self,
+        old_file: &Entries,
+        new_file: &Entries,
+    ) -> Result<Option<Revision>, SettingsError> {
+        let (mut patch, file) = (old_file.compute_patch(new_file), self.get_file());
+        patch.retain(|key, value| file.get(key) != value.as_ref());
+        let conflicting_keys = Vec::from_iter(patch.keys().map(String::as_str).filter(|key| {
+            ![old_file.get(key), new_file.get(key)].contains(&self.entries.get(key))
+        }));
+        if !conflicting_keys.is_empty() {
+            return Err(SettingsError::FileConflict(join_keys(&conflicting_keys)));
+        }
+        Ok((!patch.is_empty()).then(|| Revision {
+            origin: ConfigOrigin::File,
+            entries: self.entries.clone().apply_patch(&patch),
+            file: Some((compute_digest(new_file), file.apply_patch(&patch))),
+        }))
+    }
+
+    /// The entries of the ancestor `generation`.
+    pub fn find_entries(&self, generation: u64) -> Option<Entries> {
+        let mut entries = self.entries.clone();
+        for entry in self.history.iter().rev() {
+            if entry.version.generation == generation {
+                return Some(entries);
+            }
+            entries = entries.apply_patch(entry.undo.as_ref()?);
+        }
+        None
+    }
+
+    pub fn list_history(&self) -> Vec<GenerationSummary> {
+        let first_index = (self.history.iter()).rposition(|entry| entry.undo.is_none());
+        let entries = self.history.iter().enumerate();
+        Vec::from_iter(entries.map(|(index, entry)| GenerationSummary {
+            version: entry.version,
+            origin: entry.origin,
+            unix_seconds: entry.unix_seconds,
+            changed_keys: entry.changed_keys.clone(),
+            change_count: entry.change_count,
+            can_roll_back: Some(index) >= first_index,
+        }))
+    }
+}
+
+fn trim_history(history: &mut Vec<HistoryEntry>) {
+    history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
+    let mut undo_length = 0;
+    for entry in history.iter_mut().rev().skip(1) {
+        for (key, value) in entry.undo.iter().flatten() {
+            undo_length += key.len() + value.as_ref().map_or(0, String::len);
+        }
+        entry.undo.take_if(|_| undo_length > MAX_UNDO_LENGTH);
+    }
+}
+
+/// The first of `keys`, for a message.
+pub(super) fn join_keys(keys: &[&str]) -> String {
+    match keys.split_at_checked(MAX_LISTED_KEY_COUNT) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => keys.join(", "),
+    }
+}

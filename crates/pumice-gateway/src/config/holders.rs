@@ -1,0 +1,127 @@
+//! What the endpoints' reports show of the flows on retired entries.
+
+use hashbrown::HashMap;
+use pumice_wire::{Claims, ConfigReport, ConfigVersion, ServiceId, ServiceOffer};
+
+use super::RetiredStatus;
+use super::cluster_config::ClusterConfig;
+use super::retired::{Resource, RetiredEntry};
+
+const MAX_AWAITED_COUNT: usize = 16;
+
+/// An inside endpoint that has neither departed nor been revoked, as of its latest heartbeat.
+#[derive(Clone, Copy)]
+pub(crate) struct Holder<'a> {
+    pub claims: &'a Claims,
+    pub is_leased: bool,
+    pub flow_count: u32,
+    pub offers: &'a [ServiceOffer],
+    /// Absent for an endpoint of version 0.3.1 or earlier.
+    pub report: Option<&'a ConfigReport>,
+}
+
+impl Holder<'_> {
+    /// An offer counts only the flows on its current port, so those that no offer counts may be any.
+    fn compute_max_flow_count(&self, resource: &Resource) -> u64 {
+        let is_own = |offer: &ServiceOffer| matches!(resource, Resource::Service { service_id, .. } if *service_id == offer.service_id);
+        let own_port = (self.offers.iter().find(|offer| is_own(offer))).map(|offer| offer.port);
+        let other_offers = (self.offers.iter()).filter(|offer| Some(offer.port) != own_port);
+        let port_counts =
+            HashMap::<_, _>::from_iter(other_offers.map(|offer| (offer.port, offer.flow_count)));
+        let other_count = port_counts.into_values().map(u64::from).sum();
+        u64::from(self.flow_count).saturating_sub(other_count)
+    }
+}
+
+/// The holders, indexed for the entries of one configuration.
+pub(super) struct HolderSet<'a> {
+    holders: &'a [Holder<'a>],
+    /// For each holder, the generation up to which its copy has the entries of the configuration.
+    generations: Vec<u64>,
+    backend_indexes: HashMap<ServiceId, Vec<usize>>,
+}
+
+impl<'a> HolderSet<'a> {
+    pub fn new(config: &ClusterConfig, holders: &'a [Holder<'a>]) -> Self {
+        let (own_version, mut generations) = (config.get_version(), HashMap::new());
+        let mut find_generation = |version: ConfigVersion| {
+            *generations.entry(version).or_insert_with(|| {
+                let is_known =
+                    version == own_version || !config.is_forked() && config.includes(version);
+                if is_known { version.generation } else { 0 }
+            })
+        };
+        let mut backend_indexes = HashMap::<_, Vec<_>>::new();
+        for (index, holder) in holders.iter().enumerate() {
+            for &service_id in &holder.claims.services {
+                backend_indexes.entry(service_id).or_default().push(index);
+            }
+        }
+        Self {
+            holders,
+            generations: (holders.iter())
+                .map(|holder| {
+                    holder
+                        .report
+                        .map_or(0, |report| find_generation(report.version))
+                })
+                .collect(),
+            backend_indexes,
+        }
+    }
+
+    /// The possible holders of flows on `entry`, each with its count if that is final. A reset order
+    /// declares the flows of the silent ones lost.
+    pub fn iter_counts(
+        &self,
+        entry: &RetiredEntry,
+    ) -> impl Iterator<Item = (&Holder<'a>, Option<u32>)> {
+        let (backend_indexes, other_count, rule) = match &entry.resource {
+            Resource::Service { service_id, .. } => (self.backend_indexes.get(service_id), 0, None),
+            Resource::Outbound(reservation) => (None, self.holders.len(), reservation.get_rule()),
+        };
+        let indexes = (backend_indexes.into_iter().flatten().copied()).chain(0..other_count);
+        (indexes.map(|index| (&self.holders[index], self.generations[index])))
+            .filter(move |(holder, _)| {
+                (holder.is_leased || entry.reset.is_none())
+                    && rule.is_none_or(|rule| {
+                        (holder.claims.iter_addresses()).any(|ip| rule.inner.contains(&ip))
+                    })
+            })
+            .map(|(holder, generation)| {
+                let count = match holder.report {
+                    Some(report) if generation >= entry.generation => {
+                        report.find_flow_count(entry.id)
+                    }
+                    Some(_) => None,
+                    None => (holder.is_leased
+                        && holder.compute_max_flow_count(&entry.resource) == 0)
+                        .then_some(0),
+                };
+                (holder, count)
+            })
+    }
+
+    /// With `is_estimate`, a holder without a count contributes the most flows that it can have.
+    pub fn describe_entry(&self, entry: &RetiredEntry, is_estimate: bool) -> RetiredStatus {
+        let (mut flow_count, mut awaited_endpoints) = (0, Vec::new());
+        for (holder, count) in self.iter_counts(entry) {
+            match count {
+                Some(count) => flow_count += u64::from(count),
+                None if is_estimate => flow_count += holder.compute_max_flow_count(&entry.resource),
+                None if awaited_endpoints.len() < MAX_AWAITED_COUNT => {
+                    awaited_endpoints.push(holder.claims.endpoint_id.0)
+                }
+                None => {}
+            }
+        }
+        RetiredStatus {
+            description: entry.resource.to_string(),
+            generation: entry.generation,
+            flow_count,
+            awaited_endpoints,
+            is_reset: entry.reset.is_some(),
+            is_reserved: entry.is_reserved,
+        }
+    }
+}

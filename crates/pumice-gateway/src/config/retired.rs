@@ -1,0 +1,363 @@
+//! Retired entries, which serve their established flows and open none, and the check of a transition.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+
+use hashbrown::{HashMap, HashSet};
+use ipnet::IpNet;
+use pumice_wire::codec::List;
+use pumice_wire::{Claims, FlowKind, FlowSelector, InnerAddress, ServiceId};
+use serde::{Deserialize, Serialize};
+
+use super::compute_digest;
+use super::reservation::{Address, AddressSet, Arbiter, Reservation, list_reservations};
+use crate::{SettingsError, SharedConfig};
+
+/// The part of a configuration on which flows depend, or whose tuples they occupy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub(super) enum Resource {
+    Service {
+        address: SocketAddr,
+        service_id: ServiceId,
+    },
+    Outbound(Reservation),
+}
+
+impl fmt::Display for Resource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let arbiters = match self {
+            Self::Service { address, .. } => return write!(formatter, "service address {address}"),
+            Self::Outbound(reservation) => &reservation.arbiters,
+        };
+        if let Some((range, arbiter)) = arbiters.first_range_value() {
+            match arbiter {
+                Arbiter::Egress(rule) => write!(formatter, "egress rule for {}", rule.public)?,
+                Arbiter::Via(via) => write!(formatter, "route via {via}")?,
+            }
+            write!(formatter, " to {}-{}", range.start().0, range.end().0)?;
+        }
+        match arbiters.len() {
+            ..=1 => Ok(()),
+            range_count => write!(formatter, " and {} more ranges", range_count - 1),
+        }
+    }
+}
+
+/// An operator's order to end the flows of an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ResetOrder {
+    generation: u64,
+    /// The destinations that still had a route. An opener cannot tell their old flows from their new ones.
+    exempt_destinations: AddressSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RetiredEntry {
+    /// Changes with `resource`, so that a count under one id is always of the same flows.
+    pub id: u64,
+    /// The copies of this generation and of all its descendants have `id`, until it is released.
+    pub generation: u64,
+    pub resource: Resource,
+    pub reset: Option<ResetOrder>,
+    /// It is false once a reset is complete. The entry then only makes gateways answer with an RST.
+    pub is_reserved: bool,
+}
+
+impl RetiredEntry {
+    pub fn order_reset(&mut self, generation: u64, coverage: &Coverage) {
+        let mut exempt_destinations = AddressSet::new();
+        if let Resource::Outbound(own) = &self.resource
+            && own.get_rule().is_none()
+        {
+            for routes in (coverage.reservations.iter()).filter(|other| other.get_rule().is_none())
+            {
+                exempt_destinations.extend(own.iter_intersections(routes).map(|(range, _)| range));
+            }
+        }
+        self.reset = Some(ResetOrder {
+            generation,
+            exempt_destinations,
+        });
+    }
+
+    pub fn build_selector(&self) -> FlowSelector {
+        let list_ranges = |ranges: &AddressSet| {
+            List(Vec::from_iter(
+                (ranges.iter()).map(|range| (range.start().0, range.end().0)),
+            ))
+        };
+        let mut selector = FlowSelector {
+            kind: FlowKind::Inbound,
+            id: self.id,
+            service_id: None,
+            sources: List(Vec::new()),
+            ports: (0, 0),
+            destinations: List(Vec::new()),
+            reset_generation: 0,
+            exempt_destinations: List(Vec::new()),
+            is_reserved: self.is_reserved,
+        };
+        match &self.resource {
+            Resource::Service {
+                address,
+                service_id,
+            } => {
+                selector.service_id = Some(*service_id);
+                selector.sources.0.push((address.ip(), address.ip()));
+                selector.ports = (address.port(), address.port());
+            }
+            Resource::Outbound(reservation) => {
+                let rule = reservation.get_rule();
+                let destinations = reservation.arbiters.iter().map(|(range, _)| range.clone());
+                selector.kind = rule.map_or(FlowKind::Routed, |_| FlowKind::Egress);
+                selector.sources = list_ranges(&reservation.sources);
+                selector.ports = reservation.ports.clone().into_inner();
+                selector.destinations = list_ranges(&destinations.collect());
+            }
+        }
+        if let Some(order) = &self.reset {
+            selector.reset_generation = order.generation;
+            selector.exempt_destinations = list_ranges(&order.exempt_destinations);
+        }
+        selector
+    }
+}
+
+/// The resources of the current entries of a configuration.
+pub(super) struct Coverage {
+    services: BTreeMap<SocketAddr, ServiceId>,
+    reservations: Vec<Reservation>,
+}
+
+/// The current entries whose new flows could get the tuple of a flow on a retired entry.
+#[derive(Default)]
+pub(super) struct Overlap {
+    service_addresses: Vec<InnerAddress>,
+    egress_prefixes: Vec<IpNet>,
+    routed_destinations: AddressSet,
+}
+
+impl Overlap {
+    /// The configuration key of one of them, unless there is none.
+    fn find_key(&self) -> Option<&'static str> {
+        [
+            ("services", self.service_addresses.is_empty()),
+            ("egress", self.egress_prefixes.is_empty()),
+            ("routes", self.routed_destinations.is_empty()),
+        ]
+        .into_iter()
+        .find_map(|(key, is_empty)| (!is_empty).then_some(key))
+    }
+}
+
+impl Coverage {
+    pub fn new(shared: &SharedConfig) -> Self {
+        let services = shared.services.iter();
+        Self {
+            services: (services.map(|service| (service.address.into(), service.service_id)))
+                .collect(),
+            reservations: list_reservations(shared),
+        }
+    }
+
+    /// The resources as entries of `generation`. `digest` is that of the configuration that has them.
+    pub fn into_entries(self, digest: u64, generation: u64) -> impl Iterator<Item = RetiredEntry> {
+        let services = (self.services.into_iter()).map(|(address, service_id)| Resource::Service {
+            address,
+            service_id,
+        });
+        let resources = services.chain(self.reservations.into_iter().map(Resource::Outbound));
+        (0..)
+            .zip(resources)
+            .map(move |(index, resource)| RetiredEntry {
+                id: pumice_wire::mix_bits(digest.wrapping_add(index)),
+                generation,
+                resource,
+                reset: None,
+                is_reserved: true,
+            })
+    }
+
+    /// What remains of `entry` in `generation`, without the flows that a current entry accounts for.
+    pub fn subtract_from(&self, mut entry: RetiredEntry, generation: u64) -> Option<RetiredEntry> {
+        let reservation = match &mut entry.resource {
+            Resource::Service {
+                address,
+                service_id,
+            } => return (self.services.get(address) != Some(service_id)).then_some(entry),
+            Resource::Outbound(reservation) => reservation,
+        };
+        let old_arbiters = reservation.arbiters.clone();
+        (self.reservations.iter()).for_each(|current| reservation.subtract(current));
+        if reservation.arbiters.is_empty() {
+            return None;
+        }
+        if reservation.arbiters != old_arbiters {
+            entry.id = compute_digest(&(entry.id, &entry.resource));
+            entry.generation = generation;
+        }
+        Some(entry)
+    }
+
+    /// The clients of one service address choose its tuples, so two names of it never share one.
+    fn find_overlap(&self, entry: &RetiredEntry) -> Overlap {
+        let mut overlap = Overlap::default();
+        match &entry.resource {
+            _ if !entry.is_reserved => {}
+            &Resource::Service { address, .. } => {
+                let rules = self.reservations.iter().filter_map(Reservation::get_rule);
+                let rules = rules.filter(|rule| rule.find_owner(address.into()).is_some());
+                (overlap.egress_prefixes).extend(rules.map(|rule| rule.public));
+            }
+            Resource::Outbound(retired) => {
+                for current in &self.reservations {
+                    let destinations = retired.find_shared_destinations(current);
+                    match current.get_rule() {
+                        _ if destinations.is_empty() => {}
+                        Some(rule) => overlap.egress_prefixes.push(rule.public),
+                        None => overlap.routed_destinations.extend(destinations),
+                    }
+                }
+                if let Some(rule) = retired.get_rule() {
+                    let addresses = self.services.keys().map(|&address| address.into());
+                    (overlap.service_addresses)
+                        .extend(addresses.filter(|&address| rule.find_owner(address).is_some()));
+                }
+            }
+        }
+        overlap
+    }
+
+    /// The ids of those `retired` entries with which a current one could share a tuple, each with a refusal.
+    pub fn list_refusals(&self, retired: &[RetiredEntry]) -> Vec<(u64, SettingsError)> {
+        Vec::from_iter(retired.iter().filter_map(|entry| {
+            let refusal = SettingsError::SharedTuples {
+                key: self.find_overlap(entry).find_key()?,
+                retired: entry.resource.to_string(),
+            };
+            Some((entry.id, refusal))
+        }))
+    }
+}
+
+/// Who may hold the flows of a plain address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Owner {
+    /// The backends of a service.
+    Service(ServiceId),
+    /// The host with this inner address.
+    Host(IpAddr),
+}
+
+impl Owner {
+    pub fn get_service_id(self) -> Option<ServiceId> {
+        match self {
+            Self::Service(service_id) => Some(service_id),
+            Self::Host(_) => None,
+        }
+    }
+
+    /// Whether the endpoint with `claims` is this owner, or one of its backends.
+    #[inline]
+    pub fn is_claimed(self, claims: &Claims) -> bool {
+        match self {
+            Self::Service(service_id) => claims.services.contains(&service_id),
+            Self::Host(ip) => claims.get_address_for(ip) == Some(ip),
+        }
+    }
+}
+
+/// Retired entries in the form that packet handling reads. Each has a flag that says whether it is reset.
+#[derive(Default)]
+pub(crate) struct RetiredIndex {
+    services: HashMap<InnerAddress, Vec<(ServiceId, bool)>>,
+    egress: Vec<(Reservation, bool)>,
+    /// The current entries that open no flow. An update that would cause any is refused, so only a fork does.
+    blocked_addresses: HashSet<InnerAddress>,
+    blocked_prefixes: HashSet<IpNet>,
+    blocked_destinations: AddressSet,
+}
+
+impl RetiredIndex {
+    pub(super) fn new(shared: &SharedConfig, retired: &[RetiredEntry]) -> Self {
+        let mut index = Self::default();
+        let coverage = std::cell::LazyCell::new(|| Coverage::new(shared));
+        for entry in retired {
+            let is_reset = entry.reset.is_some();
+            match &entry.resource {
+                &Resource::Service {
+                    address,
+                    service_id,
+                } => {
+                    (index.services.entry(address.into()).or_default()).push((service_id, is_reset))
+                }
+                Resource::Outbound(reservation) => (index.egress)
+                    .extend((reservation.get_rule()).map(|_| (reservation.clone(), is_reset))),
+            }
+            let overlap = coverage.find_overlap(entry);
+            index.blocked_addresses.extend(overlap.service_addresses);
+            index.blocked_prefixes.extend(overlap.egress_prefixes);
+            (index.blocked_destinations).extend(overlap.routed_destinations);
+        }
+        index
+    }
+
+    /// Whether no retired entry has plain flows.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.services.is_empty() && self.egress.is_empty()
+    }
+
+    /// The owners of the plain flows between `address` and `peer_ip`, each with whether they are reset.
+    pub fn iter_owners(
+        &self,
+        address: InnerAddress,
+        peer_ip: IpAddr,
+    ) -> impl Iterator<Item = (Owner, bool)> {
+        let services = self.services.get(&address).into_iter().flatten();
+        let hosts = self
+            .egress
+            .iter()
+            .filter_map(move |(reservation, is_reset)| {
+                let inner_ip = reservation.get_rule()?.find_owner(address)?;
+                (reservation.arbiters.contains_key(&Address(peer_ip)))
+                    .then_some((Owner::Host(inner_ip), *is_reset))
+            });
+        (services.map(|&(id, is_reset)| (Owner::Service(id), is_reset))).chain(hosts)
+    }
+
+    /// The service addresses that are not reset, with their services.
+    pub fn iter_services(&self) -> impl Iterator<Item = (InnerAddress, ServiceId)> {
+        self.services.iter().flat_map(|(&address, services)| {
+            (services.iter())
+                .filter_map(move |&(id, is_reset)| (!is_reset).then_some((address, id)))
+        })
+    }
+
+    /// The layouts of the egress rules, each with whether it is reset.
+    pub fn iter_rules(&self) -> impl Iterator<Item = (&crate::EgressRule, bool)> + Clone {
+        (self.egress.iter()).filter_map(|(own, is_reset)| Some((own.get_rule()?, *is_reset)))
+    }
+
+    /// The addresses that plain peers still send to. Some may repeat.
+    pub fn iter_plain_prefixes(&self) -> impl Iterator<Item = IpNet> + Clone {
+        let services = self.services.keys().map(|address| address.ip.into());
+        services.chain(self.iter_rules().map(|(rule, _)| rule.public))
+    }
+
+    pub fn is_service_blocked(&self, address: InnerAddress) -> bool {
+        self.blocked_addresses.contains(&address)
+    }
+
+    pub fn is_rule_blocked(&self, public: IpNet) -> bool {
+        self.blocked_prefixes.contains(&public.trunc())
+    }
+
+    pub fn is_route_blocked(&self, destination: IpAddr) -> bool {
+        self.blocked_destinations.contains(&Address(destination))
+    }
+}

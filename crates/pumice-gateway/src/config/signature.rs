@@ -1,0 +1,116 @@
+//! The signed form of a configuration: a [`CopyHeader`], the encrypted and compressed JSON, and a tag over both.
+
+use aes_gcm_siv::{AeadInPlace, Aes128GcmSiv, KeyInit, Nonce};
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use pumice_wire::codec::{Field, encode};
+use pumice_wire::{CopyHeader, MAX_CONFIG_COPY_LENGTH};
+use serde::{Deserialize, Serialize};
+
+use super::cluster_config::ClusterConfig;
+use super::encode_json;
+use super::entries::Patch;
+use super::retired::RetiredEntry;
+use crate::{ClusterKeys, Secret, SettingsError};
+
+const MAX_JSON_LENGTH: usize = 256 << 20;
+const COMPRESSION_LEVEL: u8 = 2;
+
+/// `last_file` is only in a gateway's saved copy. It turns the cluster's file into the one that the gateway last read.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Body<C> {
+    config: C,
+    last_file: Option<Patch>,
+}
+
+/// Why a copy cannot be used.
+#[derive(Debug)]
+pub(crate) enum CopyError {
+    /// No gateway of this cluster has signed these bytes, as far as this one can tell.
+    Unverified(&'static str),
+    /// A gateway of a later release has signed them.
+    Unsupported(SettingsError),
+}
+
+impl From<CopyError> for SettingsError {
+    fn from(error: CopyError) -> Self {
+        match error {
+            CopyError::Unverified(cause) => Self::InvalidConfigCopy(cause.into()),
+            CopyError::Unsupported(error) => error,
+        }
+    }
+}
+
+/// GCM-SIV needs no unique nonce. With a fixed one, it reveals only whether two copies are equal.
+fn create_cipher(secret: &Secret) -> Aes128GcmSiv {
+    Aes128GcmSiv::new(&secret.derive_key("pumice v3 configuration").into())
+}
+
+pub(super) fn sign_copy(
+    config: &ClusterConfig,
+    last_file: Option<Patch>,
+    secret: &Secret,
+) -> Vec<u8> {
+    let header = encode(&CopyHeader {
+        version: config.get_version(),
+        secret_fingerprint: secret.get_fingerprint(),
+        selectors: (config.retired.iter().map(RetiredEntry::build_selector)).collect(),
+    });
+    let json = encode_json(&Body { config, last_file });
+    let mut body = compress_to_vec(json.as_bytes(), COMPRESSION_LEVEL);
+    let tag =
+        create_cipher(secret).encrypt_in_place_detached(&Nonce::default(), &header, &mut body);
+    [
+        &header,
+        &body,
+        &tag.expect("the body is shorter than 64 GiB")[..],
+    ]
+    .concat()
+}
+
+fn decrypt_body(secret: &Secret, header: &[u8], body: &[u8]) -> Option<Vec<u8>> {
+    let (ciphertext, tag) = body.split_last_chunk::<16>()?;
+    let mut text = ciphertext.to_vec();
+    let result = create_cipher(secret).decrypt_in_place_detached(
+        &Nonce::default(),
+        header,
+        &mut text,
+        tag.into(),
+    );
+    result.is_ok().then_some(text)
+}
+
+pub(super) fn verify_copy(
+    bytes: &[u8],
+    keys: &ClusterKeys,
+) -> Result<(ClusterConfig, Option<Patch>), CopyError> {
+    let mut body = bytes;
+    let header = (CopyHeader::read(&mut body)).or(Err(CopyError::Unverified(
+        "its header is truncated or damaged",
+    )))?;
+    let secret = (keys.iter_secrets())
+        .find(|secret| secret.get_fingerprint() == header.secret_fingerprint)
+        .ok_or(CopyError::Unverified(
+            "it is signed with a cluster secret that the key file lacks",
+        ))?;
+    let header_bytes = &bytes[..bytes.len() - body.len()];
+    let compressed = decrypt_body(secret, header_bytes, body).ok_or(CopyError::Unverified(
+        "its signature is wrong, so it is truncated, damaged or forged",
+    ))?;
+    let describe = |cause: String| CopyError::Unsupported(SettingsError::InvalidConfigCopy(cause));
+    let json = decompress_to_vec_with_limit(&compressed, MAX_JSON_LENGTH)
+        .map_err(|error| describe(error.to_string()))?;
+    let body: Body<ClusterConfig> = serde_json::from_slice(&json)
+        .map_err(|error| describe(format!("{error}; a later release may have written it")))?;
+    (body.config.decode_shared()).map_err(CopyError::Unsupported)?;
+    Ok((body.config, body.last_file))
+}
+
+/// An update leaves half of the limit free, for a fork with another of its size.
+pub(super) fn check_copy_length(copy: &[u8]) -> Result<(), SettingsError> {
+    match copy.len() > MAX_CONFIG_COPY_LENGTH / 2 {
+        true => Err(SettingsError::ConfigTooLarge(copy.len())),
+        false => Ok(()),
+    }
+}

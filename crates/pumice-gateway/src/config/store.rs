@@ -1,0 +1,402 @@
+//! One gateway's cluster configuration and keys. It is the only writer of the settings in force.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_wire::codec::Field;
+use pumice_wire::{ConfigVersion, Instant};
+
+use super::cluster_config::{ClusterConfig, Transition};
+use super::entries::Entries;
+use super::generation::Revision;
+use super::holders::{Holder, HolderSet};
+use super::signature::{CopyError, check_copy_length, sign_copy, verify_copy};
+use super::{
+    ConfigAction, ConfigConflict, ConfigOrigin, ConfigUpdate, GenerationSummary, RetiredIndex,
+    RetiredStatus, Underlay, UpdatePreview,
+};
+use crate::{ClusterKeys, Settings, SettingsError, SharedConfig};
+
+/// What an update needs of the rest of the gateway.
+pub(crate) struct UpdateContext {
+    pub unix_seconds: u64,
+    /// Whether a later generation may be on its way.
+    pub is_catching_up: bool,
+    /// Present if the gateway serves plain peers.
+    pub underlay: Option<Underlay>,
+}
+
+pub(crate) struct ConfigStore {
+    config: ClusterConfig,
+    /// The keys, and the shared keys of `config`.
+    settings: Settings,
+    /// Whether `config` is only this gateway's file. It is then neither served nor saved, and any copy replaces it.
+    is_provisional: bool,
+    /// The file of the start, until it has been compared with the cluster's configuration.
+    start_file: Option<Entries>,
+    start_refusal: Option<SettingsError>,
+    /// The file from which the next reload takes its difference.
+    last_file: Option<Entries>,
+    /// The signed `config`, once it has been needed.
+    copy: Option<Arc<[u8]>>,
+    /// Rises with each change of `settings` or `config`.
+    revision: u64,
+    is_unsaved: bool,
+    saved_fingerprint: u64,
+    /// When each retired entry was first checked, by its id and whether it was reset.
+    check_times: BTreeMap<(u64, bool), Instant>,
+}
+
+impl ConfigStore {
+    pub fn new(settings: Settings, unix_seconds: u64) -> Result<Self, SettingsError> {
+        settings.validate()?;
+        let file = Entries::from_shared(&settings.shared);
+        Ok(Self {
+            settings: Settings {
+                shared: file.to_shared()?,
+                keys: settings.keys,
+            },
+            config: ClusterConfig::new(file.clone(), unix_seconds),
+            is_provisional: true,
+            start_file: Some(file),
+            start_refusal: None,
+            last_file: None,
+            copy: None,
+            revision: 0,
+            is_unsaved: false,
+            saved_fingerprint: 0,
+            check_times: BTreeMap::new(),
+        })
+    }
+
+    pub fn get_settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    pub fn build_retired_index(&self) -> RetiredIndex {
+        RetiredIndex::new(&self.settings, &self.config.retired)
+    }
+
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn get_version(&self) -> ConfigVersion {
+        self.config.get_version()
+    }
+
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
+    }
+
+    pub fn has_start_file(&self) -> bool {
+        self.start_file.is_some()
+    }
+
+    pub fn has_retired_entries(&self) -> bool {
+        !self.config.retired.is_empty()
+    }
+
+    pub fn get_start_refusal(&self) -> Option<&SettingsError> {
+        self.start_refusal.as_ref()
+    }
+
+    pub fn get_saved_fingerprint(&self) -> u64 {
+        self.saved_fingerprint
+    }
+
+    /// Whether a copy with `version` is known to add nothing. The default version is that of no copy.
+    pub fn includes(&self, version: ConfigVersion) -> bool {
+        version == ConfigVersion::default() || !self.is_provisional && self.config.includes(version)
+    }
+
+    pub fn find_conflict(&self) -> Option<ConfigConflict> {
+        self.config.find_conflict()
+    }
+
+    pub fn list_history(&self) -> Vec<GenerationSummary> {
+        self.config.get_head().list_history()
+    }
+
+    pub fn is_file_outdated(&self) -> bool {
+        (self.last_file.as_ref()).is_some_and(|file| *file != self.config.get_head().get_file())
+    }
+
+    /// The signed configuration, for peers and endpoints.
+    pub fn get_copy(&mut self) -> Option<Arc<[u8]>> {
+        let sign = || sign_copy(&self.config, None, &self.settings.keys.cluster_secret).into();
+        (!self.is_provisional).then(|| Arc::clone(self.copy.get_or_insert_with(sign)))
+    }
+
+    /// Joins the copy of a peer or an endpoint, and returns the version of that copy. An error changes nothing.
+    pub fn add_copy(&mut self, bytes: &[u8]) -> Result<ConfigVersion, CopyError> {
+        let (other, _) = verify_copy(bytes, &self.settings.keys)?;
+        let version = other.get_version();
+        let config = match self.is_provisional {
+            true => Some(other),
+            false => self.config.join(other).map_err(CopyError::Unsupported)?,
+        };
+        if let Some(config) = config {
+            let shared = config.decode_shared().map_err(CopyError::Unsupported)?;
+            self.set_config(config, shared);
+        }
+        Ok(version)
+    }
+
+    /// The bytes for [`Self::restore_copy`], if they have changed since the last call.
+    pub fn poll_copy_to_save(&mut self) -> Option<Vec<u8>> {
+        (!self.is_provisional && std::mem::take(&mut self.is_unsaved)).then(|| {
+            let file = self.config.get_head().get_file();
+            let last_file = self.last_file.as_ref().map(|own| file.compute_patch(own));
+            sign_copy(&self.config, last_file, &self.settings.keys.cluster_secret)
+        })
+    }
+
+    pub fn record_saved_copy(&mut self, mut bytes: &[u8]) {
+        let header = <(ConfigVersion, u64)>::read(&mut bytes);
+        self.saved_fingerprint = header.map_or(0, |(_, fingerprint)| fingerprint);
+    }
+
+    /// Continues from what an earlier process has saved. An error changes nothing.
+    pub fn restore_copy(&mut self, bytes: &[u8]) -> Result<(), SettingsError> {
+        let (config, last_file) = verify_copy(bytes, &self.settings.keys)?;
+        let shared = config.decode_shared()?;
+        self.last_file = last_file.map(|patch| config.get_head().get_file().apply_patch(&patch));
+        self.set_config(config, shared);
+        self.record_saved_copy(bytes);
+        Ok(())
+    }
+
+    /// Makes a provisional configuration the cluster's first generation.
+    pub fn confirm_file(&mut self) {
+        if std::mem::take(&mut self.is_provisional) {
+            (self.last_file, self.is_unsaved) = (self.start_file.take(), true);
+        }
+    }
+
+    /// Applies the file of the start as a reload, once the configuration is the cluster's.
+    pub fn apply_start_file(&mut self, context: &UpdateContext) {
+        if !self.is_provisional
+            && let Some(file) = self.start_file.clone()
+        {
+            self.start_refusal = self.apply_file(file, context).err();
+            self.last_file = Some(self.get_base_file());
+            (self.start_file, self.is_unsaved) = (None, true);
+        }
+    }
+
+    /// Without saved state, a file that has made a generation is an old image, and has no difference.
+    fn get_base_file(&self) -> Entries {
+        let head = self.config.get_head();
+        let old_image = self.start_file.as_ref().filter(|file| head.has_file(file));
+        (self.last_file.as_ref().or(old_image)).map_or_else(|| head.get_file(), Entries::clone)
+    }
+
+    fn apply_file(&mut self, file: Entries, context: &UpdateContext) -> Result<(), SettingsError> {
+        let base = match file.is_default() {
+            true => file.clone(),
+            false => self.get_base_file(),
+        };
+        if let Some(revision) = self.config.merge_file(&base, &file)? {
+            if context.is_catching_up {
+                return Err(SettingsError::CatchingUp);
+            }
+            let transition = self.prepare_transition(revision, context)?;
+            self.commit_transition(transition)?;
+        }
+        self.is_unsaved |= self.last_file.as_ref() != Some(&file);
+        (self.last_file, self.start_file, self.start_refusal) = (Some(file), None, None);
+        Ok(())
+    }
+
+    /// Takes the keys of `settings`, and the difference of its shared keys from the file that was read last.
+    /// An error changes nothing. While the gateway `is_starting`, the file replaces that of the start.
+    pub fn reload_files(
+        &mut self,
+        settings: Settings,
+        is_starting: bool,
+        context: &UpdateContext,
+    ) -> Result<(), SettingsError> {
+        settings.validate()?;
+        let file = Entries::from_shared(&settings.shared);
+        match &self.start_file {
+            Some(start_file) if *start_file == file => {}
+            Some(_) if is_starting => {
+                if self.is_provisional && !file.is_default() {
+                    self.settings.shared = file.to_shared()?;
+                    self.config = ClusterConfig::new(file.clone(), context.unix_seconds);
+                }
+                self.start_file = Some(file);
+            }
+            _ => self.apply_file(file, context)?,
+        }
+        self.replace_keys(settings.keys);
+        Ok(())
+    }
+
+    fn replace_keys(&mut self, keys: ClusterKeys) {
+        if keys.cluster_secret != self.settings.keys.cluster_secret {
+            (self.copy, self.is_unsaved) = (None, true);
+        }
+        self.settings.keys = keys;
+        self.revision += 1;
+    }
+
+    /// Makes the generation that `update` asks for, unless it would change nothing.
+    pub fn apply_update(
+        &mut self,
+        update: &ConfigUpdate,
+        context: &UpdateContext,
+    ) -> Result<(), SettingsError> {
+        let revision = self.build_revision(update, context)?;
+        let is_needed = match revision.origin {
+            ConfigOrigin::ResetRetiredFlows => {
+                self.config.retired.iter().any(|own| own.is_reserved)
+            }
+            _ => revision.entries != self.config.get_head().entries,
+        };
+        if is_needed || self.config.is_forked() {
+            let transition = self.prepare_transition(revision, context)?;
+            self.commit_transition(transition)?;
+        }
+        Ok(())
+    }
+
+    pub fn preview_update(
+        &self,
+        update: &ConfigUpdate,
+        context: &UpdateContext,
+        holders: &[Holder<'_>],
+    ) -> Result<UpdatePreview, SettingsError> {
+        let revision = self.build_revision(update, context)?;
+        let changes = self.config.get_entries().list_changes(&revision.entries);
+        let is_reset = revision.origin == ConfigOrigin::ResetRetiredFlows;
+        let transition = self.prepare_transition(revision, context)?;
+        let generation = transition.config.get_version().generation;
+        let holders = HolderSet::new(&self.config, holders);
+        let entries = (transition.config.retired.iter())
+            .filter(|entry| entry.is_reserved && (is_reset || entry.generation == generation));
+        Ok(UpdatePreview {
+            changes,
+            refusals: transition
+                .refusals
+                .iter()
+                .map(ToString::to_string)
+                .collect(),
+            retired: entries
+                .map(|entry| holders.describe_entry(entry, true))
+                .collect(),
+        })
+    }
+
+    fn build_revision(
+        &self,
+        update: &ConfigUpdate,
+        context: &UpdateContext,
+    ) -> Result<Revision, SettingsError> {
+        let version = self.get_version();
+        if context.is_catching_up {
+            return Err(SettingsError::CatchingUp);
+        }
+        if (update.expected_version).is_some_and(|expected| expected != version) {
+            return Err(SettingsError::VersionMismatch(version));
+        }
+        if !update.resolves_conflict {
+            self.config.check_no_conflict()?;
+        }
+        let (origin, entries) = match &update.action {
+            ConfigAction::Apply(shared) => {
+                shared.validate()?;
+                (ConfigOrigin::Apply, Entries::from_shared(shared))
+            }
+            &ConfigAction::Rollback(generation) => {
+                let entries = self.config.get_head().find_entries(generation);
+                let entries = entries.ok_or(SettingsError::UnknownGeneration(generation))?;
+                (ConfigOrigin::Rollback(generation), entries)
+            }
+            ConfigAction::ResetRetiredFlows => {
+                (ConfigOrigin::ResetRetiredFlows, self.config.get_entries())
+            }
+        };
+        Ok(Revision {
+            origin,
+            entries,
+            file: None,
+        })
+    }
+
+    fn prepare_transition(
+        &self,
+        revision: Revision,
+        context: &UpdateContext,
+    ) -> Result<Transition, SettingsError> {
+        let mut transition = (self.config).check_transition(revision, context.unix_seconds)?;
+        if let Some(underlay) = &context.underlay {
+            let result = underlay.check_change(&self.settings, &transition.shared);
+            transition.refusals.extend(result.err());
+        }
+        Ok(transition)
+    }
+
+    fn commit_transition(&mut self, transition: Transition) -> Result<(), SettingsError> {
+        (transition.refusals.into_iter().next()).map_or(Ok(()), Err)?;
+        let copy = sign_copy(&transition.config, None, &self.settings.keys.cluster_secret);
+        check_copy_length(&copy)?;
+        self.confirm_file();
+        self.set_config(transition.config, transition.shared);
+        self.copy = Some(copy.into());
+        Ok(())
+    }
+
+    fn set_config(&mut self, config: ClusterConfig, shared: SharedConfig) {
+        (self.config, self.settings.shared, self.is_provisional) = (config, shared, false);
+        self.mark_changed();
+    }
+
+    fn mark_changed(&mut self) {
+        (self.copy, self.is_unsaved) = (None, true);
+        self.revision += 1;
+    }
+
+    pub fn list_retired(&self, holders: &[Holder<'_>]) -> Vec<RetiredStatus> {
+        let holders = HolderSet::new(&self.config, holders);
+        Vec::from_iter(
+            (self.config.retired.iter()).map(|entry| holders.describe_entry(entry, false)),
+        )
+    }
+
+    /// Releases each entry on which every possible holder reports no flow. Unless `holders` `is_complete`, only
+    /// a reset entry qualifies. An entry stays for `min_age`, and a reset one answers with RSTs for `reset_duration`.
+    pub fn release_entries(
+        &mut self,
+        now: Instant,
+        (holders, is_complete): (&[Holder<'_>], bool),
+        (min_age, reset_duration): (Duration, Duration),
+    ) {
+        let holders = HolderSet::new(&self.config, holders);
+        let (old_times, mut is_changed) = (std::mem::take(&mut self.check_times), false);
+        self.config.retired.retain_mut(|entry| {
+            let (key, is_reset) = ((entry.id, entry.reset.is_some()), entry.reset.is_some());
+            let first_checked_at = old_times.get(&key).copied().unwrap_or(now);
+            self.check_times.insert(key, first_checked_at);
+            let age = now - first_checked_at;
+            if entry.is_reserved
+                && age >= min_age
+                && (is_complete || is_reset)
+                && (holders.iter_counts(entry)).all(|(_, count)| count == Some(0))
+            {
+                (entry.is_reserved, is_changed) = (false, true);
+            }
+            let is_kept = entry.is_reserved || is_reset && age < reset_duration;
+            is_changed |= !is_kept;
+            is_kept
+        });
+        if is_changed {
+            self.mark_changed();
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Saves the cluster configuration in `state_directory`. No failure here affects traffic.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_gateway::Controller;
+use pumice_io::read_clock;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use crate::runtime::{Node, RequestError};
+
+const FILE_NAME: &str = "cluster-config.bin";
+/// Where a file that cannot be restored is kept, since it may be the only copy and the key file the mistake.
+const REFUSED_FILE_NAME: &str = "cluster-config.refused";
+/// A failed write is repeated at this interval, which also bounds the delay of a change that requests none.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the answer to an update waits for the disk.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct StateDirectory {
+    path: PathBuf,
+    request: Notify,
+    progress: watch::Sender<Progress>,
+}
+
+/// The passes of [`StateDirectory::run_saver`].
+#[derive(Default)]
+struct Progress {
+    started_count: u64,
+    finished_count: u64,
+    /// Why the last pass has failed.
+    failure: Option<String>,
+}
+
+impl StateDirectory {
+    /// Gives `controller` the configuration that is saved in the directory at `path`, if it has a valid one.
+    pub(crate) fn open(path: &Path, controller: &mut Controller) -> Self {
+        let file_path = path.join(FILE_NAME);
+        let result = match fs::read(&file_path) {
+            Ok(bytes) => {
+                (controller.restore_config(read_clock(), &bytes)).map_err(io::Error::other)
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error),
+        };
+        if let Err(error) = result {
+            let is_kept = fs::rename(&file_path, path.join(REFUSED_FILE_NAME)).is_ok();
+            let kept_as = is_kept.then_some(REFUSED_FILE_NAME);
+            tracing::error!(path = %file_path.display(), %error, kept_as, "cannot restore the cluster configuration; relying on peers, endpoints and the file");
+        }
+        Self {
+            path: path.to_owned(),
+            request: Notify::new(),
+            progress: watch::Sender::default(),
+        }
+    }
+
+    /// Why the configuration in force is not on the disk, if a write has failed.
+    pub(crate) fn get_failure(&self) -> Option<String> {
+        self.progress.borrow().failure.clone()
+    }
+
+    /// Starts a pass without waiting for it.
+    pub(crate) fn request_save(&self) {
+        self.request.notify_one();
+    }
+
+    /// Returns once the configuration that is in force now is on the disk, or with the cause why it is not.
+    pub(crate) async fn wait_until_saved(&self) -> Result<(), String> {
+        let mut progress = self.progress.subscribe();
+        let started_count = progress.borrow().started_count;
+        self.request_save();
+        let pass = progress.wait_for(|progress| progress.finished_count > started_count);
+        match timeout(SAVE_TIMEOUT, pass).await {
+            Ok(Ok(progress)) => progress.failure.clone().map_or(Ok(()), Err),
+            _ => Err(format!("the write has taken over {SAVE_TIMEOUT:?}")),
+        }
+    }
+
+    /// The only writer of the file. It runs until a thread of `node` ends.
+    async fn run_saver(&self, node: &Node) -> Result<(), RequestError> {
+        let mut unsaved_bytes = None;
+        loop {
+            (self.progress).send_modify(|progress| progress.started_count += 1);
+            let new_bytes = (node.control).call(|control| control.controller.poll_config_to_save());
+            unsaved_bytes = new_bytes.await?.map(Arc::new).or(unsaved_bytes);
+            let mut failure = None;
+            if let Some(bytes) = unsaved_bytes.take() {
+                match self.write_in_background(bytes.clone()).await {
+                    Ok(()) => {
+                        (node.control)
+                            .call(move |control| control.controller.record_saved_config(&bytes))
+                            .await?
+                    }
+                    Err(error) => {
+                        failure = Some(format!("{}: {error}", self.path.display()));
+                        unsaved_bytes = Some(bytes);
+                    }
+                }
+            }
+            match (self.get_failure(), &failure) {
+                (None, Some(error)) => {
+                    tracing::error!(error, "cannot save the cluster configuration")
+                }
+                (Some(_), None) => tracing::info!("the cluster configuration is saved again"),
+                _ => {}
+            }
+            self.progress.send_modify(|progress| {
+                progress.finished_count = progress.started_count;
+                progress.failure = failure;
+            });
+            let _ = timeout(POLL_INTERVAL, self.request.notified()).await;
+        }
+    }
+
+    async fn write_in_background(&self, bytes: Arc<Vec<u8>>) -> io::Result<()> {
+        let path = self.path.clone();
+        tokio::task::spawn_blocking(move || replace_file(&path, &bytes)).await?
+    }
+}
+
+/// Keeps the configuration in force saved, if `node` has a `state_directory`.
+pub(crate) async fn save_config_changes(node: Arc<Node>) -> Result<(), RequestError> {
+    match &node.state_directory {
+        Some(directory) => directory.run_saver(&node).await,
+        None => Ok(()),
+    }
+}
+
+/// After a failure or a power loss, the file has either `bytes` or its former contents.
+fn replace_file(directory: &Path, bytes: &[u8]) -> io::Result<()> {
+    if !directory.is_dir() {
+        (DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
+        File::open(directory.join(".."))?.sync_all()?;
+    }
+    let mut file = tempfile::NamedTempFile::new_in(directory).map_err(|error| error.kind())?;
+    file.as_file_mut().write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(directory.join(FILE_NAME))?;
+    File::open(directory)?.sync_all()
+}

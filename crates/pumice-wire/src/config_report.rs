@@ -1,0 +1,135 @@
+//! What gateways and inside endpoints report about their copies of the cluster configuration.
+
+use core::fmt;
+use core::net::SocketAddr;
+use core::str::FromStr;
+
+use arrayvec::ArrayVec;
+
+use crate::{ParseError, wire_struct};
+
+/// The most [`ConfigReport::flow_counts`].
+pub const MAX_RETIRED_COUNTS: usize = 12;
+
+wire_struct! {
+    /// Names one state of the cluster configuration. The default names none.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+    pub struct ConfigVersion {
+        /// Starts at 1, and rises with each change.
+        pub generation: u64,
+        /// A hash of the contents and of the parents' digests.
+        pub digest: u64,
+    }
+}
+
+impl fmt::Display for ConfigVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:016x}", self.generation, self.digest)
+    }
+}
+
+impl FromStr for ConfigVersion {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let (generation, digest) = text.split_once('-').ok_or(ParseError::InvalidField)?;
+        Ok(Self {
+            generation: generation.parse().or(Err(ParseError::InvalidField))?,
+            digest: u64::from_str_radix(digest, 16).or(Err(ParseError::InvalidField))?,
+        })
+    }
+}
+
+wire_struct! {
+    /// An endpoint's flows on one retired entry.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct RetiredCount {
+        /// The `id` of the entry's selector.
+        pub id: u64,
+        /// The number of flows, or [`Self::UNKNOWN`].
+        pub flow_count: u32,
+    }
+}
+
+impl RetiredCount {
+    /// A gateway with an earlier generation may still give the endpoint a flow on the entry.
+    pub const UNKNOWN: u32 = u32::MAX;
+}
+
+wire_struct! {
+    /// The copy that an inside endpoint holds. It is the default while there is none.
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
+    pub struct ConfigReport {
+        /// The copy's version.
+        pub version: ConfigVersion,
+        /// The fingerprint of the cluster secret that has signed the copy.
+        pub secret_fingerprint: u64,
+        /// The copy's retired entries that may have flows, lowest id first.
+        pub flow_counts: ArrayVec<RetiredCount, MAX_RETIRED_COUNTS>,
+    }
+}
+
+impl ConfigReport {
+    /// The flows on the copy's retired entry `id`, if that is known. A full list says nothing of higher ids.
+    pub fn find_flow_count(&self, id: u64) -> Option<u32> {
+        match self.flow_counts.iter().find(|count| count.id >= id) {
+            Some(count) if count.id == id => {
+                Some(count.flow_count).filter(|&count| count != RetiredCount::UNKNOWN)
+            }
+            None if self.flow_counts.is_full() => None,
+            _ => Some(0),
+        }
+    }
+}
+
+wire_struct! {
+    /// The copy that a gateway holds.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct ConfigSummary {
+        /// The sender's control address.
+        pub sender: SocketAddr,
+        /// The version in force.
+        pub version: ConfigVersion,
+        /// Whether that is only the sender's file, which yields to any copy.
+        pub is_provisional: bool,
+        /// Whether the sender knows every endpoint that may hold flows, and all of them are in lease.
+        pub hears_all_holders: bool,
+    }
+}
+
+wire_struct! {
+    /// Says which part of which copy a page is.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct PageHeader {
+        /// That of the request.
+        pub token: u64,
+        /// The last bytes of the copy's signature.
+        pub copy_id: u64,
+        /// The position among the copy's pages.
+        pub index: u16,
+        /// The number of the copy's pages.
+        pub page_count: u16,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_report_says_nothing_of_higher_ids() {
+        let create_count = |id| RetiredCount { id, flow_count: 3 };
+        let mut report = ConfigReport {
+            flow_counts: (1..=MAX_RETIRED_COUNTS as u64)
+                .map(|id| create_count(2 * id))
+                .collect(),
+            ..ConfigReport::default()
+        };
+        report.flow_counts[1].flow_count = RetiredCount::UNKNOWN;
+        let counts = [1, 2, 4, 25].map(|id| report.find_flow_count(id));
+        assert_eq!(counts, [Some(0), Some(3), None, None]);
+        report.flow_counts.pop();
+        assert_eq!(report.find_flow_count(25), Some(0));
+    }
+}

@@ -1,0 +1,50 @@
+# One cluster configuration, with generations
+
+## Problem
+
+In 0.3.1 each gateway had its own file, and no history. At a start or a reload it inferred the former plan from peers' uptimes, 900-byte backups at endpoints, flow records and two Bloom filters, within 30 s. That took about 2,000 lines and eight frame types, and each fix left a narrower bug:
+
+- Two live flows could share a public tuple after a restart of all gateways, if a host was [silent](bugs/new-flow-precedes-the-former-flows-host.md) or the [route table was long](bugs/long-route-table-hides-a-route-over-an-egress-rule.md).
+- Two ordinary reloads did the same with no fault: remove a route, and add it with another `via`.
+- An address [newer than the last heartbeat](bugs/restart-precedes-the-backup-of-a-new-address.md) was lost, and an unused one [could not be removed](bugs/address-filter-refuses-unused-addresses.md).
+- One connected client blocked the removal of an address, and with it any revocation in the same file.
+
+## Design
+
+The history travels with the configuration. What a change removes becomes a *retired entry*, so the check of a change is a pure function of the old value and the new keys, whoever is silent. `docs/protocol.md` has the rules.
+
+The check has one rule. Each egress rule and route table is a *reservation*: sources, ports, and for each destination the endpoint that arbitrates the tuple. A change is refused if a current and a retired reservation give one tuple two arbiters.
+The four special checks of 0.3.1 (changed layout, narrowed destinations, changed `via`, pool over a rule) follow from it, and a narrowed rule or a renamed service is no longer refused.
+
+| decision | rejected | why |
+|---|---|---|
+| A fork is a set of heads, and a join is their union | A merge generation, made by whoever sees the fork | With three heads, gateways merge different pairs, and the merges are a fork again. A union converges in any order, which a property test checks. |
+| During a fork one side opens flows | No flows on entries that differ | Two unrelated edits of a busy service would stop it. Only an entry that could share a tuple is blocked. |
+| A release is local, and no generation | A generation for each release | Forty gateways would release at once, and race with operators: conflicts with no second operator. "No flow, and none can open" stays true once it is true, so gateways need not agree on when. |
+| The digest has no time and no author | | Forty SIGHUPs at once give one generation. |
+| A gateway gives no lease to an endpoint whose generation it lacks | The generation in `PlainSyn`, `CookieSyn`, `PlainGrant` and the XDP program; or a stale flag that stops all new flows | No data frame changes. With the flag, one endpoint that reports a false generation would stop a gateway; now it loses only its own lease. |
+| Retired entries are in a clear header of the copy, and the endpoint reports counts | A query for each entry | The endpoint holds the pages anyway. Only retired entries are counted, so a thousand used addresses cost nothing. |
+| The endpoint takes a list of an entry's flows once | A generation in each flow | A flow has no spare byte, and the state file would change. An opener does not know a routed flow's public address, so after a change of the pool only age tells old flows from new. |
+| Undo patches in the history | Former generations on each gateway's disk | A rollback then works through any gateway, with no disk. They are limited to 256 KiB, beside the latest. |
+| Named JSON entries, deflated | The binary codec | A difference, a three-way merge and an undo are then one map operation, and a new key needs one line in each direction. |
+
+## Checks
+
+- The model (`model_check/release.rs`, 66,805 states) has two gateways that may restart from an old image, and two hosts. It holds, and each of five rules has a counterexample of 6 to 13 steps without it. It was written after the first implementation, and changed no rule.
+- In 12,000 seeds with plain peers, an operator made 25,889 applies among the other faults, met 1,164 conflicts, and had 1,572 updates refused. No live stream of 173,233 broke.
+- In the simulator, whose CPUs are infinitely fast, 10,000 services reach 40 gateways in 8.5 ms.
+
+## What went wrong
+
+- The first seeds with updates failed the check of P5 in 17 of 1,000. A backend had restarted, its address was removed and released, and only then did its idle client send. The address is no longer the cluster's, as after a removal in 0.3.1. Answering with RSTs for ever would keep every former address routed, so this is a documented limit, and the checker exempts exactly those streams.
+- The gateway that makes generation 1 need not wait for silent hosts. In one seed, an update reached a replacement gateway before any heartbeat, so it took itself for that gateway and released a paused backend's address. An older endpoint with a copy now disproves it.
+- Two gateways of a new cluster made generation 1 from different files, and the conflict then refused the reload that made the files equal. A reload now ends a conflict whose other sides are only its old file or its result.
+- A gateway applied a service at its own address, because it compared only its peers'. That was harmless while files were local, and is not once the change spreads.
+- The longest heartbeat had 12 bytes left, and the report needs up to 173. A service's two thresholds can be replaced by one that covers every tuple, which frees up to 208.
+- An order to reset could not complete in a cluster without a live endpoint, since releases waited for readiness. An order declares the silent endpoints' flows lost, so it needs none.
+- An egress selector names addresses and ports, not a layout. After a fork that gave the same ports two layouts, flows of the surviving one count for the retired one too, and delay its release.
+
+## What no design without a quorum can do
+
+Two sides of a partition that each add a route, with different `via`s and one pool, can both reach their servers and use one tuple. The conflict is named when they meet.
+A gateway cannot know a host that has been silent since before its start. It waits `holder_timeout` for one, as it does before it resets a plain flow.

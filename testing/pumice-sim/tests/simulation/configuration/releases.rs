@@ -1,0 +1,333 @@
+//! Retired entries: their flows, their automatic release, and the order to reset them.
+
+use pumice_agent::FlowError;
+use pumice_gateway::Service;
+
+use super::*;
+
+const OTHER_SERVICE: InnerAddress = InnerAddress {
+    port: SERVICE.port + 1,
+    ..SERVICE
+};
+
+fn is_overlap<T>(result: Result<T, SettingsError>) -> bool {
+    matches!(result, Err(SettingsError::SharedTuples { .. }))
+}
+
+#[test]
+fn removed_entry_serves_its_flow_opens_none_and_is_released_after_it() {
+    type Case = (fn() -> (Site, Connection), fn(&mut Settings));
+    let cases: [Case; 4] = [
+        (create_inbound_site, |own| _ = own.services.remove(0)),
+        (create_outbound_site, |own| own.egress_rules.clear()),
+        (create_outbound_site, |own| {
+            own.egress_rules[0].destinations = Some(vec!["100.64.0.0/10".parse().unwrap()])
+        }),
+        (
+            || create_routed_site(0),
+            |own| {
+                own.routes.clear();
+                own.egress_rules.clear();
+            },
+        ),
+    ];
+    for (index, (create_site, edit)) in cases.into_iter().enumerate() {
+        println!("index={index}");
+        let (mut site, connection) = create_site();
+        site.apply_edit(0, edit).unwrap();
+        site.cluster.run_for(100 * SECOND);
+        let retired = site.get_status(1).retired;
+        assert_eq!(
+            Vec::from_iter(retired.iter().map(|own| own.flow_count)),
+            [1]
+        );
+        site.route_through(1);
+        site.assert_request_arrives(connection);
+        let destination = site
+            .cluster
+            .get_flow(connection.opener)
+            .tuple
+            .unwrap()
+            .destination;
+        site.assert_connection_is_refused(connection.opener.process, destination);
+        site.cluster.close(connection);
+        site.cluster.run_for(RELEASE_TIME);
+        assert_eq!(site.count_retired(), [0, 0]);
+        assert_eq!(site.get_status(0).version.generation, 2);
+    }
+}
+
+#[test]
+fn address_without_flows_is_released_beside_one_of_its_service_that_has_some() {
+    let mut site = Site::with_config(|cluster| {
+        let service_id = cluster.settings.services[0].service_id;
+        (cluster.settings.services).push(Service::new_public(service_id, OTHER_SERVICE));
+    });
+    let ends = [site.peer, site.cluster.add_backend(1)];
+    let connection = site.connect_ends(ends, SERVICE);
+    site.apply_edit(0, |own| own.services.clear()).unwrap();
+    site.cluster.run_for(RELEASE_TIME);
+    assert_eq!(site.count_retired(), [1, 1]);
+    site.assert_request_arrives(connection);
+}
+
+/// The second gateway hears of the removal only through the backend, whose next heartbeat is not due yet.
+#[test]
+fn flow_that_a_lagging_gateway_opens_keeps_its_entry() {
+    let (mut site, first) = create_inbound_site();
+    site.cluster.close(first);
+    let rule = site.cluster.cut_link(site.gateways[0], site.gateways[1]);
+    site.cluster.run_for(5 * SECOND + SECOND / 3);
+    site.apply_edit(0, |own| _ = own.services.remove(0))
+        .unwrap();
+    site.cluster.run_for(SECOND / 100);
+    site.route_through(1);
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    let acceptor = End {
+        index: 1,
+        ..first.acceptor
+    };
+    let connection = Connection { opener, acceptor };
+    site.cluster.run_for(2 * SECOND);
+    assert_eq!(site.get_status(1).version.generation, 2);
+    site.cluster.network.remove_rule(rule);
+    site.cluster.run_for(20 * SECOND);
+    site.route_through(0);
+    site.assert_request_arrives(connection);
+}
+
+#[test]
+fn two_updates_give_no_route_another_via_while_it_has_a_flow() {
+    for is_host_paused in [false, true] {
+        let (mut site, connection) = create_routed_site(0);
+        let (other_client, underlay) = (site.cluster.add_client(2), site.add_other_server(SERVER));
+        let route = OutsideRoute {
+            underlay,
+            ..site.cluster.settings.routes[0]
+        };
+        (site.cluster).set_paused(connection.opener.process, is_host_paused);
+        site.apply_edit(0, |own| own.routes.clear()).unwrap();
+        site.cluster.run_for(100 * SECOND);
+        assert!(is_overlap(site.apply_edit(1, |own| own.routes.push(route))));
+        site.cluster.set_paused(connection.opener.process, false);
+        site.assert_request_arrives(connection);
+        site.cluster.close(connection);
+        site.cluster.run_for(RELEASE_TIME);
+        site.apply_edit(1, |own| own.routes.push(route)).unwrap();
+        site.cluster.run_for(SECOND);
+        site.cluster.connect(other_client, SERVER);
+    }
+}
+
+#[test]
+fn two_updates_add_no_route_over_the_flow_of_an_egress_rule() {
+    let (mut site, connection) = create_outbound_site();
+    let server = site.get_server_address();
+    let route = OutsideRoute {
+        prefix: server.ip.into(),
+        underlay: site.add_other_server(server),
+    };
+    site.apply_edit(0, |own| own.routes.push(route)).unwrap();
+    site.cluster.run_for(RELEASE_TIME);
+    let share_pool = |own: &mut Settings| own.public_addresses[0] = [192, 0, 2, 128].into();
+    assert!(is_overlap(site.apply_edit(0, share_pool)));
+    site.assert_request_arrives(connection);
+    site.cluster.close(connection);
+    site.cluster.run_for(RELEASE_TIME);
+    site.apply_edit(0, share_pool).unwrap();
+}
+
+#[test]
+fn restarted_gateway_waits_holder_timeout_for_a_silent_host() {
+    let (mut site, connection) = create_routed_site(0);
+    site.cluster.add_client(2);
+    site.apply_edit(0, |own| own.routes.clear()).unwrap();
+    site.cluster.run_for(SECOND);
+    site.cluster.set_paused(connection.opener.process, true);
+    site.restart_all_gateways();
+    site.cluster.run_for(50 * SECOND);
+    assert_eq!(site.count_retired(), [1, 1]);
+    site.cluster.run_for(10 * SECOND);
+    assert_eq!(site.count_retired(), [0, 0]);
+}
+
+#[test]
+fn update_before_the_first_heartbeat_releases_nothing_that_a_silent_host_may_use() {
+    let (mut site, connection) = create_inbound_site();
+    site.cluster.add_client(2);
+    site.cluster.run_for(SECOND / 2);
+    site.cluster.set_paused(connection.acceptor.process, true);
+    site.cluster.kill(site.gateways[1]);
+    site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+    site.apply_edit(0, rename_service).unwrap();
+    site.cluster.run_for(20 * SECOND);
+    site.cluster.set_paused(connection.acceptor.process, false);
+    site.assert_request_arrives(connection);
+}
+
+#[test]
+fn released_address_answers_no_segment() {
+    let (mut site, connection) = create_inbound_site();
+    let address = site.cluster.get_address(connection.acceptor.process);
+    site.cluster.run_for(SECOND);
+    site.cluster.kill(connection.acceptor.process);
+    site.cluster.add_backend_at(1, address);
+    site.apply_edit(0, |own| own.services.clear()).unwrap();
+    site.cluster.run_for(RELEASE_TIME);
+    site.cluster.send(connection.opener, b"request");
+    site.cluster.run_for(10 * SECOND);
+    assert_eq!(site.cluster.get_flow(connection.opener).error, None);
+    assert!(
+        site.cluster
+            .sum_counters()
+            .get_drop(pumice_gateway::DropReason::UnknownDestination)
+            > 0
+    );
+}
+
+#[test]
+fn order_releases_an_entry_of_a_cluster_without_a_live_endpoint() {
+    let (mut site, connection) = create_routed_site(0);
+    site.cluster.kill(connection.opener.process);
+    site.cluster.kill(site.gateways[1]);
+    site.cluster.run_for(20 * SECOND);
+    site.apply_edit(0, |own| own.routes.clear()).unwrap();
+    site.update_config(0, ConfigAction::ResetRetiredFlows)
+        .unwrap();
+    site.cluster.run_for(RELEASE_TIME);
+    assert!(!site.get_status(0).retired[0].is_reserved);
+}
+
+#[test]
+fn rollback_makes_a_retired_entry_current_again() {
+    let (mut site, connection) = create_inbound_site();
+    site.apply_edit(0, rename_service).unwrap();
+    site.cluster.run_for(RELEASE_TIME);
+    let version = site.update_config(1, ConfigAction::Rollback(1)).unwrap();
+    site.cluster.run_for(RELEASE_TIME);
+    site.assert_in_force(&site.cluster.settings);
+    assert_eq!((version.generation, site.count_retired()), (3, [0, 0]));
+    site.assert_request_arrives(connection);
+    site.connect_ends([site.peer, connection.acceptor.process], SERVICE);
+}
+
+#[test]
+fn order_resets_both_ends_of_each_retired_flow_and_no_other_flow() {
+    let (mut site, inbound) = create_inbound_site();
+    let (host, server) = (inbound.acceptor.process, site.cluster.add_server());
+    let egress = site.connect_ends([host, site.peer], site.get_server_address());
+    let routed = site.connect_ends([host, server], SERVER);
+    let kept = site.connect_ends([site.peer, host], pumice_sim::SERVICE_V6);
+    let result = site.apply_edit(0, |own| {
+        own.services.remove(0);
+        (own.routes, own.egress_rules) = Default::default();
+    });
+    result.unwrap();
+    site.update_config(0, ConfigAction::ResetRetiredFlows)
+        .unwrap();
+    site.cluster.run_for(SECOND / 10);
+    for Connection { opener, acceptor } in [inbound, egress, routed] {
+        assert!(
+            [opener, acceptor]
+                .iter()
+                .all(|&end| site.cluster.get_flow(end).error.is_some())
+        );
+    }
+    site.cluster.run_for(RELEASE_TIME);
+    assert!((site.get_status(1).retired.iter()).all(|own| !own.is_reserved));
+    site.cluster.run_for(60 * SECOND);
+    assert_eq!(site.count_retired(), [0, 0]);
+    site.assert_request_arrives(kept);
+}
+
+#[test]
+fn peer_of_a_silent_holder_is_reset_by_an_order_just_after_all_gateways_restart() {
+    for create_site in [create_inbound_site, create_outbound_site] {
+        let (mut site, connection) = create_site();
+        let mut ends = [connection.opener, connection.acceptor];
+        ends.sort_by_key(|end| end.process != site.peer);
+        site.cluster.add_client(2);
+        site.cluster.set_paused(ends[1].process, true);
+        site.apply_edit(0, |own| {
+            (own.services, own.egress_rules) = Default::default()
+        })
+        .unwrap();
+        site.update_config(0, ConfigAction::ResetRetiredFlows)
+            .unwrap();
+        site.cluster.run_for(2 * SECOND);
+        site.restart_all_gateways();
+        site.cluster.send(ends[0], b"request");
+        site.cluster.run_for(SECOND);
+        assert_eq!(
+            site.cluster.get_flow(ends[0]).error,
+            Some(FlowError::ResetByPeer)
+        );
+    }
+}
+
+#[test]
+fn host_that_was_silent_during_an_order_resets_only_its_old_flow() {
+    let (mut site, connection) = create_routed_site(0);
+    let (host, other_host) = (connection.opener.process, site.cluster.add_client(2));
+    let route = OutsideRoute {
+        underlay: site.add_other_server(SERVER),
+        ..site.cluster.settings.routes[0]
+    };
+    site.cluster.set_paused(host, true);
+    site.apply_edit(0, |own| own.routes.clear()).unwrap();
+    site.update_config(0, ConfigAction::ResetRetiredFlows)
+        .unwrap();
+    assert!(is_overlap(site.apply_edit(0, |own| own.routes.push(route))));
+    site.cluster.run_for(RELEASE_TIME + 2 * SECOND);
+    let result = site.apply_edit(0, |own| {
+        own.routes.push(route);
+        own.public_ports = 2000..=2001;
+    });
+    result.unwrap();
+    site.cluster.run_for(SECOND);
+    let other = site.cluster.connect(other_host, SERVER);
+    site.cluster.set_paused(host, false);
+    site.cluster.run_for(2 * SECOND);
+    assert_eq!(
+        site.cluster.get_flow(connection.opener).error,
+        Some(FlowError::Aborted)
+    );
+    let new = site.cluster.connect(host, SERVER);
+    site.cluster.run_for(2 * RELEASE_TIME);
+    [other, new]
+        .into_iter()
+        .for_each(|own| site.assert_request_arrives(own));
+}
+
+#[test]
+fn order_resets_no_flow_to_a_destination_that_still_has_a_route() {
+    let (mut site, connection) = create_routed_site(0);
+    site.apply_edit(0, |own| own.public_ports = 3000..=3000)
+        .unwrap();
+    site.update_config(0, ConfigAction::ResetRetiredFlows)
+        .unwrap();
+    site.cluster.run_for(2 * RELEASE_TIME);
+    site.assert_request_arrives(connection);
+    assert!(site.get_status(0).retired[0].is_reserved);
+}
+
+#[test]
+fn preview_names_the_changes_the_refusals_and_the_flows_and_changes_nothing() {
+    let (mut site, _) = create_inbound_site();
+    site.cluster.run_for(2 * SECOND);
+    let mut shared = site.cluster.settings.shared.clone();
+    shared.services.remove(0);
+    shared.routes[0].underlay.set_port(1);
+    let update = ConfigAction::Apply(shared).into();
+    let preview = site.call_gateway(0, |own, now| {
+        own.preview_config_update(now, &update).unwrap()
+    });
+    let keys = Vec::from_iter(preview.changes.iter().map(|change| change.key.as_str()));
+    assert_eq!(keys, ["routes[198.51.100.1/32]", "services[192.0.2.1:80]"]);
+    assert_eq!(preview.refusals.len(), 1);
+    assert_eq!(
+        Vec::from_iter(preview.retired.iter().map(|own| own.flow_count)),
+        [1, 0]
+    );
+    site.assert_in_force(&site.cluster.settings);
+}
