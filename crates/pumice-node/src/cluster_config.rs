@@ -70,7 +70,7 @@ pub(crate) async fn commit_change(node: &Node) -> Result<Option<String>, Request
     })
 }
 
-/// Updates [`Node::config`], [`Node::plain_prefixes`] and the routes of the plain device, and requests a save.
+/// Updates [`Node::config`] and the routes of the plain device, and requests a save.
 async fn publish_config(node: &Node) -> Result<(), RequestError> {
     let mut published_version = node.published_version.lock().await;
     if let Some(directory) = &node.state_directory {
@@ -81,7 +81,7 @@ async fn publish_config(node: &Node) -> Result<(), RequestError> {
         (
             controller.get_config_version(),
             controller.get_settings().shared.clone(),
-            Arc::from_iter(controller.iter_plain_prefixes()),
+            Vec::from_iter(controller.iter_plain_prefixes()),
         )
     });
     let (version, shared, prefixes) = copies.await?;
@@ -90,7 +90,6 @@ async fn publish_config(node: &Node) -> Result<(), RequestError> {
     if published_version.replace(version) != Some(version) {
         tracing::info!(%version, "cluster configuration in force");
     }
-    node.plain_prefixes.send_replace(Arc::clone(&prefixes));
     match &node.plain_routes {
         Some(routes) => routes.set_prefixes(prefixes).await,
         None => Ok(()),

@@ -55,14 +55,6 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
             .problems
             .extend(find_own_problems(node, &status).await?);
         (summary.problems).extend(xdp_check.find_problem(node, &status).await?);
-        if let Some(failure) = node.find_host_failure() {
-            let info = (node.control.call(|control| control.controller.get_info())).await?;
-            (summary.problems).push(Problem::new(
-                ProblemKind::HostNotReady,
-                info.data_address,
-                failure,
-            ));
-        }
         storm.log_transition(&previous, &status);
         if cache_size.record_size(status.get_gauge("cache.bytes")) {
             pumice_io::release_free_memory();

@@ -17,7 +17,6 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ipnet::IpNet;
 use parking_lot::Mutex;
 use pumice_config::ConfigError;
 use pumice_gateway::{ConfigVersion, Controller};
@@ -76,8 +75,6 @@ pub(crate) struct Node {
     pub(crate) start_time: Instant,
     /// The configuration in force: the cluster's shared keys, and the file's other ones.
     pub(crate) config: watch::Sender<Arc<NodeConfig>>,
-    /// The service and egress addresses, retired ones included.
-    pub(crate) plain_prefixes: watch::Sender<Arc<[IpNet]>>,
     /// That of the shared keys in `config`. The lock orders their updates.
     pub(crate) published_version: tokio::sync::Mutex<Option<ConfigVersion>>,
     pub(crate) state_directory: Option<StateDirectory>,
@@ -130,7 +127,6 @@ impl Node {
             .map(|path| StateDirectory::open(path, &mut controller));
         let mut running_config = config.clone();
         running_config.set_shared_keys(SharedKeys::from(&controller.get_settings().shared));
-        let plain_prefixes = Arc::from_iter(controller.iter_plain_prefixes());
 
         let mut worker_states: Vec<_> = (0..config.workers as u8)
             .map(|lane| controller.create_worker(lane, now))
@@ -158,7 +154,11 @@ impl Node {
         let plain_routes = (config.plain.as_ref())
             .map(|plain| {
                 check_plain_prefixes(Some(plain), file_prefixes.iter().copied())?;
-                PlainRoutes::start(plain, Arc::clone(&plain_prefixes), exit_sender)
+                PlainRoutes::start(
+                    plain,
+                    controller.iter_plain_prefixes().collect(),
+                    exit_sender,
+                )
             })
             .transpose()
             .map_err(|error| ConfigError::for_key(config_path, "plain", error))?;
@@ -215,7 +215,6 @@ impl Node {
             traffic: Mutex::default(),
             reloads: ReloadQueue::new(config.get_shared_keys()),
             config: watch::Sender::new(Arc::new(running_config)),
-            plain_prefixes: watch::Sender::new(plain_prefixes),
             published_version: Default::default(),
             state_directory,
         })

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -28,7 +27,7 @@ impl PlainRoutes {
     /// Routes `prefixes` to the device, and starts the thread.
     pub(super) fn start(
         config: &PlainConfig,
-        prefixes: Arc<[IpNet]>,
+        prefixes: Vec<IpNet>,
         exit_sender: &ExitSender,
     ) -> io::Result<Self> {
         let (sender, failure) = watch::channel(None);
@@ -49,7 +48,7 @@ impl PlainRoutes {
     }
 
     /// Routes `prefixes` instead of the former ones. After a failure, the thread keeps trying.
-    pub(crate) async fn set_prefixes(&self, prefixes: Arc<[IpNet]>) -> Result<(), RequestError> {
+    pub(crate) async fn set_prefixes(&self, prefixes: Vec<IpNet>) -> Result<(), RequestError> {
         let apply_prefixes = |state: &mut RouteLoop| {
             if state.prefixes != prefixes {
                 state.prefixes = prefixes;
@@ -102,7 +101,7 @@ pub(crate) fn check_plain_prefixes(
 
 struct RouteLoop {
     config: PlainConfig,
-    prefixes: Arc<[IpNet]>,
+    prefixes: Vec<IpNet>,
     monitor: RoutingMonitor,
     failure: watch::Sender<Option<String>>,
 }

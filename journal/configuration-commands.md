@@ -1,0 +1,36 @@
+# The commands, API and saved state of the cluster configuration
+
+[The cluster configuration](cluster-configuration.md) has the generations and their rules. This entry has the decisions in the programs around it.
+
+## What a confirmation means
+
+| question | options | choice |
+|---|---|---|
+| When does `PUT /config` answer? | At once; after the local `fsync`; after every peer has the generation | After the local `fsync`. A lone gateway that is killed directly after its answer would otherwise lose the change. Waiting for peers inside the request would tie a controller's request to the slowest gateway, so the command polls `/config/status` instead. |
+| What if the write fails? | Refuse the change; apply it and say so | Apply it. A full disk must not block a revocation, and peers and endpoints hold copies. The answer, the log and `status` name the failure, and the write is repeated every second. |
+| Which gateways does `apply` wait for? | All members; those that have reported within 2.5 s | The latter. A killed gateway stays a member for several seconds more. |
+| What happens to a saved file that does not verify? | Overwrite it; refuse to start; rename it | Rename it. A wrong key file looks the same as a forged copy, and the file may be the only one. Refusing to start would turn a damaged disk into an outage. |
+
+One task writes the file, and requests wait for its next pass. A write inside the request's handler was rejected: a client that disconnects cancels the handler but not the write, so two writes could finish in the wrong order.
+
+## `apply` replaces, and `show` has no version
+
+A comment with the version in the output of `show` would let `apply` detect another operator's change by itself. But then the second `apply` of one edited file would always fail, and a file under version control would change with every generation.
+So the check is the option `--if-match`, and `apply` prints every entry that it removes.
+
+A file or a body without any shared key is refused, since every key has a default and it would remove every service. For the same reason, a gateway's file without shared keys applies no difference. The rules as first written would have deleted every service when a gateway with only local keys joined.
+
+## Waiting for a release
+
+The steps that 0.3.1 documents give an egress address to another host in two reloads: remove the rule, then add the new one. With 3 s between them the second was refused, because the release of the retired rule takes about 6 s even without flows.
+A change that overlaps only with a retired entry that has no flows now waits up to 8 s for that release. Every other refusal is immediate.
+
+## Egress rules that can never match
+
+Comparing a rule with each single earlier one misses a rule that two halves cover together. The check therefore splits the rule's hosts wherever an earlier rule is narrower, and compares the merged destinations. A test compares it with an enumeration of all flows for 2,000 random tables.
+Only a change is refused. A stored file with such a rule must still start, so it is reported.
+
+## The second copy of the settings
+
+To name differing keys, gateways exchanged their settings as flattened JSON in pages, and could rebuild a configuration from that for the start check against 0.3.0. Both are deleted. The four keys that need a restart and should be equal travel in the summary.
+`/settings` at first lost the shared keys too. A script that read `revoked_endpoints` from it failed, for no gain, so it has them again, one entry for each top-level key.
