@@ -34,7 +34,7 @@ fn wait_for_refusal(site: &Site, arguments: &str, causes: &[&str]) {
     assert_eq!(read_keys(site), keys);
 }
 
-fn add_and_activate_secret(site: &Site) {
+pub fn add_and_activate_secret(site: &Site) {
     for arguments in [
         "key add --cluster-secret",
         "key activate --wait 80s --gateway-count 3",
@@ -64,7 +64,7 @@ fn each_phase_waits_for_every_gateway_and_no_flow_breaks() {
     wait_for_refusal(&site, retire, &["has not activated"]);
     site.replace_last_gateway();
     site.reload_gateways();
-    wait_for_refusal(&site, retire, &["backups are still sealed", "such as 1, 2"]);
+    wait_for_refusal(&site, retire, &["are still sealed", "such as 1, 2"]);
     site.run_credential_command("renew backend-1.credential backend-2.credential");
     wait_for_refusal(&site, "retire", &["no gateway has run long enough"]);
     site.run_command(0, &format!("key {retire} --wait 80s"), 0);
@@ -98,7 +98,11 @@ fn idle_flows_of_a_paused_backend_block_retirement_also_at_cold_gateways() {
     backend.send_signal(Signal::STOP);
     add_and_activate_secret(&site);
     let retire = "retire --endpoint-count 1";
-    let causes = ["20 backups are", "neither reported nor departed: 1"];
+    // One is the backend's copy of the cluster configuration.
+    let causes = [
+        "21 backups or saved copies",
+        "neither reported nor departed: 1",
+    ];
     wait_for_refusal(&site, retire, &causes);
 
     let key_file = fs::read(get_key_path(&site)).unwrap();

@@ -6,7 +6,9 @@ use std::path::Path;
 use pumice_testbed::wait_until;
 
 use super::cluster_config::create_service;
+use super::rotation::add_and_activate_secret;
 use super::{Site, start_site};
+use crate::fixture::SERVICE_NAME;
 use crate::flow_log::SmallDisk;
 use crate::monitoring::{run_command, wait_for_log, wait_for_metric};
 
@@ -74,6 +76,22 @@ fn damaged_file_is_renamed_and_the_gateway_catches_up() {
         assert_eq!(site.fetch_shared_keys(0).revoked_endpoints, [7]);
     }
     wait_for_log(&site.fixture, 0, "cannot restore the cluster configuration");
+}
+
+#[test]
+fn saved_configuration_opens_after_a_rotation_of_the_cluster_secret() {
+    let mut site = start_saving_site();
+    site.add_backend(SERVICE_NAME, 1);
+    site.apply_edit(0, |keys| keys.revoked_endpoints.push(7));
+    add_and_activate_secret(&site);
+    site.run_credential_command("renew backend-1.credential");
+    site.run_command(0, "key retire --endpoint-count 1 --wait 80s", 0);
+    site.run(site.backends[0].close(std::time::Duration::ZERO))
+        .ok();
+    for index in 0..3 {
+        restart_alone(&mut site, index);
+        assert_eq!(site.fetch_shared_keys(index).revoked_endpoints, [7]);
+    }
 }
 
 /// Gateway 0 cannot save in the directory at `path` until `repair` has run.
