@@ -18,7 +18,7 @@ pub(crate) use entries::list_changes;
 pub(crate) use holders::Holder;
 pub(crate) use retired::{Owner, RetiredIndex};
 pub(crate) use signature::CopyError;
-pub(crate) use store::{ConfigStore, UpdateContext};
+pub(crate) use store::{Completeness, ConfigStore, UpdateContext};
 pub(crate) use sync::{ConfigSync, Source};
 pub use types::{
     ConfigAction, ConfigChange, ConfigConflict, ConfigOrigin, ConfigStatus, ConfigUpdate,

@@ -63,11 +63,19 @@ pub(super) struct RetiredEntry {
     pub generation: u64,
     pub resource: Resource,
     pub reset: Option<ResetOrder>,
-    /// It is false once a reset is complete. The entry then only makes gateways answer with an RST.
+    /// Whether an overlapping update is refused. Otherwise a reset entry only makes gateways answer with an RST,
+    /// and any other is kept for an endpoint that the gateway may not know yet.
     pub is_reserved: bool,
+    /// Whether it is kept for such an endpoint, and none has reported a flow. It then has no effect.
+    pub is_dormant: bool,
 }
 
 impl RetiredEntry {
+    /// Whether gateways forward its flows only while they have it. A routed flow needs only its record.
+    pub fn has_plain_flows(&self) -> bool {
+        !matches!(&self.resource, Resource::Outbound(own) if own.get_rule().is_none())
+    }
+
     pub fn order_reset(&mut self, generation: u64, coverage: &Coverage) {
         let mut exempt_destinations = AddressSet::new();
         if let Resource::Outbound(own) = &self.resource
@@ -179,6 +187,7 @@ impl Coverage {
                 resource,
                 reset: None,
                 is_reserved: true,
+                is_dormant: false,
             })
     }
 
@@ -286,7 +295,7 @@ impl RetiredIndex {
     pub(super) fn new(shared: &SharedConfig, retired: &[RetiredEntry]) -> Self {
         let mut index = Self::default();
         let coverage = std::cell::LazyCell::new(|| Coverage::new(shared));
-        for entry in retired {
+        for entry in retired.iter().filter(|entry| !entry.is_dormant) {
             let is_reset = entry.reset.is_some();
             match &entry.resource {
                 &Resource::Service {

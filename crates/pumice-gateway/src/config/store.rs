@@ -30,6 +30,16 @@ pub(crate) struct UpdateContext {
     pub underlay: Option<Underlay>,
 }
 
+/// How sure a gateway is that it knows every endpoint that may hold flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Completeness {
+    Partial,
+    /// It seems to be of a new cluster, or a peer knows no silent endpoint.
+    Presumed,
+    /// It has listened for `holder_timeout`.
+    Observed,
+}
+
 pub(crate) struct ConfigStore {
     config: ClusterConfig,
     /// The keys, and the shared keys of `config`.
@@ -364,17 +374,16 @@ impl ConfigStore {
 
     pub fn list_retired(&self, holders: &[Holder<'_>]) -> Vec<RetiredStatus> {
         let holders = HolderSet::new(&self.config, holders);
-        Vec::from_iter(
-            (self.config.retired.iter()).map(|entry| holders.describe_entry(entry, false)),
-        )
+        let entries = self.config.retired.iter().filter(|entry| !entry.is_dormant);
+        Vec::from_iter(entries.map(|entry| holders.describe_entry(entry, false)))
     }
 
-    /// Releases each entry on which every possible holder reports no flow. Unless `holders` `is_complete`, only
-    /// a reset entry qualifies. An entry stays for `min_age`, and a reset one answers with RSTs for `reset_duration`.
+    /// Releases each entry on which every possible holder reports no flow. An entry stays for `min_age`, and a
+    /// reset one answers with RSTs for `reset_duration`.
     pub fn release_entries(
         &mut self,
         now: Instant,
-        (holders, is_complete): (&[Holder<'_>], bool),
+        (holders, completeness): (&[Holder<'_>], Completeness),
         (min_age, reset_duration): (Duration, Duration),
     ) {
         let holders = HolderSet::new(&self.config, holders);
@@ -384,14 +393,23 @@ impl ConfigStore {
             let first_checked_at = old_times.get(&key).copied().unwrap_or(now);
             self.check_times.insert(key, first_checked_at);
             let age = now - first_checked_at;
-            if entry.is_reserved
+            let has_no_flow = (holders.iter_counts(entry)).all(|(_, count)| count == Some(0));
+            let old_state = (entry.is_reserved, entry.is_dormant);
+            entry.is_reserved &= !(has_no_flow
                 && age >= min_age
-                && (is_complete || is_reset)
-                && (holders.iter_counts(entry)).all(|(_, count)| count == Some(0))
-            {
-                (entry.is_reserved, is_changed) = (false, true);
-            }
-            let is_kept = entry.is_reserved || is_reset && age < reset_duration;
+                && (is_reset || completeness > Completeness::Partial));
+            entry.is_dormant = !entry.is_reserved
+                && !is_reset
+                && (holders.iter_counts(entry)).all(|(_, count)| count <= Some(0));
+            let is_kept = entry.is_reserved
+                || match is_reset {
+                    true => age < reset_duration,
+                    false => {
+                        entry.has_plain_flows()
+                            && !(has_no_flow && completeness == Completeness::Observed)
+                    }
+                };
+            is_changed |= old_state != (entry.is_reserved, entry.is_dormant);
             is_changed |= !is_kept;
             is_kept
         });

@@ -12,7 +12,7 @@ use pumice_wire::{
 
 use super::registry::{Entry, Registry};
 use super::{Controller, LEASE_PERIOD_COUNT, collect_service_ids};
-use crate::config::{ConfigStore, Holder, Source, Underlay, UpdateContext};
+use crate::config::{Completeness, ConfigStore, Holder, Source, Underlay, UpdateContext};
 use crate::policy::Policy;
 use crate::{
     ConfigStatus, ConfigUpdate, DropReason, EgressRule, GenerationSummary, Settings, SettingsError,
@@ -270,17 +270,22 @@ impl Controller {
             && now >= self.first_lease_end
             && !self.visibility.has_partial_directory;
         // A directory lacks the endpoints that have been silent since before the gateway's start.
-        self.knows_all_holders |= hears_cluster
-            && (self.is_first_gateway
-                || now - self.started_at >= holder_timeout
-                || (self.iter_peer_summaries())
-                    .any(|(_, own)| own.is_some_and(|own| own.hears_all_holders)));
+        let has_listened = now - self.started_at >= holder_timeout;
+        let is_presumed = self.is_first_gateway
+            || (self.iter_peer_summaries())
+                .any(|(_, own)| own.is_some_and(|own| own.hears_all_holders));
+        self.knows_all_holders |= hears_cluster && (has_listened || is_presumed);
+        let completeness = match (hears_cluster && self.knows_all_holders, has_listened) {
+            (false, _) => Completeness::Partial,
+            (true, false) => Completeness::Presumed,
+            (true, true) => Completeness::Observed,
+        };
         if self.config_store.has_retired_entries() {
             let holders = list_holders(now, &self.registry, &self.policy);
             let min_age = self.heartbeat_period * (LEASE_PERIOD_COUNT + 1);
             (self.config_store).release_entries(
                 now,
-                (&holders, hears_cluster && self.knows_all_holders),
+                (&holders, completeness),
                 (min_age, holder_timeout),
             );
         }

@@ -110,6 +110,8 @@ pub struct FaultyNetwork {
     pub digest: crc32fast::Hasher,
     pub datagram_count: u64,
     random: ChaCha8Rng,
+    /// Draws for the transfers of the configuration, so that their number changes no other datagram's faults.
+    transfer_random: ChaCha8Rng,
 }
 
 impl FaultyNetwork {
@@ -125,6 +127,7 @@ impl FaultyNetwork {
             digest: crc32fast::Hasher::new(),
             datagram_count: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
+            transfer_random: ChaCha8Rng::seed_from_u64(!seed),
         }
     }
 
@@ -169,22 +172,33 @@ impl Network for FaultyNetwork {
         self.digest.update(&now.to_be_bytes());
         self.digest.update(&datagram.bytes);
         self.record_frames(now, &datagram);
+        let is_transfer = (datagram.iter_frames()).any(|frame| {
+            matches!(
+                frame,
+                Frame::ConfigOffer { .. } | Frame::ConfigRequest { .. } | Frame::ConfigPage { .. }
+            )
+        });
+        let random = if is_transfer {
+            &mut self.transfer_random
+        } else {
+            &mut self.random
+        };
         let mut extra_delay = 0;
         for index in 0..self.disturbances.len() {
             let disturbance = &self.disturbances[index];
             if !disturbance.applies_to(now, &datagram)
-                || !self.random.random_bool(disturbance.probability)
+                || !random.random_bool(disturbance.probability)
             {
                 continue;
             }
             match disturbance.effect {
                 Effect::Drop => return self.loss_log.record_loss(now..now, &datagram),
-                Effect::Delay(limit) => extra_delay = self.random.random_range(0..=limit),
+                Effect::Delay(limit) => extra_delay = random.random_range(0..=limit),
                 Effect::Latency(latency) => extra_delay = latency,
                 Effect::Unserved => self.loss_log.record_loss(now..now, &datagram),
                 Effect::Replay(delay) => deliver(self.latency + delay, datagram.clone()),
                 Effect::Duplicate(limit) => {
-                    let delay = self.random.random_range(0..=limit);
+                    let delay = random.random_range(0..=limit);
                     deliver(self.latency + delay, datagram.clone());
                 }
             }

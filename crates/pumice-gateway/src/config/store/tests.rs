@@ -320,7 +320,12 @@ fn entry_is_released_only_on_the_counts_of_all_possible_holders() {
             offers: &[],
             report,
         };
-        store.release_entries(Instant::ZERO, (&[holder], is_complete), Default::default());
+        let completeness = if is_complete {
+            Completeness::Observed
+        } else {
+            Completeness::Partial
+        };
+        store.release_entries(Instant::ZERO, (&[holder], completeness), Default::default());
         let case = (report, is_leased, flow_count, is_complete);
         assert_eq!(!store.has_retired_entries(), expected, "{case:?}");
     }

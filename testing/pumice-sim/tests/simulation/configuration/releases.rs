@@ -165,6 +165,29 @@ fn update_before_the_first_heartbeat_releases_nothing_that_a_silent_host_may_use
     site.assert_request_arrives(connection);
 }
 
+/// Nothing shows the new gateway that the cluster is older than itself.
+#[test]
+fn entry_that_a_presumed_new_cluster_has_released_serves_a_host_that_returns() {
+    for create_site in [create_inbound_site, create_outbound_site] {
+        let (mut site, connection) = create_site();
+        let ends = [connection.opener, connection.acceptor].map(|end| end.process);
+        let host = ends[usize::from(ends[0] == site.peer)];
+        site.cluster.set_paused(host, true);
+        site.cluster.kill(site.gateways[1]);
+        site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+        site.cluster.add_client(2);
+        site.apply_edit(0, |own| {
+            (own.services, own.egress_rules) = Default::default()
+        })
+        .unwrap();
+        site.cluster.run_for(20 * SECOND);
+        assert_eq!(site.get_status(0).retired, []);
+        site.cluster.set_paused(host, false);
+        site.cluster.run_for(100 * SECOND);
+        site.assert_request_arrives(connection);
+    }
+}
+
 #[test]
 fn released_address_answers_no_segment() {
     let (mut site, connection) = create_inbound_site();
