@@ -8,7 +8,6 @@ use pumice_wire::{FlowKind, Frame, Heartbeat, Instant, ParseError, iter_config_p
 use super::Agent;
 use super::input::DropReason;
 use crate::config_copy::{FlowAddresses, FlowSource};
-use crate::discovery::GatewayKey;
 use crate::flow_table::FlowTable;
 use crate::plain::PlainTable;
 use crate::{FlowError, FlowId};
@@ -83,10 +82,6 @@ impl Agent {
                 let copy = Arc::clone(self.get_config_copy().ok_or(DropReason::Unexpected)?);
                 for page in iter_config_pages(&copy, token, first_index) {
                     self.send_to_controller(gateway, page);
-                }
-                // That gateway has ignored the latest heartbeat, for lack of this copy.
-                if let Some(registration) = &mut self.registration {
-                    registration.expedite_heartbeat(now, GatewayKey::from_address(gateway));
                 }
             }
             _ => return Err(DropReason::Unexpected),

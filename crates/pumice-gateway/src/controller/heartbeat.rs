@@ -151,8 +151,7 @@ impl Controller {
         });
     }
 
-    /// Applies a heartbeat. There is no verdict while the registered process is challenged, or the
-    /// sender's configuration is fetched.
+    /// Applies a heartbeat. There is no verdict while the registered process is challenged.
     fn evaluate_heartbeat(
         &mut self,
         now: Instant,
@@ -210,7 +209,7 @@ impl Controller {
             .map_or(now, |entry| entry.leased_since);
         let source = Source::Endpoint(sender.address, sender.get_receiver().signer);
         if !self.check_endpoint_config(now, heartbeat, source) {
-            return Ok(None);
+            return Ok(Some(Verdict::Challenge));
         }
         let verdict = self.claim_identifier(now, sender);
         if verdict == Some(Verdict::Fenced) {

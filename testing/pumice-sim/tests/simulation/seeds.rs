@@ -114,9 +114,3 @@ fn known_issue_resend_is_prompt_after_routers_withdraw_a_failed_gateway() {
 fn known_issue_resend_is_prompt_after_an_outage_with_long_delays() {
     assert_seeds_pass(&[810_354_887]);
 }
-
-#[test]
-#[should_panic(expected = "P4 at")]
-fn known_issue_backend_finds_a_gateway_that_drains_from_its_start() {
-    assert_seeds_pass(&[1_820_017_473]);
-}

@@ -345,3 +345,21 @@ fn known_issue_unanswered_refresh_sends_few_probes_to_overloaded_gateways() {
     });
     assert!(probe_count <= 40, "{probe_count} probes in 50 s");
 }
+
+/// One gateway has exited and the other is paused. The third gets no directory, so it challenges no backend.
+#[test]
+#[should_panic(expected = "P4: the push has waited")]
+fn known_issue_backend_finds_a_gateway_that_drains_from_its_start() {
+    let mut cluster = TestCluster::new();
+    let [paused, exited] = cluster.add_gateways();
+    let connection = crate::fixtures::open_inbound_flow(&mut cluster);
+    cluster.kill(exited);
+    cluster.set_paused(paused, true);
+    let [draining] = cluster.add_gateways();
+    cluster.update_gateway(draining, |gateway, now| gateway.controller.start_drain(now));
+    let length = cluster.get_flow(connection.opener).received.len();
+    cluster.send(connection.acceptor, b"push");
+    cluster.run_for(2 * SECOND);
+    let received = &cluster.get_flow(connection.opener).received[length..];
+    assert!(received == b"push", "P4: the push has waited for over 2 s");
+}
