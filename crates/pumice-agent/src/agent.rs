@@ -24,6 +24,7 @@ mod saved_cookies;
 mod steering;
 mod timers;
 mod turnover;
+mod window_probes;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

@@ -6,6 +6,7 @@
 mod claim_window;
 mod cookies;
 mod duplicate_acks;
+mod failover_scan;
 mod flow;
 mod path_mtu_cache;
 mod segment_size_cache;

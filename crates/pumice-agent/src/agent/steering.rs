@@ -267,7 +267,17 @@ impl Agent {
     ) -> bool {
         let min_count = match self.plain.get(index) {
             _ if self.config.anycast.is_some() => return false,
-            Some(_) => MIN_PLAIN_LOST_ANSWER_COUNT,
+            Some(plain) => {
+                if !self.config.is_plain_peer {
+                    let old_gateway = plain.return_route.arrival_gateway;
+                    (self.plain.failover_scan).record_arrival(
+                        arrival.now,
+                        old_gateway,
+                        arrival.key,
+                    );
+                }
+                MIN_PLAIN_LOST_ANSWER_COUNT
+            }
             None if (self.flows[index].return_path.get_anycast_gateway()).is_some() => {
                 MIN_LOST_ANSWER_COUNT
             }

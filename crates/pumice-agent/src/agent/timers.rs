@@ -46,6 +46,7 @@ impl Agent {
                 .map(|registration| registration.deadline),
             Some(self.host_timers.get_deadline()),
             Some(self.resend_budget.deadline),
+            self.plain.failover_scan.get_deadline(),
             self.reseal.scan.deadline,
             self.keepalive.deadline,
             self.config_copy.get_deadline(),
@@ -94,11 +95,8 @@ impl Agent {
 
     fn handle_cluster_timeouts(&mut self, now: Instant) {
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
-        if is_due(
-            self.registration
-                .as_ref()
-                .map(|registration| registration.deadline),
-        ) {
+        let is_heartbeat_due = is_due(self.registration.as_ref().map(|state| state.deadline));
+        if is_heartbeat_due {
             self.send_heartbeats(now);
         }
         self.request_config_pages(now);
@@ -124,6 +122,7 @@ impl Agent {
         if is_due(self.turnover_scan.deadline) {
             self.probe_after_turnover(now);
         }
+        self.probe_zero_windows(now, is_heartbeat_due);
     }
 
     fn handle_host_timeout(&mut self, now: Instant, host_index: u32) {

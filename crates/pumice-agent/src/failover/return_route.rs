@@ -16,7 +16,7 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub(crate) struct ReturnRoute {
     /// The gateway that delivered the peer's latest segment.
-    arrival_gateway: GatewayKey,
+    pub arrival_gateway: GatewayKey,
     avoided_until: Instant,
 }
 

@@ -100,6 +100,7 @@ pub(crate) struct PlainFlow {
     /// Lowered by the ICMP errors that quote this flow, each of which causes one resend.
     pub path_mtu: u16,
     pub return_route: ReturnRoute,
+    pub is_peer_window_zero: bool,
     pub duplicate_acks: DuplicateAcks,
     /// The transport's DSCP, and the identification of the latest packet.
     pub ip_fields: IpFields,
@@ -117,6 +118,7 @@ impl PlainFlow {
             copy_deadline: Instant::ZERO,
             path_mtu: u16::MAX,
             return_route: ReturnRoute::UNKNOWN,
+            is_peer_window_zero: false,
             duplicate_acks: DuplicateAcks::default(),
             ip_fields: IpFields::default(),
             last_window: 0,
@@ -243,6 +245,7 @@ impl PlainFlow {
     pub fn handle_received(&mut self, header: &SegmentHeader, payload_length: usize) {
         self.final_ack_sequence = None;
         self.window.handle_received(header, payload_length);
+        self.is_peer_window_zero = header.window == 0;
     }
 
     /// The final ACK of an opener's handshake, while the server may lack it.

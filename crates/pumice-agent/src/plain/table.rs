@@ -13,6 +13,7 @@ use pumice_wire::{
 };
 
 use super::cookies::MAX_COOKIE_AGE;
+use super::failover_scan::FailoverScan;
 use super::path_mtu_cache::PathMtuCache;
 use super::thresholds::Thresholds;
 use super::{CookieJar, PlainFlow};
@@ -28,6 +29,7 @@ pub(crate) struct PlainTable {
     pub token: Option<LinkToken>,
     pub thresholds: Thresholds,
     pub path_mtus: PathMtuCache,
+    pub failover_scan: FailoverScan,
     pub cookies: CookieJar,
     /// The cookies that have opened a flow, for at least as long as they are valid.
     pub spent_cookies: Tombstones,
@@ -55,6 +57,7 @@ impl PlainTable {
             token,
             thresholds: Thresholds::default(),
             path_mtus: PathMtuCache::default(),
+            failover_scan: FailoverScan::default(),
             cookies: CookieJar::new(key),
             spent_cookies: Tombstones::new(MAX_COOKIE_AGE, key.compute_hash(&[0])),
             handshake_count: 0,
@@ -208,6 +211,14 @@ impl PlainTable {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         self.resend_times.peek().map(|&Reverse((time, _))| time)
+    }
+
+    /// The next flows of a [`FailoverScan`] whose peers have closed their windows, and for which `is_idle` holds.
+    pub fn poll_zero_windows(&mut self, now: Instant, is_idle: impl Fn(u32) -> bool) -> Vec<u32> {
+        (self.failover_scan).poll_batch(now, self.flows.len() as u32, |index| {
+            (self.flows[index as usize].as_ref()).is_some_and(|flow| flow.is_peer_window_zero)
+                && is_idle(index)
+        })
     }
 
     pub fn poll_resend(&mut self, now: Instant) -> Option<FlowId> {

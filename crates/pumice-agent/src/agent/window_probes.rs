@@ -1,0 +1,34 @@
+//! Probes the plain peers that have closed their windows, after a failover.
+//!
+//! A TCP never repeats a window update. If a gateway loses one, the flow would wait for the transport's next
+//! window probe, whose interval grows to two minutes.
+
+use pumice_wire::Instant;
+
+use super::Agent;
+use crate::flow::Phase;
+use crate::host::LOCAL_HOST;
+
+impl Agent {
+    /// `has_sent_heartbeats` says that the gateways' counts may have changed.
+    pub(super) fn probe_zero_windows(&mut self, now: Instant, has_sent_heartbeats: bool) {
+        let scan = &mut self.plain.failover_scan;
+        if !has_sent_heartbeats && scan.get_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        if let Some(registration) = &self.registration {
+            let list = self.hosts[LOCAL_HOST as usize].gateways.get_list();
+            let unready_count = list.iter().filter(|gateway| !gateway.is_ready).count();
+            let answering_count = registration.count_answering_gateways().into();
+            scan.record_gateway_counts(now, unready_count, answering_count);
+        }
+        let indexes = self.plain.poll_zero_windows(now, |index| {
+            let flow = &self.flows[index];
+            matches!(flow.phase, Phase::Established) && !flow.sequences.is_waiting()
+        });
+        // The resend timer repeats a probe whose answer routers still send to the failed gateway.
+        for index in indexes {
+            self.probe_path(now, self.flows[index].get_id(index));
+        }
+    }
+}
