@@ -166,6 +166,8 @@ impl ScriptedBackend {
         let mut body = encode(&Heartbeat {
             nonce,
             is_goodbye,
+            // Without one, a gateway takes it for version 0.3, and tells it to raise its epoch.
+            cluster_time_millis: 1,
             offers: claims.services.iter().map(create_offer).collect(),
             ..Heartbeat::new(
                 claims.clone(),
