@@ -20,7 +20,7 @@ mod status;
 mod succession;
 mod visibility;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,6 +80,8 @@ pub struct Controller {
     announced_config: (ConfigVersion, bool),
     /// See [`Snapshot::config_current_since`].
     config_current_since: Instant,
+    /// The endpoints whose heartbeats a fetch has left unanswered. They are challenged when it ends.
+    deferred_senders: BTreeMap<SocketAddr, acks::Receiver>,
     copy_refusal: Option<SettingsError>,
     /// Whether the directory has every endpoint that may hold flows, if only as a lapsed one.
     knows_all_holders: bool,
@@ -172,6 +174,7 @@ impl Controller {
             config_store,
             config_sync: ConfigSync::new(Secret(random_seed).derive_hasher("pumice v3 page token")),
             config_current_since: Instant::ZERO,
+            deferred_senders: BTreeMap::new(),
             copy_refusal: None,
             knows_all_holders: false,
             is_first_gateway: false,
@@ -519,7 +522,7 @@ impl Controller {
     }
 
     /// The payload that the backends of each service have received and sent, as they report it.
-    pub fn get_service_bytes(&self) -> &std::collections::BTreeMap<ServiceId, [u64; 2]> {
+    pub fn get_service_bytes(&self) -> &BTreeMap<ServiceId, [u64; 2]> {
         &self.service_bytes.0
     }
 

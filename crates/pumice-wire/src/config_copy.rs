@@ -14,7 +14,7 @@ pub const MAX_CONFIG_COPY_LENGTH: usize = 8 << 20;
 pub const CONFIG_PAGE_LENGTH: usize = 896;
 /// The pages that answer one request.
 const WINDOW_PAGE_COUNT: u16 = 16;
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A download is abandoned after this long without a new page.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -7,9 +7,10 @@ use std::time::Duration;
 use ipnet::IpNet;
 use pumice_wire::{
     CONFIG_PAGE_LENGTH, ConfigSummary, ConfigVersion, EndpointId, Frame, GatewayState, Heartbeat,
-    Instant, Signer, iter_config_pages,
+    Instant, Signer, Verdict, iter_config_pages,
 };
 
+use super::acks::Receiver;
 use super::registry::{Entry, Registry};
 use super::{Controller, LEASE_PERIOD_COUNT, collect_service_ids};
 use crate::config::{Completeness, ConfigStore, Holder, Source, Underlay, UpdateContext};
@@ -205,6 +206,11 @@ impl Controller {
                 }
             }
         }
+        if !self.config_sync.is_fetching() {
+            for sender in std::mem::take(&mut self.deferred_senders).into_values() {
+                self.send_ack(now, &sender, Verdict::Challenge, None);
+            }
+        }
         let is_settled = !self.config_sync.is_fetching() && !self.catch_up.is_waiting();
         // An endpoint registers only once this gateway has its copy, so it shows what the cluster has.
         let has_evidence = !self.has_empty_directory()
@@ -307,7 +313,7 @@ impl Controller {
         &mut self,
         now: Instant,
         heartbeat: &Heartbeat,
-        source: Source,
+        sender: Receiver,
     ) -> bool {
         let Some(report) = &heartbeat.config else {
             return true;
@@ -315,7 +321,13 @@ impl Controller {
         self.is_first_gateway &= report.version == ConfigVersion::default()
             || Duration::from_millis(heartbeat.uptime_millis) < now - self.started_at
             || (self.registry.entries).contains_key(&heartbeat.claims.endpoint_id);
-        (self.config_sync).check_version(now, source, report.version, &self.config_store)
+        let source = Source::Endpoint(sender.address, sender.signer);
+        let is_known =
+            (self.config_sync).check_version(now, source, report.version, &self.config_store);
+        if !is_known && self.deferred_senders.len() < self.config.max_endpoint_count {
+            self.deferred_senders.insert(sender.address, sender);
+        }
+        is_known
     }
 
     /// Offers the copy to a registered endpoint whose own is earlier, or has the previous secret's signature.

@@ -15,7 +15,6 @@ use super::registry::Report;
 use super::succession::ProcessOrder;
 use super::{Controller, DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
 use crate::backup_counts::BackupCounts;
-use crate::config::Source;
 use crate::directory::{Endpoint, IncarnationOrder, create_signer};
 use crate::keys::derive_credential;
 use crate::{DropReason, Event};
@@ -151,7 +150,8 @@ impl Controller {
         });
     }
 
-    /// Applies a heartbeat. There is no verdict while the registered process is challenged.
+    /// Applies a heartbeat. There is no verdict while the registered process is challenged, or the
+    /// sender's configuration is fetched.
     fn evaluate_heartbeat(
         &mut self,
         now: Instant,
@@ -207,9 +207,8 @@ impl Controller {
                 entry.endpoint.is_leased(now) && entry.endpoint.address == sender.address
             })
             .map_or(now, |entry| entry.leased_since);
-        let source = Source::Endpoint(sender.address, sender.get_receiver().signer);
-        if !self.check_endpoint_config(now, heartbeat, source) {
-            return Ok(Some(Verdict::Challenge));
+        if !self.check_endpoint_config(now, heartbeat, sender.get_receiver()) {
+            return Ok(None);
         }
         let verdict = self.claim_identifier(now, sender);
         if verdict == Some(Verdict::Fenced) {

@@ -4,6 +4,7 @@ use pumice_gateway::{ClusterKeys, EndpointCoverage, RotationBlocker, Service};
 use pumice_wire::Frame;
 
 use super::*;
+use crate::fixtures::count_frames;
 
 fn add_services(settings: &mut Settings, count: u32) {
     for index in 0..count {
@@ -124,4 +125,36 @@ fn retirement_of_a_secret_waits_for_every_copy_that_it_has_signed() {
     site.cluster.settings.keys.standby_secret = None;
     site.restart_all_gateways();
     assert_eq!(site.get_status(0).version, version);
+}
+
+#[test]
+fn endpoint_sends_few_heartbeats_during_a_fetch_and_registers_at_its_end() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    cluster.add_backend(1);
+    cluster.run_for(5 * SECOND);
+    let rule = (cluster.network).add_filter(FilterAction::Hold, |datagram| {
+        (datagram.iter_frames()).any(|frame| matches!(frame, Frame::ConfigPage { .. }))
+    });
+    let gateway = cluster.restart_gateway(gateway);
+    cluster.network.sent.clear();
+    cluster.run_for(SECOND + SECOND / 2);
+    let is_registered = |cluster: &TestCluster| {
+        let controller = &cluster.get_gateway(gateway).unwrap().controller;
+        controller
+            .iter_endpoints(cluster.read_clock(gateway))
+            .next()
+            .is_some()
+    };
+    let heartbeat_count = count_frames(&cluster, |_, frame| {
+        matches!(frame, Frame::Heartbeat { .. })
+    });
+    assert!(
+        !is_registered(&cluster) && heartbeat_count < 40,
+        "heartbeat_count = {heartbeat_count}"
+    );
+    cluster.network.remove_rule(rule);
+    cluster.release_held();
+    cluster.run_for(SECOND / 100);
+    assert!(is_registered(&cluster));
 }
