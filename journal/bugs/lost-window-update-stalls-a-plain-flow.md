@@ -5,7 +5,7 @@
 **Cause.** A TCP never repeats a window update. The sender's window probes back off to two minutes. An agent repeats its own updates, but nobody repeated a plain peer's.
 
 **Fix.** After a failover, an inside endpoint sends one optional probe to each plain peer whose last window was zero. The resend timer repeats it until routers have left the gateway, and its timeout ends no flow.
-The same test now has a longest stall of 1.3 s with a TUN agent and 1.9 s with `serve`, in one run each.
+The same test now has a longest stall of 1.3 s with a TUN agent and 1.9 s with `serve`, and of 1.2 and 0.9 s after the longer pause, in one run each.
 
 | trigger | result |
 |---|---|

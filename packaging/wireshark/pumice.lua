@@ -179,6 +179,10 @@ local read_threshold = define_group("threshold", {
 })
 local read_member = define_list(define_group("member", { define_integer("group_id", 4), define_hex("salt", 8) }))
 local read_public_key = define_fixed("public_key", 32, "bytes")
+local read_network = define_hex("network", 8)
+local read_signature = define_group("signature", {
+    define_fixed("key_salt", 16, "bytes"), read_public_key, define_fixed("signature", 64, "bytes"),
+})
 local read_secret = define_hex("secret_fingerprint", 8)
 local read_key_usage = define_group("key usage", { read_key_id, define_integer("backup_count", 4) })
 local read_key_counts = define_list(define_group("key count", {
@@ -287,7 +291,10 @@ local frames = {
     } },
     [12] = { "Unreachable", { read_session_id } },
     [13] = { "Reseal", { read_backup } },
-    [14] = { "Repair", { read_backup } },
+    [14] = { "Repair", {
+        read_backup, define_suffix(8, { read_network }),
+        define_suffix(134, { read_session_id, read_endpoint_id, read_address_counter, read_cookie, read_signature }),
+    } },
     [15] = { "Probe", { read_token, read_padding } },
     [16] = { "ProbeReply", { read_token, read_list_version } },
     [17] = { "ListRequest", { read_token, read_offset, read_padding } },
@@ -350,11 +357,13 @@ local frames = {
     [28] = { "Queued", { read_session_id, define_integer("wait_millis", 2) } },
     [31] = { "AddressChallenge", {
         read_session_id, read_address_counter, define_integer("record_counter", 2), read_cookie,
+        define_suffix(1, { define_integer("needs_signature", 1) }),
     } },
     [32] = { "AddressProof", {
         read_session_id, read_endpoint_id, read_address_counter, read_cookie, define_hex("address_tag", 8),
-        define_list(define_address("device address")), read_backup,
+        define_list(define_address("device address")), read_backup, define_suffix(112, { read_signature }),
     } },
+    [170] = { "Binding", { read_session_id, define_fixed("key_commitment", 16, "bytes"), read_network } },
     [33] = { "NatRefresh", {} },
     [34] = { "NatKeepalive", {
         read_address_hash, define_integer("lapse_counter", 2), define_repetition(read_endpoint_id),

@@ -170,6 +170,9 @@ pub struct Agent {
     /// Whether the transport repeats its whole flight after a needless timeout, as the built-in TCP does.
     /// Linux detects such a timeout, and waits for another if a retransmission is withheld.
     pub(crate) is_flight_repeated: bool,
+    device_bindings: crate::device_bindings::DeviceBindings,
+    /// Present at an outside endpoint.
+    device_key: Option<Box<pumice_wire::DeviceKey>>,
     turnover: Turnover,
     turnover_scan: timers::Scan,
 }
@@ -274,6 +277,9 @@ impl Agent {
             last_fetched_list: seeds.clone(),
             list_watch: None,
             is_flight_repeated: false,
+            device_bindings: crate::device_bindings::DeviceBindings::new(key_rng.random()),
+            device_key: (credential.is_none() && !config.is_plain_peer)
+                .then(|| Box::new(pumice_wire::DeviceKey::from_seed(key_rng.random()))),
             turnover: Turnover::default(),
             turnover_scan: timers::Scan::default(),
             io: Io {

@@ -8,6 +8,7 @@ mod agent;
 mod backup_store;
 mod config;
 mod config_copy;
+mod device_bindings;
 mod discovery;
 mod error;
 mod failover;

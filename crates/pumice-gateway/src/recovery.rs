@@ -289,7 +289,7 @@ impl RecoveryTable {
         waits.push_back(id);
         let oldest_id = (waits.len() > limit).then(|| waits.pop_front())??;
         let phase = self.get_mut(oldest_id)?.phase;
-        matches!(phase, Phase::AskingSender | Phase::AwaitingProof(_)).then_some(oldest_id)
+        matches!(phase, Phase::AskingSender | Phase::AwaitingProof { .. }).then_some(oldest_id)
     }
 
     pub fn set_timer(&mut self, id: RecoveryId, deadline: Instant) {

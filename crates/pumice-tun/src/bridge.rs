@@ -225,6 +225,8 @@ impl Bridge {
         };
         let trailer = FlowTrailer {
             migration_key: self.agent.get_migration_key(id),
+            device_seed: self.agent.get_device_seed(id),
+            device_binding: self.agent.get_device_binding(id),
             syn_timestamp: connection.handshake.syn.timestamp,
             syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
             has_delivered_data: connection.has_delivered_data,

@@ -342,5 +342,7 @@ wire_struct! {
         pub is_translated: bool,
         /// Whether the bridge may have written the ACK that ends `TCP_DEFER_ACCEPT`.
         pub may_have_deferral_ack: bool,
+        pub device_seed: Option<[u8; 32]>,
+        pub device_binding: Option<pumice_wire::DeviceBinding>,
     }
 }

@@ -369,6 +369,8 @@ mod tests {
             has_pinned_fin: true,
             is_translated: true,
             may_have_deferral_ack: true,
+            device_seed: Some([16; 32]),
+            device_binding: Field::read(&mut &[1; 25][..]).unwrap(),
         }
     }
 

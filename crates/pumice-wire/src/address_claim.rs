@@ -1,4 +1,6 @@
-//! A device's claim to a new underlay address, and the tag that the opener's nonce makes.
+//! A device's claim to a new underlay address, and what proves it.
+
+use core::net::IpAddr;
 
 use crate::{AddressCounter, EndpointId, SessionId, wire_struct};
 #[cfg(feature = "std")]
@@ -16,6 +18,71 @@ wire_struct! {
         pub address_counter: AddressCounter,
         /// From the challenge: a gateway's MAC of the session id and the observed address.
         pub cookie: u64,
+    }
+}
+
+wire_struct! {
+    /// A salted hash of a device's public key, which differs for each flow.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct KeyCommitment {
+        /// The first half of the BLAKE3 hash.
+        pub digest: [u8; 16],
+    }
+}
+
+impl KeyCommitment {
+    /// The commitment that is the `payload` of the SYN in an `Open` or a `Reject`.
+    pub fn from_payload(payload: &[u8]) -> Option<Self> {
+        payload.try_into().ok().map(|digest| Self { digest })
+    }
+
+    /// The inverse of [`Self::from_payload`].
+    pub fn get_payload(commitment: Option<&Self>) -> &[u8] {
+        commitment.map_or(&[], |commitment| &commitment.digest)
+    }
+}
+
+wire_struct! {
+    /// The addresses among which a flow moves without a signature.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct NetworkId {
+        /// An IPv4 address, or the first 64 bits of an IPv6 address. No routed one starts with 32 zeros.
+        pub prefix: u64,
+    }
+}
+
+impl NetworkId {
+    /// The network that contains `ip`.
+    pub fn from_ip(ip: IpAddr) -> Self {
+        let prefix = match ip.to_canonical() {
+            IpAddr::V4(ip) => ip.to_bits().into(),
+            IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
+        };
+        Self { prefix }
+    }
+}
+
+wire_struct! {
+    /// What a holder keeps to check the moves of a flow's device.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct DeviceBinding {
+        /// From the flow's SYN.
+        pub commitment: KeyCommitment,
+        /// That of the device's current address.
+        pub network: NetworkId,
+    }
+}
+
+wire_struct! {
+    /// Proves an [`AddressClaim`] in another network.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct ClaimSignature {
+        /// That of the flow's [`KeyCommitment`].
+        pub salt: [u8; 16],
+        /// The device's Ed25519 key.
+        pub public_key: [u8; 32],
+        /// Its signature of the claim.
+        pub signature: [u8; 64],
     }
 }
 

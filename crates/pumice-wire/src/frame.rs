@@ -179,7 +179,12 @@ frames! {
     /// Inside endpoint to gateway: seal this record under the current key.
     Reseal = 13 { backup: Backup<'a> }
     /// Gateway to inside endpoint: replace your backup with this one.
-    Repair = 14 { backup: Backup<'a> }
+    Repair = 14 {
+        backup: Backup<'a>,
+        /// Empty unless the device has moved. Then its new [`NetworkId`](crate::NetworkId), and the claim and the
+        /// signature of a signed proof.
+        evidence: &'a [u8],
+    }
     /// Endpoint to gateway: a liveness check of the data path.
     Probe = PROBE_FRAME_TYPE { token: u64, padding: Padding }
     /// The answer to a [`Frame::Probe`].
@@ -244,6 +249,8 @@ frames! {
         /// The counter of the gateway's record.
         record_counter: AddressCounter,
         cookie: u64,
+        /// Whether the record's address is in another network.
+        needs_signature: crate::codec::Suffix<bool>,
     }
     /// Device to gateway: the answer to that. A gateway that cannot open `backup` sends the frame on
     /// to the holder, which returns it with its own.
@@ -253,7 +260,11 @@ frames! {
         /// Between gateway and holder: the source of the device's frame.
         address: Option<SocketAddr>,
         backup: Backup<'a>,
+        /// A [`ClaimSignature`](crate::ClaimSignature), or empty.
+        signature: &'a [u8],
     }
+    /// Gateway to inside acceptor, ahead of the [`Frame::Syn`] of a device that has committed to a key.
+    Binding = 170 { session_id: SessionId, binding: crate::DeviceBinding }
     /// Device to gateway: keeps a NAT mapping open, and has no reply.
     NatRefresh = 33 {}
     /// Device to gateway, and back with the hash of the device's address as the gateway sees it.
@@ -371,7 +382,7 @@ impl<'a> Frame<'a> {
             | Self::Redirect { session_id, .. }
             | Self::Unreachable { session_id } => Some(session_id),
             Self::AddressProof { claim, .. } => Some(claim.session_id),
-            Self::Backup { backup } | Self::Repair { backup } => backup.peek_session_id(),
+            Self::Backup { backup } | Self::Repair { backup, .. } => backup.peek_session_id(),
             _ => {
                 let packet = Packet::parse(self.get_packet()?).ok()?;
                 Some(packet.get_session_option().ok()?.session_id)

@@ -15,6 +15,8 @@ mod config_copy;
 mod config_report;
 mod control;
 mod datagram;
+#[cfg(feature = "std")]
+mod device_key;
 mod error;
 pub mod extensions;
 mod frame;
@@ -34,9 +36,9 @@ mod segment;
 mod tcp_options;
 mod time;
 
-pub use address_claim::AddressClaim;
 #[cfg(feature = "std")]
 pub use address_claim::hash_underlay_address;
+pub use address_claim::{AddressClaim, ClaimSignature, DeviceBinding, KeyCommitment, NetworkId};
 pub use address_counter::{AddressCounter, NatMark};
 pub use authentication::{Credential, EnrollmentRequest, GroupMember, MacKey, Signer};
 pub use backup::{
@@ -61,6 +63,8 @@ pub use datagram::{
     Frames, HEADER_LENGTH, PROTOCOL_VERSION, TRAILER_LENGTH, Trailer, get_datagram_limit,
     get_max_segment_size,
 };
+#[cfg(feature = "std")]
+pub use device_key::DeviceKey;
 pub use error::ParseError;
 pub use frame::{
     BACKUP_FRAME_TYPE, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_FRAME_TYPE, LIST_REQUEST_PADDING,

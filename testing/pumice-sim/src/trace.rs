@@ -113,7 +113,7 @@ fn describe_frame(frame: &Frame<'_>) -> String {
         Frame::Unreachable { session_id } => format!("Unreachable {session_id}"),
         Frame::Backup { backup } => format!("Backup {}", describe_backup(backup)),
         Frame::Reseal { backup } => format!("Reseal {}", describe_backup(backup)),
-        Frame::Repair { backup } => format!("Repair {}", describe_backup(backup)),
+        Frame::Repair { backup, .. } => format!("Repair {}", describe_backup(backup)),
         Frame::Probe { .. } => "Probe".into(),
         Frame::ProbeReply { .. } => "ProbeReply".into(),
         Frame::ListRequest { offset, .. } => format!("ListRequest offset={offset}"),

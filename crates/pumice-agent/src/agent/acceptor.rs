@@ -1,8 +1,8 @@
 //! The acceptor's side of the handshake, where public tuples are arbitrated.
 
 use pumice_wire::{
-    Backup, Frame, InnerAddress, Instant, PacketBuilder, RejectReason, SegmentHeader, SessionId,
-    SessionOption, TcpFlags, Tuple,
+    Backup, DeviceBinding, Frame, InnerAddress, Instant, KeyCommitment, PacketBuilder,
+    RejectReason, SegmentHeader, SessionId, SessionOption, TcpFlags, Tuple,
 };
 
 use super::input::{Deliver, DropReason, Segment};
@@ -80,6 +80,7 @@ impl Agent {
         };
         let segment = Segment::parse(packet, true)?;
         let session_id = segment.session.session_id;
+        let binding = self.device_bindings.take_announced(session_id);
         let key = check_backup(backup, session_id).ok_or(DropReason::Malformed)?;
         if segment
             .header
@@ -143,6 +144,9 @@ impl Agent {
                 self.counters.rejection_count += 1;
             }
             let free_port = free_port.unwrap_or(0);
+            let (buffer, tuple) = (&mut self.io.handshake_packet, segment.packet.tuple);
+            let packet =
+                write_rejected_syn(buffer, tuple, segment.session, &segment.header, binding);
             let rejection = Frame::Reject {
                 reason,
                 attempt,
@@ -168,6 +172,7 @@ impl Agent {
             .set_last_acknowledgment(segment.header.sequence);
         self.key_usages.store(&mut flow.backup, backup, Some(key));
         let index = self.insert_flow(arrival.now, flow).index;
+        self.device_bindings.set(index, binding);
         self.quotas
             .add_flow(arrival.now, index, quota, is_validated);
         self.start_admission_detour(arrival.now, index, arrival.key);
@@ -299,18 +304,15 @@ impl Agent {
                 return self.remove_flow(id);
             }
             let flow = &self.flows[id.index];
-            let builder = PacketBuilder {
-                tuple: flow.tuple.reverse(),
-                session: Some(SessionOption {
-                    endpoint_id: flow.peer_id,
-                    session_id: flow.session_id,
-                }),
-                header: syn,
-                payload: [&[], &[]],
+            let session = SessionOption {
+                endpoint_id: flow.peer_id,
+                session_id: flow.session_id,
             };
-            let packet = &mut self.io.handshake_packet;
-            packet.resize(builder.get_length(), 0);
-            builder.write(packet);
+            let (buffer, binding) = (
+                &mut self.io.handshake_packet,
+                self.device_bindings.get(id.index),
+            );
+            let packet = write_rejected_syn(buffer, flow.tuple.reverse(), session, syn, binding);
             let rejection = Frame::Reject {
                 reason,
                 attempt,
@@ -367,4 +369,24 @@ impl Agent {
             None
         }
     }
+}
+
+/// Writes the SYN of a `Reject`. The gateway keeps no state, so the SYN returns the commitment for the next acceptor.
+fn write_rejected_syn<'a>(
+    buffer: &'a mut Vec<u8>,
+    tuple: Tuple,
+    session: SessionOption,
+    header: &SegmentHeader,
+    binding: Option<DeviceBinding>,
+) -> &'a [u8] {
+    let commitment = binding.as_ref().map(|binding| &binding.commitment);
+    let builder = PacketBuilder {
+        tuple,
+        session: Some(session),
+        header,
+        payload: [KeyCommitment::get_payload(commitment), &[]],
+    };
+    buffer.resize(builder.get_length(), 0);
+    builder.write(buffer);
+    buffer
 }

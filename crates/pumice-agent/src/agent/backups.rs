@@ -126,6 +126,7 @@ impl Agent {
         &mut self,
         arrival: &Arrival,
         backup: Backup<'_>,
+        evidence: &[u8],
     ) -> Result<(), DropReason> {
         let contents = backup.parse()?;
         if !self.endpoint_id.is_inside() {
@@ -149,6 +150,9 @@ impl Agent {
             || flow.address_counter.is_after(contents.address_counter)
         {
             return Err(DropReason::Unexpected);
+        }
+        if !self.device_bindings.try_move(arrival.now, index, evidence) {
+            return Err(DropReason::Unauthenticated);
         }
         self.key_usages.store(stored, backup, key);
         if flow.address_counter != contents.address_counter {

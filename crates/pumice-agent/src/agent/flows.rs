@@ -120,6 +120,7 @@ impl Agent {
             self.flows.remove(id.index);
             self.detours.remove(&id.index);
             self.return_routes.remove(&id.index);
+            self.device_bindings.set(id.index, None);
             if host_index != LOCAL_HOST {
                 let mut host = self.hosts.remove(host_index as usize);
                 self.host_timers

@@ -191,7 +191,7 @@ impl Agent {
             }
             Frame::Cookie { nonce, cookie } => self.handle_cookie(arrival, nonce, cookie),
             Frame::Query { session_id } => self.handle_query(arrival, session_id),
-            Frame::Repair { backup } => self.handle_repair(arrival, backup),
+            Frame::Repair { backup, evidence } => self.handle_repair(arrival, backup, evidence),
             Frame::ConfigOffer { .. } | Frame::ConfigRequest { .. } | Frame::ConfigPage { .. }
                 if self.endpoint_id.is_inside() =>
             {
@@ -202,18 +202,27 @@ impl Agent {
                 segment_counter,
                 record_counter,
                 cookie,
+                needs_signature,
             } => self.handle_address_challenge(
                 arrival,
                 session_id,
                 [segment_counter, record_counter],
-                cookie,
+                (cookie, needs_signature.0),
             ),
             Frame::AddressProof {
                 claim,
                 tag,
                 address,
+                signature,
                 ..
-            } => self.echo_address_proof(arrival, (claim, tag), address),
+            } => self.echo_address_proof(arrival, (claim, tag, signature), address),
+            Frame::Binding {
+                session_id,
+                binding,
+            } if self.endpoint_id.is_inside() => {
+                self.device_bindings.announced = Some((session_id, binding));
+                Ok(())
+            }
             Frame::NatKeepalive {
                 address_hash,
                 lapse_counter,

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use pumice_wire::codec::encode;
 use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SegmentHeader, SessionId};
 
 use super::input::DropReason;
@@ -28,7 +29,7 @@ impl Agent {
         arrival: &Arrival,
         session_id: SessionId,
         [segment_counter, record_counter]: [AddressCounter; 2],
-        cookie: u64,
+        (cookie, needs_signature): (u64, bool),
     ) -> Result<(), DropReason> {
         let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
         let (now, flow) = (arrival.now, &mut self.flows[index]);
@@ -72,11 +73,16 @@ impl Agent {
             address_counter: flow.address_counter,
             cookie,
         };
+        // The last proof may have failed because the gateway's record has an outdated network.
+        let signature = (self.device_key.as_ref())
+            .filter(|_| needs_signature || segment_counter.is_after(record_counter))
+            .map_or(Vec::new(), |key| encode(&key.sign_claim(nonce, &claim)));
         let frame = Frame::AddressProof {
             claim,
             tag: nonce.compute_proof_tag(&claim),
             address: None,
             backup: flow.backup.as_backup(),
+            signature: &signature,
         };
         let target = Target {
             address,
@@ -117,7 +123,7 @@ impl Agent {
     pub(super) fn echo_address_proof(
         &mut self,
         arrival: &Arrival,
-        (claim, tag): (AddressClaim, u64),
+        (claim, tag, signature): (AddressClaim, u64, &[u8]),
         address: Option<SocketAddr>,
     ) -> Result<(), DropReason> {
         let backup = (self.flows.find_by_session(claim.session_id))
@@ -129,6 +135,7 @@ impl Agent {
             tag,
             address,
             backup,
+            signature,
         };
         self.io.link.push_frame(arrival.sender, &frame);
         Ok(())

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    AddressCounter, Frame, Instant, MIN_OUTSIDE_OPEN_LENGTH, NatMark, Nonce, PacketBuilder,
-    SegmentHeader, SessionOption, TcpFlags, get_max_segment_size,
+    AddressCounter, Frame, Instant, KeyCommitment, MIN_OUTSIDE_OPEN_LENGTH, NatMark, Nonce,
+    PacketBuilder, SegmentHeader, SessionOption, TcpFlags, get_max_segment_size,
 };
 
 use super::Agent;
@@ -248,6 +248,8 @@ impl Agent {
 
     fn push_handshake_frame(&mut self, index: u32, target: Target, header: &SegmentHeader) {
         let flow = &mut self.flows[index];
+        let commitment = (self.device_key.as_ref().filter(|_| flow.is_opening()))
+            .map(|key| key.compute_commitment(Nonce(flow.session_id.0)));
         let builder = PacketBuilder {
             tuple: flow.tuple,
             session: Some(SessionOption {
@@ -255,7 +257,7 @@ impl Agent {
                 session_id: flow.session_id,
             }),
             header,
-            payload: [&[], &[]],
+            payload: [KeyCommitment::get_payload(commitment.as_ref()), &[]],
         };
         let packet = &mut self.io.handshake_packet;
         packet.resize(builder.get_length(), 0);

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use pumice_wire::{
-    Backup, EndpointId, Incarnation, Instant, Nonce, SegmentHeader, SequenceNumber, SessionId,
-    Tuple,
+    Backup, DeviceBinding, DeviceKey, EndpointId, Incarnation, Instant, Nonce, SegmentHeader,
+    SequenceNumber, SessionId, Tuple,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -59,6 +59,10 @@ pub struct SavedFlow<'a> {
     pub backup: Backup<'a>,
     /// The result of [`Agent::get_migration_key`].
     pub migration_key: Option<Nonce>,
+    /// The result of [`Agent::get_device_seed`].
+    pub device_seed: Option<[u8; 32]>,
+    /// The result of [`Agent::get_device_binding`].
+    pub device_binding: Option<DeviceBinding>,
 }
 
 impl SavedFlow<'_> {
@@ -108,7 +112,18 @@ impl Agent {
             .map(|gateway| gateway.address)
     }
 
-    /// The secret with which the device of a flow proves a new address.
+    /// The secret of the key with which the device of a flow proves an address in another network. All flows
+    /// share it, so a successor must restore its flows before it opens any.
+    pub fn get_device_seed(&self, id: FlowId) -> Option<[u8; 32]> {
+        (self.get_migration_key(id)).and(self.device_key.as_deref().map(DeviceKey::get_seed))
+    }
+
+    /// What the holder of a flow needs to check that proof.
+    pub fn get_device_binding(&self, id: FlowId) -> Option<DeviceBinding> {
+        (self.flows.get_by_id(id)).and(self.device_bindings.get(id.index))
+    }
+
+    /// The nonce with which the device of a flow proves any new address.
     pub fn get_migration_key(&self, id: FlowId) -> Option<Nonce> {
         self.flows.get_by_id(id)?.return_path.get_nonce()
     }
@@ -182,6 +197,12 @@ impl Agent {
         let key = check_backup(saved.backup, saved.session_id);
         self.key_usages.store(&mut flow.backup, saved.backup, key);
         let id = self.insert_flow(now, flow);
+        self.device_bindings.set(id.index, saved.device_binding);
+        if let (Some(key), Some(seed)) = (&mut self.device_key, saved.device_seed)
+            && key.get_seed() != seed
+        {
+            **key = DeviceKey::from_seed(seed);
+        }
         self.restore_plain_flow(now, id, &saved);
         self.schedule_flow(id.index);
         Some(id)

@@ -88,7 +88,10 @@ pub(crate) enum Phase {
     AskingSender,
     /// The holder's backup with the source's address, which follows the device's proof. The value
     /// is the counter of the record that the gateway has.
-    AwaitingProof(AddressCounter),
+    AwaitingProof {
+        record_counter: AddressCounter,
+        needs_signature: bool,
+    },
     /// A change of the directory or of the keys.
     Blocked,
 }

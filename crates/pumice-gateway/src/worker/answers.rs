@@ -12,7 +12,7 @@ use crate::record::{Record, Side};
 use crate::recovery::{HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
 use crate::sealer::OpenError;
 use crate::session_cache::Usage;
-use crate::{DropReason, Event, FlowEventKind, Locator, Session};
+use crate::{DropReason, Event, Locator, Session};
 
 /// What an endpoint has of a session.
 #[derive(Clone, Copy)]
@@ -56,7 +56,8 @@ impl<'a> Turn<'a> {
                     return Err(DropReason::StaleAnswer);
                 }
                 (self.state.recoveries).clear_denial(locator.get_endpoint_id(), session_id);
-                self.cache_session(&record.session, FlowEventKind::Recovered);
+                let kind = self.classify_backup(&record.session, locator);
+                self.cache_session(&record.session, kind);
                 self.apply_answer(input, session_id, Answer::Record(&record));
                 return Ok(());
             }
@@ -74,7 +75,13 @@ impl<'a> Turn<'a> {
                     ..contents
                 }
                 .write(&mut buffer);
-                self.send_frame(&self.get_inside_route(endpoint), &Frame::Repair { backup });
+                self.send_frame(
+                    &self.get_inside_route(endpoint),
+                    &Frame::Repair {
+                        backup,
+                        evidence: &[],
+                    },
+                );
                 return Err(error.into());
             }
             Err(error @ (OpenError::Unverifiable | OpenError::Retired)) => (Answer::Damaged, error),
@@ -261,7 +268,13 @@ impl<'a> Turn<'a> {
         if let Some(key) = sealer.find_derived_key(holder.secret_fingerprint) {
             let mut buffer = [0; MAX_BACKUP_LENGTH];
             let backup = key.seal(record, &mut buffer);
-            self.send_frame(&self.get_inside_route(holder), &Frame::Repair { backup });
+            self.send_frame(
+                &self.get_inside_route(holder),
+                &Frame::Repair {
+                    backup,
+                    evidence: &[],
+                },
+            );
             self.count_event(event);
         }
     }

@@ -180,7 +180,8 @@ impl<'a> Turn<'a> {
                 tag,
                 address,
                 backup,
-            } => self.handle_address_proof(input, (claim, tag), address, backup),
+                signature,
+            } => self.handle_address_proof(input, (claim, tag, signature), address, backup),
             Frame::PathFailure { gateway, backup } => {
                 self.handle_path_failure(input, gateway, backup)
             }

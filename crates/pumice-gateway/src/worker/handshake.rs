@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    AddressCounter, Backup, EndpointId, Frame, GatewayState, MAX_BACKUP_LENGTH,
+    AddressCounter, Backup, EndpointId, Frame, GatewayState, KeyCommitment, MAX_BACKUP_LENGTH,
     MIN_OUTSIDE_OPEN_LENGTH, Nonce, Packet, RefuseReason, ResetCause, Route, SegmentHeader,
     SessionFlags, SessionId, SessionOption, TcpFlags, Tuple, get_max_segment_size,
 };
@@ -122,6 +122,7 @@ impl<'a> Turn<'a> {
                     record: self.assign_session_id(record),
                     header,
                     opener_address: opener_route.address,
+                    commitment: KeyCommitment::from_payload(packet.payload),
                     attempt: 0,
                     is_validated,
                 })

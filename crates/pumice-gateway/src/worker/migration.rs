@@ -2,11 +2,16 @@
 //!
 //! A segment from that address waits in a recovery while the device is challenged. The proof needs no
 //! state: it becomes a `Repair`, and the holder's `Backup` in answer releases the segment like any miss.
+//! Only the holder knows the flow's current network, so it checks the signature that a move to another one needs.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{AddressClaim, Backup, Frame, MAX_BACKUP_LENGTH, SessionFlags, SessionId};
+use pumice_wire::codec::{Field, Suffix};
+use pumice_wire::{
+    AddressClaim, AddressCounter, Backup, ClaimSignature, Frame, MAX_BACKUP_LENGTH, NetworkId,
+    SessionFlags, SessionId,
+};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -38,14 +43,14 @@ impl<'a> Turn<'a> {
         recovery: &Recovery,
         session: &Session,
     ) {
-        if matches!(recovery.phase, Phase::AwaitingProof(_)) {
+        if matches!(recovery.phase, Phase::AwaitingProof { .. }) {
             return (self.state.recoveries)
                 .set_timer(id, recovery.phase_started_at + PROOF_TIMEOUT);
         }
         // A device proves one address at a time, and spoofed sources must not use up the session's recoveries.
         for other_id in self.state.recoveries.find(session.session_id) {
             let other = self.state.recoveries.get_mut(other_id);
-            if other.is_some_and(|other| matches!(other.phase, Phase::AwaitingProof(_))) {
+            if other.is_some_and(|other| matches!(other.phase, Phase::AwaitingProof { .. })) {
                 self.abandon_recovery(other_id, DropReason::UnprovenAddress);
             }
         }
@@ -53,7 +58,12 @@ impl<'a> Turn<'a> {
             self.abandon_recovery(oldest_id, DropReason::RecoveryFull);
         }
         if let Some(recovery) = self.state.recoveries.get_mut(id) {
-            recovery.set_phase(self.now, Phase::AwaitingProof(session.address_counter));
+            let network = NetworkId::from_ip(recovery.source.address.ip());
+            let phase = Phase::AwaitingProof {
+                record_counter: session.address_counter,
+                needs_signature: !matches!(session.opener, Locator::Outside(old) if NetworkId::from_ip(old.ip()) == network),
+            };
+            recovery.set_phase(self.now, phase);
             if let Some(holder_id) = recovery.slot.take() {
                 self.state.scheduler.release_slot(self.now, holder_id);
             }
@@ -82,7 +92,11 @@ impl<'a> Turn<'a> {
     /// whether it does.
     pub(super) fn try_send_challenge(&mut self, id: RecoveryId) -> bool {
         let Some(&mut Recovery {
-            phase: Phase::AwaitingProof(record_counter),
+            phase:
+                Phase::AwaitingProof {
+                    record_counter,
+                    needs_signature,
+                },
             purpose: Purpose::Forward(key),
             source,
             ..
@@ -95,6 +109,7 @@ impl<'a> Turn<'a> {
             segment_counter: key.address_counter,
             record_counter,
             cookie: self.compute_address_cookie(key.session_id, source.address),
+            needs_signature: Suffix(needs_signature),
         };
         self.send_frame(
             &self.get_outside_route(source.address, source.flags),
@@ -105,7 +120,7 @@ impl<'a> Turn<'a> {
     }
 
     pub(super) fn has_proof_timed_out(&self, recovery: &Recovery) -> bool {
-        matches!(recovery.phase, Phase::AwaitingProof(_))
+        matches!(recovery.phase, Phase::AwaitingProof { .. })
             && self.now - recovery.phase_started_at >= PROOF_TIMEOUT
     }
 
@@ -113,10 +128,13 @@ impl<'a> Turn<'a> {
     pub(super) fn handle_address_proof(
         &mut self,
         input: &mut Input<'a>,
-        (claim, tag): (AddressClaim, u64),
+        (claim, tag, signature): (AddressClaim, u64, &[u8]),
         echoed_address: Option<SocketAddr>,
         backup: Backup<'_>,
     ) -> Result<(), DropReason> {
+        let signature = signature
+            .get(..size_of::<ClaimSignature>())
+            .unwrap_or_default();
         let address = match (input.sender, echoed_address) {
             (Sender::Anonymous, None) => input.source.address,
             (Sender::Inside(holder), Some(address)) if holder.get_id() == claim.holder_id => {
@@ -153,7 +171,7 @@ impl<'a> Turn<'a> {
                     let is_anycast = flags.contains(SessionFlags::ANYCAST);
                     record.session.flags.set(SessionFlags::ANYCAST, is_anycast);
                 }
-                self.move_session(record, (claim, tag), address)
+                self.move_session(record, (claim, tag, signature), address)
             }
             (None, Some(_)) => Err(DropReason::InvalidBackup),
             // A device keeps the copy of its handshake, so that may be under a retired key, if it is not damaged.
@@ -163,6 +181,7 @@ impl<'a> Turn<'a> {
                     tag,
                     address: Some(address),
                     backup,
+                    signature,
                 };
                 self.send_frame(&self.get_inside_route(holder), &frame);
                 Ok(())
@@ -207,7 +226,7 @@ impl<'a> Turn<'a> {
     fn move_session(
         &mut self,
         mut record: Record,
-        (claim, tag): (AddressClaim, u64),
+        (claim, tag, signature): (AddressClaim, u64, &[u8]),
         address: SocketAddr,
     ) -> Result<(), DropReason> {
         let session = &mut record.session;
@@ -231,10 +250,35 @@ impl<'a> Turn<'a> {
             .snapshot
             .seal_backup(&record, Side::Acceptor, &mut buffer))
         .ok_or(DropReason::UnknownKey)?;
-        self.send_frame(&holder_route, &Frame::Repair { backup });
-        (self.state.flow_events).push(FlowEventKind::Migrated, &record.session);
+        let mut buffer = [0; size_of::<(NetworkId, AddressClaim, ClaimSignature)>()];
+        let network = NetworkId::from_ip(address.ip());
+        let signed_fields = (network, (claim, signature));
+        signed_fields.write(&mut buffer.as_mut_slice());
+        let evidence = &buffer[..match signature {
+            [] => network.get_length(),
+            _ => signed_fields.get_length(),
+        }];
+        self.send_frame(&holder_route, &Frame::Repair { backup, evidence });
         self.count_event(Event::SessionMigrated);
         Ok(())
+    }
+
+    /// The event for a backup of `session` from `sender`. A move is reported only once its holder has accepted it.
+    #[inline]
+    pub(super) fn classify_backup(&mut self, session: &Session, sender: Locator) -> FlowEventKind {
+        let recoveries = &mut self.state.recoveries;
+        let is_move = session.address_counter != AddressCounter::INITIAL
+            && sender == session.acceptor
+            && recoveries.find(session.session_id).into_iter().any(|id| {
+                recoveries.get_mut(id).is_some_and(|recovery| {
+                    matches!(recovery.phase, Phase::AwaitingProof { record_counter, .. }
+                        if session.address_counter.is_after(record_counter))
+                })
+            });
+        match is_move {
+            true => FlowEventKind::Migrated,
+            false => FlowEventKind::Recovered,
+        }
     }
 
     /// Passes a holder's report on to `gateway`, or, if that is this one, to the device.

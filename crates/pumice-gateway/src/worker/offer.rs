@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    Frame, MAX_BACKUP_LENGTH, NatMark, Origin, PacketBuilder, SegmentHeader, SessionFlags,
-    SessionOption, Tuple,
+    DeviceBinding, Frame, KeyCommitment, MAX_BACKUP_LENGTH, NatMark, NetworkId, Origin,
+    PacketBuilder, SegmentHeader, SessionFlags, SessionOption, Tuple,
 };
 
 use super::Turn;
@@ -20,6 +20,7 @@ pub(super) struct Offer {
     pub record: Record,
     pub header: SegmentHeader,
     pub opener_address: SocketAddr,
+    pub commitment: Option<KeyCommitment>,
     pub attempt: u8,
     pub is_validated: bool,
 }
@@ -74,7 +75,22 @@ impl Turn<'_> {
             .ok_or(Failure::Unreachable)?,
             packet,
         };
-        self.send_frame(&route, &frame);
+        match (offer.commitment)
+            .filter(|_| session.is_device(Side::Opener) && route.signer.is_some())
+        {
+            Some(commitment) => {
+                let network = NetworkId::from_ip(offer.opener_address.ip());
+                let binding = Frame::Binding {
+                    session_id: session.session_id,
+                    binding: DeviceBinding {
+                        commitment,
+                        network,
+                    },
+                };
+                self.state.outbox.push_frames(&route, &[binding, frame]);
+            }
+            None => self.send_frame(&route, &frame),
+        }
         self.count_event(Event::SynForwarded);
         if offer.attempt == 0 {
             self.state

@@ -105,6 +105,7 @@ impl<'a> Turn<'a> {
                 record: self.assign_session_id(record),
                 header,
                 opener_address: opener_route.address,
+                commitment: pumice_wire::KeyCommitment::from_payload(packet.payload),
                 attempt,
                 is_validated,
             })

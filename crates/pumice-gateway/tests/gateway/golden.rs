@@ -179,6 +179,12 @@ fn every_frame_type_has_its_bytes() {
         address_counter,
         cookie: token,
     };
+    let device_key = pumice_wire::DeviceKey::from_seed([1; 32]);
+    let signature = device_key.sign_claim(nonce, &claim);
+    let binding = pumice_wire::DeviceBinding {
+        commitment: device_key.compute_commitment(nonce),
+        network: pumice_wire::NetworkId::from_ip(address.ip()),
+    };
     let origin = Some(Origin {
         client,
         service,
@@ -203,7 +209,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::Reset { session_id, cause: ResetCause::BackupLost },
         Frame::Unreachable { session_id },
         Frame::Reseal { backup },
-        Frame::Repair { backup },
+        Frame::Repair { backup, evidence: &[] },
         Frame::Probe { token, padding },
         Frame::ProbeReply { token, list_version },
         Frame::ListRequest { token, offset: 2, padding },
@@ -218,8 +224,8 @@ fn every_frame_type_has_its_bytes() {
         Frame::PeerSummary { data_address: address, summary: b"{}" },
         Frame::KeyReport { body: key_report },
         Frame::Queued { session_id, wait_millis: 300 },
-        Frame::AddressChallenge { session_id, segment_counter: AddressCounter(1), record_counter: address_counter, cookie: token },
-        Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: Some(address), backup },
+        Frame::AddressChallenge { session_id, segment_counter: AddressCounter(1), record_counter: address_counter, cookie: token, needs_signature: Default::default() },
+        Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: Some(address), backup, signature: &[] },
         Frame::NatRefresh {},
         Frame::NatKeepalive { address_hash: hash_underlay_address(address), lapse_counter: 5, holder_ids: &[0, 0, 0, 7] },
         Frame::PathFailure { gateway: address, backup },
@@ -251,6 +257,10 @@ fn every_frame_type_has_its_bytes() {
         Frame::ConfigOffer { gateway: address, replaced_version: version },
         Frame::ConfigRequest { token, gateway: address, first_index: 16 },
         Frame::ConfigPage { header: PageHeader { token, copy_id: 9, index: 16, page_count: 17 }, bytes: &[1, 2, 3] },
+        Frame::Binding { session_id, binding },
+        Frame::AddressChallenge { session_id, segment_counter: AddressCounter(1), record_counter: address_counter, cookie: token, needs_signature: pumice_wire::codec::Suffix(true) },
+        Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: None, backup, signature: &encode_body(signature) },
+        Frame::Repair { backup, evidence: &encode_body((binding.network, (claim, signature))) },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -130,12 +130,12 @@ fn run_recovery(
                         received.push(Received::Packet)
                     }
                     // The empty record replaces a retired copy, and is the next answer.
-                    (Frame::Repair { backup }, Reply::Key(1))
+                    (Frame::Repair { backup, .. }, Reply::Key(1))
                         if backup.0.len() == BACKUP_OVERHEAD =>
                     {
                         outputs.push(gateway.send_backup(peer, backup.0))
                     }
-                    (Frame::Repair { backup }, _) if backup.0 == flow.backup => {
+                    (Frame::Repair { backup, .. }, _) if backup.0 == flow.backup => {
                         received.push(Received::Repair)
                     }
                     (
@@ -484,7 +484,7 @@ fn flows_outlive_their_service_and_are_resealed_under_a_new_key() {
             backup: Backup(&flow.backup),
         },
     );
-    let Frame::Repair { backup } = output.get_only_frame(&backend) else {
+    let Frame::Repair { backup, .. } = output.get_only_frame(&backend) else {
         panic!("{output:?}")
     };
     assert_eq!(

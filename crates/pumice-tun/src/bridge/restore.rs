@@ -36,6 +36,8 @@ fn restore_connection(
     };
     let saved = SavedFlow {
         migration_key: trailer.migration_key,
+        device_seed: trailer.device_seed,
+        device_binding: trailer.device_binding,
         tuple: record.tuple,
         session_id: record.session_id,
         peer_id: record.peer_id,

@@ -7,13 +7,13 @@ use crate::fixtures::Router;
 use crate::migration::{create_cluster, open_translated_flows};
 use crate::plain_site::Site;
 
-fn set_log_mode(cluster: &mut TestCluster, gateway: ProcessId, mode: FlowLogMode) {
+pub fn set_log_mode(cluster: &mut TestCluster, gateway: ProcessId, mode: FlowLogMode) {
     cluster.update_gateway(gateway, |gateway, _| {
         (gateway.workers.iter_mut()).for_each(|worker| worker.set_flow_log_mode(mode));
     });
 }
 
-fn take_events(
+pub fn take_events(
     cluster: &mut TestCluster,
     gateway: ProcessId,
     kind: FlowEventKind,

@@ -17,9 +17,10 @@ fn has_accept(datagram: &Datagram) -> bool {
 }
 
 fn has_payload(datagram: &Datagram) -> bool {
-    datagram
-        .iter_packets()
-        .any(|packet| !packet.payload.is_empty())
+    // The payload of a SYN is a key commitment.
+    (datagram.iter_packets()).any(|packet| {
+        !packet.payload.is_empty() && !packet.get_flags().contains(pumice_wire::TcpFlags::SYN)
+    })
 }
 
 #[test]

@@ -56,7 +56,10 @@ fn reseal_under_numbered_key(cluster: &mut TestCluster, gateway: ProcessId, end:
         cluster.get_address(gateway),
         cluster.get_address(end.process),
     );
-    let frames = [Frame::Repair { backup }];
+    let frames = [Frame::Repair {
+        backup,
+        evidence: &[],
+    }];
     cluster.inject(
         0,
         Datagram::from_frames(addresses, Default::default(), Some(&signer), &frames),

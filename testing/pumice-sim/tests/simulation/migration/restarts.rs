@@ -61,6 +61,8 @@ impl Successor {
             phase: SavedPhase::Established,
             backup: Backup(old.get_backup(id)),
             migration_key: old.get_migration_key(id).filter(|_| keeps_nonce),
+            device_seed: old.get_device_seed(id).filter(|_| keeps_nonce),
+            device_binding: old.get_device_binding(id),
         };
         let flow = agent.restore_flow(now, saved).unwrap();
         agent.restore_sequences(flow, header.sequence, header.acknowledgment);
@@ -207,4 +209,29 @@ fn device_that_restarts_with_another_anycast_setting_is_answered_from_the_addres
         let push = cluster.network.held.iter().find(is_push).unwrap();
         assert_eq!(push.source, anycast.unwrap_or(cluster.get_address(gateway)));
     }
+}
+
+#[test]
+fn restarted_device_signs_its_move_to_another_network() {
+    let (mut cluster, [_]) = create_cluster();
+    let connection = open_inbound_flow(&mut cluster);
+    let mut device = Successor::start(&mut cluster, connection.opener, true, |_| {});
+    device.address = cluster.create_address(7, 1);
+    let address = device.address;
+    (cluster.network).add_filter(FilterAction::Hold, move |sent| sent.destination == address);
+    device.payload = b"request";
+    device.send_payload(&cluster);
+    device.run_for(&mut cluster, SECOND);
+    assert!((cluster.get_flow(connection.acceptor).received).ends_with(b"request"));
+}
+
+#[test]
+fn restarted_holder_keeps_the_device_binding() {
+    let (mut cluster, [_]) = create_cluster();
+    let acceptor = open_inbound_flow(&mut cluster).acceptor;
+    let stack = &cluster.get_endpoint(acceptor.process).unwrap().stack;
+    let expected = (stack.get_agent()).get_device_binding(cluster.get_flow(acceptor).flow);
+    let holder = Successor::start(&mut cluster, acceptor, false, |_| {});
+    assert!(expected.is_some());
+    assert_eq!(holder.agent.get_device_binding(holder.flow), expected);
 }

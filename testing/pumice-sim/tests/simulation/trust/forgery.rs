@@ -53,7 +53,13 @@ fn forged_control_frames_with_the_right_session_id_do_not_touch_inside_endpoints
             let address = cluster.get_address(end.process);
             let (backup, peer_id) = (Backup(&forged_backup), EndpointId(peer_id));
             let cause = ResetCause::Denied;
-            for frame in [Frame::Reset { session_id, cause }, Frame::Repair { backup }] {
+            for frame in [
+                Frame::Reset { session_id, cause },
+                Frame::Repair {
+                    backup,
+                    evidence: &[],
+                },
+            ] {
                 inject_forgeries(&mut cluster, (gateway, address), end, frame);
             }
             inject_forgeries(

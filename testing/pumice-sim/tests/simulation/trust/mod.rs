@@ -7,6 +7,7 @@ mod gateway_list;
 mod half_open;
 mod lying_endpoint;
 mod memory;
+mod recorded_handshake;
 mod replay;
 mod takeover;
 

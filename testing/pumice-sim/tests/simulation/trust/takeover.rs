@@ -55,6 +55,7 @@ fn build_challenge(claim: AddressClaim) -> Frame<'static> {
         segment_counter: AddressCounter(1),
         record_counter: claim.address_counter,
         cookie: claim.cookie,
+        needs_signature: pumice_wire::codec::Suffix(true),
     }
 }
 
@@ -110,6 +111,7 @@ fn forged_and_replayed_proofs_move_nothing() {
             tag: Nonce(0).compute_proof_tag(&claim),
             address,
             backup: Backup(backup),
+            signature: &[],
         };
         cluster.inject(0, Datagram::from_frame(UNKNOWN_ADDRESS, destination, frame));
     }
