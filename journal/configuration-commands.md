@@ -34,3 +34,18 @@ Only a change is refused. A stored file with such a rule must still start, so it
 
 To name differing keys, gateways exchanged their settings as flattened JSON in pages, and could rebuild a configuration from that for the start check against 0.3.0. Both are deleted. The four keys that need a restart and should be equal travel in the summary.
 `/settings` at first lost the shared keys too. A script that read `revoked_endpoints` from it failed, for no gain, so it has them again, one entry for each top-level key.
+
+## The cost of a change
+
+The targets are 1 s to reach 40 gateways, and no stall over 50 ms with 10,000 services. [The figures](../docs/performance.md#configuration-changes) are of the last of four runs, all on a machine with a load average of 30 to 60 on 32 cores.
+
+| over all four runs | time to the last gateway, ms | stall, ms | stalls over 50 ms |
+|---|---|---|---|
+| 40 gateways, no change | | 5 to 46 | 0 of 12 |
+| 40 gateways, 10,000 services | 423 to 1,800 | 31 to 124 | 21 of 36 |
+| 3 gateways, 10,000 services | 154 to 404 | 5 to 100 | 1 of 36 |
+
+The stall grows with the number of gateways on the machine, although a worker's part of a change does not depend on it. That points to 40 control threads that decode at once and take the workers' cores, but no run on separate machines has confirmed it. The one stall of 100 ms with three gateways was not traced.
+Sending only the difference would remove most of that work. It was not tried.
+
+The first version of the benchmark alternated small and large changes. Once removed services stayed in the configuration as dormant entries, its "small" changes took up to 525 ms, so they now come first.

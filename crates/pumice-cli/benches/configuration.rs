@@ -113,12 +113,15 @@ fn main() {
         measure_change("no change", None);
         keys.drained_endpoints.push(1000 + round);
         measure_change("one entry of a small configuration", Some(&keys));
+    }
+    // Removed services stay in the configuration for a while, so these come last.
+    for _ in 0..ROUND_COUNT {
         keys.services.extend((0..arguments.services).map(|index| {
             let ip = Ipv4Addr::from_bits(Ipv4Addr::new(100, 64, 0, 0).to_bits() + index);
             ServiceConfig::new(format!("service-{index}"), SocketAddr::from((ip, 443)))
         }));
         measure_change("many services added", Some(&keys));
-        keys.drained_endpoints.clear();
+        keys.drained_endpoints.pop();
         measure_change("one entry of a large configuration", Some(&keys));
         keys.services.truncate(1);
         measure_change("many services removed", Some(&keys));
