@@ -379,7 +379,9 @@ local frames = {
         define_suffix(8, { define_integer("coverage_start_millis", 8) }),
     } },
     [36] = { "SecretCheck", { read_token } },
-    [37] = { "SecretMismatch", { read_token, define_integer("has_endpoints", 1) } },
+    [37] = { "SecretMismatch", {
+        read_token, define_integer("has_endpoints", 1), define_suffix(8, { define_hex("retirement_tag", 8) }),
+    } },
     [38] = { "Enroll", {
         read_public_key, define_fixed("request_tag", 16, "bytes"), read_padding, read_claims, read_ip,
         define_integer("prefix_length", 1),

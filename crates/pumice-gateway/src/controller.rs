@@ -264,7 +264,14 @@ impl Controller {
                 Ok(Frame::SecretMismatch {
                     token,
                     has_endpoints,
-                }) => self.handle_secret_mismatch(now, source, token, has_endpoints, is_from_peer),
+                    retirement_tag,
+                }) => self.handle_secret_mismatch(
+                    now,
+                    source,
+                    (token, retirement_tag.0),
+                    has_endpoints,
+                    is_from_peer,
+                ),
                 Ok(frame) if is_from_peer => self.handle_peer_frame(now, source, &frame),
                 // The trailer makes the request longer than its answer.
                 Ok(Frame::SecretCheck { token }) if datagram.trailer.is_some() => {

@@ -144,6 +144,17 @@ impl ClusterKeys {
         }
     }
 
+    /// A MAC of `token` that tells a gateway with the latest retired secret that this secret is retired.
+    pub(crate) fn sign_retirement(&self, token: u64) -> Option<u64> {
+        let (_, key) = (self.reset_only_keys.iter()).rfind(|(id, _)| *id == DERIVED_KEY_ID)?;
+        Some(key.compute_retirement_tag(token))
+    }
+
+    /// Whether `tag` is the [`Self::sign_retirement`] of a gateway that has retired `cluster_secret`.
+    pub(crate) fn verify_retirement(&self, token: u64, tag: u64) -> bool {
+        tag == (self.cluster_secret.derive_backup_secret()).compute_retirement_tag(token)
+    }
+
     /// The secret that was the cluster secret until the latest activation, unless it is retired.
     pub fn get_previous_secret(&self) -> Option<&Secret> {
         match &self.standby_secret {
@@ -209,6 +220,10 @@ impl Secret {
     /// The secret from which the key of this cluster secret's backups expands. It reveals no credential.
     pub fn derive_backup_secret(&self) -> Self {
         self.derive_secret("pumice v2 fallback key")
+    }
+
+    fn compute_retirement_tag(&self, token: u64) -> u64 {
+        self.derive_hasher("pumice v3 retirement").hash(&token)
     }
 
     fn compute_key_check(&self) -> BackupKey {

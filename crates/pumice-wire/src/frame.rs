@@ -282,7 +282,12 @@ frames! {
     /// To a configured peer's control address: answer if this datagram's tag does not verify.
     SecretCheck = 36 { token: u64 }
     /// That answer, which has no tag.
-    SecretMismatch = 37 { token: u64, has_endpoints: bool }
+    SecretMismatch = 37 {
+        token: u64,
+        has_endpoints: bool,
+        /// A MAC of `token` under a key from the sender's latest retired secret, or 0.
+        retirement_tag: crate::codec::Suffix<u64>,
+    }
     /// A host of a group to a gateway: send my credential. `claims` is an encoded `GroupClaims`.
     Enroll = 38 { request: EnrollmentRequest, padding: Padding, claims: &'a [u8] }
     /// The answer to a [`Frame::Enroll`]: the gateway's X25519 key, and a sealed `Enrollment`.

@@ -17,7 +17,9 @@ const MAX_BOUNDS_LENGTH: usize = 85 * 12;
 
 impl Controller {
     pub(super) fn update_plain_snapshot(&mut self, now: Instant) {
-        let is_partitioned = self.is_partitioned(now) || self.has_empty_directory();
+        let is_partitioned = self.is_partitioned(now)
+            || self.has_empty_directory()
+            || self.configured_peers.has_hidden_endpoints(now);
         if let Some(census) = &mut self.census {
             let members = iter_members(&self.registry, &self.peers);
             self.plain_snapshot = Arc::new(PlainSnapshot {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use pumice_wire::codec::Suffix;
 use pumice_wire::{Datagram, DatagramHeader, Frame, GatewayState, Instant, Route, Signer};
 
 use super::Controller;
@@ -26,8 +27,10 @@ pub enum UnreadyCause {
 #[derive(Clone, Copy)]
 struct Rejection {
     has_endpoints: bool,
-    /// Until then, it proves that the peer has replaced this gateway's secret with a newer one.
-    proof_end: Instant,
+    /// Whether it proves that the peer has replaced this gateway's secret with a newer one.
+    is_proof: bool,
+    /// The peer counts as running until then.
+    expires_at: Instant,
 }
 
 /// The control addresses in the configuration. The value is present while that peer's latest
@@ -46,6 +49,12 @@ impl ConfiguredPeers {
         self.0.values_mut().for_each(|rejection| *rejection = None);
     }
 
+    /// Whether a running peer with another secret has endpoints, whose flows this gateway cannot find.
+    pub fn has_hidden_endpoints(&self, now: Instant) -> bool {
+        (self.0.values().flatten())
+            .any(|rejection| rejection.has_endpoints && now < rejection.expires_at)
+    }
+
     /// A peer that rejects this gateway, if such peers have endpoints or outnumber the `heard_count`
     /// members that report.
     ///
@@ -59,7 +68,9 @@ impl ConfiguredPeers {
     ) -> Option<SocketAddr> {
         let mut rejections = (self.0.iter())
             .filter_map(|(&address, &value)| Some((address, value?)))
-            .filter(|(_, rejection)| !has_endpoints || now < rejection.proof_end);
+            .filter(|(_, rejection)| {
+                !has_endpoints || rejection.is_proof && now < rejection.expires_at
+            });
         let is_in_minority = rejections.clone().count() > heard_count;
         let (address, _) = rejections
             .find(|(_, rejection)| is_in_minority || rejection.has_endpoints && !has_endpoints)?;
@@ -166,11 +177,13 @@ impl Controller {
     ) {
         let route = create_single_route(address, signer);
         let has_endpoints = self.is_secret_in_use();
+        let retirement_tag = self.policy.settings.keys.sign_retirement(token);
         (self.outbox).push_frame(
             &route,
             &Frame::SecretMismatch {
                 token,
                 has_endpoints,
+                retirement_tag: Suffix(retirement_tag.unwrap_or_default()),
             },
         );
     }
@@ -179,26 +192,26 @@ impl Controller {
         &mut self,
         now: Instant,
         source: SocketAddr,
-        token: u64,
+        (token, retirement_tag): (u64, u64),
         has_endpoints: bool,
         is_signed: bool,
     ) -> Result<(), DropReason> {
         let expected_token = self.compute_check_token(source);
+        let keys = &self.policy.settings.keys;
+        let is_signed = is_signed || keys.verify_retirement(token, retirement_tag);
         // The peer's secret may be this gateway's standby secret, and then its reports verify.
         if is_signed && self.peers.is_heard(source) {
             return Ok(());
         }
-        let is_proof = is_signed && self.policy.settings.keys.standby_secret.is_none();
-        let proof_end = match is_proof {
-            true => now + self.get_lease_duration(),
-            false => Instant::ZERO,
-        };
+        let is_proof = is_signed && keys.standby_secret.is_none();
+        let expires_at = now + self.get_lease_duration();
         let rejection = (self.configured_peers.0.get_mut(&source))
             .filter(|_| token == expected_token)
             .ok_or(DropReason::Unauthenticated)?;
         *rejection = Some(Rejection {
             has_endpoints,
-            proof_end,
+            is_proof,
+            expires_at,
         });
         self.update_state(now);
         Ok(())

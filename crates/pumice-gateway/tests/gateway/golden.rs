@@ -230,7 +230,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::NatKeepalive { address_hash: hash_underlay_address(address), lapse_counter: 5, holder_ids: &[0, 0, 0, 7] },
         Frame::PathFailure { gateway: address, backup },
         Frame::SecretCheck { token },
-        Frame::SecretMismatch { token, has_endpoints: true },
+        Frame::SecretMismatch { token, has_endpoints: true, retirement_tag: Default::default() },
         Frame::Enroll { request: EnrollmentRequest { public_key: [1; 32], tag: [2; 16] }, padding, claims: group },
         Frame::Enrolled { answer: &[3; 105] },
         Frame::Plain { token: link_token, packet },

@@ -2,6 +2,7 @@
 
 use pumice_agent::FlowError;
 use pumice_check::Micros;
+use pumice_gateway::UnreadyCause;
 use pumice_sim::{End, ProcessId, SECOND, SERVICE};
 
 use crate::plain_site::Site;
@@ -112,4 +113,43 @@ fn dropped_flow_is_no_evidence_against_a_hidden_one_on_its_tuple() {
     site.cluster.run_for(10 * SECOND);
     let opener = open_hidden_flow(&mut site);
     assert_eq!(send_through(&mut site, near, opener), None);
+}
+
+/// The stale gateway has an endpoint, so its secret is in use. Only a peer's latest retirement has a proof.
+#[test]
+fn gateway_and_endpoint_that_missed_rotations_reset_no_flow_of_the_cluster() {
+    for rotation_count in [1, 2] {
+        let mut site = Site::new();
+        let [stale, peer] = site.gateways;
+        site.cluster.add_backend(1);
+        site.cluster.run_for(70 * SECOND);
+        let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.run_for(SECOND);
+        let old_keys = site.cluster.settings.keys.clone();
+        site.cluster.kill(stale);
+        site.cluster.update_membership();
+        (0..rotation_count).for_each(|_| site.cluster.rotate_secret());
+
+        let current_keys = std::mem::replace(&mut site.cluster.settings.keys, old_keys);
+        let stale = site.cluster.restart_gateway(stale);
+        site.cluster.add_client(2);
+        site.cluster.settings.keys = current_keys;
+        let addresses =
+            [stale, peer].map(|id| site.cluster.get_gateway(id).unwrap().get_addresses()[1]);
+        for id in [stale, peer] {
+            site.cluster.update_gateway(id, |gateway, now| {
+                gateway.controller.set_peers(now, []);
+                gateway.controller.set_configured_peers(&addresses);
+            });
+        }
+        site.cluster.run_for(140 * SECOND);
+        let [stale_controller, peer_controller] =
+            [stale, peer].map(|id| &site.cluster.get_gateway(id).unwrap().controller);
+        assert_eq!(stale_controller.get_leased_count(), 1);
+        assert_eq!(peer_controller.get_unready_cause(), None);
+        let cause = (rotation_count == 1).then_some(UnreadyCause::OtherClusterSecret(addresses[1]));
+        let actual_cause = stale_controller.get_unready_cause();
+        assert_eq!(send_through(&mut site, stale, opener), None);
+        assert_eq!(actual_cause, cause);
+    }
 }
