@@ -42,7 +42,7 @@ The targets are 1 s to reach 40 gateways, and no stall over 50 ms with 10,000 se
 | over all four runs | time to the last gateway, ms | stall, ms | stalls over 50 ms |
 |---|---|---|---|
 | 40 gateways, no change | | 5 to 46 | 0 of 12 |
-| 40 gateways, 10,000 services | 423 to 1,800 | 31 to 124 | 21 of 36 |
+| 40 gateways, 10,000 services | 423 to 1,800 | 31 to 124 | 20 of 36 |
 | 3 gateways, 10,000 services | 154 to 404 | 5 to 100 | 1 of 36 |
 
 The stall grows with the number of gateways on the machine, although a worker's part of a change does not depend on it. That points to 40 control threads that decode at once and take the workers' cores, but no run on separate machines has confirmed it. The one stall of 100 ms with three gateways was not traced.
