@@ -46,6 +46,7 @@ The targets are 1 s to reach 40 gateways, and no stall over 50 ms with 10,000 se
 | 3 gateways, 10,000 services | 154 to 404 | 5 to 100 | 1 of 36 |
 
 The stall grows with the number of gateways on the machine, although a worker's part of a change does not depend on it. That points to 40 control threads that decode at once and take the workers' cores, but no run on separate machines has confirmed it. The one stall of 100 ms with three gateways was not traced.
-Sending only the difference would remove most of that work. It was not tried.
+A profile with 10 gateways shows no work on a worker for a change. A tenth of the control threads' time was `is_file_outdated`, which copied every entry for each status request, and now compares in place.
+Sending only the difference would remove the decoding. It was not tried.
 
 The first version of the benchmark alternated small and large changes. Once removed services stayed in the configuration as dormant entries, its "small" changes took up to 525 ms, so they now come first.

@@ -133,6 +133,13 @@ impl Entries {
         self
     }
 
+    /// Whether [`Self::apply_patch`] would give `other`. It copies nothing.
+    pub fn is_patched_into(&self, patch: &Patch, other: &Self) -> bool {
+        let is_unpatched = |(key, _): &(&String, _)| !patch.contains_key(*key);
+        (patch.iter()).all(|(key, value)| other.get(key) == value.as_ref())
+            && (self.0.iter().filter(is_unpatched)).eq(other.0.iter().filter(is_unpatched))
+    }
+
     pub fn list_changes(&self, new: &Self) -> Vec<ConfigChange> {
         let changes = self.compute_patch(new).into_iter();
         Vec::from_iter(changes.map(|(key, new)| ConfigChange {

@@ -146,6 +146,11 @@ impl Generation {
         self.entries.clone().apply_patch(&self.file_patch)
     }
 
+    /// Whether [`Self::get_file`] would return `file`.
+    pub fn is_latest_file(&self, file: &Entries) -> bool {
+        self.entries.is_patched_into(&self.file_patch, file)
+    }
+
     /// Whether `file` has made this generation or an ancestor.
     pub fn has_file(&self, file: &Entries) -> bool {
         self.file_digests.contains(&compute_digest(file))

@@ -133,7 +133,7 @@ impl ConfigStore {
     }
 
     pub fn is_file_outdated(&self) -> bool {
-        (self.last_file.as_ref()).is_some_and(|file| *file != self.config.get_head().get_file())
+        (self.last_file.as_ref()).is_some_and(|file| !self.config.get_head().is_latest_file(file))
     }
 
     /// The signed configuration, for peers and endpoints.
