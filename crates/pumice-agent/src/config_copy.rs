@@ -10,7 +10,8 @@ use std::time::Duration;
 use pumice_wire::codec::{Field, List};
 use pumice_wire::{
     ConfigDownload, ConfigReport, ConfigVersion, CopyHeader, FlowKind, FlowSelector, Frame,
-    Instant, MAX_RETIRED_COUNTS, PageHeader, ParseError, RetiredCount, ServiceId, Tuple,
+    InnerAddress, Instant, MAX_RETIRED_COUNTS, PageHeader, ParseError, RetiredCount, ServiceId,
+    Tuple,
 };
 
 use crate::FlowId;
@@ -35,6 +36,9 @@ pub(crate) trait FlowSource {
 
     /// It is absent once the flow has ended.
     fn find_addresses(&self, id: FlowId) -> Option<FlowAddresses>;
+
+    /// Whether a SYN cookie may still open a flow of `service_id` on `address`. Its client is established.
+    fn has_valid_cookie(&self, now: Instant, address: InnerAddress, service_id: ServiceId) -> bool;
 }
 
 #[derive(Debug)]
@@ -158,7 +162,10 @@ impl ConfigCopy {
         self.recount_at = now + RECOUNT_INTERVAL;
         let fence = self.max_period * FENCE_PERIOD_COUNT;
         let is_due = |entry: &RetiredEntry| {
-            entry.flow_ids.is_none() && !fence.is_zero() && now - entry.retired_at >= fence
+            entry.flow_ids.is_none()
+                && !fence.is_zero()
+                && now - entry.retired_at >= fence
+                && !is_awaiting_cookie(now, &entry.selector, flows)
         };
         let due_entries = self.retired.values().filter(|entry| is_due(entry));
         let mut new_ids = BTreeMap::<_, Vec<_>>::new();
@@ -227,6 +234,17 @@ fn is_match(selector: &FlowSelector, flow: &FlowAddresses) -> bool {
             || has_address(&selector.destinations, flow.tuple.destination.ip))
 }
 
+/// After a reset order, gateways answer the final ACK of a cookie with an RST.
+fn is_awaiting_cookie(now: Instant, selector: &FlowSelector, flows: &impl FlowSource) -> bool {
+    let mut addresses = (selector.sources.0.iter()).map(|&(ip, _)| InnerAddress {
+        ip,
+        port: selector.ports.0,
+    });
+    selector.reset_generation == 0
+        && (selector.service_id)
+            .is_some_and(|id| addresses.any(|address| flows.has_valid_cookie(now, address, id)))
+}
+
 fn is_exempt(selector: &FlowSelector, flows: &impl FlowSource, id: FlowId) -> bool {
     (flows.find_addresses(id))
         .is_some_and(|flow| has_address(&selector.exempt_destinations, flow.tuple.destination.ip))
@@ -239,7 +257,6 @@ fn has_address(List(ranges): &List<(IpAddr, IpAddr)>, ip: IpAddr) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use pumice_wire::InnerAddress;
     use pumice_wire::codec::encode;
 
     use super::*;
@@ -250,6 +267,10 @@ mod tests {
     struct RoutedFlows(Vec<Option<u8>>);
 
     impl FlowSource for RoutedFlows {
+        fn has_valid_cookie(&self, _: Instant, _: InnerAddress, _: ServiceId) -> bool {
+            false
+        }
+
         fn iter_flow_ids(&self) -> impl Iterator<Item = FlowId> {
             (0..self.0.len() as u32).map(|index| FlowId { index, serial: 0 })
         }

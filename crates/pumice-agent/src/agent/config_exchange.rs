@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pumice_wire::{FlowKind, Frame, Heartbeat, Instant, ParseError, iter_config_pages};
+use pumice_wire::{
+    FlowKind, Frame, Heartbeat, InnerAddress, Instant, ParseError, ServiceId, iter_config_pages,
+};
 
 use super::Agent;
 use super::input::DropReason;
@@ -17,6 +19,12 @@ struct AgentFlows<'a>(&'a FlowTable, &'a PlainTable);
 impl FlowSource for AgentFlows<'_> {
     fn iter_flow_ids(&self) -> impl Iterator<Item = FlowId> {
         self.0.iter_ids()
+    }
+
+    fn has_valid_cookie(&self, now: Instant, address: InnerAddress, service_id: ServiceId) -> bool {
+        (self.1.cookies.offers.get(&address)).is_some_and(|(offer, expires_at)| {
+            offer.threshold.service_id == service_id && now < *expires_at
+        })
     }
 
     fn find_addresses(&self, id: FlowId) -> Option<FlowAddresses> {

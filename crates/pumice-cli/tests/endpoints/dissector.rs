@@ -74,7 +74,8 @@ fn generate_traffic() {
     fixture.cluster.restart_gateway(1).unwrap();
     assert_echoes(&runtime, &mut streams);
     // A gateway that differs shows when a summary has passed.
-    fixture.cluster.get_gateway_config_mut(2).public.ports = PortRange(1..=31);
+    let config = fixture.cluster.get_gateway_config_mut(2);
+    (config.public.ports, config.path_mtu) = (PortRange(1..=31), config.path_mtu + 1);
     fixture.cluster.restart_gateway(2).unwrap();
     wait_for_metric(&fixture, 1, "pumice_members_with_other_settings", 1.0);
     run(&runtime, async {
@@ -145,7 +146,7 @@ fn tshark_finds_frames_inner_packets_and_checksums_valid() {
     );
     let found_types = BTreeSet::from_iter(types.iter().map(|name| name.parse::<u8>().unwrap()));
     let expected_types = BTreeSet::from([
-        1, 2, 3, 4, 5, 6, 8, 9, 15, 16, 17, 18, 19, 20, 21, 23, 24, 25, 26, 27,
+        1, 2, 3, 4, 5, 6, 8, 9, 15, 16, 17, 18, 19, 20, 21, 23, 24, 25, 26, 27, 105, 106, 107, 108,
     ]);
     assert_eq!(&expected_types - &found_types, [].into());
     // A worker relays each endpoint's first heartbeat, as a datagram within a datagram.

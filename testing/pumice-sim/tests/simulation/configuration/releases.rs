@@ -1,7 +1,7 @@
 //! Retired entries: their flows, their automatic release, and the order to reset them.
 
 use pumice_agent::FlowError;
-use pumice_gateway::Service;
+use pumice_gateway::{Event, Service};
 
 use super::*;
 
@@ -353,4 +353,34 @@ fn preview_names_the_changes_the_refusals_and_the_flows_and_changes_nothing() {
         [1, 0]
     );
     site.assert_in_force(&site.cluster.settings);
+}
+
+/// The client is established, and the backend has no state until the final ACK arrives.
+#[test]
+fn address_is_kept_while_a_syn_cookie_for_it_is_valid() {
+    let mut site = Site::with_config(|cluster| cluster.agent_config.max_unvalidated_count = 0);
+    let backend = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster
+        .wait_until(|cluster| cluster.sum_counters().get_event(Event::AcceptForwarded) > 0);
+    let source = site.cluster.get_address(site.peer);
+    let rule = (site.cluster.network).add_filter(FilterAction::Hold, move |datagram| {
+        datagram.source == source
+    });
+    site.apply_edit(0, |own| _ = own.services.remove(0))
+        .unwrap();
+    site.cluster.run_for(3 * RELEASE_TIME);
+    assert!(site.cluster.get_endpoint(backend).unwrap().flows.is_empty());
+    site.cluster.network.remove_rule(rule);
+    site.cluster.release_held();
+    site.cluster.run_for(130 * SECOND);
+    let acceptor = End {
+        process: backend,
+        index: 0,
+    };
+    site.assert_request_arrives(Connection { opener, acceptor });
+    site.cluster.close(Connection { opener, acceptor });
+    site.cluster.run_for(RELEASE_TIME);
+    assert_eq!(site.count_retired(), [0, 0]);
 }
