@@ -40,4 +40,6 @@ It does assume that a dead host's address sends nothing. If only the process die
 | the NAT opens a port on request (PCP, UPnP) | That is a NAT which does not filter. |
 | a survivor sends from the dead gateway's address | This is `anycast`, or the takeover of an advertised address. |
 
-**Test.** `known_issue_push_to_an_idle_nat_device_is_late_after_its_gateway_dies`.
+The last row was wrong: nothing has to be routed to that address. [Waking devices](../waking-devices.md) has the option that followed.
+
+**Test.** `push_waits_for_the_next_keepalive_without_the_option`.

@@ -363,6 +363,7 @@ local frames = {
         read_session_id, read_endpoint_id, read_address_counter, read_cookie, define_hex("address_tag", 8),
         define_list(define_address("device address")), read_backup, define_suffix(112, { read_signature }),
     } },
+    [171] = { "FormerGateways", { define_repetition(define_address("former gateway")) } },
     [170] = { "Binding", { read_session_id, define_fixed("key_commitment", 16, "bytes"), read_network } },
     [33] = { "NatRefresh", {} },
     [34] = { "NatKeepalive", {

@@ -3,7 +3,7 @@
 mod epoch;
 mod lease;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ const PASSES_PER_PERIOD: u32 = 16;
 /// A routine heartbeat follows the last one after at least this share of a period.
 const MIN_PERIOD_SHARE: f32 = 0.85;
 const MAX_GOODBYE_COUNT: u8 = 4;
+/// The forgotten gateways whose addresses are kept, since an idle device may still depend on one.
+const MAX_FORMER_COUNT: usize = 64;
 
 /// How far a process that has moved, and so may be a copy, has replaced the one at its old address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +58,8 @@ pub(crate) struct Registration {
     takeover_count: u64,
     start_time: Instant,
     leases: BTreeMap<GatewayKey, Lease>,
+    /// The latest one first.
+    former_gateways: VecDeque<(GatewayKey, SocketAddr)>,
     /// The last arguments of [`Self::record_progress`], so that a datagram costs one lookup.
     last_progress: Option<(Instant, GatewayKey)>,
     /// No heartbeat is due earlier.
@@ -82,6 +86,7 @@ impl Registration {
             takeover_count: identity.order.map_or(0, |order| order.takeover_count),
             start_time: identity.start_time,
             leases: BTreeMap::new(),
+            former_gateways: VecDeque::new(),
             last_progress: None,
             deadline: Instant::MAX,
             is_list_stale: false,
@@ -208,6 +213,12 @@ impl Registration {
     /// The data address of a known gateway, whether or not it has accepted this endpoint.
     pub fn find_gateway_address(&self, key: GatewayKey) -> Option<SocketAddr> {
         Some(self.leases.get(&key)?.info.data_address)
+    }
+
+    /// Like [`Self::find_gateway_address`], but also for a gateway that has recently been forgotten.
+    pub fn recall_gateway_address(&self, key: GatewayKey) -> Option<SocketAddr> {
+        let find_former = || self.former_gateways.iter().find(|former| former.0 == key);
+        (self.find_gateway_address(key)).or_else(|| Some(find_former()?.1))
     }
 
     /// The gateway to try when all leases have lapsed. It may have accepted a heartbeat whose answer
@@ -439,7 +450,7 @@ impl Registration {
     ) {
         heartbeat.shrink_to_fit();
         self.deadline = Instant::MAX;
-        self.leases.retain(|_, lease| {
+        self.leases.retain(|&key, lease| {
             let is_routine =
                 lease.unanswered_count == 0 && now - lease.last_sent > lease.period / 2;
             let lead_time =
@@ -461,6 +472,8 @@ impl Registration {
                 };
                 self.is_list_stale |= lease.accepted_until.take_if(has_lapsed).is_some();
                 if is_gone {
+                    self.former_gateways.truncate(MAX_FORMER_COUNT - 1);
+                    (self.former_gateways).push_front((key, lease.info.data_address));
                     return false;
                 }
                 lease.sequence = lease.sequence.wrapping_add(1);

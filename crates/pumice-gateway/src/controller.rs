@@ -313,6 +313,7 @@ impl Controller {
                 return Err(DropReason::GossipFull);
             }
             Frame::Gossip { message } => self.gossip.push_back((source, message.to_vec())),
+            Frame::FormerGateways { addresses } => self.handle_former_gateways(addresses),
             Frame::PeerStatus {
                 gateway,
                 leased_endpoint_count,

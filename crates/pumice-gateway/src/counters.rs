@@ -63,6 +63,8 @@ labelled_enum! {
         AddressChallenged = "address_challenged",
         /// A device proved a new address.
         SessionMigrated = "session_migrated",
+        /// A device was sent an `Unreachable` from another gateway's address.
+        WakeSent = "wake_sent",
         /// A cache entry made room for another.
         CapacityEviction = "capacity_eviction",
         /// An idle or closed cache entry was removed.

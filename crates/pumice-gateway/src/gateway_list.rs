@@ -17,6 +17,8 @@ pub(crate) struct GatewayList {
     pub advertised: Option<Box<Self>>,
     /// The data addresses of the ready gateways that report to this one, but are not members.
     pub unlisted_addresses: Vec<SocketAddr>,
+    /// The data addresses of the gateways that have left.
+    pub former_addresses: Vec<SocketAddr>,
     encoding: Vec<u8>,
     /// Where each gateway starts in `encoding`, then its length.
     offsets: Vec<usize>,
@@ -36,6 +38,7 @@ impl GatewayList {
             gateways,
             advertised: None,
             unlisted_addresses: Vec::new(),
+            former_addresses: Vec::new(),
             encoding,
             offsets,
         }

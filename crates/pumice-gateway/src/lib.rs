@@ -34,6 +34,7 @@ mod settings;
 mod snapshot;
 mod statistics;
 mod token_bucket;
+mod wake;
 mod worker;
 
 pub use backup_counts::BackupCounts;
@@ -64,4 +65,5 @@ pub use settings::{
     SharedConfig,
 };
 pub use statistics::{BackendCounts, CONNECTED, FlowSample, ResultName, TrafficStatistics};
+pub use wake::WakeDatagram;
 pub use worker::{Prediction, Worker, WorkerGauges};

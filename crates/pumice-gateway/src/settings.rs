@@ -280,6 +280,10 @@ pub struct GatewayConfig {
     pub control_address: SocketAddr,
     /// Where outside endpoints reach the data address, if a one-to-one NAT translates it.
     pub advertised_address: Option<SocketAddr>,
+    /// Whether workers make [`WakeDatagram`](crate::WakeDatagram)s. They cut a push to an idle device whose gateway
+    /// has died from up to 36 s to under 2 s, but need a network that lets gateways use each other's
+    /// addresses (`journal/waking-devices.md`).
+    pub wakes_from_peer_address: bool,
     /// The number of workers.
     pub worker_count: u8,
     /// The smallest MTU of any underlay path.
@@ -324,6 +328,7 @@ impl GatewayConfig {
             data_address,
             control_address,
             advertised_address: None,
+            wakes_from_peer_address: false,
             worker_count: 1,
             path_mtu: DEFAULT_PATH_MTU,
             heartbeat_period: DEFAULT_HEARTBEAT_PERIOD,

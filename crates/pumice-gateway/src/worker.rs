@@ -96,6 +96,7 @@ struct WorkerState {
     plain: PlainState,
     list_watches: ListWatches,
     outbox: Outbox,
+    wake_datagrams: Vec<crate::WakeDatagram>,
     /// Reused for a packet on its way out of a recovery.
     packet_buffer: Vec<u8>,
     counters: Counters,
@@ -151,6 +152,7 @@ impl Worker {
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
             ),
             list_watches: ListWatches::new(config.get_worker_share(MAX_LIST_WATCH_COUNT)),
+            wake_datagrams: Vec::new(),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu))
                 .with_anycast_limit(get_datagram_limit(ANYCAST_PATH_MTU)),
             packet_buffer: Vec::new(),
@@ -232,6 +234,11 @@ impl Worker {
         self.start_turn(now).start_queued_requests();
         self.state.recoveries.discard_stale_timers();
         &mut self.state.outbox
+    }
+
+    /// The datagrams that [`GatewayConfig::wakes_from_peer_address`] allows. The caller takes them in every turn.
+    pub fn drain_wake_datagrams(&mut self) -> impl Iterator<Item = crate::WakeDatagram> {
+        self.state.wake_datagrams.drain(..)
     }
 
     /// From now on, caches each session that `store` accepts there instead of on the heap.

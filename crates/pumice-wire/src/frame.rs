@@ -279,6 +279,8 @@ frames! {
     /// Holder to any gateway, and on to `gateway`, which alone passes the device's NAT but which the
     /// holder cannot reach: send the device of `backup` an `Unreachable`.
     PathFailure = 35 { gateway: SocketAddr, backup: Backup<'a> }
+    /// Between control addresses: the data addresses of the gateways that have left, the latest one last.
+    FormerGateways = 171 { addresses: &'a [u8] }
     /// To a configured peer's control address: answer if this datagram's tag does not verify.
     SecretCheck = 36 { token: u64 }
     /// That answer, which has no tag.

@@ -198,9 +198,9 @@ impl Agent {
             return gateways.get_target(key, flow.flow_key);
         }
         // If only this host's path to `gateway` has failed, the device's keepalives still succeed and it
-        // would never move. `PathFailure` reports that.
+        // would never move. If `gateway` is dead, the device would move only at its next keepalive.
         let gateway =
-            (self.registration.as_ref()?.find_gateway_address(key)).filter(|_| is_resend)?;
+            (self.registration.as_ref()?.recall_gateway_address(key)).filter(|_| is_resend)?;
         let backup = flow.backup.get_intact(flow.session_id)?;
         (self.io.link).push_frame(target, &Frame::PathFailure { gateway, backup });
         None

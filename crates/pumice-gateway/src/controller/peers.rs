@@ -12,6 +12,7 @@ use super::{Controller, PeerSummaries};
 use crate::Algorithm;
 use crate::gateway_list::GatewayList;
 use crate::snapshot::BalancerKey;
+use crate::wake::FormerGateways;
 
 /// Bounds the reports of gateways that are not members yet. Beyond it, new ones are ignored.
 pub(super) const MAX_REPORT_COUNT: usize = 4096;
@@ -45,6 +46,7 @@ pub(super) struct Peers {
     has_had_members: bool,
     /// The former members that did not drain, and have not returned.
     lost_addresses: BTreeSet<SocketAddr>,
+    former: FormerGateways,
     /// The configured services without a healthy backend at this gateway.
     unserved_services: BTreeSet<BalancerKey>,
     /// Those of them that a ready member serves, and the services that must wait for the directory to fill.
@@ -138,6 +140,11 @@ impl Controller {
             .chain(undrained.map(|peer| peer.data_address))
             .filter(|address| !members.contains_key(address));
         self.peers.lost_addresses = lost_addresses.take(MAX_REPORT_COUNT).collect();
+        for address in self.peers.members.keys() {
+            if !members.contains_key(address) {
+                self.peers.former.record_departure(*address);
+            }
+        }
         self.peers.members = members;
         self.rebuild_gateway_list();
         self.advance_catch_up(now);
@@ -187,6 +194,16 @@ impl Controller {
         }
     }
 
+    /// Takes the gateways that have left, from a peer that may have run for longer than this gateway.
+    pub(super) fn handle_former_gateways(&mut self, mut addresses: &[u8]) {
+        let addresses = std::iter::from_fn(|| SocketAddr::read(&mut addresses).ok());
+        let old_count = self.peers.former.get_addresses().len();
+        (self.peers.former).merge_addresses(&Vec::from_iter(addresses));
+        if self.peers.former.get_addresses().len() != old_count {
+            self.rebuild_gateway_list();
+        }
+    }
+
     /// Finds the services that only peers can serve, and tells peers of a change in this gateway's.
     pub(super) fn update_unserved_services(&mut self, now: Instant) {
         let keys = (self.policy.settings.services.iter()).map(|service| BalancerKey {
@@ -230,6 +247,11 @@ impl Controller {
         let body = &self.key_reports.encoded_report.clone();
         self.send_to_peer(address, &Frame::KeyReport { body });
         self.send_config_summary(address);
+        let former_addresses = self.peers.former.get_addresses();
+        if self.config.wakes_from_peer_address && !former_addresses.is_empty() {
+            let addresses = &Vec::from_iter(former_addresses.iter().flat_map(encode));
+            self.send_to_peer(address, &Frame::FormerGateways { addresses });
+        }
         let unserved_services = self.peers.unserved_services.iter().take(MAX_UNSERVED_COUNT);
         let frame = Frame::PeerStatus {
             unserved_services: &Vec::from_iter(unserved_services.flat_map(encode)),
@@ -280,9 +302,11 @@ impl Controller {
             })
             .map(|(address, _)| *address)
             .collect();
+        list.former_addresses = self.peers.former.get_addresses().to_vec();
         if (list.version, &list.gateways)
             != (self.gateway_list.version, &self.gateway_list.gateways)
             || list.unlisted_addresses != self.gateway_list.unlisted_addresses
+            || list.former_addresses != self.gateway_list.former_addresses
         {
             self.gateway_list = Arc::new(list);
             self.is_snapshot_stale = true;

@@ -17,7 +17,7 @@ use super::Turn;
 use super::input::{Input, Sender};
 use crate::record::{Record, Side};
 use crate::recovery::{Phase, Purpose, Recovery, RecoveryId};
-use crate::{DropReason, Event, FlowEventKind, Locator, Session};
+use crate::{DropReason, Event, FlowEventKind, Locator, Session, WakeDatagram};
 
 /// Above the round trip of a geostationary link. A later proof still counts, and the device resends.
 const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -281,7 +281,8 @@ impl<'a> Turn<'a> {
         }
     }
 
-    /// Passes a holder's report on to `gateway`, or, if that is this one, to the device.
+    /// Passes a holder's report on to `gateway`, or, if that is this one, to the device. Since `gateway` may be dead,
+    /// this one may also send the device the report in its name.
     pub(super) fn handle_path_failure(
         &mut self,
         input: &Input<'a>,
@@ -295,13 +296,22 @@ impl<'a> Turn<'a> {
             Sender::Gateway if gateway == self.state.config.data_address => {}
             _ => return Err(DropReason::Unauthenticated),
         }
-        let peers = &self.snapshot.gateway_list.gateways;
+        let (list, session_id) = (&self.snapshot.gateway_list, session.session_id);
+        let device_route =
+            (self.find_route(&session, Side::Opener)).ok_or(DropReason::ReceiverUnreachable)?;
         if gateway == self.state.config.data_address {
-            let route =
-                (self.find_route(&session, Side::Opener)).ok_or(DropReason::ReceiverUnreachable)?;
-            let session_id = session.session_id;
-            self.send_frame(&route, &Frame::Unreachable { session_id });
-        } else if peers.iter().any(|peer| peer.data_address == gateway) {
+            self.send_frame(&device_route, &Frame::Unreachable { session_id });
+            return Ok(());
+        }
+        let is_member = (list.gateways.iter()).any(|peer| peer.data_address == gateway);
+        if self.state.config.wakes_from_peer_address
+            && session.is_device(Side::Opener)
+            && (is_member || list.former_addresses.contains(&gateway))
+        {
+            (self.state.wake_datagrams).push(WakeDatagram::new(gateway, &device_route, session_id));
+            self.count_event(Event::WakeSent);
+        }
+        if is_member {
             let route = self.get_peer_route(gateway, input.source.lane);
             self.send_frame(&route, &Frame::PathFailure { gateway, backup });
         }

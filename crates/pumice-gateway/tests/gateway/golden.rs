@@ -261,6 +261,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::AddressChallenge { session_id, segment_counter: AddressCounter(1), record_counter: address_counter, cookie: token, needs_signature: pumice_wire::codec::Suffix(true) },
         Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: None, backup, signature: &encode_body(signature) },
         Frame::Repair { backup, evidence: &encode_body((binding.network, (claim, signature))) },
+        Frame::FormerGateways { addresses: &encode_body((address, ipv6_address)) },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -51,6 +51,8 @@ pub struct NodeConfig {
     pub advertise: Option<SocketAddr>,
     /// An address that all gateways share. Outside endpoints that send to it are answered from it.
     pub anycast: Option<SocketAddr>,
+    /// Whether this gateway wakes an idle device behind a NAT from the address of its dead gateway.
+    pub wake_from_peer_address: bool,
     /// Where the admin API listens. Without it there is no admin API.
     pub admin: Option<AdminAddress>,
     /// A file with the bearer token that admin requests must carry.
@@ -230,6 +232,7 @@ impl Default for NodeConfig {
             control: None,
             advertise: None,
             anycast: None,
+            wake_from_peer_address: false,
             admin: None,
             admin_token_file: None,
             admin_read_token_file: None,

@@ -32,6 +32,7 @@ impl NodeConfig {
     ) -> GatewayConfig {
         GatewayConfig {
             advertised_address: self.advertise,
+            wakes_from_peer_address: self.wake_from_peer_address,
             worker_count: self.workers as u8,
             path_mtu: self.path_mtu,
             cache_capacity: self.cache.capacity,

@@ -8,6 +8,7 @@ mod moderation;
 mod plain_device;
 mod plain_routes;
 mod socket_io;
+mod wake_socket;
 mod worker_loop;
 #[cfg_attr(not(feature = "xdp"), path = "xdp_absent.rs")]
 mod xdp;
@@ -185,6 +186,14 @@ impl Node {
                 },
             );
             worker_loop.plain_queue = plain_queues.pop();
+            worker_loop.wake_socket = (config.wake_from_peer_address)
+                .then(|| wake_socket::WakeSocket::open(config.listen))
+                .transpose()
+                .map_err(|error| {
+                    let cause =
+                        format!("cannot open a raw socket, which needs CAP_NET_RAW: {error}");
+                    ConfigError::for_key(config_path, "wake_from_peer_address", cause)
+                })?;
             workers.push(LoopHandle::spawn(
                 format!("worker-{index}"),
                 worker_loop,

@@ -64,6 +64,7 @@ pub(crate) struct WorkerLoop {
     pub(crate) worker: Worker,
     pub(crate) flow_log: Option<FlowLogWriter>,
     pub(super) plain_queue: Option<PlainQueue>,
+    pub(super) wake_socket: Option<super::wake_socket::WakeSocket>,
     sockets: Sockets,
     io: SocketIo,
     /// The XDP program's rings, in the order of [`CLASSES`].
@@ -117,6 +118,7 @@ impl WorkerLoop {
             worker,
             flow_log: None,
             plain_queue: None,
+            wake_socket: None,
             sockets: Sockets { data, anycast },
             io: SocketIo::new(raw_paths.sender),
             rings: raw_paths.rings,
@@ -321,6 +323,14 @@ impl EventLoop for WorkerLoop {
             (self.worker).drain_plain_packets(read_clock, |packet| {
                 self.io.send_plain_packet(queue.as_fd(), packet)
             });
+        }
+        if let Some(socket) = &self.wake_socket {
+            for datagram in self.worker.drain_wake_datagrams() {
+                // The holder asks again with its next resend.
+                if let Err(error) = socket.send_datagram(&datagram) {
+                    tracing::debug!(%error, device = %datagram.destination, "cannot wake a device");
+                }
+            }
         }
         let outbox = self.worker.flush(now);
         let anycast_socket = self.sockets.anycast.as_ref().map(|group| &group.priority);

@@ -147,6 +147,10 @@ impl Process for Gateway {
                         datagram.source = self.anycast_address;
                     }
                 }
+                outbox.extend(
+                    (worker.drain_wake_datagrams())
+                        .map(|wake| Datagram::new(wake.source, wake.destination, &wake.payload)),
+                );
                 worker.drain_plain_packets(
                     || now,
                     |bytes| {

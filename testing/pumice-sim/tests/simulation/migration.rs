@@ -7,6 +7,7 @@ mod downloads;
 mod probes;
 mod restarts;
 mod return_path;
+mod wake;
 
 use pumice_agent::FlowError;
 use pumice_sim::{

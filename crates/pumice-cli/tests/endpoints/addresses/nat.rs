@@ -94,6 +94,44 @@ fn flows_survive_a_rebinding_and_a_failover_behind_a_masquerade() {
 }
 
 #[test]
+fn survivor_wakes_an_idle_device_behind_a_masquerade() {
+    for (family, rule) in [
+        (Family::Ipv4, PORT_PRESERVING),
+        (Family::Ipv4, RANDOM_PORTS),
+        (Family::Ipv6, RANDOM_PORTS),
+    ] {
+        let configure =
+            |_: &Namespace, config: &mut NodeConfig| config.wake_from_peer_address = true;
+        let Some(mut network) = Network::start(family, configure) else {
+            return;
+        };
+        network.set_nat(1, "", rule);
+        // Without keepalives, only a wake can make the device send.
+        let device =
+            network.start_device(|config| config.nat_keepalive_interval = Duration::ZERO.into());
+        let (_backend, mut pairs) = network.open_pairs(&device);
+        pairs.truncate(1);
+        wait_until("the device has one flow and the list", || {
+            let status = device.get_status();
+            status.active_flow_count == 1 && status.gateway_count == 2
+        });
+        // The NAT forgets the mappings to the other gateway.
+        network.set_nat(2, "", rule);
+        run(&network.host.runtime, async {
+            pairs[0][0].write_u8(7).await.unwrap();
+            pairs[0][1].read_u8().await.unwrap();
+        });
+        network.assert_pushes(&mut pairs);
+        std::thread::sleep(Duration::from_secs(1));
+        let index = (network.fixture).find_gateway(pairs[0][0].get_gateway().unwrap());
+        network.fixture.cluster.kill_gateway(index).unwrap();
+        let start_time = std::time::Instant::now();
+        network.assert_pushes(&mut pairs);
+        println!("{family:?}, {rule}: {:?}", start_time.elapsed());
+    }
+}
+
+#[test]
 fn backend_closes_although_the_last_ack_is_lost_with_the_mapping() {
     let Some(mut network) = Network::start(Family::Ipv4, |_, _| {}) else {
         return;

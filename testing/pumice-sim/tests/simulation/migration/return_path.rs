@@ -281,21 +281,6 @@ fn push_through_a_nat_that_does_not_filter_is_prompt_after_its_gateway_dies() {
 }
 
 #[test]
-#[should_panic(expected = "the push waits for the device's next keepalive")]
-fn known_issue_push_to_an_idle_nat_device_is_late_after_its_gateway_dies() {
-    let (mut cluster, _) = create_cluster::<3>();
-    let connections = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1);
-    cluster.run_for(60 * SECOND);
-    let gateway = cluster.find_gateway(connections[0].opener).unwrap();
-    cluster.kill(gateway);
-    let delay = measure_push(&mut cluster, &connections);
-    assert!(
-        delay < 2 * SECOND,
-        "the push waits for the device's next keepalive"
-    );
-}
-
-#[test]
 fn receiving_device_migrates_if_it_hears_its_gateway_but_cannot_reach_it() {
     for (push_count, latency) in [
         (1, LATENCY),
