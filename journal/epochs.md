@@ -37,13 +37,15 @@ No order is free of clocks after a total loss. In one execution A ran first and 
 
 The simulator no longer hides suspended or young old processes from gateways. It still hides clones. It does not suspend a process that no gateway has accepted, since that one starts, for every observer, when it resumes (seed 610008280).
 
-Of 90,000 fresh seeds (60,000 from 610000000, 10,000 from 1630000000, and 20,000 with NATs from 4620000000), nine fail:
+Of 90,000 fresh seeds (60,000 from 610000000, 10,000 from 1630000000, and 20,000 with NATs from 4620000000), seven fail:
 
 | seeds | cause |
 |---|---|
-| 610013160, 610018788, 610022702, 610034381, 4620007034 | The stated assumption does not hold. The successor is fenced, or its predecessor's flows are reset late. |
-| 610024872, 610055677 | A suspended old process resumes at a gateway that does not hear its successor, and serves a new flow until it is fenced. The checker allows that for a paused process. Why it does not for a suspended one was not traced. |
-| 610011731, 610015619 | P4, by 0.3 and 0.4 s. They fail in 0.3.1 too. |
+| 610018788, 610031394, 610034381 | The stated assumption does not hold. The successor is fenced, or its predecessor's flows are reset late. Before other changes of the timing, five seeds failed so. |
+| 610024872, 610045837, 610055677 | A gateway hears an old process without its successor, and gives it a new flow, which fails once that process is fenced. The guarantees allow that, and the checker usually does. Why it does not here was not traced. |
+| 610011731 | P4, by 0.4 s. It fails in 0.3.1 too. |
+
+Two more seeds left a suspended process unfenced. The simulator had set its clock back at the start of the pause, and a renewal of its credential during the pause then read a wrapped time. The clock is now set back at the end.
 
 The first kind is worse than in 0.3.1, which passes those seeds by raising the counter later. It takes a backend that restarts with its clock set back, and a gateway that has an unset clock, has heard no other endpoint, and answers first. The simulator gives one gateway process in eight such a clock.
 One remedy was built: the verdict of a starting gateway did not fix the epoch. That repaired one seed and broke three, in which an old process that only a starting gateway had answered followed a later jump. Two others were only considered:

@@ -421,3 +421,17 @@ fn optional_heartbeat_fields_follow_the_required_ones() {
     assert_eq!(encode(&heartbeat), [&body[..], &[0; 33]].concat());
     assert_eq!(Heartbeat::read(&mut &body[..]), Ok(heartbeat));
 }
+
+#[test]
+fn cluster_time_and_takeover_count_have_their_extension_bytes() {
+    let [heartbeat_body, ack_body] = ["type-19", "type-20"].map(|name| {
+        let datagram = hex::decode(find_golden(FRAMES, name).unwrap()).unwrap();
+        datagram[11..datagram.len() - pumice_wire::TRAILER_LENGTH].to_vec()
+    });
+    let mut heartbeat = Heartbeat::read(&mut &heartbeat_body[..]).unwrap();
+    let mut ack = HeartbeatAck::read(&mut &ack_body[..]).unwrap();
+    (heartbeat.cluster_time_millis, heartbeat.takeover_count) = (0x0a0b, 0x0c);
+    ack.cluster_time_millis = 0x0a0b;
+    assert!(hex::encode(encode(&heartbeat)).ends_with("01080000000000000a0b0208000000000000000c"));
+    assert!(hex::encode(encode(&ack)).ends_with("01080000000000000a0b"));
+}

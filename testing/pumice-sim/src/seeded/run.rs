@@ -35,7 +35,11 @@ pub enum Task {
         event: usize,
     },
     /// A superseded process continues after a pause.
-    Resume(ProcessId),
+    Resume {
+        id: ProcessId,
+        /// For how long its monotonic clock has stood still.
+        stopped_duration: Micros,
+    },
     /// The gateway with this index learns the current members.
     SetPeers(u32),
     /// It reloads the current settings.
@@ -257,7 +261,10 @@ impl<'a> Run<'a> {
                 }
             }
             Task::PollRegistration { id, event } => self.poll_registration(id, event),
-            Task::Resume(id) => self.resume_superseded_host(id),
+            Task::Resume {
+                id,
+                stopped_duration,
+            } => self.resume_superseded_host(id, stopped_duration),
             Task::SetPeers(index) => self.set_peers(index),
             Task::Reload(index) => self.reload_settings(index),
             Task::Activate { lag } => self.activate_secret(lag),

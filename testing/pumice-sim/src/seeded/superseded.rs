@@ -38,19 +38,23 @@ impl Run<'_> {
             if self.generator.draw_flag(0.5) {
                 let pause = self.generator.draw_scale(16 * MILLISECOND..=MAX_PAUSE);
                 self.cluster.set_paused(id, true);
-                if self.script.tuning.stale_node == Some(StaleNode::SuspendedVm)
-                    && self.has_fixed_epoch(id)
-                {
-                    self.cluster.set_clock_back(id, pause);
-                }
-                self.schedule_task(self.cluster.now() + pause, Task::Resume(id));
+                let is_suspended = self.script.tuning.stale_node == Some(StaleNode::SuspendedVm)
+                    && self.has_fixed_epoch(id);
+                self.schedule_task(
+                    self.cluster.now() + pause,
+                    Task::Resume {
+                        id,
+                        stopped_duration: pause * Micros::from(is_suspended),
+                    },
+                );
             }
         }
     }
 
     /// Continues the process `id`. Its pause is in no schedule, so its host takes the time at which it
     /// reads its backlog for the arrival. This records the true one for P6.
-    pub fn resume_superseded_host(&mut self, id: ProcessId) {
+    pub fn resume_superseded_host(&mut self, id: ProcessId, stopped_duration: Micros) {
+        self.cluster.set_clock_back(id, stopped_duration);
         self.cluster.set_paused(id, false);
         let Some(((target, _), endpoint)) = (self.iter_superseded_hosts())
             .find(|&(_, other)| other == id)
