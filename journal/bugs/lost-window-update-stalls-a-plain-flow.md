@@ -12,12 +12,15 @@ The same test now has a longest stall of 1.3 s with a TUN agent and 1.9 s with `
 | None: probe each blocked flow every second | Needs no detection, but keeps the radio of every phone with a paused video awake. Not built. |
 | Any change of a gateway's class | An offline peer's resends make the host suspect a gateway, so each pass would start the next. Not built. |
 | A gateway leaves the list | Comes a whole lease after the death. Beside the next row it started a second pass for each death, which the simulator's count of probes showed. |
-| **Two heartbeats are unanswered for 250 ms, or a listed gateway is not ready** | Covers a death, and a restart between two heartbeats. The delay keeps one lost heartbeat from starting a pass. |
+| **Two heartbeats are unanswered for 250 ms, or a gateway is starting again** | Covers a death, and a restart between two heartbeats. The delay keeps one lost heartbeat from starting a pass. |
+| **A gateway's answer counts another failure of its host** | Covers the failovers of `[announce]` and `[floating]` that a live gateway causes itself. A flag would miss a failure between two heartbeats. |
 | Any plain flow changes its gateway | Linux changes an IPv6 flow's label after each timeout, so a busy backend would probe all the time. Not built. |
 | **A plain flow leaves a gateway, which then delivers nothing for 250 ms** | Covers `[announce]` and `[floating]` moving traffic from a live gateway, whatever the cause. It limits itself: with many flows a working gateway is never that quiet, and with few, changes are rare. |
 
+With `[announce]` and forwarding switched off on a live gateway, real downloads stalled for 11 to 29 s in three of six runs without the count of failures, and for at most 1.8 s in four runs with it.
+
 The pass probes all blocked flows, not only those of the lost gateway: routers may have moved a silent flow since its last segment.
 
-**What remains.** A backend whose plain flows are all silent, or that uses `anycast`, cannot see routers leave a live gateway. The gateway could report its own host's faults in the heartbeat's answer; that is not built.
+**What remains.** A backend whose plain flows are all silent, or that uses `anycast`, cannot see routers leave a live gateway that finds no fault itself, as when only BFD fails.
 
 **A wrong test.** The first simulated pause ended 0.4 s before the built-in TCP's own probe, which would have hidden a missing fix. The tests now start just after such a probe. With the probes disabled, the tests of stalls fail.

@@ -334,7 +334,7 @@ local frames = {
         define_hex("unknown_service_mask", 2), read_list_version, read_gateway,
         define_suffix(2, { define_integer("is_order_unknown", 1), define_integer("is_original", 1) }),
         define_suffix(4, { define_integer("leased_count", 4) }),
-        define_extensions({ [1] = read_cluster_time }),
+        define_extensions({ [15] = define_integer("host_failure_count", 2), [1] = read_cluster_time }),
     } },
     [21] = { "Gossip", { define_rest("gossip", "bytes") } },
     [22] = { "Relay", { define_address("source"), read_relayed_datagram } },

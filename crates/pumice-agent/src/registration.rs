@@ -66,6 +66,8 @@ pub(crate) struct Registration {
     pub deadline: Instant,
     /// Whether the result of [`Self::build_list`] may have changed.
     pub is_list_stale: bool,
+    /// Whether a gateway has restarted, or has reported a failure of its host. The caller clears it.
+    pub has_new_failure: bool,
     is_leaving: bool,
     contested_until: Instant,
     first_accepted_at: Option<Instant>,
@@ -90,6 +92,7 @@ impl Registration {
             last_progress: None,
             deadline: Instant::MAX,
             is_list_stale: false,
+            has_new_failure: false,
             is_leaving: false,
             contested_until: Instant::ZERO,
             first_accepted_at: None,
@@ -310,12 +313,16 @@ impl Registration {
             lease.is_accepted = ack.verdict == Verdict::Accepted;
             lease.unknown_service_mask = ack.unknown_service_mask;
             lease.leased_count = ack.leased_count;
+            self.has_new_failure |= lease.host_failure_count != ack.host_failure_count;
+            lease.host_failure_count = ack.host_failure_count;
             let old_address = lease.observed_address.replace(ack.observed_address);
             if old_address.is_some_and(|address| address != ack.observed_address) {
                 self.moved_at_millis = ack.echoed_uptime_millis;
                 self.takeover = Takeover::Pending;
             }
         }
+        self.has_new_failure |= ack.gateway.state == GatewayState::Starting
+            && lease.info.state != GatewayState::Starting;
         self.is_list_stale |= lease.info != ack.gateway;
         lease.info = ack.gateway;
         lease.nonce = ack.nonce;

@@ -108,6 +108,7 @@ pub struct Controller {
     heartbeat_period: Duration,
     /// As of the latest pass over the directory.
     leased_count: u32,
+    host_failure_count: u16,
     /// As of the same pass.
     lapsed_count: u32,
     horizon: Horizon,
@@ -205,6 +206,7 @@ impl Controller {
             last_lease_check_at: now,
             heartbeat_period: config.heartbeat_period,
             leased_count: 0,
+            host_failure_count: 0,
             lapsed_count: 0,
             horizon: config.min_horizon,
             recovery_rate: Arc::default(),

@@ -22,7 +22,7 @@ pub const MAX_KEY_COUNTS: usize = 3;
 const MAX_RESERVED_WORDS: usize = 128;
 /// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
 /// replayed from a spoofed address is not amplified.
-pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 134;
+pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 138;
 /// The longest heartbeat that fits the smallest datagram.
 pub(crate) const MAX_HEARTBEAT_LENGTH: usize =
     get_datagram_limit(DEFAULT_PATH_MTU) - HEADER_LENGTH - FRAME_HEADER_LENGTH - TRAILER_LENGTH;
@@ -368,6 +368,8 @@ wire_message! {
     extensions {
         /// The gateway's reading of the cluster time. It is 0 if the gateway or the receiver is of version 0.3.
         pub cluster_time_millis: u64 = 1,
+        /// How often the gateway's host has begun to fail, and so may have lost plain peers' segments.
+        pub host_failure_count: u16 = 15,
     }
 }
 

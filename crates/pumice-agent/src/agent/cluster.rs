@@ -191,7 +191,11 @@ impl Agent {
             gateways.add_round_trip_sample(now, round_trip);
             gateways.clear_suspicion(arrival.key, now - round_trip);
         }
-        if let Some(state) = registration.handle_ack(now, &mut self.rng, &ack) {
+        let final_state = registration.handle_ack(now, &mut self.rng, &ack);
+        if std::mem::take(&mut registration.has_new_failure) {
+            self.plain.failover_scan.start_pass(now);
+        }
+        if let Some(state) = final_state {
             self.stop_agent(state);
         } else if ack.verdict == Verdict::Accepted && self.final_state.is_none() {
             let mut prober = self.io.get_prober(now, LOCAL_HOST);

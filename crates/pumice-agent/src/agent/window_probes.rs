@@ -7,20 +7,16 @@ use pumice_wire::Instant;
 
 use super::Agent;
 use crate::flow::Phase;
-use crate::host::LOCAL_HOST;
 
 impl Agent {
-    /// `has_sent_heartbeats` says that the gateways' counts may have changed.
+    /// `has_sent_heartbeats` says that the number of answering gateways may have changed.
     pub(super) fn probe_zero_windows(&mut self, now: Instant, has_sent_heartbeats: bool) {
         let scan = &mut self.plain.failover_scan;
         if !has_sent_heartbeats && scan.get_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
         if let Some(registration) = &self.registration {
-            let list = self.hosts[LOCAL_HOST as usize].gateways.get_list();
-            let unready_count = list.iter().filter(|gateway| !gateway.is_ready).count();
-            let answering_count = registration.count_answering_gateways().into();
-            scan.record_gateway_counts(now, unready_count, answering_count);
+            scan.record_answering_count(now, registration.count_answering_gateways().into());
         }
         let indexes = self.plain.poll_zero_windows(now, |index| {
             let flow = &self.flows[index];

@@ -15,7 +15,6 @@ const MAX_BATCH_INDEX_COUNT: u32 = 4096;
 
 #[derive(Debug, Default)]
 pub(crate) struct FailoverScan {
-    unready_count: usize,
     answering_count: usize,
     /// When a count below `answering_count` is confirmed.
     silence_deadline: Option<Instant>,
@@ -34,16 +33,8 @@ impl FailoverScan {
         deadlines.into_iter().flatten().min()
     }
 
-    /// Takes the numbers of listed gateways that are not ready, and that answer heartbeats. This detects a death or a restart.
-    pub fn record_gateway_counts(
-        &mut self,
-        now: Instant,
-        unready_count: usize,
-        answering_count: usize,
-    ) {
-        if unready_count > std::mem::replace(&mut self.unready_count, unready_count) {
-            self.start_pass(now);
-        }
+    /// Takes the number of gateways that answer heartbeats. This detects a death.
+    pub fn record_answering_count(&mut self, now: Instant, answering_count: usize) {
         if answering_count < self.answering_count {
             if now < *(self.silence_deadline).get_or_insert(now + CONFIRMATION_DELAY) {
                 return;
@@ -66,7 +57,7 @@ impl FailoverScan {
         }
     }
 
-    fn start_pass(&mut self, now: Instant) {
+    pub fn start_pass(&mut self, now: Instant) {
         self.visited_count = 0;
         self.batch_deadline.get_or_insert(now);
     }
@@ -120,9 +111,9 @@ mod tests {
     #[test]
     fn pass_visits_each_flow_once_in_bounded_batches() {
         let mut scan = FailoverScan::default();
-        scan.record_gateway_counts(Instant::ZERO, 0, 2);
+        scan.record_answering_count(Instant::ZERO, 2);
         assert_eq!(scan.get_deadline(), None);
-        scan.record_gateway_counts(Instant::ZERO, 1, 2);
+        scan.start_pass(Instant::ZERO);
         let batches = list_batches(&mut scan);
         assert_eq!(batches.len(), 500 / MAX_BATCH_PROBE_COUNT);
         let mut indexes = batches.concat();
@@ -134,9 +125,9 @@ mod tests {
     fn only_lasting_silence_starts_a_pass() {
         for (final_count, expected) in [(2, false), (1, true)] {
             let mut scan = FailoverScan::default();
-            scan.record_gateway_counts(Instant::ZERO, 0, 2);
-            scan.record_gateway_counts(Instant::ZERO, 0, 1);
-            scan.record_gateway_counts(scan.get_deadline().unwrap(), 0, final_count);
+            scan.record_answering_count(Instant::ZERO, 2);
+            scan.record_answering_count(Instant::ZERO, 1);
+            scan.record_answering_count(scan.get_deadline().unwrap(), final_count);
             assert_eq!(!list_batches(&mut scan).is_empty(), expected);
         }
     }

@@ -41,6 +41,7 @@ pub(super) struct Lease {
     pub unknown_service_mask: u16,
     /// From the answer to the last heartbeat that was answered.
     pub leased_count: u32,
+    pub host_failure_count: u16,
 }
 
 impl Lease {
@@ -66,6 +67,7 @@ impl Lease {
             fenced_since: None,
             unknown_service_mask: 0,
             leased_count: 0,
+            host_failure_count: 0,
         }
     }
 

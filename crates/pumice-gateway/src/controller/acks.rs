@@ -32,6 +32,12 @@ impl Receiver {
 }
 
 impl Controller {
+    /// Reports that the host has begun to lose traffic, although this process runs. Endpoints then probe the
+    /// plain peers whose window updates it may have lost.
+    pub fn record_host_failure(&mut self) {
+        self.host_failure_count = self.host_failure_count.wrapping_add(1);
+    }
+
     pub(super) fn create_nonce(&self, issued_at: Instant, receiver: &Receiver) -> LeaseNonce {
         let (issued_micros, signer) = (issued_at.as_micros(), &receiver.signer);
         let fields = (
@@ -100,6 +106,7 @@ impl Controller {
         let ack = HeartbeatAck {
             cluster_time_millis: u64::from(has_extensions)
                 * self.cluster_clock.read_millis(now).max(1),
+            host_failure_count: u16::from(has_extensions) * self.host_failure_count,
             is_order_unknown: false,
             is_original: verdict == Verdict::RaiseCounter && own_entry.is_some(),
             // The count may not include the receiver yet, which would take 0 for version 0.3.0.

@@ -126,6 +126,7 @@ fn every_frame_type_has_its_bytes() {
             ..Heartbeat::new(claims.clone(), 1, 2)
         }),
         encode_body(HeartbeatAck {
+            host_failure_count: 0,
             is_order_unknown: false,
             is_original: false,
             leased_count: 0,

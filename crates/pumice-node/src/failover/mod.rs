@@ -166,11 +166,16 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
     let Some(liveness_thread) = &failover.liveness_thread else {
         return Ok(());
     };
-    let mut probe_sources = Vec::new();
+    let (mut probe_sources, mut was_failing) = (Vec::new(), false);
     loop {
         let (config, has_failure) = (node.get_config(), node.find_routing_failure().is_some());
         let links = failover.health.links.lock().clone();
+        let is_failing = has_failure || failover.get_failure().is_some();
+        let is_new_failure = !std::mem::replace(&mut was_failing, is_failing) && is_failing;
         let read_inputs = move |control: &mut ControlLoop| {
+            if is_new_failure {
+                control.controller.record_host_failure();
+            }
             let (controller, state) = (&control.controller, control.controller.get_state());
             let inputs = Inputs {
                 rank: Rank::from_state(state, controller.is_last_resort()).demote_if(has_failure),

@@ -86,6 +86,21 @@ fn download_resumes_once_another_flow_has_left_a_live_gateway() {
 }
 
 #[test]
+fn download_resumes_after_a_live_gateway_reports_a_failure_of_its_host() {
+    let (mut site, [_, receiver], _) = block_flow();
+    let gateway = site.gateways[0];
+    site.cluster.cut_link(site.peer, gateway);
+    site.cluster.set_reading(receiver, true);
+    site.cluster.run_for(SECOND / 5);
+    site.route_through(1);
+    (site.cluster).update_gateway(gateway, |gateway, _| {
+        gateway.controller.record_host_failure()
+    });
+    let stall = wait_for_download(&mut site, receiver);
+    assert!(stall < 2 * SECOND, "{stall} µs");
+}
+
+#[test]
 fn failover_costs_one_probe_for_a_blocked_flow_and_none_for_an_idle_one() {
     let (mut site, ..) = block_flow();
     site.cluster.network.sent.clear();
