@@ -77,3 +77,10 @@ The longest stall of 40 Linux connections, each with a request every 5 ms, throu
 | power loss, SIGKILL, SIGSTOP | 210 to 213 ms | 209 to 213 ms |
 | forward policy of drop | 432 ms | 425 to 463 ms |
 | drain, return, rolling restart | 38 ms, no retransmission | 36 ms, no retransmission |
+
+## Copying routes for a Linux router
+
+The first version of `pumice resilient-routes` replaced one group for each prefix, and then paused for four times as long as that had taken.
+
+- The kernel needs up to 9 ms to replace a group, so the second IP version waited 40 ms more, and 200 prefixes left a dead gateway after 166 to 351 ms. Deleting the gateway's next-hop object removes it from all groups in one request: 37 to 40 ms, including the `ip` commands of the measurement. Adding a gateway became slower, 274 to 307 ms against 131 to 187 ms, and stalls nothing.
+- In about one failover of 50, half of the survivors' flows of one IP version moved. `ip monitor` showed that BIRD replaces a route with one request. The probable cause is that Linux adds the hops of an IPv6 route one by one, which a dump can see. The command now reads the table until two dumps agree.

@@ -5,16 +5,18 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use pumice_io::ReadReadiness;
 use pumice_io::tun::{RoutingMonitor, copy_resilient_routes, delete_resilient_routes};
-use tokio::time::{Instant, sleep, timeout};
+use pumice_io::{ReadReadiness, get_resource_usage};
+use tokio::time::{sleep, timeout};
 
 use super::endpoint_runtime::{run_with_stop_count, wait_for_signals};
 
 /// After a failure, the routes are copied again this often even if nothing changes.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// While routes keep changing, the copying pauses for this multiple of the time that it took.
-const PAUSE_FACTOR: u32 = 4;
+/// While routes keep changing, the copying pauses for this multiple of its CPU time.
+const PAUSE_FACTOR: u32 = 2;
+/// A failover has about 50 ms between BFD and a client's retransmission.
+const MAX_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -54,9 +56,10 @@ async fn copy_changes(table: u32) -> anyhow::Result<()> {
     let notifications = ReadReadiness::register(&monitor)?;
     tracing::info!(table, "copying routes");
     loop {
-        let start = Instant::now();
+        let start_cpu_time = get_resource_usage().cpu_time;
         let wait_limit = match copy_resilient_routes(table) {
-            Ok(()) => Duration::MAX,
+            Ok(true) => Duration::MAX,
+            Ok(false) => Duration::ZERO,
             Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
                 return Err(error).context("cannot change routes, which needs CAP_NET_ADMIN");
             }
@@ -65,7 +68,8 @@ async fn copy_changes(table: u32) -> anyhow::Result<()> {
                 RETRY_INTERVAL
             }
         };
-        sleep(start.elapsed() * PAUSE_FACTOR).await;
+        let cpu_time = get_resource_usage().cpu_time - start_cpu_time;
+        sleep((cpu_time * PAUSE_FACTOR).min(MAX_PAUSE)).await;
         let change = poll_fn(|context| notifications.poll_ready(context));
         if let Ok(guard) = timeout(wait_limit, change).await {
             guard?.clear_ready();

@@ -94,15 +94,27 @@ impl NextHopObjects {
         Ok(id)
     }
 
-    /// Deletes all objects but `kept_ids`. The kernel deletes the routes that use them.
-    pub fn retain_objects(self, kept_ids: &BTreeSet<u32>) -> io::Result<()> {
-        let mut netlink = self.netlink;
-        for id in self.objects.keys().filter(|id| !kept_ids.contains(id)) {
+    pub fn get_object(&self, id: u32) -> Option<&NextHopObject> {
+        self.objects.get(&id)
+    }
+
+    /// Deletes the objects that fail `predicate`, and returns whether there were any. The kernel then
+    /// removes them from groups, and deletes empty groups and their routes, so this value is stale.
+    pub fn retain_objects(
+        &mut self,
+        predicate: impl Fn(u32, &NextHopObject) -> bool,
+    ) -> io::Result<bool> {
+        let mut has_deleted = false;
+        for (id, _) in self
+            .objects
+            .iter()
+            .filter(|(id, object)| !predicate(**id, object))
+        {
             let mut request = NextHopMessage::new(RTM_DELNEXTHOP);
             request.attributes.insert(NHA_ID, id.to_ne_bytes().into());
-            netlink.apply_change(request, 0, libc::ENOENT)?;
+            has_deleted |= self.netlink.apply_change(request, 0, libc::ENOENT)?;
         }
-        Ok(())
+        Ok(has_deleted)
     }
 }
 
