@@ -84,3 +84,9 @@ The first version of `pumice resilient-routes` replaced one group for each prefi
 
 - The kernel needs up to 9 ms to replace a group, so the second IP version waited 40 ms more, and 200 prefixes left a dead gateway after 166 to 351 ms. Deleting the gateway's next-hop object removes it from all groups in one request: 37 to 40 ms, including the `ip` commands of the measurement. Adding a gateway became slower, 274 to 307 ms against 131 to 187 ms, and stalls nothing.
 - In about one failover of 50, half of the survivors' flows of one IP version moved. `ip monitor` showed that BIRD replaces a route with one request. The probable cause is that Linux adds the hops of an IPv6 route one by one, which a dump can see. The command now reads the table until two dumps agree.
+
+## One real-time thread is not enough
+
+On a loaded virtual machine, the watchdog withdrew the routes of a live gateway 7 times in 60 benchmark runs. The guesses were page faults, the memory map's lock and the allocator's locks. `/proc/thread-self/schedstat` showed otherwise: in each of 20 late turns, the thread had been runnable for 32 to 111 ms. The kernel ran with `preempt=none`, so a real-time thread waits for whatever its core does in the kernel, and for the hypervisor.
+
+A longer timeout would cost every failover a second retransmission. Letting the watchdog read the gateway's CPU clock would not help `[floating]`. So a standby thread, restricted to the other half of the cores, takes any turn that is 10 ms late. The same 60 runs then had no false withdrawal, though at a load average of about 45 instead of 55. One of them still had extra route changes, of unknown cause. BIRD's BFD thread has no such standby.

@@ -58,8 +58,8 @@ pub use port_change::{bind_changeable_port, change_port};
 pub use port_reservation::PortReservation;
 pub use process::{
     ResourceUsage, Signal, get_resource_usage, ignore_signal, kill_on_parent_exit,
-    raise_open_file_limit, release_free_memory, send_signal, set_realtime_priority,
-    set_shortest_time_slice,
+    raise_open_file_limit, release_free_memory, restrict_to_alternate_cores, send_signal,
+    set_realtime_priority, set_shortest_time_slice,
 };
 #[cfg(feature = "tokio")]
 pub use readiness::ReadReadiness;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 pub use rustix::process::Signal;
 use rustix::process::{self, Pid, Resource, WaitId, WaitIdOptions};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::socket::check_result;
@@ -54,6 +55,17 @@ pub fn set_realtime_priority(thread_id: u32) -> io::Result<()> {
     // SAFETY: the kernel only reads `parameters`.
     check_result(unsafe { libc::sched_setscheduler(thread_id as _, libc::SCHED_FIFO, &parameters) })
         .map(drop)
+}
+
+/// Restricts the calling thread to every second of its cores, from the one with `first_index` on.
+/// It keeps all of them if that leaves none or is refused.
+pub fn restrict_to_alternate_cores(first_index: usize) {
+    if let Ok(allowed) = sched_getaffinity(None) {
+        let mut selected = CpuSet::new();
+        let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+        (cores.skip(first_index).step_by(2)).for_each(|core| selected.set(core));
+        let _ = sched_setaffinity(None, &selected);
+    }
 }
 
 /// Gives thread `thread_id` the shortest time slice. From Linux 6.12 on it then preempts others when

@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_io::{Waker, read_clock, wait_readable};
+use pumice_io::{read_clock, wait_readable};
 use pumice_wire::Instant;
 
 use super::channel::Channel;
@@ -18,8 +18,11 @@ use super::watchdog::{Reply, Request, WATCHDOG_COMMAND, WatchdogSettings};
 use super::{Inputs, PublisherStatus};
 use crate::config::AnnounceConfig;
 
-/// A watchdog that is silent for so long is replaced, since it could withdraw nothing.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the first watchdog may take to report that it cannot work.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
+/// A watchdog that leaves this many turns unanswered is replaced, since it could withdraw nothing.
+/// With the default timeout, that takes about 5 s.
+const MAX_UNANSWERED_COUNT: u32 = 250;
 /// The least time between the starts of two watchdogs.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -37,7 +40,7 @@ impl Announcer {
         let settings = WatchdogSettings::new(config, Vec::new());
         let mut watchdog = WatchdogProcess::spawn(&settings)?;
         watchdog.channel.flush_output()?;
-        wait_readable([watchdog.channel.as_fd()], Some(REPLY_TIMEOUT))?;
+        wait_readable([watchdog.channel.as_fd()], Some(START_TIMEOUT))?;
         if let Some(Some(failure)) = watchdog.channel.receive_messages::<Reply>()?.pop() {
             return Err(io::Error::other(failure));
         }
@@ -59,9 +62,10 @@ impl Announcer {
             return Ok(());
         };
         if let Some(reply) = watchdog.channel.receive_messages::<Reply>()?.pop() {
-            (self.failure, watchdog.silence) = (reply, Duration::ZERO);
+            (self.failure, watchdog.unanswered_count) = (reply, 0);
         }
-        if watchdog.silence > REPLY_TIMEOUT + self.settings.timeout {
+        watchdog.unanswered_count += 1;
+        if watchdog.unanswered_count > MAX_UNANSWERED_COUNT {
             return Err(io::ErrorKind::TimedOut.into());
         }
         watchdog.channel.queue_message(&Request::Rank(self.rank));
@@ -88,20 +92,14 @@ impl Publisher for Announcer {
         }
     }
 
-    fn run_turn(&mut self, rank: Rank, waker: &Waker) -> io::Result<()> {
+    fn run_turn(&mut self, rank: Rank) -> Duration {
         self.rank = rank;
         if let Err(error) = self.exchange_messages() {
             tracing::error!(%error, "the watchdog has failed, and is restarted");
             self.watchdog = None;
             (self.failure).get_or_insert_with(|| format!("the watchdog has failed: {error}"));
         }
-        let interval = self.settings.timeout / INTERVALS_PER_TIMEOUT;
-        if wait_readable([waker.as_fd()], Some(interval))? == [true] {
-            waker.reset();
-        } else if let Some(watchdog) = &mut self.watchdog {
-            watchdog.silence += interval;
-        }
-        Ok(())
+        self.settings.timeout / INTERVALS_PER_TIMEOUT
     }
 
     fn get_status(&self) -> PublisherStatus {
@@ -117,8 +115,7 @@ impl Publisher for Announcer {
 struct WatchdogProcess {
     child: Child,
     channel: Channel,
-    /// The sum of the intervals since its last reply, which omits pauses of this process.
-    silence: Duration,
+    unanswered_count: u32,
 }
 
 impl WatchdogProcess {
@@ -138,7 +135,7 @@ impl WatchdogProcess {
         Ok(Self {
             child,
             channel,
-            silence: Duration::ZERO,
+            unanswered_count: 0,
         })
     }
 }

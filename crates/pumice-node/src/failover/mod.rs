@@ -4,9 +4,9 @@
 //! |---|---|---|
 //! | [`run_failover`] | the admin runtime | passes the controller's state and the settings in force to the threads |
 //! | [`health`] | its own thread | finds stalled threads, and a host that does not forward |
-//! | [`liveness`] | a real-time thread | publishes the gateway's [`Rank`] several times in each `timeout` |
+//! | [`liveness`] | two real-time threads | publishes the gateway's [`Rank`] several times in each `timeout` |
 //! | [`watchdog`] | a child process | holds the routes of `[announce]` |
-//! | [`floating`] | the real-time thread | elects the owners of `[floating]`'s addresses, and answers for them |
+//! | [`floating`] | the same threads | elects the owners of `[floating]`'s addresses, and answers for them |
 
 mod announcer;
 mod channel;
@@ -41,7 +41,7 @@ use self::floating::{FloatingAddresses, HeartbeatKeys};
 use self::forward_probe::ForwardProbe;
 use self::health::{Health, HealthLoop, PathCheck};
 use self::host_links::HostLinks;
-use self::liveness::{LivenessLoop, Publisher};
+use self::liveness::{PrimaryLoop, Publisher, StandbyLoop, create_loops};
 use self::rank::Rank;
 use self::route_set::RouteSet;
 use crate::NodeError;
@@ -78,7 +78,7 @@ pub(crate) struct Failover {
     health: Arc<Health>,
     health_thread: LoopHandle<HealthLoop>,
     /// Present if the configuration has a table for failover.
-    liveness_thread: Option<LoopHandle<LivenessLoop>>,
+    liveness_threads: Option<(LoopHandle<PrimaryLoop>, LoopHandle<StandbyLoop>)>,
     status: Mutex<(Rank, PublisherStatus)>,
 }
 
@@ -109,13 +109,16 @@ impl Failover {
         .map_err(|error| ConfigError::for_key(config_path, "floating", error))?;
         let mut health_loop = HealthLoop::new(health.clone(), threads, path_check, discard_routes);
         health_loop.check_health();
-        let liveness_thread = publisher.map(|publisher| {
-            let state = LivenessLoop::new(publisher, health.clone());
-            LoopHandle::spawn("liveness".into(), state, exit_sender)
+        let liveness_threads = publisher.map(|publisher| {
+            let (primary, standby) = create_loops(publisher, health.clone());
+            std::io::Result::Ok((
+                LoopHandle::spawn("liveness".into(), primary, exit_sender)?,
+                LoopHandle::spawn("liveness-2".into(), standby, exit_sender)?,
+            ))
         });
         Ok(Self {
             health_thread: LoopHandle::spawn("health".into(), health_loop, exit_sender)?,
-            liveness_thread: liveness_thread.transpose()?,
+            liveness_threads: liveness_threads.transpose()?,
             health,
             status: Mutex::default(),
         })
@@ -137,7 +140,7 @@ impl Failover {
                 status.floating_address_count as u64,
             ),
         ];
-        self.liveness_thread
+        self.liveness_threads
             .as_ref()
             .map_or(Vec::new(), |_| gauges.into())
     }
@@ -163,7 +166,7 @@ fn start_publisher(
 /// Keeps the inputs of the threads current, until one of them ends.
 pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
     let failover = &node.failover;
-    let Some(liveness_thread) = &failover.liveness_thread else {
+    let Some((primary_thread, _)) = &failover.liveness_threads else {
         return Ok(());
     };
     let (mut probe_sources, mut was_failing) = (Vec::new(), false);
@@ -193,8 +196,8 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
             let request = |thread: &mut HealthLoop| thread.set_probe_sources(sources);
             failover.health_thread.call(request).await?;
         }
-        let apply_inputs = move |thread: &mut LivenessLoop| thread.apply_inputs(&inputs);
-        let status = liveness_thread.call(apply_inputs).await?;
+        let apply_inputs = move |thread: &mut PrimaryLoop| thread.apply_inputs(&inputs);
+        let status = primary_thread.call(apply_inputs).await?;
         if status.1.discard_prefixes != failover.status.lock().1.discard_prefixes {
             let prefixes = status.1.discard_prefixes.clone();
             let request = |thread: &mut HealthLoop| thread.set_discard_prefixes(prefixes);

@@ -13,9 +13,10 @@ mod sockets;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use pumice_io::{LinkPeer, MulticastMemberships, Waker, read_clock};
+use pumice_io::{LinkPeer, LinkSocket, MulticastMemberships, read_clock};
 
 pub(crate) use heartbeat::{HeartbeatKeys, MAX_PREFIX_COUNT};
 
@@ -181,7 +182,7 @@ impl Publisher for FloatingAddresses {
         self.failure = failure;
     }
 
-    fn run_turn(&mut self, rank: Rank, waker: &Waker) -> io::Result<()> {
+    fn run_turn(&mut self, rank: Rank) -> Duration {
         let requests = self.receive_frames();
         for (&index, link) in &mut self.links {
             link.send_output(index, rank, &self.keys, &self.sockets);
@@ -198,7 +199,11 @@ impl Publisher for FloatingAddresses {
             .links
             .values()
             .map(|link| link.election.get_wait_time());
-        self.sockets.wait_for_input(waker, wait_time.min())
+        wait_time.min().unwrap_or(Duration::MAX)
+    }
+
+    fn get_sockets(&self) -> [Option<Arc<LinkSocket>>; 3] {
+        self.sockets.get_all()
     }
 
     fn get_status(&self) -> PublisherStatus {

@@ -1,19 +1,16 @@
 //! The sockets of `[floating]`. Each frame type has its own, so that a flood of one drops no other.
 
 use std::io;
-use std::os::fd::AsFd;
-use std::time::Duration;
+use std::sync::Arc;
 
 use etherparse::EtherType;
-use pumice_io::{LinkPeer, LinkSocket, Waker, wait_readable};
+use pumice_io::{LinkPeer, LinkSocket};
 
 use super::heartbeat::ETHER_TYPE;
 use super::neighbor::{BROADCAST, Frame, Request, parse_arp_request, parse_solicitation};
 
 /// The frames that one turn reads from a socket: about as many as its buffer holds.
 const READ_BUDGET: usize = 256;
-/// The thread preempts a worker, so under a flood of frames it must leave most of the core.
-const TURN_PAUSE: Duration = Duration::from_micros(900);
 
 pub(super) enum Input<'a> {
     Heartbeat(&'a [u8]),
@@ -22,20 +19,21 @@ pub(super) enum Input<'a> {
 }
 
 pub(super) struct Sockets {
-    heartbeats: LinkSocket,
-    arp: LinkSocket,
+    heartbeats: Arc<LinkSocket>,
+    arp: Arc<LinkSocket>,
     /// Its filter runs for every IPv6 packet, so it is opened only when it is needed.
-    neighbor_discovery: Option<LinkSocket>,
+    neighbor_discovery: Option<Arc<LinkSocket>>,
 }
 
 impl Sockets {
     pub fn open() -> io::Result<Self> {
         let open_socket = |ether_type| {
-            LinkSocket::open(ether_type).map_err(|error| {
+            let socket = LinkSocket::open(ether_type).map_err(|error| {
                 io::Error::other(format!(
                     "cannot open a packet socket, which needs CAP_NET_RAW: {error}"
                 ))
-            })
+            })?;
+            io::Result::Ok(Arc::new(socket))
         };
         Ok(Self {
             heartbeats: open_socket(ETHER_TYPE)?,
@@ -46,7 +44,8 @@ impl Sockets {
 
     pub fn enable_ipv6(&mut self) -> io::Result<()> {
         if self.neighbor_discovery.is_none() {
-            self.neighbor_discovery = Some(LinkSocket::open_for_neighbor_discovery()?);
+            let socket = LinkSocket::open_for_neighbor_discovery()?;
+            self.neighbor_discovery = Some(Arc::new(socket));
         }
         Ok(())
     }
@@ -91,18 +90,11 @@ impl Sockets {
         let _ = socket.map(|socket| socket.send_frame(destination, &frame.payload));
     }
 
-    pub fn wait_for_input(&self, waker: &Waker, wait_time: Option<Duration>) -> io::Result<()> {
-        std::thread::sleep(TURN_PAUSE);
-        let sources = [
-            Some(waker.as_fd()),
-            Some(self.heartbeats.as_fd()),
-            Some(self.arp.as_fd()),
-            self.neighbor_discovery.as_ref().map(AsFd::as_fd),
-        ];
-        let timeout = wait_time.map(|time| time.saturating_sub(TURN_PAUSE));
-        if wait_readable(sources, timeout)?[0] {
-            waker.reset();
-        }
-        Ok(())
+    pub fn get_all(&self) -> [Option<Arc<LinkSocket>>; 3] {
+        [
+            Some(self.heartbeats.clone()),
+            Some(self.arp.clone()),
+            self.neighbor_discovery.clone(),
+        ]
     }
 }
