@@ -18,7 +18,7 @@ The questions to peers, the start bounds, the clock check, the idle times, the s
 | A Lamport counter, taken at the first answer | In a prototype, at least 14 of 2,000 seeds failed, since an older process that is answered later wins. So the uptime is subtracted. |
 | No wall clocks, only the logical one | In a prototype, three of the five tests failed. After a restart of everything, wall clocks are the only input. |
 | One number for epochs and takeovers | Of two copies that were made before any answer, the one that is resumed later has the later start, and would displace the one that serves. |
-| Ignoring times over ten years ahead | A gateway that starts in 1970 would ignore every endpoint. The limit is 100 years. |
+| Ignoring times over ten years ahead | A gateway that starts in 1970 would ignore every endpoint. The limit was then 100 years, but a backend that was 110 years ahead got an epoch that no successor could reach. It is now 300, which exceeds the range of Linux's clock. |
 | **A hybrid clock with the wall clocks as its floor** | The five tests pass. Of 19 seeds that the journal names for this cause, 17 fail in 0.3.1 and none now. |
 
 ## What went wrong on the way
@@ -53,7 +53,17 @@ One remedy was built: the verdict of a starting gateway did not fix the epoch. T
 - Fixing the epoch only after a lease. A VM that is suspended in that lease would then fence its successor, which needs no wrong clock.
 - A gateway that finds its clock behind registers no new process for its first lease. That adds a timer and a state for a triple fault, and leaves the total loss.
 
-An old process that returns after its successor's death keeps its lower epoch. The dead successor's flows then time out, where 0.3.1 reset those that sent after the first `user_timeout`.
+## An old process that returns
+
+It keeps its lower epoch, and registers once its successor has been silent for a lease and four challenges. The directory had one entry for each identifier, so that erased the successor, with two effects on real processes:
+
+- The successor was no silent candidate any more, and the old process's denials reset all 48 of its plain flows within a pause of 10 s. An entry now keeps the silent incarnations that would fence it.
+  They are members of the census like any silent backend, so the digests also keep a restarted gateway from resetting.
+- The flows of a successor that had said goodbye waited for `user_timeout`, since a denial only compared epochs. It now also resets the flows of an incarnation that has ended.
+  For that to be safe, an incarnation stops being a former one when it registers again.
+
+The flows of a successor that was killed still time out, where 0.3.1 reset them in 0.1 s. That version also lost every flow of a successor that was paused for 25 s, and the gateways have the same inputs in both cases.
+A new epoch for a TUN agent that restarts from its state file was considered. A failed host that reboots would then fence the standby that serves in its place.
 
 ## Mixed versions
 

@@ -111,7 +111,7 @@ labelled_enum! {
         CounterRaised = "counter_raised",
         /// A heartbeat advanced this gateway's cluster time by 1 s or more.
         ClusterTimeJumped = "cluster_time_jumped",
-        /// A heartbeat's cluster time was over a century ahead of this gateway's wall clock.
+        /// A heartbeat's cluster time was over 300 years ahead of this gateway's wall clock.
         ClusterTimeIgnored = "cluster_time_ignored",
         /// An incarnation was told that it is fenced.
         EndpointFenced = "endpoint_fenced",

@@ -68,7 +68,7 @@ pub(crate) struct Endpoint {
     /// The cluster time minus the monotonic clock, as its latest heartbeat was answered. So a jump of the cluster
     /// time does not apply to its deadlines before it has been told.
     pub clock_offset_millis: AtomicI64,
-    /// Indexed by `FlowHashKind`, and shared by the successive entries of one identifier.
+    /// Indexed by `FlowHashKind`, and shared by the successive entries of one incarnation.
     pub accepted_draws: Arc<[AcceptedDraws; 2]>,
 }
 

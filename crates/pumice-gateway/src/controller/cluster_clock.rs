@@ -8,8 +8,8 @@ use pumice_wire::Instant;
 use crate::Event;
 
 /// A reported time that leads the wall clock by more than this is ignored, so that no endpoint can exhaust
-/// the range of epochs. A century covers a gateway that has started in 1970, before its clock was set.
-const MAX_LEAD_MILLIS: u64 = 100 * 365 * 86_400_000;
+/// the range of epochs. It exceeds the whole range of Linux's wall clock, which is 1970 to 2262.
+const MAX_LEAD_MILLIS: u64 = 300 * 365 * 86_400_000;
 /// A smaller advance is ordinary skew or drift, and is not counted.
 const MIN_JUMP_MILLIS: u64 = 1000;
 

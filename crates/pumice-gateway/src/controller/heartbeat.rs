@@ -444,6 +444,7 @@ impl Controller {
         {
             return Err(DropReason::DirectoryFull);
         }
+        (self.registry).remove_former_incarnation(endpoint_id, sender.incarnation);
         self.counters.count_event(Event::EndpointRegistered);
         self.report_sender(DirectoryEventKind::Registered, sender);
         Ok(())

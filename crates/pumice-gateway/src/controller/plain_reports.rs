@@ -134,6 +134,7 @@ fn iter_members<'a>(
     let entries = registry
         .entries
         .values()
+        .flat_map(|entry| entry.silent_successors.iter().chain([entry]))
         .filter(|entry| !entry.endpoint.is_departed);
     entries.map(move |entry| CensusMember {
         endpoint_id: entry.endpoint.get_id(),

@@ -87,6 +87,9 @@ pub(super) struct Entry {
     pub leased_since: Instant,
     /// 1 above the `takeover_count` of a copy that has appeared since `leased_since`, or 0.
     pub required_takeover_count: u64,
+    /// The incarnations with higher epochs that were silent when a lower one registered, highest first.
+    /// They may be paused, and would fence this one, so their flows have not ended.
+    pub silent_successors: Vec<Entry>,
     /// What the balancers have of this endpoint.
     offers: Vec<ServiceOffer>,
     /// Whether the gateway saw what came before the next offers, and so knows when they began.
@@ -195,10 +198,24 @@ impl Registry {
     pub fn insert(&mut self, mut endpoint: Endpoint, report: Report) {
         let endpoint_id = endpoint.get_id();
         endpoint.secret_fingerprint = report.secret_fingerprint;
-        if let Some(old) = self.entries.get(&endpoint_id) {
-            endpoint.accepted_draws = Arc::clone(&old.endpoint.accepted_draws);
-        }
         self.set_offers(endpoint_id, &[]);
+        let mut silent_successors = Vec::new();
+        if let Some(mut old) = self.entries.remove(&endpoint_id) {
+            if old.endpoint.get_incarnation() == endpoint.get_incarnation() {
+                endpoint.accepted_draws = Arc::clone(&old.endpoint.accepted_draws);
+            }
+            if old.endpoint.credential.claims != endpoint.credential.claims {
+                self.release_inner_addresses(&old.endpoint.credential.claims);
+                self.stale_holder_ids.insert(endpoint_id);
+            }
+            silent_successors = std::mem::take(&mut old.silent_successors);
+            silent_successors.push(old);
+            silent_successors.retain(|other| {
+                !other.endpoint.is_departed && other.endpoint.get_order() > endpoint.get_order()
+            });
+            silent_successors.truncate(MAX_FORMER_INCARNATIONS);
+            silent_successors.shrink_to_fit();
+        }
         let endpoint = Arc::new(endpoint);
         self.directory.insert(Arc::clone(&endpoint));
         let entry = Entry {
@@ -212,16 +229,11 @@ impl Registry {
             conflict_challenge_deadline: Instant::ZERO,
             leased_since: Instant::MAX,
             required_takeover_count: 0,
+            silent_successors,
             offers: Vec::new(),
             has_offer_history: false,
         };
-        let claims = entry.endpoint.credential.claims.clone();
-        if let Some(old) = self.entries.insert(endpoint_id, entry)
-            && old.endpoint.credential.claims != claims
-        {
-            self.release_inner_addresses(&old.endpoint.credential.claims);
-            self.stale_holder_ids.insert(endpoint_id);
-        }
+        self.entries.insert(endpoint_id, entry);
         self.known_ids.insert(endpoint_id);
         self.is_directory_changed = true;
         self.changed_ids.push(endpoint_id);
@@ -325,6 +337,15 @@ impl Registry {
             self.directory.set_former_incarnations(endpoint_id, kept);
             self.known_ids.insert(endpoint_id);
             self.is_directory_changed = true;
+        }
+    }
+
+    /// Records that `incarnation` runs again, so that its flows outlast its next silence.
+    pub fn remove_former_incarnation(&mut self, endpoint_id: EndpointId, incarnation: Incarnation) {
+        let old_list = self.directory.get_former_incarnations(endpoint_id);
+        let list = Vec::from_iter(old_list.iter().copied().filter(|&old| old != incarnation));
+        if list.len() < old_list.len() {
+            self.directory.set_former_incarnations(endpoint_id, &list);
         }
     }
 

@@ -22,7 +22,7 @@ const MAX_PARTIAL_COUNT: usize = 120;
 /// The highest draws of a backend's flows, of the kinds `Tuple` and `Source`.
 type DrawBound = (u32, u32);
 
-/// A directory entry that has not departed.
+/// An incarnation that has neither departed nor had a successor. An identifier may have several.
 pub(crate) struct CensusMember<'a> {
     pub endpoint_id: EndpointId,
     pub incarnation: Incarnation,
@@ -196,10 +196,15 @@ impl Census {
         now: Instant,
         members: impl Iterator<Item = CensusMember<'a>>,
     ) -> impl Iterator<Item = (EndpointId, DrawBound)> {
-        members
-            .filter(move |member| now >= member.lease_end && self.is_possible_holder(now, member))
-            .filter(|member| !member.services.is_empty())
-            .map(|member| (member.endpoint_id, member.compute_own_bound()))
+        let backends = members
+            .filter(|member| now >= member.lease_end && self.is_possible_holder(now, member))
+            .filter(|member| !member.services.is_empty());
+        let mut bounds = BTreeMap::new();
+        for backend in backends {
+            let bound = bounds.entry(backend.endpoint_id).or_default();
+            *bound = compute_max_bound(*bound, backend.compute_own_bound());
+        }
+        bounds.into_iter()
     }
 
     /// Records some of a peer's [`Self::iter_silent_bounds`].
@@ -227,10 +232,7 @@ impl Census {
             .then(|| (member.compute_own_bound(), now))?;
         self.peers.values().try_fold(own, |(bound, time), peer| {
             let &(peer_bound, peer_time) = peer.silent_bounds.get(&member.endpoint_id)?;
-            Some((
-                (bound.0.max(peer_bound.0), bound.1.max(peer_bound.1)),
-                time.min(peer_time),
-            ))
+            Some((compute_max_bound(bound, peer_bound), time.min(peer_time)))
         })
     }
 
@@ -291,6 +293,9 @@ impl Census {
             for draws in member.accepted_draws {
                 draws.rotate_generations(now, period, member.reported_at);
             }
+            if now >= member.lease_end {
+                index.insert_silent(member.endpoint_id, member.incarnation);
+            }
             if now < member.lease_end {
                 index.complete_at = index.complete_at.min(member.reported_at);
             } else if let Some((bound, time)) = self.merge_bounds(now, &member) {
@@ -326,6 +331,10 @@ impl Census {
     fn is_possible_holder(&self, now: Instant, member: &CensusMember<'_>) -> bool {
         now < member.lease_end + self.holder_timeout
     }
+}
+
+fn compute_max_bound(left: DrawBound, right: DrawBound) -> DrawBound {
+    (left.0.max(right.0), left.1.max(right.1))
 }
 
 /// The earliest sending time of a report that arrived at `time`. One `period` allows for its delay.

@@ -5,7 +5,9 @@
 //! weights and membership have changed since the flow opened.
 
 use hashbrown::HashMap;
-use pumice_wire::{EndpointId, FlowHashKind, Instant, ServiceId, Threshold, compute_draw};
+use pumice_wire::{
+    EndpointId, FlowHashKind, Incarnation, Instant, ServiceId, Threshold, compute_draw,
+};
 
 /// The hashes of one flow, indexed by [`FlowHashKind`].
 pub(crate) type FlowHashes = [u64; 2];
@@ -21,6 +23,8 @@ struct Holder {
 #[derive(Default)]
 pub(crate) struct HolderIndex {
     holders: HashMap<ServiceId, Vec<Holder>>,
+    /// The incarnations that have been out of lease for less than `holder_timeout`.
+    silent_incarnations: HashMap<EndpointId, Vec<Incarnation>>,
     /// The index covers every flow that existed at this time at an endpoint that some gateway in
     /// contact has heard.
     pub complete_at: Instant,
@@ -45,6 +49,14 @@ impl HolderIndex {
                 max_draw: threshold.max_draw,
                 kind: threshold.kind,
             });
+    }
+
+    pub fn insert_silent(&mut self, endpoint_id: EndpointId, incarnation: Incarnation) {
+        (self.silent_incarnations.entry(endpoint_id).or_default()).push(incarnation);
+    }
+
+    pub fn get_silent_incarnations(&self, endpoint_id: EndpointId) -> &[Incarnation] {
+        (self.silent_incarnations.get(&endpoint_id)).map_or(&[], Vec::as_slice)
     }
 
     /// Records that the index may lack a flow of `service_id` that was opened after `time`.

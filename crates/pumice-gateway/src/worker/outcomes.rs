@@ -143,7 +143,7 @@ impl<'a> Turn<'a> {
 
     /// `absent` is a process of the holder that does not have the session, for `cause`. That is
     /// evidence against a record that names it. Only a process that answered, and so is running,
-    /// is also evidence against the incarnations that it would fence.
+    /// is also evidence against the incarnations that it would fence. One that has ended needs no more evidence.
     fn handle_absent_session(
         &mut self,
         id: RecoveryId,
@@ -159,6 +159,7 @@ impl<'a> Turn<'a> {
         };
         let is_named = cached_receiver == Some(absent_locator)
             || matches!(recovery.sender_copy, Some(SenderCopy::Verified(named)) if named.incarnation == absent.incarnation);
+        let directory = &self.snapshot.directory;
         match recovery.sender_copy {
             _ if is_named && cause == ResetCause::Denied => {
                 self.reset_sender(id, Event::SessionDenied, cause)
@@ -167,7 +168,11 @@ impl<'a> Turn<'a> {
             _ if !is_named && cause == ResetCause::PeerDeparted => {
                 self.fail_recovery(id, Event::DirectoryBehind)
             }
-            Some(SenderCopy::Verified(named)) if !is_named && named > absent => {
+            Some(SenderCopy::Verified(named))
+                if !is_named
+                    && named > absent
+                    && !directory.has_ended(holder_id, named.incarnation) =>
+            {
                 self.fail_recovery(id, Event::DirectoryBehind)
             }
             _ => self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted),

@@ -8,7 +8,17 @@ use super::Turn;
 use super::input::{Input, Sender};
 use crate::directory::Endpoint;
 use crate::plain::{Arrival, Evidence, Lookup, Step};
+use crate::snapshot::Snapshot;
 use crate::{DropReason, Event};
+
+/// Whether an incarnation of `endpoint_id` other than the directory's may hold flows.
+fn has_silent_successor(snapshot: &Snapshot, endpoint_id: EndpointId) -> bool {
+    let (directory, index) = (&snapshot.directory, &snapshot.plain.holders);
+    (index.get_silent_incarnations(endpoint_id).iter()).any(|&incarnation| {
+        (directory.get(endpoint_id)).is_some_and(|entry| entry.get_incarnation() != incarnation)
+            && !directory.has_ended(endpoint_id, incarnation)
+    })
+}
 
 impl<'a> Turn<'a> {
     /// Holds `packet` and queries `holder_id`, or else the best candidate.
@@ -196,6 +206,7 @@ impl<'a> Turn<'a> {
                 }
                 return;
             };
+            lookup.has_silent_candidate |= has_silent_successor(self.snapshot, candidate_id);
             let holder_timeout = self.state.config.holder_timeout.unwrap_or_default();
             match self
                 .snapshot

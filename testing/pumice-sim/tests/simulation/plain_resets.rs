@@ -303,3 +303,66 @@ fn cold_gateway_resets_no_flow_of_a_paused_backend_after_another_has_restarted()
     site.cluster.run_for(30 * SECOND);
     assert_eq!(site.cluster.get_flow(acceptor).received, b"request");
 }
+
+/// Opens a flow at the successor of a paused process. Then pauses the successor, and resumes the old process
+/// until the gateways serve it. Returns the flow's ends and the old process.
+fn resume_old_process_behind_paused_successor(site: &mut Site) -> ((End, End), ProcessId) {
+    let old_process = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.set_paused(old_process, true);
+    let successor = site.cluster.add_backend(1);
+    site.cluster.run_for(70 * SECOND);
+    let ends = site.open_flow(successor);
+    site.cluster.set_paused(successor, true);
+    site.cluster.run_for(4 * SECOND);
+    site.cluster.set_paused(old_process, false);
+    site.cluster.run_for(5 * SECOND);
+    (site.cluster).start_connect(site.peer, CLIENT_PORT + 1, SERVICE);
+    site.cluster.run_for(SECOND);
+    let old_endpoint = site.cluster.get_endpoint(old_process).unwrap();
+    assert_eq!(old_endpoint.flows.len(), 1);
+    (ends, old_process)
+}
+
+#[test]
+fn old_process_resets_no_flow_of_its_silent_successor() {
+    for (gateway_index, is_restarted, is_leaving) in [
+        (0, false, false),
+        (1, false, false),
+        (1, true, false),
+        (1, false, true),
+    ] {
+        println!(
+            "gateway_index={gateway_index} is_restarted={is_restarted} is_leaving={is_leaving}"
+        );
+        let mut site = Site::new();
+        let ((opener, acceptor), old_process) =
+            resume_old_process_behind_paused_successor(&mut site);
+        if is_restarted {
+            site.cluster.restart_gateway(site.gateways[gateway_index]);
+        }
+        if is_leaving {
+            (site.cluster).update_stack(old_process, |stack, now| stack.leave(now));
+        }
+        site.route_through(gateway_index);
+        site.cluster.send(opener, b"request");
+        site.cluster.run_for(20 * SECOND);
+        assert_eq!(site.cluster.get_flow(opener).error, None);
+        site.cluster.set_paused(acceptor.process, false);
+        site.cluster.run_for(40 * SECOND);
+        assert_eq!(site.cluster.get_flow(acceptor).received, b"request");
+    }
+}
+
+#[test]
+fn old_process_resets_the_flow_of_its_silent_successor_after_holder_timeout() {
+    let mut site = Site::new();
+    let ((opener, _), _) = resume_old_process_behind_paused_successor(&mut site);
+    site.cluster.run_for(55 * SECOND);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(
+        site.cluster.get_flow(opener).error,
+        Some(FlowError::ResetByPeer)
+    );
+}

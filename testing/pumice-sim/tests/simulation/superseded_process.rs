@@ -641,3 +641,100 @@ fn lost_flow_times_out_if_no_process_has_kept_a_cluster_time_that_was_ahead() {
     cluster.run_for(120 * SECOND);
     assert_eq!(cluster.get_flow(opener).error, Some(FlowError::TimedOut));
 }
+
+#[test]
+fn successor_resets_the_flows_of_a_process_with_the_latest_wall_clock_of_linux() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<1>();
+    let wall_clock_millis =
+        std::mem::replace(&mut cluster.wall_clock_millis, i64::MAX as u64 / 1_000_000);
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.kill(flow.acceptor.process);
+    cluster.wall_clock_millis = wall_clock_millis;
+    cluster.add_backend(1);
+    cluster.run_for(10 * SECOND);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    assert!(is_reset(&cluster.get_flow(flow.opener).error));
+}
+
+/// Opens a flow at the successor of a paused process, calls `stop_successor` while the flow's device is cut off,
+/// and resumes the old process. The flow has sent 2 s ago.
+fn fail_back_to_old_process(
+    stop_successor: impl FnOnce(&mut TestCluster, ProcessId),
+) -> (TestCluster, Connection) {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let (old_process, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(old_process, true);
+    let successor = cluster.add_backend(1);
+    cluster.run_for(5 * SECOND);
+    let flow = cluster.connect(device, SERVICE);
+    cluster.run_for(SECOND);
+    let cuts = cut_pairs(&mut cluster, &[(device, gateway)]);
+    stop_successor(&mut cluster, successor);
+    cluster.run_for(5 * SECOND);
+    remove_rules(&mut cluster, &cuts);
+    cluster.set_paused(old_process, false);
+    cluster.run_for(5 * SECOND);
+    let new_flow = cluster.connect(device, SERVICE);
+    assert_eq!(new_flow.acceptor.process, old_process);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    (cluster, flow)
+}
+
+#[test]
+fn old_process_resets_the_flows_of_a_successor_that_has_left() {
+    let (cluster, flow) = fail_back_to_old_process(|cluster, successor| {
+        cluster.update_stack(successor, |stack, now| stack.leave(now));
+        cluster.run_for(SECOND);
+        cluster.kill(successor);
+    });
+    assert!(is_reset(&cluster.get_flow(flow.opener).error));
+}
+
+/// The gateway has the same inputs in both runs until the paused successor resumes.
+#[test]
+fn flows_of_a_silent_successor_wait_for_it_after_a_failback() {
+    let (mut cluster, flow) =
+        fail_back_to_old_process(|cluster, successor| cluster.set_paused(successor, true));
+    cluster.run_for(60 * SECOND);
+    cluster.set_paused(flow.acceptor.process, false);
+    cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received == b"request");
+
+    let (mut cluster, flow) =
+        fail_back_to_old_process(|cluster, successor| drop(cluster.kill(successor)));
+    cluster.run_for(120 * SECOND);
+    let error = cluster.get_flow(flow.opener).error;
+    assert_eq!(error, Some(FlowError::TimedOut));
+}
+
+/// The second of three processes is displaced, returns, and is then silent while the first returns.
+#[test]
+fn old_process_resets_no_flow_of_a_silent_successor_that_had_returned_itself() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<1>();
+    let device = cluster.add_device();
+    let [first, second, _] = [(); 3].map(|()| {
+        let process = cluster.add_backend(1);
+        cluster.run_for(5 * SECOND);
+        cluster.set_paused(process, true);
+        process
+    });
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(second, false);
+    cluster.run_for(5 * SECOND);
+    let flow = cluster.connect(device, SERVICE);
+    assert_eq!(flow.acceptor.process, second);
+    cluster.set_paused(second, true);
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(first, false);
+    cluster.run_for(5 * SECOND);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(10 * SECOND);
+    assert_no_reset(&cluster);
+    cluster.set_paused(second, false);
+    cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received == b"request");
+}
