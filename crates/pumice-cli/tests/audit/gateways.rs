@@ -222,7 +222,10 @@ pub fn lose_sealing_key(run: &Run) {
         .insert("cluster_secret".into(), "5a".repeat(32).into())
         .unwrap();
     keys.insert("hash_secret".into(), old_secret.clone());
-    let unrelated_file = keys.to_string();
+    // As `key activate` does, so that `key retire` removes the key with which version 0.3 has sealed.
+    keys.remove("sealing_key_id").unwrap();
+    let mut unrelated_keys = keys.clone();
+    unrelated_keys.remove("sealing_keys").unwrap();
     keys.insert("previous_cluster_secret".into(), old_secret);
     run.recorder.run_outage(|| {
         let mut cluster = run.cluster.lock().unwrap();
@@ -230,7 +233,7 @@ pub fn lose_sealing_key(run: &Run) {
         run.recorder.lock_record().key_change_time = Some(run.recorder.read_clock());
         fs::write(&path, keys.to_string()).unwrap();
         crate::rotation::renew_credentials(run);
-        fs::write(&path, unrelated_file).unwrap();
+        fs::write(&path, unrelated_keys.to_string()).unwrap();
         cluster.start_gateways(run);
         sleep_millis(WRONG_KEY_DURATION);
         cluster.kill_gateways(run, 0..GATEWAY_COUNT);
