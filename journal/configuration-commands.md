@@ -18,6 +18,9 @@ One task writes the file, and requests wait for its next pass. A write inside th
 A comment with the version in the output of `show` would let `apply` detect another operator's change by itself. But then the second `apply` of one edited file would always fail, and a file under version control would change with every generation.
 So the check is the option `--if-match`, and `apply` prints every entry that it removes.
 
+A model tester then ran two applies at once through two gateways. In 5 of 20 rounds the first had spread before the second arrived, so both succeeded and the first one's revocation was gone.
+`apply` now reads the configuration first, and sends that version as its `If-Match`, so overlapping commands conflict. Commands that do not overlap look like a deliberate replacement. So a file keeps the revocations in force unless the operator names the version: readmitting a credential is the one loss that a rollback comes too late for.
+
 A file or a body without any shared key is refused, since every key has a default and it would remove every service. For the same reason, a gateway's file without shared keys applies no difference. The rules as first written would have deleted every service when a gateway with only local keys joined.
 
 ## Waiting for a release

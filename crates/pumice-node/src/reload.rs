@@ -24,6 +24,9 @@ pub struct ReloadOutcome {
     /// The shared keys that stay in force although the file has lost them, because it has none left.
     #[serde(default)]
     pub kept_keys: Vec<String>,
+    /// Whether the cluster has the changes of a later file, which this one does not undo.
+    #[serde(default)]
+    pub is_file_outdated: bool,
     /// A digest of each shared key's value in the file that the gateway has read.
     #[serde(default)]
     pub file_digests: BTreeMap<String, String>,
@@ -154,6 +157,7 @@ async fn apply_files(
             kept_keys: list_different_keys(&applied_config, &config),
             restart_keys: list_different_keys(&config, &file_config),
             file_digests: SharedKeys::from(&settings.shared).compute_digests(),
+            is_file_outdated: false,
             save_failure: None,
             keys: KeyNames::new(&settings.keys),
         };
@@ -181,6 +185,8 @@ async fn apply_files(
         config.set_shared_keys(running.get_shared_keys());
         *running = Arc::new(config);
     });
+    let status = (node.control).call(|control| control.controller.get_config_status(read_clock()));
+    outcome.is_file_outdated = status.await?.is_file_outdated;
     outcome.save_failure = commit_change(node).await?;
     Ok(outcome)
 }

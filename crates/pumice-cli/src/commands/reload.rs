@@ -72,6 +72,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let key_labels = Vec::from_iter(outcome.keys.iter_labels()).join(", ");
     writeln!(output, " Keys: {}.", escape_controls(&key_labels))?;
     warn_of_save_failure(outcome.save_failure.as_deref());
+    if outcome.is_file_outdated {
+        eprintln!(
+            "warning: the changes of a later file stay in force; `pumice config check --cluster` lists them, and `pumice config apply` with this file undoes them"
+        );
+    }
     if !outcome.kept_keys.is_empty() {
         let kept_keys = outcome.kept_keys.join(", ");
         eprintln!(

@@ -1,10 +1,11 @@
 //! A blocking client of the admin API.
 
+use std::str::FromStr;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
 use hyper::http::request::Builder;
-use hyper::{Request, StatusCode, header};
+use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -87,6 +88,21 @@ impl AdminClient {
         })
     }
 
+    /// Like [`Self::fetch_json`], and also parses the `ETag`.
+    pub(super) fn fetch_tagged_json<T: DeserializeOwned, Tag: FromStr>(
+        &self,
+        path: &str,
+    ) -> Result<(T, Tag), AdminError> {
+        self.block_on(async {
+            let response = self
+                .fetch_response(Request::get(path), Body::empty())
+                .await?;
+            let tag = (response.headers().get(header::ETAG)).and_then(parse_entity_tag);
+            let tag = tag.ok_or("the response has no valid ETag")?;
+            Ok((serde_json::from_slice(response.body())?, tag))
+        })
+    }
+
     /// Like [`Self::fetch_json`], with the fields of `parameters` as the query.
     pub(super) fn query_json<T: DeserializeOwned>(
         &self,
@@ -142,6 +158,10 @@ impl AdminClient {
     }
 
     async fn send_request(&self, head: Builder, body: Body) -> Result<Bytes, Cause> {
+        Ok(self.fetch_response(head, body).await?.into_body())
+    }
+
+    async fn fetch_response(&self, head: Builder, body: Body) -> Result<Response<Bytes>, Cause> {
         let mut builder = head
             .header(header::HOST, "localhost")
             .header(header::CONTENT_TYPE, "application/json");
@@ -160,18 +180,22 @@ impl AdminClient {
     }
 }
 
+pub(super) fn parse_entity_tag<Tag: FromStr>(value: &header::HeaderValue) -> Option<Tag> {
+    value.to_str().ok()?.trim_matches('"').parse().ok()
+}
+
 async fn send_on_stream(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     request: Request<Body>,
-) -> Result<Bytes, Cause> {
+) -> Result<Response<Bytes>, Cause> {
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
-    let response = sender.send_request(request).await?;
-    let status = response.status();
-    let body = to_bytes(Body::new(response.into_body()), MAX_RESPONSE_BYTES).await?;
+    let (head, body) = sender.send_request(request).await?.into_parts();
+    let status = head.status;
+    let body = to_bytes(Body::new(body), MAX_RESPONSE_BYTES).await?;
     if status == StatusCode::OK {
-        return Ok(body);
+        return Ok(Response::from_parts(head, body));
     }
     let message = (String::from_utf8_lossy(&body).trim().chars())
         .map(|character| {

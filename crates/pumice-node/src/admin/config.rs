@@ -15,6 +15,7 @@ use pumice_gateway::{
 use pumice_io::read_clock;
 use serde::{Deserialize, Serialize};
 
+use super::client::parse_entity_tag;
 use super::cluster_status::MAX_REPORT_AGE;
 use super::error::ApiError;
 use super::{AdminClient, AdminError};
@@ -76,6 +77,11 @@ type Tagged<T> = ([(HeaderName, String); 1], Json<T>);
 type UpdateResult = Result<Tagged<UpdateOutcome>, ApiError>;
 
 impl AdminClient {
+    /// Fetches the shared keys in force, with their version.
+    pub fn fetch_config(&self) -> Result<(SharedKeys, ConfigVersion), AdminError> {
+        self.fetch_tagged_json("/config")
+    }
+
     /// Sends `request`. With `expected_version`, the gateway refuses it if another version is in force.
     pub fn update_config(
         &self,
@@ -243,8 +249,7 @@ fn parse_if_match(headers: &HeaderMap) -> Result<Option<ConfigVersion>, ApiError
     let Some(value) = (headers.get(header::IF_MATCH)).filter(|&value| value != "*") else {
         return Ok(None);
     };
-    let version = (value.to_str().ok()).and_then(|text| text.trim_matches('"').parse().ok());
-    version.map(Some).ok_or_else(|| {
+    parse_entity_tag(value).map(Some).ok_or_else(|| {
         let cause = format!("expected the ETag of `GET /config` in If-Match, found {value:?}");
         ApiError::new(StatusCode::PRECONDITION_FAILED, cause)
     })

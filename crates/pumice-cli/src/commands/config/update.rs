@@ -1,5 +1,6 @@
 //! `pumice config apply`, `rollback` and `release`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,7 +10,7 @@ use anyhow::{Context, bail};
 use pumice_config::ConfigDuration;
 use pumice_gateway::{ConfigStatus, ConfigVersion};
 use pumice_node::admin::{AdminClient, ConfigRequest, UpdateOptions, UpdateOutcome};
-use pumice_node::config::{CommonSettings, NodeConfig, PlainConfig, SiteFile};
+use pumice_node::config::{CommonSettings, NodeConfig, PlainConfig, SharedKeys, SiteFile};
 
 use super::output::{warn_of_save_failure, write_changes, write_conflict, write_retired_entries};
 use crate::commands::admin_arguments::{AdminArguments, CHANGE_TIMEOUT};
@@ -21,7 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[command(after_help = "\
 The file replaces all shared keys, so start from the output of `pumice config show`. It may be a
 gateway's file, whose other keys are ignored. What it removes or changes keeps serving established
-flows. The exit status is 2 if the file is refused, and 1 after a conflict or a timeout.
+flows, and it removes a revocation only with --if-match.
+The exit status is 2 if the file is refused, and 1 after a conflict or a timeout.
 
 Examples:
   pumice config apply site.toml --dry-run
@@ -79,8 +81,8 @@ fn parse_version(text: &str) -> Result<ConfigVersion, &'static str> {
     (text.parse()).map_err(|_| "expected a version such as 7-0123456789abcdef")
 }
 
-pub fn apply_file(ApplyArguments { file, update }: ApplyArguments) -> anyhow::Result<ExitCode> {
-    let site = SiteFile::load(&file)?;
+pub fn apply_file(ApplyArguments { file, mut update }: ApplyArguments) -> anyhow::Result<ExitCode> {
+    let mut site = SiteFile::load(&file)?;
     site.shared_keys.build_config(&file)?;
     site.shared_keys.log_warnings(&file);
     if !site.local_keys.is_empty() {
@@ -90,6 +92,12 @@ pub fn apply_file(ApplyArguments { file, update }: ApplyArguments) -> anyhow::Re
         );
     }
     let client = update.admin.create_client()?;
+    if update.if_match.is_none() {
+        let (running, version) = client.fetch_config()?;
+        keep_revocations(&mut site.shared_keys, &running, version);
+        // An update that arrives from now on would otherwise be replaced unseen.
+        update.if_match = Some(version);
+    }
     if let Some(plain) = site.plain {
         compare_plain_table(&client, plain)?;
     }
@@ -120,6 +128,20 @@ pub fn release_entries(arguments: ReleaseArguments) -> anyhow::Result<ExitCode> 
         false => write_retired_entries(&mut stdout, &status.retired, usize::MAX)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// A file of unknown age may predate a revocation, and must not readmit a stolen credential.
+fn keep_revocations(keys: &mut SharedKeys, running: &SharedKeys, version: ConfigVersion) {
+    let listed_ids = BTreeSet::from_iter(keys.revoked_endpoints.iter().copied());
+    let running_ids = running.revoked_endpoints.iter().copied();
+    let missing_ids = Vec::from_iter(running_ids.filter(|id| !listed_ids.contains(id)));
+    if !missing_ids.is_empty() {
+        eprintln!(
+            "warning: the file lacks the revocations of {}, which stay in force; `--if-match {version}` would remove them",
+            format_list(&missing_ids)
+        );
+    }
+    keys.revoked_endpoints.extend(missing_ids);
 }
 
 /// Warns if the gateway does not run with `plain`, since an update cannot change that table.

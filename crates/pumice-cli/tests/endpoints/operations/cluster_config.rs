@@ -218,6 +218,40 @@ fn same_edit_of_every_file_makes_one_generation_and_keeps_an_applied_change() {
 }
 
 #[test]
+fn file_removes_a_revocation_only_with_if_match() {
+    let site = start_site(0, |_| {});
+    site.apply_edit(0, |keys| keys.revoked_endpoints.push(7));
+    let update = site.prepare_update(1, |keys| keys.revoked_endpoints = vec![8]);
+    let output = site.run_command(1, &update, 0);
+    assert!(output.contains("lacks the revocations of 7,"), "{output}");
+    site.wait_for_keys(3, |keys| keys.revoked_endpoints == [7, 8]);
+    let (_, tag, _) = site.send_request("GET /config", "", "");
+    site.run_command(
+        0,
+        &format!("{update} --if-match {}", tag.trim_matches('"')),
+        0,
+    );
+    site.wait_for_keys(4, |keys| keys.revoked_endpoints == [8]);
+}
+
+/// The same restarts would follow from an old image, which must not take the cluster back.
+#[test]
+fn restart_without_saved_state_reverts_no_file_and_a_reload_says_so() {
+    let mut site = start_site(1, |_| {});
+    for drained_ids in [vec![9], vec![]] {
+        let edit = |config: &mut NodeConfig| config.drained_endpoints = drained_ids.clone();
+        site.fixture.cluster.edit_configs(edit).unwrap();
+        (0..3).for_each(|index| site.fixture.cluster.restart_gateway(index).unwrap());
+        site.wait_for_keys(2, |keys| keys.drained_endpoints == [9]);
+    }
+    let output = site.run_command(0, "reload", 0);
+    assert!(output.contains("a later file stay in force"), "{output}");
+    let path = site.fixture.cluster.get_config_path(0);
+    site.run_command(0, &format!("config apply {}", path.display()), 0);
+    site.wait_for_keys(3, |keys| keys.drained_endpoints.is_empty());
+}
+
+#[test]
 fn reload_names_an_entry_that_an_update_has_changed_otherwise() {
     let mut site = start_site(0, |_| {});
     site.apply_edit(0, |keys| keys.services[0].fail_open = Some(false));
