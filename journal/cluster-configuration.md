@@ -42,7 +42,7 @@ The four special checks of 0.3.1 (changed layout, narrowed destinations, changed
 - The gateway that makes generation 1 need not wait for silent hosts. In one seed, an update reached a replacement gateway before any heartbeat, so it took itself for that gateway and released a paused backend's address. An older endpoint with a copy now disproves it. Three more seeds of 12,000 then had no such endpoint in reach: every old host was silent while the replacement was updated. Always waiting `holder_timeout` would be simplest, but a new cluster could then correct no typing error in its first two minutes. So an early release only lifts the reservation, and the entry stays dormant until the wait is over.
 - Two gateways of a new cluster made generation 1 from different files, and the conflict then refused the reload that made the files equal. A reload now ends a conflict whose other sides are only its old file or its result.
 - A heartbeat that waits for a fetch first got no answer, which delayed a registration by 100 ms. A challenge in reply made the endpoint repeat it every 2 ms until the fetch ended. The gateway now challenges those endpoints once, afterwards.
-- One seed of 24,000 had a client with a SYN cookie whose final ACK was lost until after the backend had counted. The model has no cookies, and the first design dismissed them since no flow exists yet. The count now waits for them.
+- One seed of 24,000 had a client with a SYN cookie whose final ACK was lost until after the backend had counted. The model has no cookies, and the first design dismissed them since no flow exists yet. A count of zero now waits for them. Withholding every count meanwhile failed 6 of 60,000 seeds, since a dormant entry then stayed so.
 - A gateway applied a service at its own address, because it compared only its peers'. That was harmless while files were local, and is not once the change spreads.
 - The longest heartbeat had 12 bytes left, and the report needs up to 173. A service's two thresholds can be replaced by one that covers every tuple, which frees up to 208.
 - An order to reset could not complete in a cluster without a live endpoint, since releases waited for readiness. An order declares the silent endpoints' flows lost, so it needs none.

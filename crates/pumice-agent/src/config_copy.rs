@@ -48,6 +48,8 @@ struct RetiredEntry {
     retired_at: Instant,
     /// The flows that it had at the end of the fence, and that remain. Later ones are of another entry.
     flow_ids: Option<Vec<FlowId>>,
+    /// Whether no SYN cookie could add to `flow_ids`. Otherwise they are listed again once none can.
+    is_final: bool,
     /// Whether this endpoint has carried out the selector's reset order.
     is_reset: bool,
 }
@@ -140,6 +142,7 @@ impl ConfigCopy {
                 selector,
                 retired_at: old.as_ref().map_or(now, |old| old.retired_at),
                 is_reset: is_ordered || old.as_ref().is_some_and(|old| old.is_reset),
+                is_final: old.as_ref().is_some_and(|old| old.is_final),
                 flow_ids: old.and_then(|old| old.flow_ids),
             };
             self.retired.insert(entry.selector.id, entry);
@@ -162,10 +165,10 @@ impl ConfigCopy {
         self.recount_at = now + RECOUNT_INTERVAL;
         let fence = self.max_period * FENCE_PERIOD_COUNT;
         let is_due = |entry: &RetiredEntry| {
-            entry.flow_ids.is_none()
+            !entry.is_final
                 && !fence.is_zero()
                 && now - entry.retired_at >= fence
-                && !is_awaiting_cookie(now, &entry.selector, flows)
+                && (entry.flow_ids.is_none() || !is_awaiting_cookie(now, &entry.selector, flows))
         };
         let due_entries = self.retired.values().filter(|entry| is_due(entry));
         let mut new_ids = BTreeMap::<_, Vec<_>>::new();
@@ -179,6 +182,7 @@ impl ConfigCopy {
         for (entry_id, entry) in &mut self.retired {
             if is_due(entry) {
                 entry.flow_ids = Some(new_ids.remove(entry_id).unwrap_or_default());
+                entry.is_final = !is_awaiting_cookie(now, &entry.selector, flows);
             }
             if let Some(ids) = &mut entry.flow_ids {
                 ids.retain(|&id| {
@@ -194,6 +198,7 @@ impl ConfigCopy {
         let counts = self.retired.iter().map(|(&id, entry)| RetiredCount {
             id,
             flow_count: (entry.flow_ids.as_ref())
+                .filter(|ids| entry.is_final || !ids.is_empty())
                 .map_or(RetiredCount::UNKNOWN, |ids| ids.len() as u32),
         });
         let counts = counts.filter(|count| count.flow_count > 0);
