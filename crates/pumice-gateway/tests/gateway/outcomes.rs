@@ -185,7 +185,8 @@ fn each_row_has_its_result() {
         (Same, unknown, Silent, &[Unreachable], &[], Event::QueryTimedOut),
         (Successor(101), unknown, Intact, &[departed], &[], Event::PeerDeparted),
         (Successor(101), unknown, damaged, &[departed], &[], Event::PeerDeparted),
-        (Successor(99), unknown, Intact, &[Unreachable], &[], Event::DirectoryBehind),
+        // Equal epochs are ordered by their incarnations.
+        (Successor(100), unknown, Intact, &[departed], &[], Event::PeerDeparted),
         (Successor(99), unknown, Intact, &[Unreachable], &[], Event::DirectoryBehind),
         (SaidGoodbye, NotAsked, Intact, &[departed], &[], Event::PeerDeparted),
         (LostAddress, NotAsked, Intact, &[departed], &[], Event::PeerDeparted),

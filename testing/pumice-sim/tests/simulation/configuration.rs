@@ -2,6 +2,7 @@
 
 mod conflicts;
 mod releases;
+mod removals;
 mod restarts;
 mod transfers;
 

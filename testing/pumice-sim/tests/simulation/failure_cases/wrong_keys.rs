@@ -139,6 +139,25 @@ fn gateways_that_missed_a_whole_rotation_reset_and_seal_nothing() {
     assert_no_reset(&cluster);
 }
 
+/// The peer has not even reloaded the file that adds the secret.
+#[test]
+fn secret_that_is_activated_too_early_costs_no_flow() {
+    let mut cluster = TestCluster::new();
+    let [peer, early] = cluster.add_gateways();
+    let router = Router::install(&mut cluster, early);
+    let device = open_inbound_flow(&mut cluster).opener.process;
+    cluster.settings.keys.add_secret(|| Secret([9; 32]));
+    cluster.settings.keys.activate_secret();
+    cluster.reload_gateway(early);
+    cluster.run_for(5 * SECOND);
+    let flows = open_flows(&mut cluster, device, SERVICE, FLOW_COUNT);
+    assert_eq!([peer, early].map(|id| get_cause(&cluster, id)), [None; 2]);
+    cluster.kill(early);
+    router.route_all(cluster.get_address(peer));
+    exchange_all(&mut cluster, &flows);
+    assert_no_reset(&cluster);
+}
+
 #[test]
 fn gateway_that_retired_a_secret_too_early_resets_nothing() {
     let mut cluster = TestCluster::new();
