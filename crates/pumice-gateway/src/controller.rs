@@ -5,8 +5,11 @@ mod backend_pools;
 mod catch_up;
 mod cluster_clock;
 mod configuration;
+mod context;
+#[cfg(test)]
+mod fixture;
 mod heartbeat;
-mod key_reports;
+mod key_coordinator;
 mod leases;
 mod peers;
 mod plain_reports;
@@ -26,12 +29,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
-    ConfigVersion, Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo, GatewayState, Horizon,
-    Instant, Outbox, ServiceId, get_datagram_limit, is_heartbeat_datagram,
+    BackupKey, ConfigVersion, Credential, Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo,
+    GatewayState, Horizon, Instant, KeyReport, Outbox, ServiceId, get_datagram_limit,
+    is_heartbeat_datagram,
 };
 
 use self::catch_up::CatchUp;
-use self::key_reports::KeyReports;
+use self::context::{LeaseSummary, borrow_context, send_to_peer};
+use self::key_coordinator::{KeyCoordinator, check_keys_in_use};
 pub use self::leases::compute_min_lease;
 use self::peers::Peers;
 use self::readiness::ConfiguredPeers;
@@ -49,7 +54,10 @@ use crate::plain::{Census, HolderCache, PlainSnapshot};
 use crate::policy::Policy;
 use crate::recovery_rate::{RateMeter, RecoveryRate};
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
-use crate::{Counters, DropReason, GatewayConfig, Lease, Secret, Settings, SettingsError, Worker};
+use crate::{
+    ClusterKeyReports, ClusterKeys, Counters, DropReason, GatewayConfig, KeyInUse, Lease, Secret,
+    Settings, SettingsError, Worker,
+};
 
 pub(crate) const LEASE_PERIOD_COUNT: u32 = 3;
 /// The passes over the directory in each configured heartbeat period.
@@ -91,7 +99,7 @@ pub struct Controller {
     cluster_clock: cluster_clock::ClusterClock,
     silent_sockets: silent_sockets::SilentSockets,
     relay_hints: RelayHints,
-    key_reports: KeyReports,
+    key_coordinator: KeyCoordinator,
     /// Present if the gateway serves plain peers.
     census: Option<Census>,
     holder_cache: HolderCache,
@@ -104,13 +112,9 @@ pub struct Controller {
     visibility: Visibility,
     first_lease_end: Instant,
     lapse_counter: u16,
-    last_lease_check_at: Instant,
-    heartbeat_period: Duration,
-    /// As of the latest pass over the directory.
-    leased_count: u32,
+    leases: LeaseSummary,
     host_failure_count: u16,
-    /// As of the same pass.
-    lapsed_count: u32,
+
     horizon: Horizon,
     recovery_rate: Arc<RecoveryRate>,
     next_lease_check_at: Instant,
@@ -148,6 +152,7 @@ impl Controller {
             first_lease_end.max(wait_deadline.unwrap_or(now) + config.heartbeat_period);
         let fill_end = now + config.heartbeat_period * u32::from(config.expects_peers);
         let lapse_counter = seed_hasher.hash(&1u64) as u16;
+        let process_id = seed_hasher.hash(&config.data_address);
         let mut controller = Self {
             publisher: Arc::new(Publisher::new(Snapshot {
                 directory: Default::default(),
@@ -180,7 +185,7 @@ impl Controller {
             knows_all_holders: false,
             is_first_gateway: false,
             started_at: now,
-            key_reports: KeyReports::new(now),
+            key_coordinator: KeyCoordinator::new(now, process_id),
             policy,
             registry: Registry::default(),
             peers: Peers::default(),
@@ -203,11 +208,9 @@ impl Controller {
             visibility: Visibility::new(now, fill_end, start_grace_end),
             first_lease_end,
             lapse_counter,
-            last_lease_check_at: now,
-            heartbeat_period: config.heartbeat_period,
-            leased_count: 0,
+            leases: LeaseSummary::new(now, config.heartbeat_period),
             host_failure_count: 0,
-            lapsed_count: 0,
+
             horizon: config.min_horizon,
             recovery_rate: Arc::default(),
             next_lease_check_at: now,
@@ -354,7 +357,12 @@ impl Controller {
             Frame::SilentSockets { token, sockets } => {
                 self.store_silent_sockets(now, token, sockets)
             }
-            Frame::KeyReport { body } => return self.handle_key_report(now, body),
+            Frame::KeyReport { body } => {
+                let context = borrow_context!(self, now);
+                self.is_snapshot_stale |=
+                    self.key_coordinator
+                        .handle_report(context, &self.visibility, body)?;
+            }
             Frame::DirectoryRequest {
                 token,
                 requester,
@@ -386,7 +394,7 @@ impl Controller {
             self.publish_connection_counts(now);
             self.expire_key_reports(now);
             self.update_state(now);
-            let period_fraction = interval.div_duration_f64(self.heartbeat_period);
+            let period_fraction = interval.div_duration_f64(self.leases.heartbeat_period);
             (self.registry).advance_weights(&self.policy.settings, period_fraction);
         }
         self.next_catch_up_at = now + CATCH_UP_INTERVAL;
@@ -428,7 +436,7 @@ impl Controller {
                 remote_services: self.peers.remote_services.clone(),
                 policy: Arc::clone(&self.policy),
                 plain: Arc::clone(&self.plain_snapshot),
-                has_peer_with_old_key: self.key_reports.has_peer_with_old_key,
+                has_peer_with_old_key: self.key_coordinator.has_peer_with_old_key,
                 gateway_list: Arc::clone(&self.gateway_list),
                 datagram_flags: flags,
                 state: self.state,
@@ -528,7 +536,7 @@ impl Controller {
 
     /// The endpoints that had a lease at the latest pass over the directory.
     pub fn get_leased_count(&self) -> u32 {
-        self.leased_count
+        self.leases.leased_count
     }
 
     /// The payload that the backends of each service have received and sent, as they report it.
@@ -541,8 +549,56 @@ impl Controller {
         &self.counters
     }
 
-    fn get_lease_duration(&self) -> Duration {
-        self.heartbeat_period * LEASE_PERIOD_COUNT
+    /// The keys of a registered endpoint, for a forwarder outside the workers.
+    pub fn find_credential(&self, endpoint_id: EndpointId) -> Option<&Credential> {
+        Some(&self.registry.directory.get(endpoint_id)?.credential)
+    }
+
+    /// The reports of this gateway and of the other members.
+    pub fn get_key_reports(&self, now: Instant) -> ClusterKeyReports {
+        let peer_addresses = self.peers.iter().map(|peer| peer.data_address);
+        self.key_coordinator
+            .collect_reports(now, self.build_key_report(now), peer_addresses)
+    }
+
+    /// The keys that open backups, first that of the cluster secret.
+    pub fn list_backup_keys(&self) -> Vec<BackupKey> {
+        self.policy.sealer.iter_key_names().collect()
+    }
+
+    /// Checks that `new_keys` keeps each key and secret that flows need. A stale or hand-edited file
+    /// does not. Whatever replaces a wrong file passes.
+    pub fn check_keys_in_use(&self, now: Instant, new_keys: &ClusterKeys) -> Result<(), KeyInUse> {
+        match self.has_wrong_key_file() {
+            true => Ok(()),
+            false => check_keys_in_use(borrow_context!(self, now), &self.registry, new_keys),
+        }
+    }
+
+    fn build_key_report(&self, now: Instant) -> KeyReport {
+        let saved_fingerprint = self.config_store.get_saved_fingerprint();
+        self.key_coordinator.build_report(
+            borrow_context!(self, now),
+            &self.registry,
+            saved_fingerprint,
+        )
+    }
+
+    fn refresh_key_report(&mut self, now: Instant) {
+        let report = self.build_key_report(now);
+        self.key_coordinator
+            .set_own_report(borrow_context!(self, now), &self.registry, &report);
+    }
+
+    fn expire_key_reports(&mut self, now: Instant) {
+        let (context, is_partitioned) = (borrow_context!(self, now), self.is_partitioned(now));
+        self.is_snapshot_stale |=
+            self.key_coordinator
+                .expire_reports(context, &self.visibility, is_partitioned);
+    }
+
+    fn send_to_peer(&mut self, address: SocketAddr, frame: &Frame<'_>) {
+        send_to_peer(&mut self.outbox, &self.policy, address, frame);
     }
 }
 

@@ -110,12 +110,12 @@ impl Controller {
             is_order_unknown: false,
             is_original: verdict == Verdict::RaiseCounter && own_entry.is_some(),
             // The count may not include the receiver yet, which would take 0 for version 0.3.0.
-            leased_count: u32::from(is_accepted) * self.leased_count.max(1),
+            leased_count: u32::from(is_accepted) * self.leases.leased_count.max(1),
             verdict,
             nonce: self.create_nonce(now, receiver),
             echoed_uptime_millis: heartbeat.map_or(0, |heartbeat| heartbeat.uptime_millis),
             known_counter,
-            period_millis: self.heartbeat_period.as_millis() as u32,
+            period_millis: self.leases.heartbeat_period.as_millis() as u32,
             keys: KeySummary::new(self.policy.settings.keys.get_oldest_current_id(), key.name),
             observed_address: receiver.address,
             unknown_service_mask: heartbeat.map_or(0, |heartbeat| {

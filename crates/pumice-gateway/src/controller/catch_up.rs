@@ -133,7 +133,7 @@ impl Controller {
         if has_wait_ended
             && catch_up.progress == Progress::Complete
             && is_caught_up
-            && self.key_reports.get_longest_peer_uptime() >= self.config.heartbeat_period
+            && self.key_coordinator.get_longest_peer_uptime() >= self.config.heartbeat_period
         {
             self.is_snapshot_stale |= self.visibility.end_filling();
         }

@@ -250,7 +250,11 @@ impl Controller {
     }
 
     fn replace_policy(&mut self, now: Instant, policy: Policy) {
-        (self.key_reports).record_reload(now, &self.policy.settings.keys, &policy.settings.keys);
+        (self.key_coordinator).record_reload(
+            now,
+            &self.policy.settings.keys,
+            &policy.settings.keys,
+        );
         let has_other_keys = policy.settings.keys != self.policy.settings.keys;
         let stale_ids = (self.policy).select_unauthorized(&policy, self.registry.iter_claims());
         self.registry.stale_holder_ids.extend(stale_ids);
@@ -259,7 +263,7 @@ impl Controller {
         if has_other_keys {
             self.config_sync.clear_rejections();
             self.configured_peers.clear_rejections();
-            self.compare_peer_keys();
+            self.key_coordinator.compare_peer_keys(&self.policy);
             self.update_state(now);
             self.rebuild_gateway_list();
         }
@@ -288,7 +292,7 @@ impl Controller {
         };
         if self.config_store.has_retired_entries() {
             let holders = list_holders(now, &self.registry, &self.policy);
-            let min_age = self.heartbeat_period * (LEASE_PERIOD_COUNT + 1);
+            let min_age = self.leases.heartbeat_period * (LEASE_PERIOD_COUNT + 1);
             (self.config_store).release_entries(
                 now,
                 (&holders, completeness),
@@ -302,7 +306,7 @@ impl Controller {
             sender: self.config.control_address,
             version: self.get_config_version(),
             is_provisional: self.config_store.is_provisional(),
-            hears_all_holders: self.knows_all_holders && self.lapsed_count == 0,
+            hears_all_holders: self.knows_all_holders && self.leases.lapsed_count == 0,
         };
         self.send_to_peer(address, &Frame::ConfigSummary { summary });
     }

@@ -94,7 +94,7 @@ impl Controller {
                 arrived_at: now,
                 uptime_millis: heartbeat.uptime_millis,
                 sequence: heartbeat.sequence,
-                period: self.heartbeat_period,
+                period: self.leases.heartbeat_period,
                 secret_fingerprint,
                 precedence: heartbeat.precedence,
                 takeover_count: heartbeat.get_takeover_count(),
@@ -181,7 +181,7 @@ impl Controller {
         // When the period shrinks, the endpoint still follows the one that it was last told.
         let period = (own_entry.map(|entry| entry.report.period))
             .unwrap_or_default()
-            .max(self.heartbeat_period);
+            .max(self.leases.heartbeat_period);
         let issued_at = sender.report.proven_at;
         let credit_millis = heartbeat.nonce_credit_millis.min(MAX_NONCE_CREDIT_MILLIS);
         let lease_start = now.min(issued_at + Duration::from_millis(credit_millis.into()));

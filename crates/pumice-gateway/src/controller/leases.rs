@@ -56,12 +56,12 @@ impl Controller {
 
     pub(super) fn check_leases(&mut self, now: Instant) {
         let (mut leased_count, mut lapsed_count) = (0, 0);
-        let late_challenge_interval = (self.get_lease_duration()).max(Duration::from_secs(
-            (self.lapsed_count / MAX_LATE_CHALLENGE_RATE).into(),
+        let late_challenge_interval = (self.leases.get_lease_duration()).max(Duration::from_secs(
+            (self.leases.lapsed_count / MAX_LATE_CHALLENGE_RATE).into(),
         ));
         let (mut reminders, mut withdrawn_ids) = (Vec::new(), Vec::new());
         let (mut flow_count, mut has_new_lapse) = (0, false);
-        let last_check_at = std::mem::replace(&mut self.last_lease_check_at, now);
+        let last_check_at = std::mem::replace(&mut self.leases.checked_at, now);
         for (&endpoint_id, entry) in &mut self.registry.entries {
             let (period, lease_end) = (entry.report.period, entry.endpoint.lease_end.load());
             let is_recent = now - lease_end < period * LEASE_PERIOD_COUNT * LOST_LEASE_COUNT;
@@ -120,8 +120,9 @@ impl Controller {
             self.lapse_counter = self.lapse_counter.wrapping_add(1);
             self.is_snapshot_stale = true;
         }
-        self.heartbeat_period = compute_period(leased_count).max(self.config.heartbeat_period);
-        (self.leased_count, self.lapsed_count) = (leased_count, lapsed_count);
+        self.leases.heartbeat_period =
+            compute_period(leased_count).max(self.config.heartbeat_period);
+        (self.leases.leased_count, self.leases.lapsed_count) = (leased_count, lapsed_count);
         let gateways = self.gateway_list.gateways.iter();
         let worker_count = gateways.map(|gateway| u64::from(gateway.lane_count)).sum();
         self.horizon = (self.recovery_rate.update_horizon(flow_count, worker_count))

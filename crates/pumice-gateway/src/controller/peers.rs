@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{DatagramHeader, Frame, GatewayInfo, GatewayState, Instant, Route};
+use pumice_wire::{Frame, GatewayInfo, GatewayState, Instant};
 
 use super::{Controller, PeerSummaries};
 use crate::Algorithm;
@@ -178,7 +178,7 @@ impl Controller {
             leased_count,
             unserved_services,
             arrived_at: now,
-            expires_at: now + self.get_lease_duration(),
+            expires_at: now + self.leases.get_lease_duration(),
         };
         self.peers.reports.insert(address, report);
         if old_info != Some((gateway, advertised_address)) {
@@ -244,7 +244,7 @@ impl Controller {
     }
 
     fn send_status(&mut self, address: SocketAddr) {
-        let body = &self.key_reports.encoded_report.clone();
+        let body = &self.key_coordinator.encoded_report.clone();
         self.send_to_peer(address, &Frame::KeyReport { body });
         self.send_config_summary(address);
         let former_addresses = self.peers.former.get_addresses();
@@ -257,20 +257,9 @@ impl Controller {
             unserved_services: &Vec::from_iter(unserved_services.flat_map(encode)),
             gateway: self.get_info(),
             advertised_address: self.config.advertised_address,
-            leased_endpoint_count: self.leased_count,
+            leased_endpoint_count: self.leases.leased_count,
         };
         self.send_to_peer(address, &frame);
-    }
-
-    pub(super) fn send_to_peer(&mut self, address: SocketAddr, frame: &Frame<'_>) {
-        let signer = Some(&self.policy.peer_signer);
-        let route = Route {
-            address,
-            header: DatagramHeader::default(),
-            is_bundled: true,
-            signer,
-        };
-        self.outbox.push_frame(&route, frame);
     }
 
     pub(super) fn rebuild_gateway_list(&mut self) {

@@ -51,7 +51,7 @@ impl Controller {
         let Some(census) = &self.census else {
             return;
         };
-        let process_id = self.get_process_id();
+        let process_id = self.seed_hasher.hash(&self.config.data_address);
         let partial_hashes =
             Vec::from_iter(census.iter_partial_hashes().flat_map(|hash| encode(&hash)));
         let mut frames = vec![Frame::Census {

@@ -92,7 +92,7 @@ impl Controller {
     /// Why the gateway takes no flows, apart from a drain.
     pub fn get_unready_cause(&self) -> Option<UnreadyCause> {
         let rejecter = self.configured_peers.find_rejecter(
-            self.last_lease_check_at,
+            self.leases.checked_at,
             self.peers.iter_reports().count(),
             self.is_secret_in_use(),
         );
@@ -106,7 +106,7 @@ impl Controller {
 
     /// Endpoints that have only the next secret do not show that the cluster still accepts this gateway's.
     fn is_secret_in_use(&self) -> bool {
-        self.leased_count > 0 && !self.key_reports.has_missed_activation
+        self.leases.leased_count > 0 && !self.key_coordinator.has_missed_activation
     }
 
     /// Whether the cluster has another secret than this gateway.
@@ -204,7 +204,7 @@ impl Controller {
             return Ok(());
         }
         let is_proof = is_signed && keys.standby_secret.is_none();
-        let expires_at = now + self.get_lease_duration();
+        let expires_at = now + self.leases.get_lease_duration();
         let rejection = (self.configured_peers.0.get_mut(&source))
             .filter(|_| token == expected_token)
             .ok_or(DropReason::Unauthenticated)?;

@@ -86,7 +86,7 @@ impl Controller {
                 .filter(|entry| entry.endpoint.is_leased(now) && entry.endpoint.is_saturated(now))
                 .count(),
             gateway_count: self.gateway_list.gateways.len(),
-            heartbeat_period: self.heartbeat_period,
+            heartbeat_period: self.leases.heartbeat_period,
         }
     }
 

@@ -148,7 +148,7 @@ impl Controller {
         // The reports that count no endpoint that this gateway lacks, latest first.
         let mut report_times = Vec::from_iter(
             (self.peers.iter_reports())
-                .filter(|report| report.leased_count <= self.leased_count)
+                .filter(|report| report.leased_count <= self.leases.leased_count)
                 .map(|report| report.arrived_at),
         );
         report_times.sort_unstable_by(|left, right| right.cmp(left));
@@ -198,12 +198,15 @@ impl Controller {
         }
         visibility.lapse_deadlines.sort_unstable();
         visibility.endpoint_counts.rotate_right(1);
-        visibility.endpoint_counts[0] = (self.leased_count, self.leased_count + self.lapsed_count);
-        if self.leased_count > 0 {
+        visibility.endpoint_counts[0] = (
+            self.leases.leased_count,
+            self.leases.leased_count + self.leases.lapsed_count,
+        );
+        if self.leases.leased_count > 0 {
             (visibility.last_answering_count, visibility.last_leased_at) = (answering_count, now);
         }
         relayed_counts.sort_unstable_by(|left, right| right.cmp(left));
-        let median_index = self.leased_count.saturating_sub(1) as usize / 2;
+        let median_index = self.leases.leased_count.saturating_sub(1) as usize / 2;
         visibility.median_relayed_count =
             (relayed_counts.get(median_index).copied()).unwrap_or_default();
         visibility.has_unheard_gateway = (relayed_counts.first()).is_some_and(|highest| {
@@ -231,7 +234,7 @@ impl Controller {
         self.is_snapshot_stale |= has_partial_directory != visibility.has_partial_directory;
         self.visibility.has_partial_directory = has_partial_directory;
         self.visibility.is_cut_off = is_cut_off;
-        let leased_count = self.leased_count as usize;
+        let leased_count = self.leases.leased_count as usize;
         let is_outnumbered = !self.is_standalone()
             && self.iter_remote_counts().any(|(count, _)| {
                 count as usize / 2 > leased_count && count as usize >= leased_count + MIN_LOST_COUNT
@@ -239,16 +242,17 @@ impl Controller {
         self.visibility.outnumbered_since =
             is_outnumbered.then(|| self.visibility.outnumbered_since.unwrap_or(now));
         // A gateway that has started without most endpoints has no lapsed leases to show for them.
-        let lacks_most_endpoints = (self.visibility.outnumbered_since)
-            .is_some_and(|time| now - time > self.get_lease_duration() * OUTNUMBERED_LEASE_COUNT);
+        let lacks_most_endpoints = (self.visibility.outnumbered_since).is_some_and(|time| {
+            now - time > self.leases.get_lease_duration() * OUTNUMBERED_LEASE_COUNT
+        });
         self.visibility.is_isolated = lacks_most_endpoints
             || self.has_lost_most_endpoints()
             || is_cut_off && !self.has_outlived_peers();
         if self.visibility.is_isolated || is_cut_off {
             // After an isolation the directory refills gradually, as after a start. The change of the state
             // or of `has_partial_directory` publishes `first_lease_end`.
-            self.first_lease_end = now + self.get_lease_duration();
-            self.visibility.fill_end = now + self.heartbeat_period;
+            self.first_lease_end = now + self.leases.get_lease_duration();
+            self.visibility.fill_end = now + self.leases.heartbeat_period;
         }
         let is_filling = now < self.visibility.fill_end;
         self.is_snapshot_stale |= is_filling != self.visibility.is_filling;
@@ -261,7 +265,7 @@ impl Controller {
         self.visibility.is_isolated
             || self.visibility.is_cut_off
             || self.visibility.has_unheard_gateway
-                && now - self.visibility.all_heard_at > self.get_lease_duration()
+                && now - self.visibility.all_heard_at > self.leases.get_lease_duration()
     }
 
     /// Whether routers should use this gateway only if they have no other. It sees the same on the small
@@ -269,8 +273,10 @@ impl Controller {
     pub fn is_last_resort(&self) -> bool {
         let may_be_partitioned = match self.get_max_peer_count() {
             None if self.is_standalone() => self.has_empty_directory(),
-            None => self.leased_count <= self.lapsed_count,
-            Some(count) => count == 0 && self.leased_count == 0 && self.peers.has_lost_member(),
+            None => self.leases.leased_count <= self.leases.lapsed_count,
+            Some(count) => {
+                count == 0 && self.leases.leased_count == 0 && self.peers.has_lost_member()
+            }
         };
         self.state != GatewayState::Draining
             && (self.get_unready_cause())
@@ -309,8 +315,10 @@ impl Controller {
 
     /// Whether another gateway has twice as many endpoints, and reported that after it would have lost the dead ones.
     fn has_lost_most_endpoints(&self) -> bool {
-        let (deadlines, leased_count) =
-            (&self.visibility.lapse_deadlines, self.leased_count as usize);
+        let (deadlines, leased_count) = (
+            &self.visibility.lapse_deadlines,
+            self.leases.leased_count as usize,
+        );
         deadlines.len() >= MIN_LOST_COUNT
             && deadlines.len() > leased_count
             && self.iter_remote_counts().any(|(count, reported_at)| {
@@ -322,9 +330,9 @@ impl Controller {
     /// Whether neither this gateway nor a peer that it hears has an endpoint, while other gateways may.
     /// If they are all dead instead, this one can serve nothing either.
     pub(super) fn is_cut_off(&self, now: Instant) -> bool {
-        self.leased_count == 0
+        self.leases.leased_count == 0
             && now >= self.visibility.start_grace_end
-            && now >= self.visibility.last_round_trip.1 + self.get_lease_duration()
+            && now >= self.visibility.last_round_trip.1 + self.leases.get_lease_duration()
             && match self.get_max_peer_count() {
                 None => !self.is_standalone(),
                 Some(0) if self.has_empty_directory() => self.has_unheard_configured_peer(),

@@ -1,0 +1,72 @@
+//! The inputs that the controller passes to its components.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::{DatagramHeader, Frame, Instant, Outbox, Route};
+
+use super::LEASE_PERIOD_COUNT;
+use crate::GatewayConfig;
+use crate::policy::Policy;
+
+/// The results of the latest pass over the directory.
+#[derive(Clone, Copy)]
+pub(super) struct LeaseSummary {
+    pub checked_at: Instant,
+    pub leased_count: u32,
+    pub lapsed_count: u32,
+    /// The period that endpoints are told. It is at least the configured one.
+    pub heartbeat_period: Duration,
+}
+
+impl LeaseSummary {
+    pub fn new(now: Instant, heartbeat_period: Duration) -> Self {
+        Self {
+            checked_at: now,
+            leased_count: 0,
+            lapsed_count: 0,
+            heartbeat_period,
+        }
+    }
+
+    pub fn get_lease_duration(&self) -> Duration {
+        self.heartbeat_period * LEASE_PERIOD_COUNT
+    }
+}
+
+/// What every component may read during one call.
+pub(super) struct Context<'a> {
+    pub now: Instant,
+    pub config: &'a GatewayConfig,
+    pub policy: &'a Policy,
+    pub leases: LeaseSummary,
+}
+
+/// Creates a [`Context`]. Unlike a method, it leaves the other fields of `$owner` free for mutable borrows.
+macro_rules! borrow_context {
+    ($owner:expr, $now:expr) => {
+        &$crate::controller::context::Context {
+            now: $now,
+            config: &$owner.config,
+            policy: &$owner.policy,
+            leases: $owner.leases,
+        }
+    };
+}
+pub(super) use borrow_context;
+
+/// Queues `frame` for the gateway with the control address `address`.
+pub(super) fn send_to_peer(
+    outbox: &mut Outbox,
+    policy: &Policy,
+    address: SocketAddr,
+    frame: &Frame<'_>,
+) {
+    let route = Route {
+        address,
+        header: DatagramHeader::default(),
+        is_bundled: true,
+        signer: Some(&policy.peer_signer),
+    };
+    outbox.push_frame(&route, frame);
+}
