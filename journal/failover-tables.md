@@ -90,3 +90,13 @@ The first version of `pumice resilient-routes` replaced one group for each prefi
 On a loaded virtual machine, the watchdog withdrew the routes of a live gateway 7 times in 60 benchmark runs. The guesses were page faults, the memory map's lock and the allocator's locks. `/proc/thread-self/schedstat` showed otherwise: in each of 20 late turns, the thread had been runnable for 32 to 111 ms. The kernel ran with `preempt=none`, so a real-time thread waits for whatever its core does in the kernel, and for the hypervisor.
 
 A longer timeout would cost every failover a second retransmission. Letting the watchdog read the gateway's CPU clock would not help `[floating]`. So a standby thread, restricted to the other half of the cores, takes any turn that is 10 ms late. The same 60 runs then had no false withdrawal, though at a load average of about 45 instead of 55. One of them still had extra route changes, of unknown cause. BIRD's BFD thread has no such standby.
+
+## What an independent test found
+
+| fault | stall | change |
+|---|---|---|
+| A draining gateway took no traffic even as the only one, and the backends' resends kept its drain going for 30 s. | 54 s | Draining is a rank of its own, above only withdrawal. `[announce]` still withdraws while a peer is ready, so a drain also works behind a router that ignores AS paths. The price is the membership's detection time if that peer dies during the drain. |
+| A floating owner heard its peers but not the router. | unlimited | Every gateway queries its router all the time, and six timeouts without a reply make it the last resort. One timeout would turn a router's ARP rate limit into failovers. |
+| The probe needs no route out of the host, so a deleted default route went unnoticed. | 6.8 s | A lost default route is a failure. One that was never there gives rank 2 and leaves `/ready` at 200, since a site may have none. |
+| The discard routes were in the main table, and captured the gateway's own datagrams to a backend in an announced prefix. | no registration | They are in the table that only forwarded packets reach. |
+| A floating gateway was ready while it still listened, so a rolling restart could leave no owner. | 2.1 s with a timeout of 3 s | It is not ready until it can claim. |

@@ -192,7 +192,8 @@ fn announced_prefixes_follow_the_configuration() {
 
 #[test]
 fn routes_return_after_the_loss_of_the_watchdog_or_its_device() {
-    let Some(test) = start_test("") else {
+    // The replacement of a stopped watchdog does not depend on this timeout.
+    let Some(test) = start_test("timeout = '60s'") else {
         return;
     };
     let (host, gateway) = (&test.site.gateway_hosts[0], &test.site.gateways[&0]);
@@ -285,4 +286,26 @@ fn loss_of_one_of_40_next_hops_moves_only_its_flows() {
             );
         }
     }
+}
+
+#[test]
+fn gateway_without_a_default_route_or_its_address_loses_its_flows() {
+    if let Some(mut test) = start_test("") {
+        test.run_routing_faults();
+    }
+}
+
+#[test]
+fn gateway_still_reaches_a_host_in_an_announced_prefix() {
+    // The router does not import the last prefix, which contains the backend.
+    let Some(test) = start_test("prefixes = ['192.0.2.0/28', '2001:db8:2::/64', '10.9.2.0/24']")
+    else {
+        return;
+    };
+    assert!(
+        test.site.gateway_hosts[0]
+            .run("ip route show table 74")
+            .contains("10.9.2.0/24")
+    );
+    assert_echoes(&test.connections);
 }

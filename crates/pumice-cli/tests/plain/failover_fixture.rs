@@ -163,6 +163,36 @@ impl FailoverTest {
         );
         self.expect_failover(0, |test| test.signal_gateway(0, Signal::TERM));
         assert!(self.fetch_page(0, "/ready").ends_with("draining\n"));
+
+        // A draining gateway is better than none.
+        for index in [1, 2] {
+            self.site.cut_power(index);
+        }
+        self.expect_gateways(&[0]);
+    }
+
+    /// Deletes a default route of each IP version, and the `listen` address.
+    pub fn run_routing_faults(&mut self) {
+        for (index, route) in [(0, "default via 10.1.1.1"), (1, "default via fd01:1::1")] {
+            let run_command = |test: &Self, verb| {
+                test.site.gateway_hosts[index].run(&format!("ip route {verb} {route}"))
+            };
+            self.expect_failover(index, |test| drop(run_command(test, "delete")));
+            wait_until("the gateway names the route", || {
+                (self.fetch_page(index, "/ready")).contains("has lost its default route")
+            });
+            // A gateway that starts without the route is ready, and yet not preferred.
+            self.site.start_gateway(index);
+            wait_until("the gateway has the second rank", || {
+                (self.fetch_page(index, "/metrics")).contains("pumice_failover_rank 2.0")
+            });
+            run_command(self, "add");
+        }
+        self.expect_failover(2, |test| {
+            drop(test.site.gateway_hosts[2].run("ip -4 address flush dev eth0"))
+        });
+        let response = self.fetch_page(2, "/ready");
+        assert!(response.contains("10.1.1.4 is not assigned"), "{response}");
     }
 
     /// Makes one host, and then all, stop forwarding in each way.

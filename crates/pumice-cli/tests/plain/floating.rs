@@ -175,6 +175,9 @@ fn floating_addresses_follow_the_configuration() {
     wait_until("the gateway names the prefix", || {
         (test.fetch_page(0, "/ready")).contains("10.7.0.0/28 is in no subnet")
     });
+    // The former addresses stay in force.
+    test.site.router.run("ip neighbour flush dev eth0");
+    assert_echoes(&test.open_connections(&test.client));
 }
 
 #[test]
@@ -206,4 +209,41 @@ fn gateways_forward_no_packet_for_a_next_hop() {
         let rules = host.run("nft list ruleset");
         assert!(rules.contains("packets 0 "), "{rules}");
     }
+}
+
+#[test]
+fn gateway_without_a_default_route_or_its_address_loses_its_flows() {
+    if let Some(mut test) = start_with_next_hops() {
+        test.run_routing_faults();
+    }
+}
+
+#[test]
+fn gateway_that_is_cut_off_only_from_the_router_loses_its_addresses() {
+    let Some(mut test) = start_with_next_hops() else {
+        return;
+    };
+    disable_unreachability_detection(&test);
+    test.expect_failover(0, |test| {
+        let switch = &test.site.switch;
+        switch.run("nft add table bridge test ; add chain bridge test forward { type filter hook forward priority 0 ; }");
+        switch.run("nft add rule bridge test forward iifname port2 oifname port1 drop");
+    });
+    wait_until("the gateway names the router", || {
+        (test.fetch_page(0, "/ready")).contains("no default router on eth0 answers")
+    });
+}
+
+#[test]
+fn gateway_is_not_ready_before_it_can_claim_an_address() {
+    let Some(test) = FailoverTest::start_with("[floating]\ntimeout = '60s'", ON_LINK_SERVICES)
+    else {
+        return;
+    };
+    test.wait_for_backend();
+    wait_until("the gateway is ready but for its listening", || {
+        let response = test.fetch_page(0, "/ready");
+        assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+        response.contains("listening for its peers on eth0")
+    });
 }

@@ -1,6 +1,6 @@
 //! A network device's addresses and routes (`rtnetlink(7)`).
 
-mod transit;
+pub(super) mod transit;
 
 use std::io;
 use std::net::IpAddr;

@@ -10,6 +10,7 @@ use netlink_packet_route::RouteNetlinkMessage::{self, DelRoute, NewLink, NewRout
 use netlink_packet_route::link::{LinkFlags, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteScope};
 
+use super::device::transit::DISCARD_TABLE;
 use super::netlink::Netlink;
 use super::routes::build_route;
 use super::settings::MAIN_TABLE;
@@ -26,6 +27,14 @@ pub struct DeviceRoute {
 }
 
 impl DeviceRoute {
+    /// A route for only the forwarded packets that a gateway's plain device does not take.
+    pub fn for_forwarded_packets(prefix: IpNet, metric: u32) -> Self {
+        Self {
+            table: DISCARD_TABLE,
+            ..Self::in_main_table(prefix, metric)
+        }
+    }
+
     /// A route of the main table.
     pub fn in_main_table(prefix: IpNet, metric: u32) -> Self {
         let table = MAIN_TABLE;
@@ -89,7 +98,11 @@ impl TransientDevice {
 
     fn build_message(&self, route: DeviceRoute) -> RouteMessage {
         let mut message = build_route(route.prefix, route.table, route.metric);
-        message.header.protocol = RouteProtocol::Static;
+        // The owner of the plain device deletes the static routes of its table that are not its own.
+        message.header.protocol = match route.table {
+            DISCARD_TABLE => RouteProtocol::Boot,
+            _ => RouteProtocol::Static,
+        };
         message.header.scope = RouteScope::Link;
         message.attributes.push(RouteAttribute::Oif(self.index));
         message

@@ -28,6 +28,7 @@ pub struct AnnounceConfig {
     /// The number of the kernel's routing table.
     pub table: u32,
     /// If present, these replace the service, egress and anycast addresses.
+    #[serde(deserialize_with = "deserialize_prefixes")]
     pub prefixes: Option<Vec<Prefix>>,
     /// The routes are withdrawn when the gateway's process has not run for this long.
     pub timeout: ConfigDuration,
@@ -47,8 +48,9 @@ impl AnnounceConfig {
     fn check_values(&self, config: &NodeConfig) -> Check {
         check_range("announce.timeout", self.timeout, TIMEOUT_RANGE)?;
         check_routing_table(self.table).map_err(|cause| ("announce.table".into(), cause))?;
-        let prefixes = self.prefixes.as_deref().unwrap_or_default();
-        check_shared_prefixes("announce.prefixes", prefixes, config)
+        (self.prefixes.as_ref()).map_or(Ok(()), |prefixes| {
+            check_shared_prefixes("announce.prefixes", prefixes, config)
+        })
     }
 }
 
@@ -64,8 +66,8 @@ pub fn check_routing_table(table: u32) -> Result<u32, String> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FloatingConfig {
-    /// If present, these float instead of the service and egress addresses. A file may have one or a list.
-    #[serde(deserialize_with = "deserialize_next_hops")]
+    /// If present, these float instead of the service and egress addresses.
+    #[serde(deserialize_with = "deserialize_prefixes")]
     pub next_hops: Option<Vec<Prefix>>,
     /// The other gateways take over when they have not heard this one for this long.
     pub timeout: ConfigDuration,
@@ -95,7 +97,6 @@ impl FloatingConfig {
         const KEY: &str = "floating.next_hops";
         check_range("floating.timeout", self.timeout, TIMEOUT_RANGE)?;
         match &self.next_hops {
-            Some(prefixes) if prefixes.is_empty() => refuse(KEY, "expected at least one prefix"),
             Some(prefixes) => {
                 check_shared_prefixes(KEY, prefixes, config)?;
                 let prefixes = self.list_next_hops().unwrap_or_default();
@@ -107,7 +108,8 @@ impl FloatingConfig {
     }
 }
 
-fn deserialize_next_hops<'de, D: Deserializer<'de>>(
+/// Takes one prefix or a list.
+fn deserialize_prefixes<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Vec<Prefix>>, D::Error> {
     #[derive(Deserialize)]
@@ -152,8 +154,11 @@ pub(super) fn check_failover(config: &NodeConfig) -> Check {
     }
 }
 
-/// Refuses a prefix that would attract the traffic of one gateway to all.
+/// Refuses an empty list, and a prefix that would attract the traffic of one gateway to all.
 fn check_shared_prefixes(key: &str, prefixes: &[Prefix], config: &NodeConfig) -> Check {
+    if prefixes.is_empty() {
+        return refuse(key, "expected at least one prefix");
+    }
     for (index, prefix) in prefixes.iter().enumerate() {
         let mut addresses = config.peers.iter().chain([&config.listen]);
         if let Some(address) =

@@ -83,6 +83,11 @@ fn each_invalid_value_names_its_key_and_cause() {
             "floating.next_hops",
             "a prefix or a list",
         ),
+        (
+            "announce.prefixes = []",
+            "announce.prefixes",
+            "at least one",
+        ),
         ("announce.table = 254", "announce.table", "reserves"),
         ("announce.timeout = '1ms'", "announce.timeout", "30ms"),
         (

@@ -18,11 +18,10 @@ use super::watchdog::{Reply, Request, WATCHDOG_COMMAND, WatchdogSettings};
 use super::{Inputs, PublisherStatus};
 use crate::config::AnnounceConfig;
 
-/// How long the first watchdog may take to report that it cannot work.
-const START_TIMEOUT: Duration = Duration::from_secs(5);
-/// A watchdog that leaves this many turns unanswered is replaced, since it could withdraw nothing.
-/// With the default timeout, that takes about 5 s.
-const MAX_UNANSWERED_COUNT: u32 = 250;
+/// A watchdog that is silent for so long is replaced, since it could withdraw nothing.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most that one turn adds to that silence, so that a pause of this process does not count.
+const MAX_TURN_SILENCE: Duration = Duration::from_millis(200);
 /// The least time between the starts of two watchdogs.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,6 +30,7 @@ pub(super) struct Announcer {
     watchdog: Option<WatchdogProcess>,
     next_start_time: Instant,
     rank: Rank,
+    has_ready_peer: bool,
     failure: Option<String>,
 }
 
@@ -40,7 +40,7 @@ impl Announcer {
         let settings = WatchdogSettings::new(config, Vec::new());
         let mut watchdog = WatchdogProcess::spawn(&settings)?;
         watchdog.channel.flush_output()?;
-        wait_readable([watchdog.channel.as_fd()], Some(START_TIMEOUT))?;
+        wait_readable([watchdog.channel.as_fd()], Some(REPLY_TIMEOUT))?;
         if let Some(Some(failure)) = watchdog.channel.receive_messages::<Reply>()?.pop() {
             return Err(io::Error::other(failure));
         }
@@ -49,6 +49,7 @@ impl Announcer {
             watchdog: Some(watchdog),
             next_start_time: Instant::ZERO,
             rank: Rank::Withdrawn,
+            has_ready_peer: false,
             failure: None,
         })
     }
@@ -62,10 +63,11 @@ impl Announcer {
             return Ok(());
         };
         if let Some(reply) = watchdog.channel.receive_messages::<Reply>()?.pop() {
-            (self.failure, watchdog.unanswered_count) = (reply, 0);
+            (self.failure, watchdog.silence) = (reply, Duration::ZERO);
         }
-        watchdog.unanswered_count += 1;
-        if watchdog.unanswered_count > MAX_UNANSWERED_COUNT {
+        let elapsed = read_clock() - std::mem::replace(&mut watchdog.turn_time, read_clock());
+        watchdog.silence += elapsed.min(MAX_TURN_SILENCE);
+        if watchdog.silence > REPLY_TIMEOUT {
             return Err(io::ErrorKind::TimedOut.into());
         }
         watchdog.channel.queue_message(&Request::Rank(self.rank));
@@ -78,6 +80,7 @@ impl Publisher for Announcer {
         let Some(config) = &inputs.config.announce else {
             return;
         };
+        self.has_ready_peer = inputs.has_ready_peer;
         let anycast = (inputs.config.anycast).map(|address| IpNet::from(address.ip()));
         let prefixes = match &config.prefixes {
             Some(prefixes) => Vec::from_iter(prefixes.iter().map(|prefix| prefix.to_canonical())),
@@ -93,7 +96,11 @@ impl Publisher for Announcer {
     }
 
     fn run_turn(&mut self, rank: Rank) -> Duration {
-        self.rank = rank;
+        self.rank = match rank {
+            // A drain must also empty a gateway whose router ignores the length of the AS path.
+            Rank::Draining if self.has_ready_peer => Rank::Withdrawn,
+            _ => rank,
+        };
         if let Err(error) = self.exchange_messages() {
             tracing::error!(%error, "the watchdog has failed, and is restarted");
             self.watchdog = None;
@@ -106,6 +113,7 @@ impl Publisher for Announcer {
         PublisherStatus {
             failure: (self.failure.as_ref())
                 .map(|cause| format!("cannot announce routes: {cause}")),
+            rank: Some(self.rank).filter(|&rank| rank == Rank::Withdrawn && self.has_ready_peer),
             ..PublisherStatus::default()
         }
     }
@@ -115,7 +123,8 @@ impl Publisher for Announcer {
 struct WatchdogProcess {
     child: Child,
     channel: Channel,
-    unanswered_count: u32,
+    silence: Duration,
+    turn_time: Instant,
 }
 
 impl WatchdogProcess {
@@ -135,7 +144,8 @@ impl WatchdogProcess {
         Ok(Self {
             child,
             channel,
-            unanswered_count: 0,
+            silence: Duration::ZERO,
+            turn_time: read_clock(),
         })
     }
 }

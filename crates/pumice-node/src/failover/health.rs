@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use parking_lot::Mutex;
-use pumice_io::tun::RoutingMonitor;
+use pumice_io::tun::{DeviceRoute, RoutingMonitor};
 use pumice_io::{Waker, wait_readable};
 
 use super::forward_probe::ForwardProbe;
 use super::host_links::HostLinks;
-use super::route_set::{RouteSet, build_discard_route};
+use super::route_set::{DISCARD_METRIC, RouteSet};
 use super::stall_detector::StallDetector;
 use crate::runtime::{EventLoop, LoopProgress};
 
@@ -64,7 +64,8 @@ impl HealthLoop {
 
     pub fn set_discard_prefixes(&mut self, prefixes: Vec<IpNet>) {
         if let Some(routes) = &mut self.discard_routes {
-            routes.replace_routes(prefixes.into_iter().map(build_discard_route).collect());
+            let build_route = |prefix| DeviceRoute::in_main_table(prefix, DISCARD_METRIC);
+            routes.replace_routes(prefixes.into_iter().map(build_route).collect());
         }
     }
 
@@ -106,6 +107,8 @@ pub(super) struct PathCheck {
     probe_sources: Vec<IpAddr>,
     monitor: RoutingMonitor,
     is_snapshot_stale: bool,
+    /// For IPv4 and IPv6. A site may never have one, so only its loss is a failure.
+    had_default_route: [bool; 2],
 }
 
 impl PathCheck {
@@ -116,6 +119,7 @@ impl PathCheck {
             probe_sources: Vec::new(),
             monitor: RoutingMonitor::open()?,
             is_snapshot_stale: true,
+            had_default_route: [false; 2],
         })
     }
 
@@ -140,7 +144,27 @@ impl PathCheck {
                 failure = failure.or_else(|| self.find_disabled_uplink(&links));
             }
         }
-        links.find_link_failure(self.listen_ip).or(failure)
+        let route_failure = self.find_lost_route(&links);
+        links
+            .find_link_failure(self.listen_ip)
+            .or(route_failure)
+            .or(failure)
+    }
+
+    fn find_lost_route(&mut self, links: &HostLinks) -> Option<String> {
+        let mut failure = None;
+        for &ip in self.probe_sources.iter().chain([&self.listen_ip]) {
+            let had_route = &mut self.had_default_route[usize::from(ip.is_ipv6())];
+            if links.has_default_route(ip) {
+                *had_route = true;
+            } else if *had_route {
+                let version = if ip.is_ipv4() { 4 } else { 6 };
+                failure = Some(format!(
+                    "the host has lost its default route for IPv{version}"
+                ));
+            }
+        }
+        failure
     }
 
     fn find_disabled_uplink(&self, links: &HostLinks) -> Option<String> {

@@ -42,8 +42,13 @@ impl HostLinks {
         })
     }
 
-    /// Names a link without which the gateway at `listen_ip` cannot reach its endpoints or its peers.
+    /// Names a link or an address without which the gateway at `listen_ip` cannot reach its endpoints or its peers.
     pub fn find_link_failure(&self, listen_ip: IpAddr) -> Option<String> {
+        if !listen_ip.is_loopback() && self.list_holders(listen_ip).is_empty() {
+            return Some(format!(
+                "the listen address {listen_ip} is not assigned to this host"
+            ));
+        }
         let [ipv4_uplinks, ipv6_uplinks] =
             (self.default_paths.each_ref()).map(|paths| self.list_interfaces(paths));
         let groups = [self.list_holders(listen_ip), ipv4_uplinks, ipv6_uplinks];
@@ -51,6 +56,11 @@ impl HostLinks {
             !group.is_empty() && group.iter().all(|interface| !interface.has_carrier)
         });
         failed_group.map(|group| format!("the link of {} is down", group[0].name))
+    }
+
+    /// Whether the IP version of `ip` has a default route.
+    pub fn has_default_route(&self, ip: IpAddr) -> bool {
+        !self.default_paths[usize::from(ip.is_ipv6())].is_empty()
     }
 
     /// The interfaces on which plain IPv4 peers' packets arrive: those of the default route, or else

@@ -56,6 +56,8 @@ const STARTING_UPDATE_INTERVAL: Duration = Duration::from_millis(10);
 /// What a [`Publisher`] derives its output from.
 struct Inputs {
     rank: Rank,
+    /// Whether another member of the cluster is ready.
+    has_ready_peer: bool,
     config: Arc<NodeConfig>,
     /// The service and egress addresses in force, if the gateway serves plain peers.
     plain_prefixes: Vec<IpNet>,
@@ -68,6 +70,8 @@ struct Inputs {
 struct PublisherStatus {
     /// Why it does not attract all the traffic that it should, as a sentence.
     failure: Option<String>,
+    /// What it publishes, if that is worse than the rank that it was given.
+    rank: Option<Rank>,
     floating_address_count: usize,
     /// The prefixes that the host must not forward.
     discard_prefixes: Vec<IpNet>,
@@ -116,11 +120,16 @@ impl Failover {
                 LoopHandle::spawn("liveness-2".into(), standby, exit_sender)?,
             ))
         });
+        let status = PublisherStatus {
+            failure: (liveness_threads.as_ref())
+                .map(|_| "the gateway attracts no traffic yet".into()),
+            ..PublisherStatus::default()
+        };
         Ok(Self {
             health_thread: LoopHandle::spawn("health".into(), health_loop, exit_sender)?,
             liveness_threads: liveness_threads.transpose()?,
             health,
-            status: Mutex::default(),
+            status: Mutex::new((Rank::Withdrawn, status)),
         })
     }
 
@@ -133,7 +142,11 @@ impl Failover {
     pub(crate) fn list_gauges(&self) -> Vec<(&'static str, &'static str, u64)> {
         let (rank, status) = &*self.status.lock();
         let gauges = [
-            ("failover", "rank", *rank as u64 + 1),
+            (
+                "failover",
+                "rank",
+                status.rank.map_or(*rank, |published| published.max(*rank)) as u64 + 1,
+            ),
             (
                 "failover",
                 "floating_addresses",
@@ -180,9 +193,21 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
                 control.controller.record_host_failure();
             }
             let (controller, state) = (&control.controller, control.controller.get_state());
+            let plain_prefixes = list_plain_prefixes(&config, controller);
+            // A site may have no default route at all, so its lack is no failure.
+            let ips = plain_prefixes.iter().map(IpNet::addr);
+            let is_last_resort = controller.is_last_resort()
+                || state == GatewayState::Ready
+                    && !ips
+                        .chain([config.listen.ip()])
+                        .all(|ip| links.has_default_route(ip));
+            let own_address = controller.get_info().data_address;
             let inputs = Inputs {
-                rank: Rank::from_state(state, controller.is_last_resort()).demote_if(has_failure),
-                plain_prefixes: list_plain_prefixes(&config, controller),
+                rank: Rank::from_state(state, is_last_resort).demote_if(has_failure),
+                has_ready_peer: controller.get_gateways().iter().any(|gateway| {
+                    gateway.state == GatewayState::Ready && gateway.data_address != own_address
+                }),
+                plain_prefixes,
                 heartbeat_keys: HeartbeatKeys::derive(&controller.get_settings().keys),
                 config,
                 links,

@@ -8,11 +8,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Rank {
     Ready,
-    /// Ready, but possibly on the small side of a partition.
+    /// Ready, but without a default route, or possibly on the small side of a partition.
     ReadyLastResort,
     /// Isolated, or on a host that fails some of its traffic.
     LastResort,
-    /// Starting, draining or hung. It gets no traffic.
+    /// It forwards until it exits, so it is better than no gateway.
+    Draining,
+    /// Starting or hung. It gets no traffic.
     #[default]
     Withdrawn,
 }
@@ -24,7 +26,8 @@ impl Rank {
             (GatewayState::Ready, false) => Self::Ready,
             (GatewayState::Ready, true) => Self::ReadyLastResort,
             (GatewayState::Starting, true) => Self::LastResort,
-            (GatewayState::Starting, false) | (GatewayState::Draining, _) => Self::Withdrawn,
+            (GatewayState::Draining, _) => Self::Draining,
+            (GatewayState::Starting, false) => Self::Withdrawn,
         }
     }
 
@@ -42,6 +45,7 @@ impl Rank {
             Self::Ready => Some(1),
             Self::ReadyLastResort => Some(2),
             Self::LastResort => Some(3),
+            Self::Draining => Some(4),
             Self::Withdrawn => None,
         }
     }
@@ -58,7 +62,7 @@ mod tests {
             (GatewayState::Ready, true, [Some(2), Some(3)]),
             (GatewayState::Starting, true, [Some(3), Some(3)]),
             (GatewayState::Starting, false, [None, None]),
-            (GatewayState::Draining, false, [None, None]),
+            (GatewayState::Draining, false, [Some(4), Some(4)]),
         ] {
             let rank = Rank::from_state(state, is_last_resort);
             let metrics = [false, true].map(|has_failure| rank.demote_if(has_failure).get_metric());

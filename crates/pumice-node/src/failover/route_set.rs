@@ -4,18 +4,14 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use ipnet::IpNet;
 use pumice_io::read_clock;
 use pumice_io::tun::{DeviceRoute, RoutingMonitor, TransientDevice};
 use pumice_wire::Instant;
 
 /// The least time between two attempts to restore routes that another program has deleted.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A route of the main table, to which any other for the same prefix is preferred.
-pub(super) fn build_discard_route(prefix: IpNet) -> DeviceRoute {
-    DeviceRoute::in_main_table(prefix, i32::MAX as u32)
-}
+/// Any other route for the same prefix is preferred.
+pub(super) const DISCARD_METRIC: u32 = i32::MAX as u32;
 
 pub(super) struct RouteSet {
     device: TransientDevice,

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::channel::Channel;
 use super::liveness::{INTERVALS_PER_TIMEOUT, raise_thread_priority};
 use super::rank::Rank;
-use super::route_set::{RouteSet, build_discard_route};
+use super::route_set::{DISCARD_METRIC, RouteSet};
 use crate::config::AnnounceConfig;
 
 /// The argument with which the gateway's program must call [`run_watchdog`].
@@ -55,7 +55,9 @@ impl WatchdogSettings {
                 prefix,
                 metric,
             });
-            announced.into_iter().chain([build_discard_route(prefix)])
+            announced
+                .into_iter()
+                .chain([DeviceRoute::for_forwarded_packets(prefix, DISCARD_METRIC)])
         });
         routes.collect()
     }

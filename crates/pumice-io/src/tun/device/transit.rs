@@ -27,7 +27,7 @@ use crate::tun::settings::{FIRST_TABLE, get_family};
 
 /// The gateways of a host share both tables. No agent's device has the index 0 or 1.
 const TRANSIT_TABLE: u32 = FIRST_TABLE;
-const DISCARD_TABLE: u32 = FIRST_TABLE + 1;
+pub(in crate::tun) const DISCARD_TABLE: u32 = FIRST_TABLE + 1;
 const FIRST_PRIORITY: u32 = 32_760;
 const LAST_PRIORITY: u32 = FIRST_PRIORITY + 3;
 

@@ -26,8 +26,11 @@ use crate::failover::rank::Rank;
 const URGENT_INTERVALS_PER_TIMEOUT: u32 = 50;
 /// The queries to the routers in a timeout, while nothing else arrives.
 const QUERIES_PER_TIMEOUT: u32 = 20;
-/// A gateway without peers has no one to yield to, so it tests its reception this much more slowly.
+/// A gateway without peers has no one to yield to, so it waits this much longer for a frame.
 const SOLITARY_TIMEOUT_FACTOR: u32 = 10;
+/// A gateway whose routers have not answered for this many timeouts is the last resort. Routers limit
+/// their rate of replies, so this is longer than the silence of a peer.
+const ROUTER_TIMEOUT_FACTOR: u32 = 6;
 const MIN_WAIT_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +60,14 @@ enum Reception {
     Working,
 }
 
+/// Why a gateway does not claim its share of a link's addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LinkFault {
+    NoInput,
+    Listening,
+    NoRouter,
+}
+
 struct Peer {
     heartbeat: Heartbeat,
     /// The start of its silence.
@@ -79,6 +90,7 @@ pub(super) struct Election {
     reception: Reception,
     /// When the last frame arrived. A peer's silence counts only up to it.
     input_time: Instant,
+    router_reply_time: Instant,
     failback: Failback,
     /// The last that was sent.
     heartbeat: Heartbeat,
@@ -99,6 +111,7 @@ impl Election {
             peers: BTreeMap::new(),
             reception: Reception::Failed,
             input_time: Instant::ZERO,
+            router_reply_time: Instant::ZERO,
             failback: Failback::default(),
             heartbeat: Heartbeat {
                 sender: id,
@@ -134,6 +147,11 @@ impl Election {
         }
     }
 
+    pub fn handle_router_reply(&mut self, now: Instant) {
+        self.handle_input(now);
+        self.router_reply_time = self.time;
+    }
+
     pub fn handle_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
         if heartbeat.sender == self.id {
             return;
@@ -163,12 +181,15 @@ impl Election {
     pub fn poll_output(&mut self, now: Instant, rank: Rank) -> Output {
         self.advance_time(now);
         if !self.settings.has_router {
-            self.handle_input(now);
+            self.handle_router_reply(now);
         }
         self.expire_peers();
         self.update_reception();
         let is_receiving = self.reception == Reception::Working;
-        let heartbeat = self.build_heartbeat(if is_receiving { rank } else { Rank::Withdrawn });
+        let heartbeat = self.build_heartbeat(match self.get_link_fault() {
+            Some(LinkFault::NoInput | LinkFault::Listening) => Rank::Withdrawn,
+            fault => rank.demote_if(fault.is_some()),
+        });
         self.are_owners_stale |= !is_same_candidate(&self.heartbeat, &heartbeat);
         let mut output = Output::default();
         if heartbeat != self.heartbeat || self.get_heartbeat_deadline() <= self.time {
@@ -198,6 +219,21 @@ impl Election {
             deadline = deadline.min(self.announcements.get_deadline());
         }
         (deadline - self.time).max(MIN_WAIT_TIME)
+    }
+
+    pub fn get_link_fault(&self) -> Option<LinkFault> {
+        let router_timeout = self.settings.timeout * ROUTER_TIMEOUT_FACTOR;
+        match self.reception {
+            Reception::Failed => Some(LinkFault::NoInput),
+            Reception::Listening { .. } => Some(LinkFault::Listening),
+            Reception::Working => (self.time - self.router_reply_time >= router_timeout)
+                .then_some(LinkFault::NoRouter),
+        }
+    }
+
+    /// The rank of the last heartbeat.
+    pub fn get_rank(&self) -> Rank {
+        self.heartbeat.rank
     }
 
     /// Whether the gateway answers the requests for `ip`.
@@ -300,19 +336,21 @@ impl Election {
     }
 
     fn get_query_deadline(&self) -> Instant {
-        let timeout = match self.reception {
-            Reception::Failed => self.settings.timeout * SOLITARY_TIMEOUT_FACTOR,
-            _ => self.get_reception_timeout(),
+        let timeout = self.settings.timeout;
+        if !self.settings.has_router {
+            return Instant::MAX;
+        }
+        let routine_time = match self.get_link_fault() {
+            Some(LinkFault::NoInput | LinkFault::NoRouter) => return self.query_time + timeout / 2,
+            _ => (self.router_reply_time + timeout).max(self.query_time + self.get_interval()),
         };
         let interval = timeout / QUERIES_PER_TIMEOUT;
-        let silence = match self.reception {
-            _ if !self.settings.has_router => return Instant::MAX,
-            Reception::Failed => Duration::ZERO,
+        let silence = match self.heartbeat.is_urgent {
             // A late peer can be declared dead only when another frame arrives.
-            _ if self.heartbeat.is_urgent => interval,
-            _ => timeout / INTERVALS_PER_TIMEOUT * 2,
+            true => interval,
+            false => self.get_reception_timeout() / INTERVALS_PER_TIMEOUT * 2,
         };
-        (self.input_time + silence).max(self.query_time + interval)
+        routine_time.min((self.input_time + silence).max(self.query_time + interval))
     }
 }
 

@@ -16,14 +16,15 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ipnet::IpNet;
 use pumice_io::{LinkPeer, LinkSocket, MulticastMemberships, read_clock};
 
 pub(crate) use heartbeat::{HeartbeatKeys, MAX_PREFIX_COUNT};
 
-use self::election::{Election, ElectionSettings};
+use self::election::{Election, ElectionSettings, LinkFault};
 use self::heartbeat::GatewayId;
 use self::link_plan::{LinkPlan, plan_links};
-use self::neighbor::{FrameBuilder, Request, get_solicited_node_group};
+use self::neighbor::{FrameBuilder, Message, Request, get_solicited_node_group};
 use self::sockets::{Input, Sockets};
 use super::liveness::Publisher;
 use super::rank::Rank;
@@ -36,7 +37,8 @@ pub(super) struct FloatingAddresses {
     sockets: Sockets,
     /// By interface index.
     links: BTreeMap<u32, Link>,
-    has_next_hops: bool,
+    /// Those in force. They stay after a reload whose own cannot be served.
+    next_hops: Option<Vec<IpNet>>,
     failure: Option<String>,
 }
 
@@ -55,7 +57,7 @@ impl FloatingAddresses {
             keys: HeartbeatKeys::default(),
             sockets: Sockets::open()?,
             links: BTreeMap::new(),
-            has_next_hops: false,
+            next_hops: None,
             failure: None,
         })
     }
@@ -110,9 +112,16 @@ impl FloatingAddresses {
                         link.election.handle_heartbeat(now, heartbeat);
                     }
                 }
-                Input::Neighbor(request) => {
+                Input::Neighbor(Some(Message::Reply(ip)))
+                    if (link.plan.router_queries.iter()).any(|query| query.target == ip) =>
+                {
+                    link.election.handle_router_reply(now);
+                }
+                Input::Neighbor(message) => {
                     link.election.handle_input(now);
-                    requests.extend(request.map(|request| (source, request)));
+                    if let Some(Message::Request(request)) = message {
+                        requests.push((source, request));
+                    }
                 }
             }
         });
@@ -164,12 +173,18 @@ impl Publisher for FloatingAddresses {
         let Some(config) = &inputs.config.floating else {
             return;
         };
-        self.has_next_hops = config.next_hops.is_some();
         self.keys = inputs.heartbeat_keys.clone();
-        let (plans, mut failure) = match config.list_next_hops() {
-            Some(next_hops) => plan_links(&next_hops, true, &inputs.links),
+        let plan_addresses = |next_hops: &Option<Vec<IpNet>>| match next_hops {
+            Some(next_hops) => plan_links(next_hops, true, &inputs.links),
             None => plan_links(&inputs.plain_prefixes, false, &inputs.links),
         };
+        let next_hops = config.list_next_hops();
+        let (mut plans, mut failure) = plan_addresses(&next_hops);
+        if failure.is_none() || self.links.is_empty() {
+            self.next_hops = next_hops;
+        } else {
+            plans = plan_addresses(&self.next_hops).0;
+        }
         self.links.retain(|index, _| plans.contains_key(index));
         for (index, plan) in plans {
             if let Err(error) = self.apply_plan(index, plan, config.timeout.0) {
@@ -207,9 +222,23 @@ impl Publisher for FloatingAddresses {
     }
 
     fn get_status(&self) -> PublisherStatus {
+        let link_failure = self.links.values().find_map(|link| {
+            let name = &link.plan.interface_name;
+            link.election.get_link_fault().map(|fault| match fault {
+                LinkFault::NoInput => format!("no neighbour on {name} answers"),
+                LinkFault::Listening => format!("the gateway is listening for its peers on {name}"),
+                LinkFault::NoRouter => format!("no default router on {name} answers"),
+            })
+        });
         PublisherStatus {
             failure: (self.failure.as_ref())
-                .map(|cause| format!("a floating address is not served: {cause}")),
+                .map(|cause| format!("a floating address is not served: {cause}"))
+                .or(link_failure),
+            rank: self
+                .links
+                .values()
+                .map(|link| link.election.get_rank())
+                .max(),
             floating_address_count: self
                 .links
                 .values()
@@ -217,7 +246,7 @@ impl Publisher for FloatingAddresses {
                 .sum(),
             // A packet for a next hop itself, such as a router's advertisement, would otherwise circle
             // between the present and the former owner, whose kernels each know the other.
-            discard_prefixes: (self.links.values().filter(|_| self.has_next_hops))
+            discard_prefixes: (self.links.values().filter(|_| self.next_hops.is_some()))
                 .flat_map(|link| link.plan.prefixes.iter().copied())
                 .collect(),
         }

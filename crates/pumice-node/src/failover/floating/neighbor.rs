@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use etherparse::{Ipv6HeaderSlice, PacketBuilder};
+use etherparse::{IpNumber, Ipv6HeaderSlice, PacketBuilder};
 
 pub(super) type MacAddress = [u8; 6];
 
@@ -39,25 +39,41 @@ pub(super) struct Frame {
     pub payload: Vec<u8>,
 }
 
-/// An announcement is no request: its sender expects no reply.
-pub(super) fn parse_arp_request(payload: &[u8]) -> Option<Request> {
-    let fields = payload
-        .strip_prefix(&ARP_PREFIX)?
-        .strip_prefix(&[ARP_REQUEST])?;
-    let get_ip = |offset| Some(IpAddr::from(*fields.get(offset..)?.first_chunk::<4>()?));
-    let (source, target) = (get_ip(6)?, get_ip(16)?);
-    (source != target).then_some(Request { source, target })
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Message {
+    Request(Request),
+    /// The holder of this address has answered a request.
+    Reply(IpAddr),
 }
 
-pub(super) fn parse_solicitation(packet: &[u8]) -> Option<Request> {
+/// An announcement is no request: its sender expects no reply.
+pub(super) fn parse_arp_message(payload: &[u8]) -> Option<Message> {
+    let (&operation, fields) = payload.strip_prefix(&ARP_PREFIX)?.split_first()?;
+    let get_ip = |offset| Some(IpAddr::from(*fields.get(offset..)?.first_chunk::<4>()?));
+    let (source, target) = (get_ip(6)?, get_ip(16)?);
+    match operation {
+        _ if source == target => None,
+        ARP_REQUEST => Some(Message::Request(Request { source, target })),
+        ARP_REPLY => Some(Message::Reply(source)),
+        _ => None,
+    }
+}
+
+pub(super) fn parse_discovery_message(packet: &[u8]) -> Option<Message> {
     let header = Ipv6HeaderSlice::from_slice(packet).ok()?;
-    let fields = packet[header.slice().len()..].strip_prefix(&[SOLICITATION, 0])?;
-    let is_valid =
-        header.next_header() == etherparse::IpNumber::IPV6_ICMP && header.hop_limit() == HOP_LIMIT;
-    is_valid.then_some(Request {
-        source: header.source_addr().into(),
-        target: (*fields.get(6..)?.first_chunk::<16>()?).into(),
-    })
+    let (icmp_header, body) = packet[header.slice().len()..].split_first_chunk::<8>()?;
+    let (source, target) = (
+        header.source_addr().into(),
+        (*body.first_chunk::<16>()?).into(),
+    );
+    match *icmp_header {
+        _ if header.next_header() != IpNumber::IPV6_ICMP || header.hop_limit() != HOP_LIMIT => None,
+        [SOLICITATION, 0, ..] => Some(Message::Request(Request { source, target })),
+        [ADVERTISEMENT, 0, _, _, flags, ..] if flags & SOLICITED_FLAG != 0 => {
+            Some(Message::Reply(target))
+        }
+        _ => None,
+    }
 }
 
 /// The group to which the solicitations for `ip` go.
@@ -170,30 +186,36 @@ impl FrameBuilder {
 mod tests {
     use super::*;
 
-    fn parse_frame(is_arp: bool, payload: &[u8]) -> Option<Request> {
+    fn parse_frame(is_arp: bool, payload: &[u8]) -> Option<Message> {
         match is_arp {
-            true => parse_arp_request(payload),
-            false => parse_solicitation(payload),
+            true => parse_arp_message(payload),
+            false => parse_discovery_message(payload),
         }
     }
 
     #[test]
-    fn only_a_whole_request_is_parsed() {
+    fn only_a_whole_request_or_reply_is_parsed() {
         let builder = FrameBuilder([2, 0, 0, 0, 0, 1]);
         for ips in [["10.1.1.1", "10.1.1.200"], ["fe80::1", "fd01:1::abcd:1234"]] {
             let [source, target] = ips.map(|ip| ip.parse().unwrap());
             let request = Request { source, target };
             let frame = builder.build_request(request).unwrap();
-            assert_eq!(parse_frame(frame.is_arp, &frame.payload), Some(request));
+            assert_eq!(
+                parse_frame(frame.is_arp, &frame.payload),
+                Some(Message::Request(request))
+            );
             // The option of a solicitation is not read.
             for length in 0..frame.payload.len() - if frame.is_arp { 0 } else { 8 } {
                 assert_eq!(parse_frame(frame.is_arp, &frame.payload[..length]), None);
             }
-            for other in [
-                builder.build_announcement(target),
-                builder.build_reply(request, BROADCAST),
+            for (other, expected) in [
+                (builder.build_announcement(target), None),
+                (
+                    builder.build_reply(request, BROADCAST),
+                    Some(Message::Reply(target)),
+                ),
             ] {
-                assert_eq!(parse_frame(other.is_arp, &other.payload), None);
+                assert_eq!(parse_frame(other.is_arp, &other.payload), expected);
             }
         }
     }
@@ -207,6 +229,6 @@ mod tests {
         assert_eq!(frame.destination, [0x33, 0x33, 0xff, 0xcd, 0x12, 0x34]);
         // A router has decremented the hop limit.
         frame.payload[7] -= 1;
-        assert_eq!(parse_solicitation(&frame.payload), None);
+        assert_eq!(parse_discovery_message(&frame.payload), None);
     }
 }

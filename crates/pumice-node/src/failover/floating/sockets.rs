@@ -7,7 +7,7 @@ use etherparse::EtherType;
 use pumice_io::{LinkPeer, LinkSocket};
 
 use super::heartbeat::ETHER_TYPE;
-use super::neighbor::{BROADCAST, Frame, Request, parse_arp_request, parse_solicitation};
+use super::neighbor::{BROADCAST, Frame, Message, parse_arp_message, parse_discovery_message};
 
 /// The frames that one turn reads from a socket: about as many as its buffer holds.
 const READ_BUDGET: usize = 256;
@@ -15,7 +15,7 @@ const READ_BUDGET: usize = 256;
 pub(super) enum Input<'a> {
     Heartbeat(&'a [u8]),
     /// A message of ARP or neighbour discovery.
-    Neighbor(Option<Request>),
+    Neighbor(Option<Message>),
 }
 
 pub(super) struct Sockets {
@@ -62,9 +62,11 @@ impl Sockets {
             }
         };
         read_socket(&self.heartbeats, |frame| Input::Heartbeat(frame));
-        read_socket(&self.arp, |frame| Input::Neighbor(parse_arp_request(frame)));
+        read_socket(&self.arp, |frame| Input::Neighbor(parse_arp_message(frame)));
         if let Some(socket) = &self.neighbor_discovery {
-            read_socket(socket, |frame| Input::Neighbor(parse_solicitation(frame)));
+            read_socket(socket, |frame| {
+                Input::Neighbor(parse_discovery_message(frame))
+            });
         }
     }
 

@@ -19,9 +19,10 @@ struct Host {
     rank: Rank,
     can_send: bool,
     can_receive: bool,
+    can_reach_router: bool,
     /// A paused gateway loses its input, as if its socket had overflowed.
     is_paused: bool,
-    /// Gateways hear each other only on the same side. All reach the router.
+    /// Gateways hear each other only on the same side.
     side: u8,
     next_poll_time: Instant,
     has_input: bool,
@@ -85,6 +86,7 @@ impl Link {
             rank: Rank::Ready,
             can_send: true,
             can_receive: true,
+            can_reach_router: true,
             is_paused: false,
             side: 0,
             next_poll_time: self.now,
@@ -129,9 +131,12 @@ impl Link {
                 }
             }
         }
+        if !self.hosts[index].can_reach_router {
+            return;
+        }
         if output.should_query_routers && now >= self.next_reply_time {
             self.next_reply_time = now + self.reply_interval;
-            self.deliver_frame(index, |election| election.handle_input(now));
+            self.deliver_frame(index, |election| election.handle_router_reply(now));
         }
         for Announcement { ip, .. } in output.announcements {
             if !self.random.random_bool(self.loss_rate) {
@@ -177,13 +182,14 @@ impl Link {
     }
 }
 
-const FAULTS: [fn(&mut Host); 7] = [
+const FAULTS: [fn(&mut Host); 8] = [
     |host| host.election = None,
     |host| host.is_paused = true,
     |host| host.can_send = false,
     |host| host.can_receive = false,
     |host| (host.can_send, host.can_receive) = (false, false),
     |host| host.rank = Rank::LastResort,
+    |host| host.rank = Rank::Draining,
     |host| host.rank = Rank::Withdrawn,
 ];
 
@@ -217,12 +223,26 @@ fn each_fault_moves_only_that_gateways_addresses_and_its_repair_returns_them() {
 }
 
 #[test]
-fn drain_hands_over_without_waiting_for_the_timeout() {
+fn drain_hands_over_at_once_and_takes_back_if_no_other_is_left() {
     let mut link = Link::start(3, 0);
-    link.hosts[0].rank = Rank::Withdrawn;
+    link.hosts[0].rank = Rank::Draining;
     link.hosts[0].has_input = true;
     link.run_for(2);
     link.assert_converged(&[1, 2]);
+    (link.hosts[1].election, link.hosts[2].election) = (None, None);
+    link.run_for(FAILOVER_MILLIS);
+    link.assert_converged(&[0]);
+}
+
+#[test]
+fn gateway_that_hears_its_peers_but_no_router_is_the_last_resort() {
+    let mut link = Link::start(3, 0);
+    link.hosts[0].can_reach_router = false;
+    link.run_for(630);
+    link.assert_converged(&[1, 2]);
+    link.next_reply_time = Instant::MAX;
+    link.run_for(1000);
+    assert!((0..3).all(|index| link.get_election(index).count_addresses() > 0));
 }
 
 #[test]
