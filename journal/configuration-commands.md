@@ -53,3 +53,13 @@ A profile with 10 gateways shows no work on a worker for a change. A tenth of th
 Sending only the difference would remove the decoding. It was not tried.
 
 The first version of the benchmark alternated small and large changes. Once removed services stayed in the configuration as dormant entries, its "small" changes took up to 525 ms, so they now come first.
+
+## Files and rollbacks after a tester's trial
+
+| find | cause | change |
+|---|---|---|
+| A rollback of a mistaken service readmitted a backend that was revoked later. | It restored every entry. | It keeps revocations unless the request names the version, as `apply` does. |
+| An image took the cluster back, although every gateway had once run its file. | Two edits had been reloaded separately, so the merged file changed nothing and was not recorded. | Each merged result is recorded, and any other unknown file makes a generation even if it changes no entry. |
+| A gateway that went down with a mistaken file applied it again, after the others had reverted it. | Its saved state had only the file before. | It also saves the generation at which it read that file. A start skips a file that has made a generation since. Skipping every file in the history was rejected: it would end reverts by a restart, which saved state exists for. |
+| The removal of 10,000 services could not be undone after one more change. | Its undo patch is about 600 KiB, and the limit was 256 KiB. | The limit is 1 MiB. Each change then carries up to that much more JSON. |
+| After a file without shared keys, the next file's removals were ignored. | Its difference is taken from the empty file. | None, except that the reload warns. With a difference from the file before, one revocation that is added to an emptied file would remove every service. |

@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     warn_of_save_failure(outcome.save_failure.as_deref());
     if outcome.is_file_outdated {
         eprintln!(
-            "warning: the changes of a later file stay in force; `pumice config check --cluster` lists them, and `pumice config apply` with this file undoes them"
+            "warning: the changes of another file stay in force; `pumice config check --cluster` lists them, and `pumice config apply` with this file undoes them"
         );
     }
     if !outcome.kept_keys.is_empty() {

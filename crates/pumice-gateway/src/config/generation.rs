@@ -9,8 +9,9 @@ use crate::SettingsError;
 
 /// The generations and the files that are remembered. An earlier generation counts as an ancestor.
 const MAX_HISTORY_LENGTH: usize = 256;
-/// The bytes of undo patches, apart from the latest one. They bound how far a rollback reaches.
-const MAX_UNDO_LENGTH: usize = 256 << 10;
+/// The bytes of undo patches, apart from the latest one. They bound how far a rollback reaches: over the
+/// removal of about 15,000 services. Every gateway decodes them with each change.
+const MAX_UNDO_LENGTH: usize = 1 << 20;
 const MAX_LISTED_KEY_COUNT: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,9 @@ struct HistoryEntry {
     unix_seconds: u64,
     changed_keys: Vec<String>,
     change_count: usize,
+    /// The digest of the file that has made this generation from another. It is not in the version's digest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    file_digest: Option<u64>,
     /// The other branches' generations that this one has replaced.
     merged_versions: Vec<ConfigVersion>,
     /// Gives the entries of the previous generation.
@@ -34,7 +38,7 @@ pub(super) struct Generation {
     pub entries: Entries,
     /// Gives the entries as the gateways' files last had them.
     file_patch: Patch,
-    /// The digests of the files that have made generations, oldest first.
+    /// The digests of the files that gateways have read, and of their merged results, oldest first.
     file_digests: Vec<u64>,
     /// Oldest first. It ends with this generation.
     history: Vec<HistoryEntry>,
@@ -65,6 +69,7 @@ impl Generation {
                 unix_seconds,
                 changed_keys: Vec::new(),
                 change_count: 0,
+                file_digest: None,
                 merged_versions: Vec::new(),
                 undo: None,
             }],
@@ -81,7 +86,13 @@ impl Generation {
     ) -> Self {
         let mut file_digests = self.file_digests.clone();
         let other_digests = other_parents.iter().flat_map(|other| &other.file_digests);
-        for &digest in other_digests.chain(revision.file.as_ref().map(|(digest, _)| digest)) {
+        let file_digest = revision.file.as_ref().map(|&(digest, _)| digest);
+        let merged_digest = revision.file.as_ref().map(|(_, file)| compute_digest(file));
+        for digest in other_digests
+            .copied()
+            .chain(file_digest)
+            .chain(merged_digest)
+        {
             file_digests.retain(|&known| known != digest);
             file_digests.push(digest);
         }
@@ -110,6 +121,7 @@ impl Generation {
             unix_seconds,
             changed_keys: undo.keys().take(MAX_LISTED_KEY_COUNT).cloned().collect(),
             change_count: undo.len(),
+            file_digest,
             merged_versions,
             undo: Some(undo),
         });
@@ -151,13 +163,20 @@ impl Generation {
         self.entries.is_patched_into(&self.file_patch, file)
     }
 
-    /// Whether `file` has made this generation or an ancestor.
+    /// Whether `file` has made this generation, or an ancestor later than `generation`.
+    pub fn has_file_since(&self, file: &Entries, generation: u64) -> bool {
+        let digest = Some(compute_digest(file));
+        (self.history.iter())
+            .any(|entry| entry.version.generation > generation && entry.file_digest == digest)
+    }
+
+    /// Whether the changes of `file` are in this generation or an ancestor.
     pub fn has_file(&self, file: &Entries) -> bool {
         self.file_digests.contains(&compute_digest(file))
     }
 
     /// The revision that applies a gateway's change from `old_file` to `new_file`. There is none if other
-    /// gateways have applied all of it.
+    /// gateways have applied all of it, and the history has `new_file`.
     pub fn merge_file(
         &self,
         old_file: &Entries,
@@ -171,7 +190,9 @@ impl Generation {
         if !conflicting_keys.is_empty() {
             return Err(SettingsError::FileConflict(join_keys(&conflicting_keys)));
         }
-        Ok((!patch.is_empty()).then(|| Revision {
+        // An image with a file that the history lacks would later count as a change.
+        let is_unknown = old_file != new_file && !self.has_file(new_file);
+        Ok((!patch.is_empty() || is_unknown).then(|| Revision {
             origin: ConfigOrigin::File,
             entries: self.entries.clone().apply_patch(&patch),
             file: Some((compute_digest(new_file), file.apply_patch(&patch))),

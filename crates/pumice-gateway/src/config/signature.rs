@@ -22,6 +22,9 @@ const COMPRESSION_LEVEL: u8 = 2;
 struct Body<C> {
     config: C,
     last_file: Option<Patch>,
+    /// The generation in force when the gateway read that file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    read_generation: Option<u64>,
 }
 
 /// Why a copy cannot be used.
@@ -49,7 +52,7 @@ fn create_cipher(secret: &Secret) -> Aes128GcmSiv {
 
 pub(super) fn sign_copy(
     config: &ClusterConfig,
-    last_file: Option<Patch>,
+    last_file: Option<(Patch, u64)>,
     secret: &Secret,
 ) -> Vec<u8> {
     let header = encode(&CopyHeader {
@@ -57,7 +60,12 @@ pub(super) fn sign_copy(
         secret_fingerprint: secret.get_fingerprint(),
         selectors: (config.retired.iter().map(RetiredEntry::build_selector)).collect(),
     });
-    let json = encode_json(&Body { config, last_file });
+    let (last_file, read_generation) = last_file.unzip();
+    let json = encode_json(&Body {
+        config,
+        last_file,
+        read_generation,
+    });
     let mut body = compress_to_vec(json.as_bytes(), COMPRESSION_LEVEL);
     let tag =
         create_cipher(secret).encrypt_in_place_detached(&Nonce::default(), &header, &mut body);
@@ -84,7 +92,7 @@ fn decrypt_body(secret: &Secret, header: &[u8], body: &[u8]) -> Option<Vec<u8>> 
 pub(super) fn verify_copy(
     bytes: &[u8],
     keys: &ClusterKeys,
-) -> Result<(ClusterConfig, Option<Patch>), CopyError> {
+) -> Result<(ClusterConfig, Option<(Patch, u64)>), CopyError> {
     let mut body = bytes;
     let header = (CopyHeader::read(&mut body)).or(Err(CopyError::Unverified(
         "its header is truncated or damaged",
@@ -104,7 +112,10 @@ pub(super) fn verify_copy(
     let body: Body<ClusterConfig> = serde_json::from_slice(&json)
         .map_err(|error| describe(format!("{error}; a later release may have written it")))?;
     (body.config.decode_shared()).map_err(CopyError::Unsupported)?;
-    Ok((body.config, body.last_file))
+    Ok((
+        body.config,
+        body.last_file.zip(body.read_generation.or(Some(0))),
+    ))
 }
 
 /// An update leaves half of the limit free, for a fork with another of its size.

@@ -51,6 +51,8 @@ pub(crate) struct ConfigStore {
     start_refusal: Option<SettingsError>,
     /// The file from which the next reload takes its difference.
     last_file: Option<Entries>,
+    /// The generation in force when that file was last read.
+    read_generation: u64,
     /// The signed `config`, once it has been needed.
     copy: Option<Arc<[u8]>>,
     /// Rises with each change of `settings` or `config`.
@@ -75,6 +77,7 @@ impl ConfigStore {
             start_file: Some(file),
             start_refusal: None,
             last_file: None,
+            read_generation: 0,
             copy: None,
             revision: 0,
             is_unsaved: false,
@@ -133,7 +136,8 @@ impl ConfigStore {
     }
 
     pub fn is_file_outdated(&self) -> bool {
-        (self.last_file.as_ref()).is_some_and(|file| !self.config.get_head().is_latest_file(file))
+        (self.last_file.as_ref())
+            .is_some_and(|file| !file.is_default() && !self.config.get_head().is_latest_file(file))
     }
 
     /// The signed configuration, for peers and endpoints.
@@ -161,7 +165,10 @@ impl ConfigStore {
     pub fn poll_copy_to_save(&mut self) -> Option<Vec<u8>> {
         (!self.is_provisional && std::mem::take(&mut self.is_unsaved)).then(|| {
             let file = self.config.get_head().get_file();
-            let last_file = self.last_file.as_ref().map(|own| file.compute_patch(own));
+            let last_file = self
+                .last_file
+                .as_ref()
+                .map(|own| (file.compute_patch(own), self.read_generation));
             sign_copy(&self.config, last_file, &self.settings.keys.cluster_secret)
         })
     }
@@ -175,7 +182,10 @@ impl ConfigStore {
     pub fn restore_copy(&mut self, bytes: &[u8]) -> Result<(), SettingsError> {
         let (config, last_file) = verify_copy(bytes, &self.settings.keys)?;
         let shared = config.decode_shared()?;
-        self.last_file = last_file.map(|patch| config.get_head().get_file().apply_patch(&patch));
+        if let Some((patch, generation)) = last_file {
+            self.last_file = Some(config.get_head().get_file().apply_patch(&patch));
+            self.read_generation = generation;
+        }
         self.set_config(config, shared);
         self.record_saved_copy(bytes);
         Ok(())
@@ -199,11 +209,18 @@ impl ConfigStore {
         }
     }
 
-    /// Without saved state, a file that has made a generation is an old image, and has no difference.
+    /// The file of a start has no difference if another gateway has applied it since this one last read its own.
+    /// Without saved state that holds for every file in the history, which is then an old image.
     fn get_base_file(&self) -> Entries {
         let head = self.config.get_head();
-        let old_image = self.start_file.as_ref().filter(|file| head.has_file(file));
-        (self.last_file.as_ref().or(old_image)).map_or_else(|| head.get_file(), Entries::clone)
+        let applied_file = self
+            .start_file
+            .as_ref()
+            .filter(|file| match self.last_file {
+                Some(_) => head.has_file_since(file, self.read_generation),
+                None => head.has_file(file),
+            });
+        (applied_file.or(self.last_file.as_ref())).map_or_else(|| head.get_file(), Entries::clone)
     }
 
     fn apply_file(&mut self, file: Entries, context: &UpdateContext) -> Result<(), SettingsError> {
@@ -218,7 +235,7 @@ impl ConfigStore {
             let transition = self.prepare_transition(revision, context)?;
             self.commit_transition(transition)?;
         }
-        self.is_unsaved |= self.last_file.as_ref() != Some(&file);
+        (self.read_generation, self.is_unsaved) = (self.get_version().generation, true);
         (self.last_file, self.start_file, self.start_refusal) = (Some(file), None, None);
         Ok(())
     }
@@ -325,7 +342,11 @@ impl ConfigStore {
             }
             &ConfigAction::Rollback(generation) => {
                 let entries = self.config.get_head().find_entries(generation);
-                let entries = entries.ok_or(SettingsError::UnknownGeneration(generation))?;
+                let mut entries = entries.ok_or(SettingsError::UnknownGeneration(generation))?;
+                // Only an operator who names the version in force has seen its revocations.
+                if update.expected_version.is_none() {
+                    entries.add_revocations(&self.config.get_entries());
+                }
                 (ConfigOrigin::Rollback(generation), entries)
             }
             ConfigAction::ResetRetiredFlows => {

@@ -36,7 +36,9 @@ pub struct ApplyArguments {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  pumice config rollback 7 --config gateway.toml")]
+#[command(
+    after_help = "Later revocations stay in force unless --if-match is given.\n\nExample:\n  pumice config rollback 7 --config gateway.toml"
+)]
 pub struct RollbackArguments {
     /// A number from `pumice config history`
     generation: u64,
@@ -109,7 +111,16 @@ pub fn roll_back(arguments: RollbackArguments) -> anyhow::Result<ExitCode> {
         arguments.update,
         ConfigRequest::Rollback(arguments.generation),
     );
-    send_update(&update.admin.create_client()?, &request, &update)
+    let client = update.admin.create_client()?;
+    if update.if_match.is_none()
+        && let (running, version) = client.fetch_config()?
+        && !running.revoked_endpoints.is_empty()
+    {
+        eprintln!(
+            "note: every revocation stays in force; `--if-match {version}` would also roll those back"
+        );
+    }
+    send_update(&client, &request, &update)
 }
 
 pub fn release_entries(arguments: ReleaseArguments) -> anyhow::Result<ExitCode> {

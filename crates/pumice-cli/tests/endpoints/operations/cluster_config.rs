@@ -245,7 +245,7 @@ fn restart_without_saved_state_reverts_no_file_and_a_reload_says_so() {
         site.wait_for_keys(2, |keys| keys.drained_endpoints == [9]);
     }
     let output = site.run_command(0, "reload", 0);
-    assert!(output.contains("a later file stay in force"), "{output}");
+    assert!(output.contains("another file stay in force"), "{output}");
     let path = site.fixture.cluster.get_config_path(0);
     site.run_command(0, &format!("config apply {}", path.display()), 0);
     site.wait_for_keys(3, |keys| keys.drained_endpoints.is_empty());

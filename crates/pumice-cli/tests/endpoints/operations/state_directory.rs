@@ -39,9 +39,9 @@ fn has_save_problem(site: &Site) -> bool {
 #[test]
 fn confirmed_update_outlives_a_kill_of_all_gateways() {
     let mut site = start_saving_site();
-    site.apply_edit(0, |keys| keys.revoked_endpoints.push(7));
+    site.apply_edit(0, |keys| keys.drained_endpoints.push(7));
     restart_alone(&mut site, 0);
-    assert_eq!(site.fetch_shared_keys(0).revoked_endpoints, [7]);
+    assert_eq!(site.fetch_shared_keys(0).drained_endpoints, [7]);
     site.run_command(0, "config rollback 1", 0);
     assert_eq!(site.list_generations(0), [1, 2, 3]);
 }

@@ -255,6 +255,86 @@ fn start_applies_only_a_new_file_and_only_its_difference_from_the_last_one() {
 }
 
 #[test]
+fn image_whose_file_has_changed_no_entry_does_not_take_the_cluster_back() {
+    // The first file is a merged result, and the second is only a part of one.
+    for (ports, expected_generation) in [(&[81, 82, 83][..], 5), (&[81, 83], 6)] {
+        let mut store = create_store(create_file(&[]));
+        for port in 81..=83 {
+            let mut peer = start_beside(&mut store, create_file(&[]));
+            reload_ports(&mut peer, &[port]).unwrap();
+            copy_config(&mut peer, &mut store);
+        }
+        reload_ports(&mut store, ports).unwrap();
+        reload_ports(&mut store, &[84]).unwrap();
+        let state = get_state(&store);
+        assert_eq!(state.0, expected_generation);
+        assert_eq!(
+            get_state(&start_beside(&mut store, create_file(ports))),
+            state
+        );
+    }
+}
+
+#[test]
+fn start_with_saved_state_applies_a_reverted_edit_only_if_it_has_read_the_revert() {
+    for (has_read_revert, expected) in [(false, (3, vec![80])), (true, (4, vec![80, 81]))] {
+        let mut peer = create_store(create_file(&[80]));
+        let mut store = start_beside(&mut peer, create_file(&[80]));
+        reload_ports(&mut peer, &[80, 81]).unwrap();
+        reload_ports(&mut peer, &[80]).unwrap();
+        copy_config(&mut peer, &mut store);
+        if has_read_revert {
+            reload_ports(&mut store, &[80]).unwrap();
+        }
+        let mut successor = ConfigStore::new(create_file(&[80, 81]), 0).unwrap();
+        successor
+            .restore_copy(&store.poll_copy_to_save().unwrap())
+            .unwrap();
+        successor.apply_start_file(&CONTEXT);
+        assert_eq!(get_state(&successor), expected);
+    }
+}
+
+#[test]
+fn rollback_removes_a_revocation_only_with_the_expected_version() {
+    let (mut store, mut file) = (create_store(create_file(&[80])), create_file(&[81]));
+    file.revoked_endpoints.insert(EndpointId(5));
+    apply_action(&mut store, ConfigAction::Apply(file.shared)).unwrap();
+    for (has_version, expected_count) in [(false, 1), (true, 0)] {
+        let update = ConfigUpdate {
+            expected_version: has_version.then(|| store.get_version()),
+            ..ConfigAction::Rollback(1).into()
+        };
+        store.apply_update(&update, &CONTEXT).unwrap();
+        assert_eq!(get_state(&store).1, [80]);
+        assert_eq!(store.settings.revoked_endpoints.len(), expected_count);
+    }
+}
+
+#[test]
+fn rollback_reaches_over_the_removal_of_ten_thousand_services() {
+    let ports = Vec::from_iter(1..=10_000);
+    let mut store = create_store(create_file(&ports));
+    apply_ports(&mut store, &[]);
+    apply_ports(&mut store, &[80]);
+    apply_action(&mut store, ConfigAction::Rollback(1)).unwrap();
+    assert!(store.settings == create_store(create_file(&ports)).settings);
+}
+
+/// A difference from the file before the empty one would let a file with one revocation remove every service.
+#[test]
+fn file_after_one_without_shared_keys_only_adds() {
+    let mut store = create_store(create_file(&[80]));
+    let mut file = Settings::new(create_file(&[]).keys);
+    store.reload_files(file.clone(), false, &CONTEXT).unwrap();
+    assert!(!store.is_file_outdated());
+    file.revoked_endpoints.insert(EndpointId(5));
+    store.reload_files(file, false, &CONTEXT).unwrap();
+    assert_eq!(get_state(&store), (2, vec![80]));
+    assert!(store.is_file_outdated());
+}
+
+#[test]
 fn update_needs_the_expected_version_and_a_known_generation() {
     let mut store = create_store(create_file(&[80]));
     let update = ConfigUpdate {
