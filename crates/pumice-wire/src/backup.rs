@@ -1,7 +1,7 @@
 //! The envelope of a backup: the part that an endpoint can check without a key.
 
 use crate::codec::{Field, read_bytes, write_bytes};
-use crate::{AddressCounter, BackupKey, KeyId, ParseError, SessionId};
+use crate::{AddressCounter, KeyId, ParseError, SessionId};
 
 /// The format version that this release writes.
 pub const BACKUP_VERSION: u8 = 2;
@@ -78,9 +78,9 @@ impl<'a> Backup<'a> {
 #[cfg(feature = "std")]
 impl BackupContents<'_> {
     /// The key that the envelope and the key check name. A record that is too short has the check 1.
-    pub fn get_key(&self) -> BackupKey {
+    pub fn get_key(&self) -> crate::BackupKey {
         let check = self.sealed_record.last_chunk().copied();
-        BackupKey::new(self.key_id, check.unwrap_or_default())
+        crate::BackupKey::new(self.key_id, check.unwrap_or_default())
     }
 
     /// Writes the envelope to `buffer`. Panics if `sealed_record` does not fit.

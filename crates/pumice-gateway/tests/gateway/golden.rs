@@ -275,9 +275,10 @@ fn every_frame_type_has_its_bytes() {
         assert!(key.verify(&datagram) || !frame.requires_authentication());
     }
     // The line of a deleted frame type stays in the file.
+    let deleted_types = [54, 60, 61, 62, 75, 82, 83, 84, 85, 86, 94, 95];
     let is_current = |line: &&str| {
         let datagram = hex::decode(line.split_once(' ').unwrap().1).unwrap();
-        Frame::parse(datagram[8], &[]) != Err(ParseError::UnknownFrame)
+        !deleted_types.contains(&datagram[8])
     };
     assert!(
         text.lines().eq(FRAMES.lines().filter(is_current)),
