@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pumice_agent::Stack;
 use pumice_check::{Endpoint, Micros, Outcome, Record, Role, Target};
 use pumice_gateway::issue_credential;
-use pumice_wire::{Instant, SessionId};
+use pumice_wire::{Instant, SessionId, TcpFlags};
 use pumice_workload::{Host, HostId, IncomingDatagram, LISTEN_PORT};
 
 use super::addresses::get_socket_address;
@@ -34,6 +34,9 @@ pub struct LoadEndpoint<'a> {
     /// Absent unless the seed stops applications reading.
     pub window_monitor: Option<WindowMonitor>,
     answer_monitor: AnswerMonitor,
+    /// The sessions that it has accepted since it was superseded. Absent until then.
+    pub late_sessions: Option<Vec<SessionId>>,
+    endpoint: Endpoint,
 }
 
 impl Process for LoadEndpoint<'_> {
@@ -63,6 +66,13 @@ impl Process for LoadEndpoint<'_> {
                 }),
             );
         });
+        if let Some(sessions) = &mut self.late_sessions {
+            let syn_acks = (outbox[first_sent_index..].iter())
+                .flat_map(Datagram::iter_packets)
+                .filter(|packet| packet.get_flags().contains(TcpFlags::SYN | TcpFlags::ACK));
+            let options = syn_acks.filter_map(|packet| packet.get_session_option().ok());
+            sessions.extend(options.map(|option| option.session_id));
+        }
         if let Some(monitor) = &mut self.window_monitor {
             (outbox[first_sent_index..].iter())
                 .for_each(|datagram| monitor.record_sent(time, datagram));
@@ -178,6 +188,8 @@ impl Run<'_> {
             window_monitor: (tuning.has_closed_windows)
                 .then(|| WindowMonitor::new(id.endpoint.target.role.get_side())),
             answer_monitor: AnswerMonitor::new(id.endpoint.target.role.get_side()),
+            late_sessions: None,
+            endpoint: id.endpoint,
             host,
             address,
         };
@@ -267,6 +279,8 @@ impl Run<'_> {
             let sender = endpoint.address.ip();
             isolated_sends
                 .extend((sends.into_iter().flatten()).map(|(at, sessions)| (at, sender, sessions)));
+            let late_sessions = endpoint.late_sessions.iter().flatten();
+            (self.late_acceptors).extend(late_sessions.map(|&id| (id, endpoint.endpoint)));
             let LoadEndpoint {
                 host,
                 window_monitor,

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use hashbrown::HashMap;
 use pumice_check::{
-    Action, Fault, History, Micros, NEVER, Operation, Role, RunLog, Schedule, Target,
+    Action, Endpoint, Fault, History, Micros, NEVER, Operation, Role, RunLog, Schedule, Target,
 };
 use pumice_gateway::{ClusterKeys, Counters, OutsideRoute, Service, Settings};
-use pumice_wire::{Instant, ServiceId};
+use pumice_wire::{Instant, ServiceId, SessionId};
 use pumice_workload::{GatewayAddresses, HostId, MemoryTally, Plan, PlanOptions};
 
 use super::addresses::{CONTROL_PORT, DATA_PORT, get_host_address, get_socket_address};
@@ -94,6 +95,8 @@ pub struct Run<'a> {
     /// When the last packet arrived that a superseded process read on resuming, by its target, the
     /// time of the resumption and the session.
     pub backlog_arrivals: BTreeMap<(Target, Micros, u64), Micros>,
+    /// The sessions that superseded processes have accepted.
+    pub late_acceptors: HashMap<SessionId, Endpoint>,
     task_queue: BTreeMap<(Micros, u64), Task>,
     task_count: u64,
 }
@@ -199,6 +202,7 @@ impl<'a> Run<'a> {
             wrong_key_file: None,
             wrong_key_file_count: 0,
             backlog_arrivals: BTreeMap::new(),
+            late_acceptors: HashMap::new(),
             task_queue: BTreeMap::new(),
             task_count: 0,
         };

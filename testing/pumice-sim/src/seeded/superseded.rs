@@ -1,5 +1,7 @@
 //! Two processes with one identity: the old process of a `move`, or a clone, runs until it is fenced.
 
+use std::time::Duration;
+
 use pumice_agent::AgentState;
 use pumice_check::{Micros, Outcome, Role, SECOND, Target};
 
@@ -33,6 +35,8 @@ impl Run<'_> {
         (self.history.superseded_endpoints).extend(hosts.filter(|host| host.target == target));
         for id in self.iter_processes(target) {
             self.finish_host(id, Outcome::Died);
+            (self.cluster)
+                .update_endpoint(id, |endpoint, _| endpoint.late_sessions = Some(Vec::new()));
             let instance = self.instances.entry(target).or_default();
             instance.superseded_processes.push(id);
             if self.generator.draw_flag(0.5) {
@@ -55,6 +59,9 @@ impl Run<'_> {
     /// reads its backlog for the arrival. This records the true one for P6.
     pub fn resume_superseded_host(&mut self, id: ProcessId, stopped_duration: Micros) {
         self.cluster.set_clock_back(id, stopped_duration);
+        // Its records keep the times of the schedule.
+        let load_start = self.cluster.read_clock(id) - Duration::from_micros(self.cluster.now());
+        (self.cluster).update_endpoint(id, |endpoint, _| endpoint.host.start_load(load_start));
         self.cluster.set_paused(id, false);
         let Some(((target, _), endpoint)) = (self.iter_superseded_hosts())
             .find(|&(_, other)| other == id)

@@ -1,10 +1,10 @@
 //! The healed phase that ends a run, and the verdict on it.
 
 use pumice_check::{
-    Action, Micros, NEVER, Operation, Outcome, Record, Role, SECOND, check_history, to_micros,
+    Action, Micros, NEVER, Operation, Outcome, Record, Role, SECOND, Side, check_history, to_micros,
 };
 use pumice_gateway::{EndpointState, UnreadyCause};
-use pumice_wire::GatewayState;
+use pumice_wire::{GatewayState, SessionId};
 use pumice_workload::StrayDetector;
 
 use super::SeedResult;
@@ -252,6 +252,15 @@ impl Run<'_> {
         for stray in &mut self.history.strays {
             let key = (stray.departed.target, stray.at, stray.session);
             stray.at = *self.backlog_arrivals.get(&key).unwrap_or(&stray.at);
+        }
+        // An acceptor that gets no segment leaves no record, and the schedule does not say that a superseded one ran.
+        for end in &mut self.history.ends {
+            if let Some(&acceptor) = self.late_acceptors.get(&SessionId(end.session))
+                && end.side == Side::Opener
+                && end.peer.is_none_or(|peer| peer.generation.is_none())
+            {
+                end.peer = Some(acceptor.into());
+            }
         }
         self.record_strays();
         for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
