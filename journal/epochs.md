@@ -42,8 +42,10 @@ Of 90,000 fresh seeds (60,000 from 610000000, 10,000 from 1630000000, and 20,000
 | seeds | cause |
 |---|---|
 | 610018788, 610031394, 610034381 | The stated assumption does not hold. The successor is fenced, or its predecessor's flows are reset late. Before other changes of the timing, five seeds failed so. |
-| 610024872, 610045837, 610055677 | A gateway hears an old process without its successor, and gives it a new flow, which fails once that process is fenced. The guarantees allow that, and the checker usually does. Why it does not here was not traced. |
-| 610011731 | P4, by 0.4 s. It fails in 0.3.1 too. |
+| 610024872, 610045837, 610055677 | A gateway hears an old process without its successor, and gives it a new flow, which fails once that process is fenced. The guarantees allow that, and the simulator's record was wrong. In two, the acceptor got no segment and left no record, so the checker blamed the successor. In the third, a suspended process recorded the times of its stopped clock. Both are fixed, with no change of the checker. |
+| 610011731 | P4, by 0.4 s, in 0.3.1 too: [a resend to a failed gateway](bugs/fresh-seeds-are-late.md#resends-to-failed-gateways). It is fixed. |
+
+In seed 40998, a gateway had found a backend's former address silent, and so relayed the misses of its new one to a dead peer for 2 s. Only a silence since the holder's registration counts now.
 
 Two more seeds left a suspended process unfenced. The simulator had set its clock back at the start of the pause, and a renewal of its credential during the pause then read a wrapped time. The clock is now set back at the end.
 

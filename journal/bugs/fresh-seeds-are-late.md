@@ -32,7 +32,10 @@ Two scripted tests passed without the fix: a download makes the device probe, an
 The sender's anycast gateway works, but routers still send the peer's ACKs to a failed one, for 0.7 to 1 s. The sender cannot tell which direction fails, so it leaves the anycast address and tries gateways directly.
 When the routers have converged, its next resend goes to a failed gateway, and it waits another interval of its backoff before it returns to the anycast address.
 
+**Fixed.** A detour now skips a gateway that has not answered its last heartbeat, unless none has. The four seeds pass, and so do 5556, 91531 and 610011731, which had the same cause.
+A gateway that has died since its last answer can still get the resend.
+
 ## Status
 
-No fix was tried for the other seeds: the sweep ran after the last change to the product. The three `known_issue_` tests in the module `seeds` replay the P4 seeds, so a change of a timer or of the generator can make them pass without a fix.
+No fix was tried for the other seeds: the sweep ran after the last change to the product. The `known_issue_` test in the module `seeds` replays seed 810354887, so a change of a timer or of the generator can make it pass without a fix.
 The P5 seeds are covered by the two `known_issue_process_whose_clock_was_set_back_` tests.

@@ -185,6 +185,11 @@ impl Registration {
             .filter(|lease| lease.observed_address.is_some() && lease.unechoed_count <= 1)
     }
 
+    /// Whether the gateway `key` has answered every heartbeat so far.
+    pub fn has_answered_last_heartbeat(&self, key: GatewayKey) -> bool {
+        (self.leases.get(&key)).is_some_and(|lease| lease.unechoed_count == 0)
+    }
+
     pub fn count_answering_gateways(&self) -> u8 {
         let count = self.iter_answering_leases().count();
         count.try_into().unwrap_or(u8::MAX)

@@ -50,6 +50,8 @@ pub(crate) struct Endpoint {
     pub secret_fingerprint: u64,
     pub epoch: u64,
     pub address: SocketAddr,
+    /// When the heartbeat arrived that gave it this entry. The registry sets it.
+    pub registered_at: Instant,
     pub is_departed: bool,
     /// Whether it knows `CookieSyn`, which version 0.3.0 skips.
     pub supports_handover: bool,
@@ -90,6 +92,7 @@ impl Endpoint {
             secret_fingerprint: 0,
             epoch,
             address,
+            registered_at: Instant::ZERO,
             is_departed: false,
             supports_handover: false,
             lease_end: AtomicInstant::default(),

@@ -88,7 +88,8 @@ impl Agent {
     }
 
     /// The first of `loss_count` consecutive losses ends a detour. From `min_count` on, two in three lead
-    /// to each gateway in turn.
+    /// to each gateway in turn. The losses may come from a gateway's death, so one whose heartbeat is
+    /// unanswered passes its turn to the next.
     fn update_detour(&mut self, index: u32, loss_count: u8, min_count: u8) {
         if self.config.anycast.is_none() || !self.endpoint_id.is_inside() {
             return;
@@ -98,8 +99,17 @@ impl Agent {
         match loss_count.checked_sub(min_count) {
             Some(attempt) if attempt % 3 < 2 => {
                 let gateways = &self.hosts[flow.host_index as usize].gateways;
-                let key =
-                    gateways.select_any(flow.flow_key, GatewayKey::NONE, attempt - attempt / 3);
+                let select_gateway =
+                    |step| gateways.select_any(flow.flow_key, GatewayKey::NONE, step);
+                let step = attempt - attempt / 3;
+                let key = (step..=u8::MAX)
+                    .take(gateways.get_list().len())
+                    .map(select_gateway)
+                    .find(|&key| {
+                        (self.registration.as_ref())
+                            .is_some_and(|state| state.has_answered_last_heartbeat(key))
+                    })
+                    .unwrap_or(select_gateway(step));
                 let detour = self.detours.entry(index).or_insert(Detour {
                     gateway: None,
                     lasting_until: Instant::ZERO,

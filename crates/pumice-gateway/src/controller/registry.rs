@@ -198,6 +198,7 @@ impl Registry {
     pub fn insert(&mut self, mut endpoint: Endpoint, report: Report) {
         let endpoint_id = endpoint.get_id();
         endpoint.secret_fingerprint = report.secret_fingerprint;
+        endpoint.registered_at = report.arrived_at;
         self.set_offers(endpoint_id, &[]);
         let mut silent_successors = Vec::new();
         if let Some(mut old) = self.entries.remove(&endpoint_id) {

@@ -104,8 +104,14 @@ impl<'a> Turn<'a> {
         source: &Source,
         packet: &Packet<'_>,
     ) -> bool {
+        // The silence of its former process or address says nothing about it.
+        let get_max_age = || {
+            let holder = self.snapshot.directory.get(holder_id);
+            let registered_at = holder.map_or(Instant::ZERO, |holder| holder.registered_at);
+            DIRECT_RELAY_DURATION.min(self.now - registered_at)
+        };
         source.is_relayable
-            && (self.state.scheduler).is_silent(self.now, holder_id, DIRECT_RELAY_DURATION)
+            && (self.state.scheduler).is_silent(self.now, holder_id, get_max_age())
             && self.relay_miss(source, packet)
     }
 
@@ -150,7 +156,8 @@ impl<'a> Turn<'a> {
         let shared_delay = self.state.scheduler.get_shared_delay();
         let timing = self.state.scheduler.get_timing(holder_id);
         let has_retried = recovery.phase == phase && recovery.query_count >= MIN_QUERY_COUNT;
-        if has_retried && now - timing.last_answer_at.max(start) >= silence_timeout {
+        let heard_at = timing.last_answer_at.max(holder.registered_at);
+        if has_retried && now - heard_at.max(start) >= silence_timeout {
             timing.silent_at = now;
         }
         if recovery.started_at < timing.silent_at || has_retried && now - start >= timeout * 5 / 2 {

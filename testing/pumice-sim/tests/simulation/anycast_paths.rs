@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use pumice_sim::{ANYCAST, Connection, End, FilterAction, ProcessId, SECOND, SERVICE};
+use pumice_agent::FlowError;
+use pumice_sim::{ANYCAST, Connection, End, FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
 
+use crate::fixtures::Router;
 use crate::plain_site::Site;
 
 /// Connects the plain peer and a device with `anycast` to `backend`, and returns both with their flows.
@@ -216,5 +218,60 @@ fn relays_reach_the_only_gateway_of_a_backend_although_it_has_withdrawn() {
     assert_eq!(controller.get_state(), pumice_wire::GatewayState::Starting);
     for (_, Connection { opener, acceptor }) in flows {
         site.cluster.exchange(opener, acceptor);
+    }
+}
+
+/// Routers send only the device's ACKs to the dead gateway, so the backend leaves a route that works.
+#[test]
+fn detour_skips_a_gateway_that_has_missed_a_heartbeat() {
+    let mut cluster = TestCluster::new();
+    let [live, dead] = cluster.add_gateways();
+    let router = Router::install(&mut cluster, live);
+    let (backend, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.wait_until_ready();
+    let flows = crate::fixtures::open_flows(&mut cluster, device, SERVICE, 16);
+    let [live_address, dead_address, backend_address] =
+        [live, dead, backend].map(|id| cluster.get_address(id));
+    router.set_routing(move |datagram| match datagram.source == backend_address {
+        true => live_address,
+        false => dead_address,
+    });
+    cluster.kill(dead);
+    cluster.run_for(SECOND);
+    cluster.network.sent.clear();
+    (flows.iter()).for_each(|flow| cluster.send(flow.acceptor, b"push"));
+    cluster.run_for(3 * SECOND / 2);
+    let [live_count, dead_count] = [live_address, dead_address].map(|address| {
+        crate::fixtures::count_frames(&cluster, |datagram, frame| {
+            (datagram.source, datagram.destination) == (backend_address, address)
+                && frame.get_packet().is_some()
+        })
+    });
+    assert_eq!(dead_count, 0);
+    assert!(live_count >= flows.len(), "live_count = {live_count}");
+}
+
+#[test]
+fn silence_of_a_dead_process_does_not_delay_the_denial_of_its_successor() {
+    for delay in [SECOND / 10, SECOND] {
+        let mut cluster = TestCluster::new();
+        let [gateway, peer] = cluster.add_gateways();
+        Router::install(&mut cluster, gateway);
+        let flow = crate::fixtures::open_inbound_flow(&mut cluster);
+        cluster.run_for(SECOND);
+        // The gateway relays to `peer` until membership reports its death.
+        cluster.has_membership = false;
+        cluster.kill(peer);
+        cluster.kill(flow.acceptor.process);
+        crate::fixtures::clear_caches(&mut cluster, gateway);
+        cluster.send(flow.opener, b"request");
+        cluster.run_for(delay);
+        cluster.add_backend(1);
+        cluster.run_for(SECOND);
+        let error = cluster.get_flow(flow.opener).error;
+        assert!(
+            matches!(error, Some(FlowError::Reset(_))),
+            "delay={delay} {error:?}"
+        );
     }
 }

@@ -111,8 +111,7 @@ fn receiving_device_behind_a_symmetric_nat_outlives_a_one_way_loss() {
 }
 
 #[test]
-#[should_panic(expected = "P4 at")]
-fn known_issue_resend_is_prompt_after_routers_withdraw_a_failed_gateway() {
+fn resend_is_prompt_after_routers_withdraw_a_failed_gateway() {
     assert_seeds_pass(&[810_000_027, 810_264_347, 1_820_084_000, 4_830_160_967]);
 }
 
