@@ -37,11 +37,11 @@ No order is free of clocks after a total loss. In one execution A ran first and 
 
 The simulator no longer hides suspended or young old processes from gateways. It still hides clones. It does not suspend a process that no gateway has accepted, since that one starts, for every observer, when it resumes (seed 610008280).
 
-Of 90,000 fresh seeds (60,000 from 610000000, 10,000 from 1630000000, and 20,000 with NATs from 4620000000), seven fail:
+Of 90,000 fresh seeds (60,000 from 610000000, 10,000 from 1630000000, and 20,000 with NATs from 4620000000), seven failed:
 
 | seeds | cause |
 |---|---|
-| 610018788, 610031394, 610034381 | The stated assumption does not hold. The successor is fenced, or its predecessor's flows are reset late. Before other changes of the timing, five seeds failed so. |
+| 610018788, 610031394, 610034381 | A gateway with an unset clock fixes too low an epoch. The successor is fenced, or its predecessor's flows are reset late. It is fixed, as described below. |
 | 610024872, 610045837, 610055677 | A gateway hears an old process without its successor, and gives it a new flow, which fails once that process is fenced. The guarantees allow that, and the simulator's record was wrong. In two, the acceptor got no segment and left no record, so the checker blamed the successor. In the third, a suspended process recorded the times of its stopped clock. Both are fixed, with no change of the checker. |
 | 610011731 | P4, by 0.4 s, in 0.3.1 too: [a resend to a failed gateway](bugs/fresh-seeds-are-late.md#resends-to-failed-gateways). It is fixed. |
 
@@ -49,11 +49,17 @@ In seed 40998, a gateway had found a backend's former address silent, and so rel
 
 Two more seeds left a suspended process unfenced. The simulator had set its clock back at the start of the pause, and a renewal of its credential during the pause then read a wrapped time. The clock is now set back at the end.
 
-The first kind is worse than in 0.3.1, which passes those seeds by raising the counter later. It takes a backend that restarts with its clock set back, and a gateway that has an unset clock, has heard no other endpoint, and answers first. The simulator gives one gateway process in eight such a clock.
-One remedy was built: the verdict of a starting gateway did not fix the epoch. That repaired one seed and broke three, in which an old process that only a starting gateway had answered followed a later jump. Two others were only considered:
+The first kind was worse than in 0.3.1, which passes those seeds by raising the counter later. It takes a backend that restarts with its clock set back, and a gateway that has an unset clock, has heard no other endpoint, and answers first. The simulator gives one gateway process in eight such a clock.
 
-- Fixing the epoch only after a lease. A VM that is suspended in that lease would then fence its successor, which needs no wrong clock.
-- A gateway that finds its clock behind registers no new process for its first lease. That adds a timer and a state for a triple fault, and leaves the total loss.
+| remedy | result |
+|---|---|
+| The verdict of a starting gateway does not fix the epoch. | It repaired one seed and broke three, in which an old process that only a starting gateway had answered followed a later jump. |
+| The epoch is fixed only after a lease. | Not built. A VM that is suspended in that lease would fence its successor, which needs no wrong clock. |
+| Every gateway registers no new process until it has heard a survivor, or for a lease. | Not built. It is the only complete remedy, but every new cluster would start 3 s later. |
+| Only a gateway whose clock is over 1 s behind waits so. | The three seeds pass, but one backend whose clock is ahead delays the start of all. |
+| **Only one whose clock is over a year behind waits so.** | The three seeds pass, and four more. A clock that is set but behind the cluster time stays a [known issue](../docs/known-issues.md). |
+
+SWEEP
 
 ## An old process that returns
 

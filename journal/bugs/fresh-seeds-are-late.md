@@ -32,8 +32,8 @@ Two scripted tests passed without the fix: a download makes the device probe, an
 The sender's anycast gateway works, but routers still send the peer's ACKs to a failed one, for 0.7 to 1 s. The sender cannot tell which direction fails, so it leaves the anycast address and tries gateways directly.
 When the routers have converged, its next resend goes to a failed gateway, and it waits another interval of its backoff before it returns to the anycast address.
 
-**Fixed.** A detour now skips a gateway that has not answered its last heartbeat, unless none has. The four seeds pass, and so do 5556, 91531 and 610011731, which had the same cause.
-A gateway that has died since its last answer can still get the resend.
+**Fixed.** A detour now skips a gateway whose answer to a heartbeat is overdue, unless all are. The four seeds pass, and so do 5556 and 610011731, which had the same cause.
+**Open:** a gateway that has died since its last answer can still get the resend, as in seed 91531 (2.8 s), where three gateways fail within 3.5 s. A shorter wait after the first detour was not tried, since it adds resends to an overload.
 
 ## Status
 

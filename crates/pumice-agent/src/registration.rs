@@ -185,9 +185,12 @@ impl Registration {
             .filter(|lease| lease.observed_address.is_some() && lease.unechoed_count <= 1)
     }
 
-    /// Whether the gateway `key` has answered every heartbeat so far.
-    pub fn has_answered_last_heartbeat(&self, key: GatewayKey) -> bool {
-        (self.leases.get(&key)).is_some_and(|lease| lease.unechoed_count == 0)
+    /// Whether no heartbeat's answer from the gateway `key` is overdue.
+    pub fn is_gateway_responsive(&self, now: Instant, key: GatewayKey) -> bool {
+        (self.leases.get(&key)).is_some_and(|lease| {
+            let is_in_flight = now - lease.last_sent < lease.get_min_interval() * 2;
+            lease.unechoed_count <= u8::from(is_in_flight)
+        })
     }
 
     pub fn count_answering_gateways(&self) -> u8 {

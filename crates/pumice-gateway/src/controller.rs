@@ -189,7 +189,10 @@ impl Controller {
             policy,
             registry: Registry::default(),
             peers: Peers::default(),
-            cluster_clock: cluster_clock::ClusterClock::new(config.wall_clock_offset_micros),
+            cluster_clock: cluster_clock::ClusterClock::new(
+                config.wall_clock_offset_micros,
+                first_lease_end,
+            ),
             configured_peers: ConfiguredPeers::default(),
             catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
             gateway_list: Arc::default(),

@@ -52,9 +52,9 @@ impl Agent {
     }
 
     /// Chooses the path of the resend that follows a timeout of the flow at `index`.
-    pub(super) fn update_detour_after_timeout(&mut self, index: u32) {
+    pub(super) fn update_detour_after_timeout(&mut self, now: Instant, index: u32) {
         let count = (self.flows[index].resend_timer.timeout_count).saturating_add(1);
-        self.update_detour(index, count, MIN_TIMEOUT_COUNT);
+        self.update_detour(now, index, count, MIN_TIMEOUT_COUNT);
     }
 
     /// Chooses the path of the ACK of a segment. The resend timer does that for a flow that is resending.
@@ -83,14 +83,19 @@ impl Agent {
             && observation.idle_time >= DUPLICATE_BURST_GAP
             && flow.resend_timer.timeout_count == 0
         {
-            self.update_detour(index, flow.sequences.duplicate_count, MIN_DUPLICATE_COUNT);
+            self.update_detour(
+                now,
+                index,
+                flow.sequences.duplicate_count,
+                MIN_DUPLICATE_COUNT,
+            );
         }
     }
 
     /// The first of `loss_count` consecutive losses ends a detour. From `min_count` on, two in three lead
-    /// to each gateway in turn. The losses may come from a gateway's death, so one whose heartbeat is
-    /// unanswered passes its turn to the next.
-    fn update_detour(&mut self, index: u32, loss_count: u8, min_count: u8) {
+    /// to each gateway in turn. The losses may come from a gateway's death, so one whose answer to a heartbeat is
+    /// overdue passes its turn to the next.
+    fn update_detour(&mut self, now: Instant, index: u32, loss_count: u8, min_count: u8) {
         if self.config.anycast.is_none() || !self.endpoint_id.is_inside() {
             return;
         }
@@ -107,7 +112,7 @@ impl Agent {
                     .map(select_gateway)
                     .find(|&key| {
                         (self.registration.as_ref())
-                            .is_some_and(|state| state.has_answered_last_heartbeat(key))
+                            .is_some_and(|state| state.is_gateway_responsive(now, key))
                     })
                     .unwrap_or(select_gateway(step));
                 let detour = self.detours.entry(index).or_insert(Detour {

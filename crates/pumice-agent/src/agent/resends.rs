@@ -82,7 +82,7 @@ impl Agent {
         if should_move {
             self.move_after_loss(now, index);
         } else if reason != WaitReason::Queued {
-            self.update_detour_after_timeout(index);
+            self.update_detour_after_timeout(now, index);
         }
         self.resend_segment(now, index);
         if should_move && reason != WaitReason::Sweep && now - wait_start >= horizon {

@@ -12,6 +12,8 @@ use crate::Event;
 const MAX_LEAD_MILLIS: u64 = 300 * 365 * 86_400_000;
 /// A smaller advance is ordinary skew or drift, and is not counted.
 const MIN_JUMP_MILLIS: u64 = 1000;
+/// A wall clock that is this far behind the cluster time counts as unset.
+const MIN_UNSET_LEAD_MILLIS: u64 = 365 * 86_400_000;
 
 /// One gateway's reading of the cluster time.
 pub(super) struct ClusterClock {
@@ -19,13 +21,16 @@ pub(super) struct ClusterClock {
     wall_clock_offset_micros: u64,
     /// The cluster time minus the wall clock. It only grows.
     lead_millis: u64,
+    /// Until then, an endpoint that has outlived the former gateways may still report a later time.
+    survivor_deadline: Instant,
 }
 
 impl ClusterClock {
-    pub fn new(wall_clock_offset_micros: u64) -> Self {
+    pub fn new(wall_clock_offset_micros: u64, survivor_deadline: Instant) -> Self {
         Self {
             wall_clock_offset_micros,
             lead_millis: 0,
+            survivor_deadline,
         }
     }
 
@@ -35,6 +40,17 @@ impl ClusterClock {
 
     pub fn read_millis(&self, now: Instant) -> u64 {
         self.read_wall_clock_millis(now) + self.lead_millis
+    }
+
+    /// Records that the time includes that of an endpoint that some gateway had already accepted.
+    pub fn record_survivor(&mut self) {
+        self.survivor_deadline = Instant::ZERO;
+    }
+
+    /// Whether the wall clock is unset, and so far only new processes have corrected it.
+    /// Their own clocks may be behind too, so the time must not fix an epoch yet.
+    pub fn is_provisional(&self, now: Instant) -> bool {
+        self.lead_millis >= MIN_UNSET_LEAD_MILLIS && now < self.survivor_deadline
     }
 
     /// The cluster time minus the monotonic clock.
@@ -64,7 +80,7 @@ mod tests {
 
     #[test]
     fn clock_starts_at_the_wall_clock_and_never_goes_back() {
-        let mut clock = ClusterClock::new(WALL_CLOCK_MILLIS * 1000);
+        let mut clock = ClusterClock::new(WALL_CLOCK_MILLIS * 1000, Instant::ZERO);
         let now = Instant::from_micros(2000);
         for (reported_millis, expected_event, expected_millis) in [
             (0, None, 2),
@@ -83,7 +99,7 @@ mod tests {
 
     #[test]
     fn gateway_with_an_unset_clock_adopts_the_present_time() {
-        let mut clock = ClusterClock::new(0);
+        let mut clock = ClusterClock::new(0, Instant::ZERO);
         clock.advance_to(Instant::ZERO, WALL_CLOCK_MILLIS);
         assert_eq!(clock.read_millis(Instant::ZERO), WALL_CLOCK_MILLIS);
     }

@@ -150,8 +150,8 @@ impl Controller {
         });
     }
 
-    /// Applies a heartbeat. There is no verdict while the registered process is challenged, or the
-    /// sender's configuration is fetched.
+    /// Applies a heartbeat. There is no verdict while the registered process is challenged, the
+    /// sender's configuration is fetched, or the cluster time is provisional.
     fn evaluate_heartbeat(
         &mut self,
         now: Instant,
@@ -168,6 +168,10 @@ impl Controller {
             .advance_to(now, heartbeat.get_cluster_time_millis())
         {
             self.counters.count_event(event);
+        }
+        let precedence = heartbeat.precedence;
+        if precedence.is_leased || precedence.settled_epoch.is_some() || heartbeat.flow_count > 0 {
+            self.cluster_clock.record_survivor();
         }
         let own_entry = (self.registry.entries.get(&endpoint_id))
             .filter(|entry| entry.endpoint.get_incarnation() == sender.incarnation);
@@ -287,6 +291,9 @@ impl Controller {
                 true => Some(Verdict::Accepted),
                 false => self.evaluate_move(now, sender),
             };
+        }
+        if self.cluster_clock.is_provisional(now) {
+            return None;
         }
         if (self.compute_missing_epoch(now, sender.heartbeat, sender.incarnation)).is_some() {
             return Some(Verdict::RaiseCounter);

@@ -221,26 +221,64 @@ fn relays_reach_the_only_gateway_of_a_backend_although_it_has_withdrawn() {
     }
 }
 
-/// Routers send only the device's ACKs to the dead gateway, so the backend leaves a route that works.
-#[test]
-fn detour_skips_a_gateway_that_has_missed_a_heartbeat() {
+/// Opens 16 flows, and kills the second of `N` gateways. Routers send only the device's ACKs to it, so the backend
+/// leaves a route that works.
+fn kill_gateway_of_acks<const N: usize>() -> (TestCluster, Router, [ProcessId; N], Vec<Connection>)
+{
     let mut cluster = TestCluster::new();
-    let [live, dead] = cluster.add_gateways();
-    let router = Router::install(&mut cluster, live);
+    cluster.network.latency = SECOND / 40;
+    let gateways = cluster.add_gateways();
+    let router = Router::install(&mut cluster, gateways[0]);
     let (backend, device) = (cluster.add_backend(1), cluster.add_device());
     cluster.wait_until_ready();
     let flows = crate::fixtures::open_flows(&mut cluster, device, SERVICE, 16);
+    crate::fixtures::exchange_all(&mut cluster, &flows);
+    cluster.run_for(SECOND);
     let [live_address, dead_address, backend_address] =
-        [live, dead, backend].map(|id| cluster.get_address(id));
+        [gateways[0], gateways[1], backend].map(|id| cluster.get_address(id));
     router.set_routing(move |datagram| match datagram.source == backend_address {
         true => live_address,
         false => dead_address,
     });
-    cluster.kill(dead);
+    cluster.kill(gateways[1]);
+    (cluster, router, gateways, flows)
+}
+
+#[test]
+#[should_panic(expected = "P4: pushes are unacknowledged after 2 s")]
+fn known_issue_resend_is_prompt_if_its_detour_is_a_gateway_that_has_just_died() {
+    let (mut cluster, router, [live, _, dying], flows) = kill_gateway_of_acks();
+    let [backend_address, dying_address] =
+        [flows[0].acceptor.process, dying].map(|id| cluster.get_address(id));
+    // Its heartbeats pass, so that the result does not depend on their phase.
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.destination == dying_address && !datagram.list_sessions().is_empty()
+    });
+    cluster.network.sent.clear();
+    (flows.iter()).for_each(|flow| cluster.send(flow.acceptor, b"push"));
+    cluster.run_for(SECOND);
+    router.route_all(cluster.get_address(live));
+    cluster.run_for(SECOND);
+    let acks = (cluster.network.sent.iter()).filter(|(_, datagram)| {
+        datagram.destination == backend_address && datagram.iter_packets().next().is_some()
+    });
+    let sessions = BTreeSet::from_iter(acks.flat_map(|(_, datagram)| datagram.list_sessions()));
+    assert_eq!(
+        sessions.len(),
+        flows.len(),
+        "P4: pushes are unacknowledged after 2 s"
+    );
+}
+
+#[test]
+fn detour_skips_a_gateway_that_has_missed_a_heartbeat() {
+    let (mut cluster, _router, [live, dead], flows) = kill_gateway_of_acks();
+    let [live_address, dead_address, backend_address] =
+        [live, dead, flows[0].acceptor.process].map(|id| cluster.get_address(id));
     cluster.run_for(SECOND);
     cluster.network.sent.clear();
     (flows.iter()).for_each(|flow| cluster.send(flow.acceptor, b"push"));
-    cluster.run_for(3 * SECOND / 2);
+    cluster.run_for(2 * SECOND);
     let [live_count, dead_count] = [live_address, dead_address].map(|address| {
         crate::fixtures::count_frames(&cluster, |datagram, frame| {
             (datagram.source, datagram.destination) == (backend_address, address)

@@ -13,6 +13,8 @@ use crate::fixtures::{
 
 const FLOW_COUNT: usize = 3;
 const DAY_MILLIS: u64 = 86_400_000;
+/// How far behind the wall clock of a host is that has started without one.
+const UNSET_LAG_MILLIS: u64 = 50 * 365 * DAY_MILLIS;
 /// A difference between two gateways' wall clocks that exceeds a lease.
 const SKEW_MILLIS: u64 = 5000;
 
@@ -646,6 +648,7 @@ fn lost_flow_times_out_if_no_process_has_kept_a_cluster_time_that_was_ahead() {
 fn successor_resets_the_flows_of_a_process_with_the_latest_wall_clock_of_linux() {
     let mut cluster = TestCluster::new();
     cluster.add_gateways::<1>();
+    cluster.run_for(5 * SECOND);
     let wall_clock_millis =
         std::mem::replace(&mut cluster.wall_clock_millis, i64::MAX as u64 / 1_000_000);
     let flow = open_inbound_flow(&mut cluster);
@@ -737,4 +740,54 @@ fn old_process_resets_no_flow_of_a_silent_successor_that_had_returned_itself() {
     assert_no_reset(&cluster);
     cluster.set_paused(second, false);
     cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received == b"request");
+}
+
+/// Restarts the only gateway and a backend. Both start with wall clocks behind the cluster time, and meet before
+/// the gateway hears the inside endpoint that has kept running.
+fn check_restart_before_survivor_is_heard(gateway_lag_millis: u64, backend_lag_millis: u64) {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let survivor = cluster.add_client(2);
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    cluster.kill(flow.acceptor.process);
+    cluster.set_paused(survivor, true);
+    cluster.gateway_wall_clock_millis -= gateway_lag_millis;
+    cluster.wall_clock_millis -= backend_lag_millis;
+    cluster.restart_gateway(gateway);
+    cluster.add_backend(1);
+    cluster.run_for(SECOND / 2);
+    cluster.set_paused(survivor, false);
+    cluster.run_for(2 * SECOND);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    let error = cluster.get_flow(flow.opener).error;
+    assert!(is_reset(&error), "the lost flow has no reset after 2 s");
+}
+
+#[test]
+fn gateway_with_an_unset_clock_waits_for_the_time_of_a_survivor() {
+    check_restart_before_survivor_is_heard(UNSET_LAG_MILLIS, DAY_MILLIS);
+}
+
+#[test]
+#[should_panic(expected = "the lost flow has no reset after 2 s")]
+fn known_issue_gateway_whose_clock_is_behind_waits_for_the_time_of_a_survivor() {
+    check_restart_before_survivor_is_heard(DAY_MILLIS, DAY_MILLIS);
+}
+
+#[test]
+fn first_backend_waits_one_lease_at_a_gateway_with_an_unset_clock() {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_wall_clock_millis -= UNSET_LAG_MILLIS;
+    cluster.add_gateways::<1>();
+    let backend = cluster.add_backend(1);
+    let states = [2 * SECOND, 2 * SECOND].map(|duration| {
+        cluster.run_for(duration);
+        cluster.update_stack(backend, |stack, _| stack.get_status().state)
+    });
+    assert_eq!(
+        states.map(|state| state == AgentState::Ready),
+        [false, true]
+    );
 }
