@@ -88,9 +88,11 @@ impl Agent {
     pub fn resume(
         config: AgentConfig,
         random_seed: [u8; 32],
-        identity: Identity,
+        mut identity: Identity,
         now: Instant,
     ) -> Self {
+        // The uptime must advance, although another time namespace may have measured the start.
+        identity.start_time = identity.start_time.min(now);
         let mut agent = Self::create(config, ChaCha8Rng::from_seed(random_seed), identity, now);
         if let Some(registration) = &mut agent.registration {
             registration.mark_resumed(now);

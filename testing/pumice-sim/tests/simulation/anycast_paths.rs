@@ -227,6 +227,7 @@ fn kill_gateway_of_acks<const N: usize>() -> (TestCluster, Router, [ProcessId; N
 {
     let mut cluster = TestCluster::new();
     cluster.network.latency = SECOND / 40;
+    cluster.gateway_config.min_horizon = crate::fixtures::get_full_size_horizon();
     let gateways = cluster.add_gateways();
     let router = Router::install(&mut cluster, gateways[0]);
     let (backend, device) = (cluster.add_backend(1), cluster.add_device());

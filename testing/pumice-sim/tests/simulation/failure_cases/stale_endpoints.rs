@@ -558,3 +558,17 @@ fn second_identifier_gets_an_inner_address_only_after_its_holder_has_died() {
     let state = cluster.update_stack(replacement, |stack, _| stack.get_status().state);
     assert_eq!(state, AgentState::Ready);
 }
+
+/// The gateways have the same inputs as after the holder's death, until it resumes.
+#[test]
+fn second_identifier_keeps_an_inner_address_that_it_took_while_its_holder_had_no_lease() {
+    let (mut cluster, _, holder, _) = create_cluster(5 * SECOND);
+    cluster.set_paused(holder, true);
+    let duplicate = add_duplicate(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(holder, false);
+    cluster.run_for(10 * SECOND);
+    let states =
+        [holder, duplicate].map(|id| cluster.update_stack(id, |stack, _| stack.get_status().state));
+    assert_eq!(states, [AgentState::Fenced, AgentState::Ready]);
+}

@@ -28,6 +28,15 @@ impl Successor {
         keeps_nonce: bool,
         configure: impl FnOnce(&mut AgentConfig),
     ) -> Self {
+        Self::start_with_identity(cluster, end, keeps_nonce, |config, _| configure(config))
+    }
+
+    fn start_with_identity(
+        cluster: &mut TestCluster,
+        end: End,
+        keeps_nonce: bool,
+        configure: impl FnOnce(&mut AgentConfig, &mut Identity),
+    ) -> Self {
         let (address, now) = (
             cluster.get_address(end.process),
             cluster.read_clock(end.process),
@@ -43,14 +52,14 @@ impl Successor {
         let mut header = packet.parse_header().unwrap();
         (header.sequence, header.flags) =
             (header.get_end_sequence(packet.payload.len()), TcpFlags::ACK);
-        let identity = Identity {
+        let mut identity = Identity {
             incarnation: old.get_incarnation(),
             wall_clock_start_millis: cluster.wall_clock_millis,
             order: old.get_saved_order(),
             start_time: now - std::time::Duration::from_micros(cluster.now()),
         };
         let mut config = old.get_config().clone();
-        configure(&mut config);
+        configure(&mut config, &mut identity);
         let mut agent = Agent::resume(config, [7; 32], identity, now);
         let saved = SavedFlow {
             tuple: info.tuple,
@@ -234,4 +243,23 @@ fn restarted_holder_keeps_the_device_binding() {
     let holder = Successor::start(&mut cluster, acceptor, false, |_| {});
     assert!(expected.is_some());
     assert_eq!(holder.agent.get_device_binding(holder.flow), expected);
+}
+
+/// The monotonic clock of another time namespace may precede the saved start.
+#[test]
+fn agent_whose_clock_precedes_its_saved_start_keeps_its_lease() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<1>();
+    let flow = crate::fixtures::open_inbound_flow(&mut cluster);
+    crate::fixtures::exchange_all(&mut cluster, &[flow]);
+    cluster.run_for(5 * SECOND);
+    let mut successor =
+        Successor::start_with_identity(&mut cluster, flow.acceptor, true, |_, identity| {
+            identity.start_time += std::time::Duration::from_secs(2000);
+        });
+    successor.run_for(&mut cluster, 5 * SECOND);
+    assert_eq!(
+        successor.agent.get_status().state,
+        pumice_agent::AgentState::Ready
+    );
 }
