@@ -59,7 +59,14 @@ The first kind was worse than in 0.3.1, which passes those seeds by raising the 
 | Only a gateway whose clock is over 1 s behind waits so. | The three seeds pass, but one backend whose clock is ahead delays the start of all. |
 | **Only one whose clock is over a year behind waits so.** | The three seeds pass, and four more. A clock that is set but behind the cluster time stays a [known issue](../docs/known-issues.md). |
 
-SWEEP
+After these fixes, 1 of 50,000 seeds from 620000000 fails, and none of 15,000 with NATs from 4630000000. The seeds below 100,000 were swept before the last remedy, and its failures were replayed with it. These still fail:
+
+| seeds | cause |
+|---|---|
+| 20247, 23603 | The stated assumption does not hold. The only inside endpoint restarts with its clock set back, and the only gateway has an unset clock and has never heard its predecessor. No running process has the former cluster time, so lost flows time out. Version 0.3.1 passes both. |
+| 40175 | Two processes of one identity start 0.2 s apart in an outage, and the successor is accepted first. Another host then advances the cluster time by a day, before any verdict reaches the first. The guarantees let either win then. |
+| 620033508 | The known issue: a predecessor's clock was a day ahead, and a gateway that has just restarted accepts the successor before it hears a survivor. |
+| 91531 | P4: [a detour to a gateway that has just died](bugs/fresh-seeds-are-late.md#resends-to-failed-gateways). |
 
 ## An old process that returns
 
