@@ -86,6 +86,8 @@ The third and the last row each have one more timeout since the corrections for 
 
 **Cost.** A slow path that has become fast needs a delivery to show it, so a further loss can cost one more timeout of up to 10 s.
 
-**Open.** The remaining failures have first flights that need about half of `user_timeout` of the link, or more. Those are sent before any evidence, and the round trip then leaves time for one or two attempts. A window of two segments from the first evidence on, with or without a loss, saved none of the forty behind 1,000 packets.
+**What remains.** The remaining failures have first flights that need about half of `user_timeout` of the link, or more. Those are sent before any evidence, and the round trip then leaves time for one or two attempts. A window of two segments from the first evidence on, with or without a loss, saved none of the forty behind 1,000 packets.
 
-Tests: `forty_transfers_complete_on_a_slow_link_whose_queue_overflows`, `transfer_regains_its_window_once_its_overflowing_link_is_fast_again`, the TCP's `timely_delivery_of_an_original_ends_a_slow_path_and_its_flight_limit` and `timely_deliveries_of_64_retransmissions_end_a_slow_path`, and `known_issue_forty_downloads_complete_behind_a_queue_of_over_two_minutes`.
+Tests: `forty_transfers_complete_on_a_slow_link_whose_queue_overflows`, `transfer_regains_its_window_once_its_overflowing_link_is_fast_again`, the TCP's `timely_delivery_of_an_original_ends_a_slow_path_and_its_flight_limit` and `timely_deliveries_of_64_retransmissions_end_a_slow_path`, and `forty_downloads_behind_a_queue_of_over_two_minutes_need_a_longer_user_timeout`.
+
+The case of a queue that is longer than `user_timeout` is now a documented limit, and [a shorter one](../loss-probes-without-sack.md#cost-and-remainder) is a known issue. Linux with CUBIC behind an nftables masquerade, with a `TCP_USER_TIMEOUT` of 120 s, completed 18, 20 and 14 of the forty downloads of 50 kB, and 29 of forty of 15 kB without SACK. The simulated ones of 50 kB all complete with a `user_timeout` of 300 s.

@@ -363,6 +363,22 @@ impl Flow {
         }
     }
 
+    /// Takes an ACK that repeats the last one and reports no gap. Returns whether to repeat the payload now.
+    ///
+    /// Without SACK it may also answer a segment that follows a gap, so the next resend repeats the payload.
+    /// After a loss probe that is due at once, except on a slow path, whose queue holds many earlier probes.
+    #[cold]
+    pub fn handle_redundant_ack(&mut self, now: Instant, user_timeout: Duration) -> bool {
+        let timer = &mut self.resend_timer;
+        let was_path_slow = timer.is_path_slow();
+        timer.handle_redundant_ack(now, user_timeout);
+        if self.sequences.is_sack_permitted() {
+            return false;
+        }
+        timer.request_payload();
+        !was_path_slow && timer.timeout_count > 0 && self.sequences.take_sent_loss_probe()
+    }
+
     /// Records that the peer has no connection left, so that it needs no RST.
     pub fn handle_peer_reset(&mut self, now: Instant) {
         self.is_peer_connected = false;

@@ -58,6 +58,9 @@ bitflags::bitflags! {
         const FLIGHT_LATE = 1 << 19;
         /// The peer's last segment has reported a gap.
         const GAP_REPORTED = 1 << 20;
+        /// A peer without SACK has repeated an ACK of the current flight, which may therefore have a gap.
+        /// Loss probes would delay each retransmission that fills it, so `FLIGHT_LATE` stays unset.
+        const GAP_POSSIBLE = 1 << 21;
         /// A device has received a full segment, and has not yet checked the flow for a stall.
         const DOWNLOADING = 1 << 24;
     }
@@ -319,7 +322,7 @@ impl SequenceTracker {
 
     /// Makes the requested retransmission a *loss probe*: only the last byte of its payload. That adds
     /// little to a queue which still holds the original. If the original is lost, the peer reports a SACK
-    /// block that starts at this byte.
+    /// block that starts at this byte, or without SACK repeats its last ACK.
     pub fn request_loss_probe(&mut self) {
         self.flags.insert(Flags::LOSS_PROBE_REQUESTED);
     }
@@ -329,9 +332,9 @@ impl SequenceTracker {
     #[inline]
     pub fn update_late_flight(&mut self, is_late: bool, has_gap: bool) {
         if !self.has_unacknowledged_content() {
-            self.flags -= Flags::FLIGHT_LATE | Flags::LOSS_PROBE_SENT;
+            self.flags -= Flags::FLIGHT_LATE | Flags::LOSS_PROBE_SENT | Flags::GAP_POSSIBLE;
             self.proven_loss_count = 0;
-        } else if has_gap {
+        } else if has_gap || self.flags.contains(Flags::GAP_POSSIBLE) {
             self.flags.remove(Flags::FLIGHT_LATE);
         } else if is_late {
             self.flags.insert(Flags::FLIGHT_LATE);
@@ -350,7 +353,7 @@ impl SequenceTracker {
             true => Flags::LOSS_PROBE_REQUESTED,
             false => Flags::FLIGHT_LATE,
         };
-        if !self.flags.contains(reason | Flags::SACK_PERMITTED)
+        if !self.flags.contains(reason)
             || (self.flags).intersects(Flags::SEQUENCES_PROVISIONAL | Flags::UNACKNOWLEDGED_GUESSED)
             || length < MIN_COSTLY_LENGTH && !(is_path_slow && reason == Flags::FLIGHT_LATE)
             || header.get_end_sequence(length).is_after(self.send_next)
@@ -380,6 +383,13 @@ impl SequenceTracker {
             self.proven_loss_count = self.proven_loss_count.saturating_add(1);
         }
         is_proof
+    }
+
+    /// Whether a loss probe was sent since the last call and the last proven loss.
+    pub fn take_sent_loss_probe(&mut self) -> bool {
+        let is_sent = self.flags.contains(Flags::LOSS_PROBE_SENT);
+        self.flags.remove(Flags::LOSS_PROBE_SENT);
+        is_sent
     }
 
     /// Whether the transport repeats content on its own timer.
@@ -538,6 +548,9 @@ impl SequenceTracker {
             && header.window > 0
             && self.is_content_awaited()
             && !has_gap;
+        if is_redundant_ack && !self.is_sack_permitted() {
+            self.flags.insert(Flags::GAP_POSSIBLE);
+        }
         let observation = Observation {
             has_progress,
             has_content: end != header.sequence,
@@ -689,6 +702,24 @@ mod tests {
             }))
         });
         assert_eq!(proofs, [&[true, false][..], &[false, false, true, false]]);
+    }
+
+    #[test]
+    fn duplicate_ack_without_sack_ends_the_loss_probes_of_a_late_flight() {
+        let mut tracker = SequenceTracker::new(Instant::ZERO);
+        tracker.set_initial_sequence(SequenceNumber(0));
+        let mut list_offsets = |flight_start: u32, acknowledgments: &[u32]| {
+            tracker.handle_sent(&create_header(flight_start, 7), 4000);
+            Vec::from_iter(acknowledgments.iter().map(|&acknowledgment| {
+                let answer = create_header(7, acknowledgment);
+                let observation = tracker.handle_received(Instant::ZERO, &answer, 0, false);
+                tracker.update_late_flight(observation.has_progress, observation.has_gap);
+                tracker.take_loss_probe_offset(&create_header(acknowledgment, 7), 1000, false)
+            }))
+        };
+        let offsets = list_offsets(0, &[1000, 1000, 2000, 4000]);
+        assert_eq!(offsets, [Some(999), None, None, None]);
+        assert_eq!(list_offsets(4000, &[5000]), [Some(999)]);
     }
 
     #[test]

@@ -276,15 +276,18 @@ impl Agent {
         }
     }
 
-    /// Repeats the content that the answer to a loss probe has shown to be lost.
+    /// Repeats the content that the answer to a loss probe suggests is lost. The backoff restarts only if
+    /// that `is_proven`, since an overflowing queue would otherwise never be left to drain.
     #[cold]
-    pub(super) fn resend_lost_content(&mut self, now: Instant, index: u32) {
+    pub(super) fn resend_lost_content(&mut self, now: Instant, index: u32, is_proven: bool) {
         let timer = &mut self.flows[index].resend_timer;
         // A full queue loses segments too, so the built-in TCP's slow path ends only if the proof is prompt.
         if !self.is_flight_repeated || now - timer.wait_start < MIN_RESEND_INTERVAL {
             timer.end_slow_path(now);
         }
-        timer.handle_proven_loss(now);
+        if is_proven {
+            timer.handle_proven_loss(now);
+        }
         self.resend_segment(now, index);
     }
 

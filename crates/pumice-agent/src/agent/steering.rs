@@ -194,6 +194,7 @@ impl Agent {
         self.update_detour_after_segment(arrival.now, index, observation);
         let is_arrival_avoided = self.update_return_route(arrival, index, observation);
         let flow = &mut self.flows[index];
+        let mut is_payload_due = observation.is_loss_proven;
         let is_late = observation.has_progress
             && arrival.now - flow.resend_timer.wait_start > RECOVERY_BOUND
             && self.is_flight_repeated;
@@ -217,12 +218,8 @@ impl Agent {
             if !self.resend_budget.is_full() && !was_deferred {
                 self.resume_deferred_flows(arrival.now, 1 + u8::from(was_late));
             }
-        } else if observation.is_redundant_ack
-            && !self.config.is_plain_peer
-            // Without SACK the ACK may mean a loss. Only the built-in TCP reports when a path is not slow.
-            && (self.is_flight_repeated || flow.sequences.is_sack_permitted())
-        {
-            (flow.resend_timer).handle_redundant_ack(arrival.now, self.config.user_timeout);
+        } else if observation.is_redundant_ack && !self.config.is_plain_peer {
+            is_payload_due |= flow.handle_redundant_ack(arrival.now, self.config.user_timeout);
         } else if observation.has_gap {
             flow.resend_timer.handle_gap();
             if self.is_flight_repeated && flow.sequences.is_content_awaited() {
@@ -251,8 +248,8 @@ impl Agent {
         if !is_unchanged && self.config.anycast.is_none() && !is_arrival_avoided {
             self.select_reply_gateway(arrival, index, observation, is_ready);
         }
-        if observation.is_loss_proven && self.flows[index].can_resend() {
-            self.resend_lost_content(arrival.now, index);
+        if is_payload_due && self.flows[index].can_resend() {
+            self.resend_lost_content(arrival.now, index, observation.is_loss_proven);
         }
     }
 

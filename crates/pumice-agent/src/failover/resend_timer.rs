@@ -365,6 +365,11 @@ impl ResendTimer {
         self.samples.set(Samples::PAYLOAD_DUE, !self.is_path_slow());
     }
 
+    /// Makes the next resend repeat its whole payload.
+    pub fn request_payload(&mut self) {
+        self.samples.insert(Samples::PAYLOAD_DUE);
+    }
+
     /// Whether the resend of the latest timeout repeats its whole payload. Only timeouts 1, 2, 4, 8 and so
     /// on do, which is less often than TCP's would. The others send a loss probe. A slow path has few timeouts,
     /// so all but its first do.

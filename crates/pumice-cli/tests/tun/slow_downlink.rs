@@ -3,18 +3,15 @@
 use std::io::Write;
 use std::time::Duration;
 
-use pumice_testbed::expect_failure;
-
 use crate::fixture::{Network, SERVICE_IPV4};
 use crate::streams::{build_payload, exchange_messages};
 
 const FLOW_COUNT: usize = 10;
 const DOWNLOAD_LENGTH: usize = 10_000;
 
-/// With SACK, the link is given less than twice the payload, headers included.
+/// The link is given less than twice the payload, headers included.
 #[test]
-fn known_issue_agent_repeats_little_on_a_slow_link_without_sack() {
-    const MESSAGE: &str = "resends fill the link";
+fn agent_repeats_little_on_a_slow_link_without_sack() {
     const MAX_BYTE_COUNT: u64 = (2 * FLOW_COUNT * DOWNLOAD_LENGTH) as u64;
     let Some(network) = Network::start(&["tc"]) else {
         return;
@@ -48,5 +45,8 @@ fn known_issue_agent_repeats_little_on_a_slow_link_without_sack() {
         std::thread::sleep(Duration::from_millis(500));
         count_bytes() > MAX_BYTE_COUNT
     });
-    expect_failure(MESSAGE, || assert!(!is_exceeded, "{MESSAGE}"));
+    assert!(
+        !is_exceeded,
+        "the link was given over {MAX_BYTE_COUNT} bytes"
+    );
 }
