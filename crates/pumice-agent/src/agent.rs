@@ -27,29 +27,23 @@ mod turnover;
 mod window_probes;
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
-use std::sync::Arc;
 
 use pumice_wire::{
-    DEFAULT_PATH_MTU, DatagramHeader, EndpointId, Incarnation, Instant, MacKey, Origin,
-    SegmentHeader, Signer, Tuple,
+    DEFAULT_PATH_MTU, EndpointId, Incarnation, Instant, MacKey, Origin, SegmentHeader, Tuple,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slab::Slab;
 
 pub use self::restore::{Identity, SavedFlow, SavedOrder, SavedPhase};
 pub use self::saved_cookies::CookieOffer;
 use crate::backup_store::KeyUsages;
-use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec, Turnover};
+use crate::cluster::{Arrival, ClusterClient};
 use crate::failover::{DestinationDelays, ResendBudget};
 use crate::flow_table::FlowTable;
 use crate::former_sessions::FormerSessions;
-use crate::host::{Host, LOCAL_HOST};
-use crate::link::{Link, Target};
+use crate::host::LOCAL_HOST;
 use crate::listeners::Listeners;
 use crate::plain::PlainTable;
-use crate::registration::Registration;
 use crate::source_quotas::SourceQuotas;
 use crate::statistics::Statistics;
 use crate::timer_queue::TimerQueue;
@@ -97,16 +91,6 @@ pub enum NoticeKind {
     BackupReplaced,
 }
 
-/// The origin of the datagram that is being handled.
-#[derive(Clone, Copy, Debug)]
-struct Arrival {
-    now: Instant,
-    /// The worker that sent it.
-    sender: Target,
-    key: GatewayKey,
-    header: DatagramHeader,
-}
-
 /// One endpoint of the Pumice protocol, below a TCP.
 ///
 /// # Calling contract
@@ -123,8 +107,6 @@ pub struct Agent {
     config: AgentConfig,
     endpoint_id: EndpointId,
     incarnation: Incarnation,
-    /// Present once the agent is fenced, revoked or departed.
-    final_state: Option<AgentState>,
     reset_wait: Option<cluster::ResetWait>,
     rng: ChaCha8Rng,
     /// The latest challenge's nonce, which masks sequence numbers and nonces. A VM that is restored or
@@ -145,11 +127,8 @@ pub struct Agent {
     listeners: Listeners,
     tombstones: Tombstones,
     former_sessions: FormerSessions,
-    /// The source of this host's datagrams before any NAT, if the runtime reports it.
-    local_address_hash: Option<u32>,
     has_accepted_flow: bool,
     key_usages: KeyUsages,
-    config_copy: crate::config_copy::ConfigCopy,
     reseal: backups::Reseal,
     timers: TimerQueue,
     /// No flow times out earlier, because this process was paused.
@@ -157,49 +136,20 @@ pub struct Agent {
     keepalive: timers::Scan,
     pub(crate) notices: VecDeque<Notice>,
 
-    io: Io,
-    hosts: Slab<Host>,
+    cluster: ClusterClient,
+    /// Scratch space for the packet of a handshake frame.
+    handshake_packet: Vec<u8>,
     /// That of [`LOCAL_HOST`]. An emulated device has one flow, which no budget would limit.
     resend_budget: ResendBudget<FlowId>,
     /// Those of [`LOCAL_HOST`], for the same reason.
     destination_delays: DestinationDelays,
-    host_timers: TimerQueue,
-    last_fetched_list: Arc<GatewayList>,
-    registration: Option<Registration>,
-    list_watch: Option<nat::ListWatch>,
     /// Whether the transport repeats its whole flight after a needless timeout, as the built-in TCP does.
     /// Linux detects such a timeout, and waits for another if a retransmission is withheld.
     pub(crate) is_flight_repeated: bool,
     device_bindings: crate::device_bindings::DeviceBindings,
     /// Present at an outside endpoint.
     device_key: Option<Box<pumice_wire::DeviceKey>>,
-    turnover: Turnover,
     turnover_scan: timers::Scan,
-}
-
-/// The part of the agent that sends, apart so that it can be borrowed beside a flow and a host.
-#[derive(Debug)]
-struct Io {
-    link: Link,
-    seeds: Arc<GatewayList>,
-    codec: TokenCodec,
-    handshake_packet: Vec<u8>,
-}
-
-impl Io {
-    fn get_prober(&mut self, now: Instant, host_index: u32) -> Prober<'_> {
-        Prober {
-            now,
-            link: &mut self.link,
-            seeds: &self.seeds,
-            codec: &self.codec,
-            host_index,
-        }
-    }
-}
-
-fn build_seed_list(seeds: &[SocketAddr]) -> Arc<GatewayList> {
-    Arc::new(seeds.iter().copied().map(Gateway::from_seed).collect())
 }
 
 impl Agent {
@@ -229,21 +179,12 @@ impl Agent {
         config.path_mtu = config.path_mtu.max(DEFAULT_PATH_MTU);
         let incarnation = identity.incarnation;
         let credential = config.credential.as_ref();
-        let signer = credential.map(|credential| Signer {
-            endpoint_id: credential.claims.endpoint_id,
-            incarnation,
-            key: credential.endpoint_key,
-        });
-        let seeds = build_seed_list(&config.seeds);
-        // An inside endpoint uses only the gateways that have accepted it.
-        let host = Host::new(credential.map_or_else(|| seeds.clone(), |_| Arc::default()));
         let mut key_rng = rng.clone();
         key_rng.set_stream(1);
         let plain_key = MacKey(key_rng.random());
-        let mut agent = Self {
-            endpoint_id: signer.map_or(EndpointId::OUTSIDE, |signer| signer.endpoint_id),
+        Self {
+            endpoint_id: credential.map_or(EndpointId::OUTSIDE, |own| own.claims.endpoint_id),
             incarnation,
-            final_state: None,
             reset_wait: None,
             counters: Counters::default(),
             statistics: Statistics::default(),
@@ -262,41 +203,26 @@ impl Agent {
             former_sessions: FormerSessions::default(),
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
-            config_copy: Default::default(),
-            local_address_hash: None,
             has_accepted_flow: false,
             reseal: backups::Reseal::default(),
             timers: TimerQueue::default(),
             grace_end: now,
             keepalive: timers::Scan::default(),
             notices: VecDeque::new(),
-            hosts: Slab::from_iter([(LOCAL_HOST as usize, host)]),
             resend_budget: ResendBudget::new(),
             destination_delays: DestinationDelays::default(),
-            host_timers: TimerQueue::default(),
-            last_fetched_list: seeds.clone(),
-            list_watch: None,
             is_flight_repeated: false,
             device_bindings: crate::device_bindings::DeviceBindings::new(key_rng.random()),
             device_key: (credential.is_none() && !config.is_plain_peer)
                 .then(|| Box::new(pumice_wire::DeviceKey::from_seed(key_rng.random()))),
-            turnover: Turnover::default(),
             turnover_scan: timers::Scan::default(),
-            io: Io {
-                link: Link::new(&config, signer),
-                seeds,
-                codec: TokenCodec(rng.random()),
-                handshake_packet: Vec::new(),
-            },
-            registration: credential
-                .map(|credential| Registration::new(credential.claims.clone(), &identity)),
+            cluster: ClusterClient::new(now, &config, &identity, rng.random()),
+            handshake_packet: Vec::new(),
 
             rng,
             random_mask: 0,
             config,
-        };
-        agent.start_discovery(now, LOCAL_HOST);
-        agent
+        }
     }
 
     /// An independent generator for the transport.
@@ -321,15 +247,15 @@ impl Agent {
 
     /// The state, gauges and counters.
     pub fn get_status(&self) -> Status {
-        let host = &self.hosts[LOCAL_HOST as usize];
+        let host = &self.cluster.hosts[LOCAL_HOST as usize];
         let listed_count = host.gateways.get_list().len();
-        let (gateway_count, accepted_gateway_count) = match &self.registration {
+        let (gateway_count, accepted_gateway_count) = match &self.cluster.registration {
             Some(registration) => (registration.get_gateway_count(), listed_count),
             None => (listed_count, 0),
         };
-        let is_joining = self.registration.is_some() && accepted_gateway_count == 0;
+        let is_joining = self.cluster.registration.is_some() && accepted_gateway_count == 0;
         Status {
-            state: self.final_state.unwrap_or(if is_joining {
+            state: self.cluster.final_state.unwrap_or(if is_joining {
                 AgentState::Joining
             } else {
                 AgentState::Ready
@@ -363,7 +289,7 @@ impl Agent {
 
     /// Passes the pending datagrams to `send`, unless there are none.
     pub fn flush(&mut self, send: impl FnOnce(&mut dyn Iterator<Item = Transmit<'_>>)) {
-        self.io.link.flush(send);
+        self.cluster.link.flush(send);
     }
 
     #[inline]
@@ -374,13 +300,6 @@ impl Agent {
             .min(flow.get_resend_deadline())
             .min(flow.get_linger_deadline());
         self.timers.schedule(&mut flow.timer, index, deadline);
-    }
-
-    fn schedule_host(&mut self, host_index: u32) {
-        let host = &mut self.hosts[host_index as usize];
-        let deadline = host.get_deadline();
-        self.host_timers
-            .schedule(&mut host.timer, host_index, deadline);
     }
 }
 

@@ -12,7 +12,7 @@ mod turnover;
 pub(crate) use fallback::Fallback;
 pub(crate) use gateway_list::{Gateway, GatewayKey, GatewayList};
 pub(crate) use list_fetch::{ListFetch, ListPage};
-pub(crate) use prober::Prober;
+pub(crate) use prober::{Prober, ProberConfig};
 pub(crate) use refresh_timer::RefreshTimer;
 pub(crate) use token::{RequestKind, TOKEN_PERIOD, TokenCodec};
 pub(crate) use turnover::Turnover;

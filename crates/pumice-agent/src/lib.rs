@@ -6,6 +6,7 @@
 
 mod agent;
 mod backup_store;
+mod cluster;
 mod config;
 mod config_copy;
 mod device_bindings;

@@ -22,6 +22,9 @@ const FAST_MOVE_ATTEMPT_COUNT: u8 = 16;
 /// Far more lapses than a gateway has between two keepalives. Its counter starts at a random value.
 const MAX_LAPSE_COUNT: u16 = 256;
 
+/// The interval between checks for a download that has stalled.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// What a host knows about a NAT between it and the gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NatPresence {

@@ -5,9 +5,10 @@ use pumice_wire::{
     RejectReason, SegmentHeader, SessionId, SessionOption, TcpFlags, Tuple,
 };
 
-use super::input::{Deliver, DropReason, Segment};
+use super::input::{Deliver, Segment};
 use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
+use crate::cluster::DropReason;
 use crate::flow::{Flow, Phase};
 use crate::link::Target;
 use crate::port_finder::Suggestion;
@@ -55,7 +56,7 @@ impl Agent {
     }
 
     pub(super) fn announce_offers(&mut self, now: Instant) {
-        if let Some(registration) = &mut self.registration {
+        if let Some(registration) = &mut self.cluster.registration {
             registration.expedite_all_heartbeats(now);
         }
     }
@@ -144,7 +145,7 @@ impl Agent {
                 self.counters.rejection_count += 1;
             }
             let free_port = free_port.unwrap_or(0);
-            let (buffer, tuple) = (&mut self.io.handshake_packet, segment.packet.tuple);
+            let (buffer, tuple) = (&mut self.handshake_packet, segment.packet.tuple);
             let packet =
                 write_rejected_syn(buffer, tuple, segment.session, &segment.header, binding);
             let rejection = Frame::Reject {
@@ -155,7 +156,7 @@ impl Agent {
                 backup,
                 packet,
             };
-            self.io.link.push_frame(arrival.sender, &rejection);
+            self.cluster.link.push_frame(arrival.sender, &rejection);
             return Ok(());
         }
 
@@ -187,7 +188,7 @@ impl Agent {
     /// SYN-ACK to another.
     fn acknowledge_syn(&mut self, arrival: &Arrival, backup: Backup<'_>) {
         if self.config.anycast.is_some() && self.endpoint_id.is_inside() {
-            (self.io.link).push_frame(arrival.sender, &Frame::Backup { backup });
+            (self.cluster.link).push_frame(arrival.sender, &Frame::Backup { backup });
         }
     }
 
@@ -198,7 +199,7 @@ impl Agent {
             _ if self.config.anycast.is_some() || self.plain.get(index).is_some() => None,
             Phase::Accepting { reply_target, .. } => {
                 reply_target.as_deref().copied().or_else(|| {
-                    (self.hosts[flow.host_index as usize].gateways)
+                    (self.cluster.hosts[flow.host_index as usize].gateways)
                         .get_target(flow.gateway, flow.flow_key)
                 })
             }
@@ -209,7 +210,7 @@ impl Agent {
     /// Frees the slot of a SYN that gets no SYN-ACK through `target`. Its timeout would count as overload.
     pub(super) fn send_syn_receipt(&mut self, target: Target, session_id: SessionId) {
         if self.endpoint_id.is_inside() {
-            (self.io.link).push_frame(
+            (self.cluster.link).push_frame(
                 target,
                 &Frame::SynReceipt {
                     session_id,
@@ -230,7 +231,7 @@ impl Agent {
                 session_id: flow.session_id,
                 is_dropped: true,
             };
-            self.io.link.push_frame(target, &receipt);
+            self.cluster.link.push_frame(target, &receipt);
         }
     }
 
@@ -268,7 +269,7 @@ impl Agent {
                 session_id,
                 is_dropped: true,
             };
-            self.io.link.push_frame(target, &receipt);
+            self.cluster.link.push_frame(target, &receipt);
         }
         self.reject_flow(now, id, syn, RejectReason::Overloaded);
     }
@@ -309,7 +310,7 @@ impl Agent {
                 session_id: flow.session_id,
             };
             let (buffer, binding) = (
-                &mut self.io.handshake_packet,
+                &mut self.handshake_packet,
                 self.device_bindings.get(id.index),
             );
             let packet = write_rejected_syn(buffer, flow.tuple.reverse(), session, syn, binding);
@@ -321,7 +322,7 @@ impl Agent {
                 backup: flow.backup.as_backup(),
                 packet,
             };
-            self.io.link.push_frame(target, &rejection);
+            self.cluster.link.push_frame(target, &rejection);
             self.counters.rejection_count += 1;
         }
         self.remove_flow(id);
@@ -335,8 +336,11 @@ impl Agent {
     ) -> Option<RejectReason> {
         // The flows of a process that is being fenced would fail within seconds.
         let is_contested =
-            (self.registration.as_ref()).is_some_and(|state| state.is_contested(now));
-        if self.final_state.is_some() || is_contested || !self.listeners.is_accepting(address) {
+            (self.cluster.registration.as_ref()).is_some_and(|state| state.is_contested(now));
+        if self.cluster.final_state.is_some()
+            || is_contested
+            || !self.listeners.is_accepting(address)
+        {
             return Some(RejectReason::NotListening);
         }
         (self.flows.count_limited_flows(now) >= self.config.max_flow_count

@@ -8,10 +8,10 @@ use pumice_wire::{
     Instant, KeySummary, SessionId,
 };
 
-use super::input::DropReason;
 use super::timers::Scan;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
+use crate::cluster::DropReason;
 use crate::failover::Evidence;
 use crate::link::Target;
 
@@ -73,12 +73,12 @@ impl Agent {
         self.record_gateway_heard(arrival, index, Evidence::None);
         if let Some(backup) = self.flows[index].backup.get_intact(session_id) {
             self.counters.answer_count += 1;
-            self.io.link.push_answer(arrival.sender, backup);
+            self.cluster.link.push_answer(arrival.sender, backup);
         } else {
             let reason = DenyReason::Damaged;
             self.deny_session(arrival, session_id, EndpointId::OUTSIDE, reason);
         }
-        self.io.link.add_trace(self.flows[index].token, false);
+        self.cluster.link.add_trace(self.flows[index].token, false);
         self.deny_if_aborted(arrival, index);
         Ok(())
     }
@@ -118,7 +118,7 @@ impl Agent {
                 EndpointId::OUTSIDE,
                 DenyReason::Unknown,
             );
-            self.io.link.add_trace(token, false);
+            self.cluster.link.add_trace(token, false);
         }
     }
 
@@ -195,7 +195,10 @@ impl Agent {
                 continue;
             }
             match flow.backup.get_intact(flow.session_id) {
-                Some(backup) => self.io.link.push_frame(target, &Frame::Reseal { backup }),
+                Some(backup) => self
+                    .cluster
+                    .link
+                    .push_frame(target, &Frame::Reseal { backup }),
                 // A damaged copy needs no key, so it must not block the key's retirement.
                 None => self.key_usages.delete(&mut flow.backup),
             }

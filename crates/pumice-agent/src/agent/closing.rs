@@ -45,7 +45,7 @@ impl Agent {
                     nonce_tag,
                     is_closed: true,
                 };
-                self.io.link.push_frame(target, &frame);
+                self.cluster.link.push_frame(target, &frame);
             }
         }
     }
@@ -62,7 +62,7 @@ impl Agent {
     /// Tells the peer of the flow at `index` that this end has closed, if it awaits that.
     fn confirm_close(&mut self, now: Instant, index: u32) {
         let flow = &self.flows[index];
-        if flow.return_path.get_peer_gateway().is_some() && !self.is_silenced() {
+        if flow.return_path.get_peer_gateway().is_some() && !self.cluster.is_silenced() {
             let header = flow.sequences.build_close_confirmation();
             self.send_packet(now, index, &header, [&[], &[]]);
         }

@@ -1,14 +1,11 @@
 //! Connects the [`ConfigCopy`](crate::config_copy::ConfigCopy) to the gateways and to the flows.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pumice_wire::{
-    FlowKind, Frame, Heartbeat, InnerAddress, Instant, ParseError, ServiceId, iter_config_pages,
-};
+use pumice_wire::{FlowKind, Frame, InnerAddress, Instant, ParseError, ServiceId};
 
 use super::Agent;
-use super::input::DropReason;
+use crate::cluster::DropReason;
 use crate::config_copy::{FlowAddresses, FlowSource};
 use crate::flow_table::FlowTable;
 use crate::plain::PlainTable;
@@ -47,13 +44,13 @@ impl FlowSource for AgentFlows<'_> {
 impl Agent {
     /// The copy of the cluster configuration, which a successor with this agent's flows needs.
     pub fn get_config_copy(&self) -> Option<&Arc<[u8]>> {
-        self.config_copy.get_bytes()
+        self.cluster.config_copy.get_bytes()
     }
 
     /// Takes a gateway's copy, or a predecessor's [`Self::get_config_copy`].
     pub fn replace_config_copy(&mut self, now: Instant, bytes: &[u8]) -> Result<(), ParseError> {
         let flows = AgentFlows(&self.flows, &self.plain);
-        for id in self.config_copy.replace_copy(now, bytes, &flows)? {
+        for id in self.cluster.config_copy.replace_copy(now, bytes, &flows)? {
             self.fail_flow(id.index, FlowError::Aborted);
         }
         Ok(())
@@ -62,7 +59,7 @@ impl Agent {
     /// Call it before a heartbeat is built.
     pub(super) fn count_retired_flows(&mut self, now: Instant) {
         let flows = AgentFlows(&self.flows, &self.plain);
-        for id in self.config_copy.count_flows(now, &flows) {
+        for id in self.cluster.config_copy.count_flows(now, &flows) {
             self.fail_flow(id.index, FlowError::Aborted);
         }
     }
@@ -72,46 +69,11 @@ impl Agent {
         now: Instant,
         frame: &Frame<'_>,
     ) -> Result<(), DropReason> {
-        match *frame {
-            Frame::ConfigOffer {
-                gateway,
-                replaced_version,
-            } => (self.config_copy).handle_offer(now, gateway, replaced_version),
-            Frame::ConfigPage { header, bytes } => {
-                if let Some(copy) = self.config_copy.add_page(now, header, bytes) {
-                    self.replace_config_copy(now, &copy)?;
-                }
-            }
-            Frame::ConfigRequest {
-                token,
-                gateway,
-                first_index,
-            } => {
-                let copy = Arc::clone(self.get_config_copy().ok_or(DropReason::Unexpected)?);
-                for page in iter_config_pages(&copy, token, first_index) {
-                    self.send_to_controller(gateway, page);
-                }
-            }
-            _ => return Err(DropReason::Unexpected),
+        let credential = self.config.credential.as_ref();
+        if let Some(copy) = self.cluster.handle_config_frame(now, frame, credential)? {
+            self.replace_config_copy(now, &copy)?;
         }
-        self.request_config_pages(now);
+        (self.cluster).request_config_pages(now, self.config.credential.as_ref());
         Ok(())
-    }
-
-    pub(super) fn request_config_pages(&mut self, now: Instant) {
-        if let Some((gateway, request)) = self.config_copy.poll_request(now) {
-            self.send_to_controller(gateway, request);
-        }
-    }
-
-    /// Sends `frame` behind a heartbeat that only names this endpoint, so that no registration is needed.
-    fn send_to_controller(&mut self, gateway: SocketAddr, frame: Frame<'_>) {
-        if let Some(credential) = &self.config.credential {
-            let body = &pumice_wire::codec::encode(&Heartbeat {
-                member: credential.member,
-                ..Heartbeat::new(credential.claims.clone(), 0, 0)
-            });
-            (self.io.link).push_heartbeat(gateway, &[Frame::Heartbeat { body }, frame]);
-        }
     }
 }

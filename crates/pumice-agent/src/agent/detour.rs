@@ -35,7 +35,7 @@ impl Agent {
     #[inline]
     pub(super) fn find_detour(&self, index: u32) -> Option<Target> {
         let (flow, key) = (&self.flows[index], self.detours.get(&index)?.gateway?);
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         (gateways.get_target(key, flow.flow_key)).filter(|_| gateways.is_usable(key))
     }
 
@@ -103,7 +103,7 @@ impl Agent {
         let flow = &self.flows[index];
         match loss_count.checked_sub(min_count) {
             Some(attempt) if attempt % 3 < 2 => {
-                let gateways = &self.hosts[flow.host_index as usize].gateways;
+                let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
                 let select_gateway =
                     |step| gateways.select_any(flow.flow_key, GatewayKey::NONE, step);
                 let step = attempt - attempt / 3;
@@ -111,7 +111,7 @@ impl Agent {
                     .take(gateways.get_list().len())
                     .map(select_gateway)
                     .find(|&key| {
-                        (self.registration.as_ref())
+                        (self.cluster.registration.as_ref())
                             .is_some_and(|state| state.is_gateway_responsive(now, key))
                     })
                     .unwrap_or(select_gateway(step));

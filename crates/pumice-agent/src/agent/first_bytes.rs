@@ -51,6 +51,7 @@ impl Agent {
         let deadline =
             now + (timer.get_deadline() - now).clamp(MIN_RESEND_INTERVAL, MAX_EARLY_SILENCE);
         let deadline_millis = self
+            .cluster
             .registration
             .as_ref()?
             .get_cluster_time_millis(deadline);

@@ -29,7 +29,7 @@ impl Agent {
     /// The addresses and identifiers of a flow.
     pub fn get_flow_info(&self, id: FlowId) -> Option<FlowInfo> {
         let flow = self.flows.get_by_id(id)?;
-        let gateway = self.hosts[flow.host_index as usize]
+        let gateway = self.cluster.hosts[flow.host_index as usize]
             .gateways
             .get_list()
             .find(flow.gateway);
@@ -122,9 +122,7 @@ impl Agent {
             self.return_routes.remove(&id.index);
             self.device_bindings.set(id.index, None);
             if host_index != LOCAL_HOST {
-                let mut host = self.hosts.remove(host_index as usize);
-                self.host_timers
-                    .schedule(&mut host.timer, host_index, Instant::MAX);
+                self.cluster.remove_device_host(host_index);
             }
         }
     }
@@ -147,7 +145,7 @@ impl Agent {
 
     pub(super) fn set_phase(&mut self, index: u32, phase: Phase) {
         let flow = &mut self.flows[index];
-        let host = &mut self.hosts[flow.host_index as usize];
+        let host = &mut self.cluster.hosts[flow.host_index as usize];
         host.connect_limiter.handshake_count -= u32::from(flow.is_opening());
         match phase {
             Phase::Established => flow.is_peer_connected = true,

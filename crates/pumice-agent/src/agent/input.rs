@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{
-    Datagram, DenyReason, EndpointId, Frame, Instant, NatMark, Origin, Packet, ParseError,
-    ResetCause, SegmentHeader, SessionId, SessionOption, TcpFlags,
+    Datagram, DenyReason, EndpointId, Frame, Instant, NatMark, Origin, Packet, ResetCause,
+    SegmentHeader, SessionId, SessionOption, TcpFlags,
 };
 use rand::Rng;
 
 use super::{Agent, Arrival, Delivery};
+use crate::cluster::DropReason;
 use crate::discovery::{GatewayKey, ListPage};
 use crate::flow::{Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
@@ -18,20 +19,6 @@ use crate::{Ending, FlowError};
 
 /// A lower bound on a full segment's payload: the minimum MSS minus the longest TCP options.
 const MIN_FULL_SEGMENT_LENGTH: usize = 1000;
-
-/// Why a frame was dropped.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum DropReason {
-    Malformed,
-    Unauthenticated,
-    Unexpected,
-}
-
-impl From<ParseError> for DropReason {
-    fn from(_: ParseError) -> Self {
-        Self::Malformed
-    }
-}
 
 /// An inner packet whose checksums and options are valid.
 pub(super) struct Segment<'a> {
@@ -90,21 +77,21 @@ impl Agent {
             key: GatewayKey::from_address(source),
             header: datagram.header,
         };
-        if let Some(registration) = &mut self.registration {
+        if let Some(registration) = &mut self.cluster.registration {
             registration.record_datagram(now, arrival.key);
         }
-        self.io.link.unanswered_flush_count = 0;
+        self.cluster.link.unanswered_flush_count = 0;
         let trust = self.authenticate_datagram(&datagram);
         for frame in datagram.iter_frames() {
             let result = match frame {
                 Ok(Frame::NatKeepalive { address_hash, .. }) if self.endpoint_id.is_inside() => {
-                    self.handle_anycast_reply(&arrival, address_hash)
+                    self.cluster.handle_anycast_reply(&arrival, address_hash)
                 }
                 Ok(frame) if trust == Trust::Full || !frame.requires_authentication() => {
                     self.handle_frame(&arrival, frame, deliver)
                 }
                 Ok(frame) if trust == Trust::OtherIncarnation => {
-                    self.handle_stale_frame(&arrival, &frame)
+                    self.cluster.handle_stale_frame(&arrival, &frame)
                 }
                 Ok(_) => Err(DropReason::Unauthenticated),
                 Err(error) => Err(error.into()),
@@ -146,13 +133,9 @@ impl Agent {
         deliver: &mut Deliver<'_>,
     ) -> Result<(), DropReason> {
         match frame {
-            Frame::HeartbeatAck { body } => {
-                self.handle_heartbeat_ack(arrival, body)?;
-                self.check_anycast_source(arrival, body);
-                Ok(())
-            }
+            Frame::HeartbeatAck { body } => self.handle_heartbeat_ack(arrival, body),
             // A fenced process must not deny the sessions of its successor.
-            _ if self.is_silenced() => Err(DropReason::Unexpected),
+            _ if self.cluster.is_silenced() => Err(DropReason::Unexpected),
             Frame::Packet { packet } => self.handle_packet(arrival, packet, deliver),
             Frame::Plain { token, packet } => {
                 self.handle_plain_packet(arrival, token, packet, deliver)
@@ -227,8 +210,18 @@ impl Agent {
                 address_hash,
                 lapse_counter,
                 holder_ids,
-            } => self.handle_nat_keepalive(arrival, address_hash, lapse_counter, holder_ids),
-            Frame::ListWatch { token, .. } => self.handle_list_watch(arrival, token),
+            } => self.cluster.handle_nat_keepalive(
+                arrival,
+                address_hash,
+                lapse_counter,
+                holder_ids,
+                self.flows.active_count > 0,
+                &mut self.rng,
+            ),
+            Frame::ListWatch { token, .. } => {
+                self.cluster
+                    .handle_list_watch(arrival, token, &mut self.rng)
+            }
             Frame::Reset { session_id, cause } => {
                 self.handle_reset(arrival.now, session_id, cause, deliver)
             }
@@ -356,10 +349,10 @@ impl Agent {
             is_new: origin.is_some(),
             origin: origin.flatten(),
         });
-        if payload.len() >= MIN_FULL_SEGMENT_LENGTH && self.local_address_hash.is_some() {
+        if payload.len() >= MIN_FULL_SEGMENT_LENGTH && self.cluster.local_address_hash.is_some() {
             self.watch_download(arrival.now, index);
         }
-        if let Some(registration) = &mut self.registration
+        if let Some(registration) = &mut self.cluster.registration
             && (observation.has_progress || observation.has_content && !observation.is_duplicate)
         {
             registration.record_progress(arrival.now, arrival.key);
@@ -394,7 +387,7 @@ impl Agent {
         if reason == DenyReason::Unknown && !is_own && self.may_be_foreign_session(segment) {
             match self.compute_nonce_tag(segment.packet.tuple.reverse()) {
                 Some(nonce_tag) => return self.send_tagged_denial(arrival, segment, nonce_tag),
-                None if self.is_behind_nat() => return Err(DropReason::Unexpected),
+                None if self.cluster.is_behind_nat() => return Err(DropReason::Unexpected),
                 None => {}
             }
         }
@@ -402,7 +395,7 @@ impl Agent {
         // The peer has missed the last ACK, so the path to this gateway may be broken one way.
         if reason == DenyReason::Closed && self.config.anycast.is_none() {
             let choice = self.rng.random();
-            let gateways = &self.hosts[LOCAL_HOST as usize].gateways;
+            let gateways = &self.cluster.hosts[LOCAL_HOST as usize].gateways;
             let other = gateways.select_any(choice, arrival.key, 0);
             if let Some(sender) =
                 (gateways.get_target(other, choice)).filter(|_| other != arrival.key)
@@ -446,7 +439,7 @@ impl Agent {
             is_closed: false,
         };
         self.counters.denial_count += 1;
-        self.io.link.push_frame(arrival.sender, &frame);
+        self.cluster.link.push_frame(arrival.sender, &frame);
         Ok(())
     }
 
@@ -465,14 +458,14 @@ impl Agent {
         peer_id: EndpointId,
         reason: DenyReason,
     ) {
-        let registration = self.registration.as_ref();
+        let registration = self.cluster.registration.as_ref();
         if reason == DenyReason::Unknown
             && registration.is_some_and(|state| state.is_contested(arrival.now))
         {
             return;
         }
         self.counters.denial_count += 1;
-        self.io.link.push_frame(
+        self.cluster.link.push_frame(
             arrival.sender,
             &Frame::Deny {
                 session_id,

@@ -6,9 +6,9 @@ use std::time::Duration;
 use pumice_wire::codec::encode;
 use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SegmentHeader, SessionId};
 
-use super::input::DropReason;
 use super::steering::MIN_LOST_ANSWER_COUNT;
 use super::{Agent, Arrival, SavedFlow};
+use crate::cluster::DropReason;
 use crate::failover::{Evidence, MIN_RESEND_INTERVAL};
 use crate::flow::{CoarseTime, Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
@@ -34,7 +34,7 @@ impl Agent {
         let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
         let (now, flow) = (arrival.now, &mut self.flows[index]);
         let nonce = flow.return_path.get_nonce().ok_or(DropReason::Unexpected)?;
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         // A proof moves the flow to the address of its cookie, so it is sent only to a listed gateway or
         // the anycast address.
         let address = (self.config.anycast)
@@ -88,15 +88,15 @@ impl Agent {
             address,
             ..arrival.sender
         };
-        self.io.link.push_frame(target, &frame);
-        self.io.link.add_trace(flow.token, false);
+        self.cluster.link.push_frame(target, &frame);
+        self.cluster.link.add_trace(flow.token, false);
         self.counters.migration_count += 1;
         let host_index = flow.host_index;
         // Routers may give the proof to another gateway than the one that holds the segment.
         let may_be_lost =
             self.config.anycast.is_some() || now - flow.resend_timer.wait_start > MAX_PROOF_DELAY;
         self.record_gateway_heard(arrival, index, Evidence::AliveSince(now));
-        self.record_address_change(now, host_index);
+        self.cluster.record_address_change(now, host_index);
         // The gateway holds the segment. If that needs no answer, only a probe reveals a lost proof.
         if !self.follow_migration(arrival, index) {
             self.probe_path(now, self.flows[index].get_id(index));
@@ -112,7 +112,7 @@ impl Agent {
         let flow = &self.flows[index];
         // The gateway caches only what the holder has, and then releases the device's segments.
         let backup = flow.backup.as_backup();
-        (self.io.link).push_frame(arrival.sender, &Frame::Backup { backup });
+        (self.cluster.link).push_frame(arrival.sender, &Frame::Backup { backup });
         self.deny_if_aborted(arrival, index);
         if self.follow_migration(arrival, index) {
             self.repeat_segment(arrival.now, index);
@@ -137,7 +137,7 @@ impl Agent {
             backup,
             signature,
         };
-        self.io.link.push_frame(arrival.sender, &frame);
+        self.cluster.link.push_frame(arrival.sender, &frame);
         Ok(())
     }
 
@@ -168,7 +168,7 @@ impl Agent {
         {
             return None;
         }
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         gateways.get_target(flow.return_path.get_peer_gateway()?, flow.flow_key)
     }
 
@@ -193,16 +193,20 @@ impl Agent {
         if !is_needed || matches!(flow.phase, Phase::Accepting { .. }) {
             return None;
         }
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         if !gateways.is_failed(key) {
             return gateways.get_target(key, flow.flow_key);
         }
         // If only this host's path to `gateway` has failed, the device's keepalives still succeed and it
         // would never move. If `gateway` is dead, the device would move only at its next keepalive.
-        let gateway =
-            (self.registration.as_ref()?.recall_gateway_address(key)).filter(|_| is_resend)?;
+        let gateway = (self
+            .cluster
+            .registration
+            .as_ref()?
+            .recall_gateway_address(key))
+        .filter(|_| is_resend)?;
         let backup = flow.backup.get_intact(flow.session_id)?;
-        (self.io.link).push_frame(target, &Frame::PathFailure { gateway, backup });
+        (self.cluster.link).push_frame(target, &Frame::PathFailure { gateway, backup });
         None
     }
 
@@ -219,7 +223,7 @@ impl Agent {
         let flow = &mut self.flows[index];
         let (timer, gateways) = (
             &flow.resend_timer,
-            &self.hosts[flow.host_index as usize].gateways,
+            &self.cluster.hosts[flow.host_index as usize].gateways,
         );
         let is_due = match flow.return_path {
             ReturnPath::Unknown(timeout_count) => timer.timeout_count >= timeout_count,
@@ -262,7 +266,7 @@ impl Agent {
     /// the device's NAT. Returns whether the flow awaits an answer, which then gets more time.
     fn follow_migration(&mut self, arrival: &Arrival, index: u32) -> bool {
         let flow = &mut self.flows[index];
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         if gateways.get_list().find(arrival.key).is_some() {
             (flow.gateway, flow.gateway_epoch) = (arrival.key, gateways.epoch);
         }

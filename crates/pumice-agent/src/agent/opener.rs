@@ -8,13 +8,13 @@ use pumice_wire::{Backup, InnerAddress, Instant, Nonce, SessionId, Tuple};
 use rand::Rng;
 use siphasher::sip::SipHasher24;
 
-use super::input::{Deliver, DropReason, Segment};
+use super::input::{Deliver, Segment};
 use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
-use crate::discovery::RefreshTimer;
+use crate::cluster::DropReason;
 use crate::failover::{Evidence, WaitReason};
 use crate::flow::{Flow, Phase, ReturnPath};
-use crate::host::{Host, LOCAL_HOST};
+use crate::host::LOCAL_HOST;
 use crate::{AgentState, ConnectError, FlowId};
 
 const EPHEMERAL_PORTS: RangeInclusive<u16> = 1024..=u16::MAX;
@@ -39,18 +39,14 @@ impl Agent {
         token: u64,
     ) -> Result<FlowId, ConnectError> {
         debug_assert!(!self.endpoint_id.is_inside(), "a device has no credential");
-        // Real devices cannot share a datagram, so emulated ones do not bundle.
-        self.io.link.stop_bundling();
-        // `LOCAL_HOST` is not one of the emulated devices, so it must add no list refreshes to their load.
-        self.hosts[LOCAL_HOST as usize].refresh_timer = RefreshTimer::STOPPED;
-        let host_index = self.hosts.insert(Host::new(self.io.seeds.clone()));
-        let result = self.open_host_flow(now, host_index as u32, tuple, token);
+        let host_index = self.cluster.add_device_host();
+        let result = self.open_host_flow(now, host_index, tuple, token);
         match result {
             Ok(id) => {
-                self.hosts[host_index].flow_indexes = id.index..id.index + 1;
-                self.start_discovery(now, host_index as u32);
+                self.cluster.hosts[host_index as usize].flow_indexes = id.index..id.index + 1;
+                self.cluster.start_discovery(now, host_index);
             }
-            Err(_) => drop(self.hosts.remove(host_index)),
+            Err(_) => self.cluster.remove_device_host(host_index),
         }
         result
     }
@@ -62,7 +58,7 @@ impl Agent {
         mut tuple: Tuple,
         token: u64,
     ) -> Result<FlowId, ConnectError> {
-        if let Some(error) = self.final_state.and_then(AgentState::get_error) {
+        if let Some(error) = self.cluster.final_state.and_then(AgentState::get_error) {
             return Err(ConnectError::Stopped(error));
         }
         if !tuple.has_one_family() {
@@ -91,7 +87,7 @@ impl Agent {
             self.flows.free_tuple(index);
         }
         let nonce = self.draw_nonce(tuple);
-        let limiter = &mut self.hosts[host_index as usize].connect_limiter;
+        let limiter = &mut self.cluster.hosts[host_index as usize].connect_limiter;
         if !limiter.is_admitting(now) && self.destination_delays.is_late(tuple.destination) {
             self.counters.shed_count += 1;
             return Err(ConnectError::Overloaded);
@@ -196,7 +192,7 @@ impl Agent {
             self.request_resend(index);
             return Ok(());
         }
-        let is_first = self.hosts[self.flows[index].host_index as usize]
+        let is_first = self.cluster.hosts[self.flows[index].host_index as usize]
             .connect_limiter
             .is_first_handshake_pending();
         self.flows.set_session_id(index, session_id);
@@ -207,7 +203,13 @@ impl Agent {
         if !self.endpoint_id.is_inside() {
             flow.return_path = ReturnPath::from_nonce(nonce);
             let host_index = flow.host_index;
-            self.record_handshake_address(arrival, host_index, address_hash);
+            self.cluster.record_handshake_address(
+                arrival,
+                host_index,
+                address_hash,
+                self.flows.active_count,
+                &mut self.rng,
+            );
         }
         let flow = &mut self.flows[index];
         // If the SYN timed out and its new gateway answered, the handshake's duration measures the failover
@@ -219,7 +221,8 @@ impl Agent {
         let host_index = flow.host_index;
         let duration = self.record_handshake_duration(arrival.now, index);
         if is_first {
-            self.schedule_first_refresh(arrival.now, host_index, duration);
+            self.cluster
+                .schedule_first_refresh(arrival.now, host_index, duration);
         }
         self.key_usages
             .store(&mut self.flows[index].backup, backup, Some(key));
@@ -238,7 +241,7 @@ impl Agent {
     pub(super) fn record_handshake_duration(&mut self, now: Instant, index: u32) -> Duration {
         let flow = &self.flows[index];
         let duration = now - flow.resend_timer.wait_start;
-        let limiter = &mut self.hosts[flow.host_index as usize].connect_limiter;
+        let limiter = &mut self.cluster.hosts[flow.host_index as usize].connect_limiter;
         limiter.has_completed_handshake = true;
         if flow.host_index == LOCAL_HOST
             && let Some(delay) = (self.destination_delays).record_handshake(

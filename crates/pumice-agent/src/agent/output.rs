@@ -29,7 +29,11 @@ impl Agent {
         header: &SegmentHeader,
         payload: [&[u8]; 2],
     ) {
-        let Some(flow) = self.flows.get_by_id(id).filter(|_| !self.is_silenced()) else {
+        let Some(flow) = self
+            .flows
+            .get_by_id(id)
+            .filter(|_| !self.cluster.is_silenced())
+        else {
             return;
         };
         let is_syn = header.flags.contains(TcpFlags::SYN);
@@ -143,7 +147,7 @@ impl Agent {
                 self.count_duplicate_acks(now, index, Direction::Sent, header, length);
             }
             return self
-                .io
+                .cluster
                 .link
                 .add_trace(self.flows[index].token, expects_reply);
         }
@@ -161,13 +165,14 @@ impl Agent {
             && (flow.resend_timer.is_early_resend(now)
                 || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
         // An endpoint that has left may be gone before a gateway's query for the session arrives.
-        let is_last_reset = self.final_state.is_some() && header.flags.contains(TcpFlags::RST);
+        let is_last_reset =
+            self.cluster.final_state.is_some() && header.flags.contains(TcpFlags::RST);
         let is_attached = may_attach && (is_attached || is_last_reset);
         let is_reply_required = expects_reply && !flow.sequences.is_probe_optional();
         for target in (copy_target.or(alternative).into_iter()).chain([target]) {
             self.push_packet(index, target, header, payload, is_attached);
         }
-        (self.io.link).add_trace(self.flows[index].token, is_reply_required);
+        (self.cluster.link).add_trace(self.flows[index].token, is_reply_required);
     }
 
     /// Writes a segment of the flow at `index` to `target`, after the flow's backup if `is_attached`.
@@ -191,7 +196,7 @@ impl Agent {
             payload,
         };
         let backup = is_attached.then(|| flow.backup.get_intact(flow.session_id));
-        let (link, length) = (&mut self.io.link, packet.get_length());
+        let (link, length) = (&mut self.cluster.link, packet.get_length());
         let bytes = match backup.flatten() {
             Some(backup) => link.allocate_packet_with_backup(target, length, backup),
             None => link.allocate_packet(target, length),
@@ -243,7 +248,7 @@ impl Agent {
             Some(_) => self.push_plain_syn(now, index, target, &header),
             None => self.push_handshake_frame(index, target, &header),
         }
-        self.io.link.add_trace(self.flows[index].token, true);
+        self.cluster.link.add_trace(self.flows[index].token, true);
     }
 
     fn push_handshake_frame(&mut self, index: u32, target: Target, header: &SegmentHeader) {
@@ -259,7 +264,7 @@ impl Agent {
             header,
             payload: [KeyCommitment::get_payload(commitment.as_ref()), &[]],
         };
-        let packet = &mut self.io.handshake_packet;
+        let packet = &mut self.handshake_packet;
         packet.resize(builder.get_length(), 0);
         builder.write(packet);
         let frame = if let Phase::Opening {
@@ -287,6 +292,6 @@ impl Agent {
                 packet,
             }
         };
-        self.io.link.push_frame(target, &frame);
+        self.cluster.link.push_frame(target, &frame);
     }
 }

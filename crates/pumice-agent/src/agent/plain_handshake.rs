@@ -11,10 +11,11 @@ use pumice_wire::{
 };
 use rand::Rng;
 
-use super::input::{Deliver, DropReason};
+use super::input::Deliver;
 use super::plain_segments::PlainSegment;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowError;
+use crate::cluster::DropReason;
 use crate::flow::{Flow, Phase};
 use crate::link::Target;
 use crate::plain::{CookieJar, CookieMatch, Handshake, PlainFlow, PlainRecord};
@@ -105,7 +106,7 @@ impl Agent {
                 attempt: offer.attempt,
                 packet,
             };
-            self.io.link.push_frame(arrival.sender, &rejection);
+            self.cluster.link.push_frame(arrival.sender, &rejection);
             self.counters.rejection_count += 1;
             return Ok(());
         }
@@ -412,7 +413,7 @@ impl Agent {
         // The transport takes segments only from a datagram, so these go round through the gateway.
         let token = self.plain.token.unwrap_or_default();
         for packet in &early_packets {
-            self.io
+            self.cluster
                 .link
                 .push_frame(target, &Frame::PlainReturn { token, packet });
         }
@@ -452,7 +453,7 @@ impl Agent {
                 let packet =
                     &PacketBuilder::for_plain_header(record.outer_tuple.reverse(), &handshake.syn)
                         .to_vec();
-                self.io.link.push_frame(
+                self.cluster.link.push_frame(
                     target,
                     &Frame::PlainReject {
                         reason,

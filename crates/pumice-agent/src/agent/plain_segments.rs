@@ -6,8 +6,9 @@ use pumice_wire::{
     TcpFlags, Timestamps, Tuple,
 };
 
-use super::input::{Deliver, DropReason, Segment};
+use super::input::{Deliver, Segment};
 use super::{Agent, Arrival, Delivery};
+use crate::cluster::DropReason;
 use crate::flow::Phase;
 use crate::link::Target;
 use crate::plain::{CookieMatch, Direction, Match, PlainFlow};
@@ -198,7 +199,7 @@ impl Agent {
             self.plain.token.unwrap_or_default(),
             segment.packet.as_bytes(),
         );
-        self.io
+        self.cluster
             .link
             .push_frame(arrival.sender, &Frame::PlainReturn { token, packet });
         Ok(())
@@ -241,7 +242,8 @@ impl Agent {
     ) {
         let flow = self.plain.find(&segment.tuple.reverse());
         let is_contested = || {
-            self.registration
+            self.cluster
+                .registration
                 .as_ref()
                 .is_some_and(|state| state.is_contested(arrival.now))
         };
@@ -268,7 +270,7 @@ impl Agent {
             },
         };
         self.counters.answer_count += u64::from(claim == Claim::Held);
-        self.io
+        self.cluster
             .link
             .push_frame(arrival.sender, &Frame::PlainAnswer { lookup_id, claim });
     }
@@ -355,13 +357,13 @@ impl Agent {
             && self.flows[index].is_active()
         {
             let packet = PacketBuilder::for_plain_header(tuple, &final_ack);
-            (self.io.link).push_plain_packet(target, token, flow.take_ip_fields(), &packet);
+            (self.cluster.link).push_plain_packet(target, token, flow.take_ip_fields(), &packet);
         }
         let segment = PacketBuilder {
             payload,
             ..PacketBuilder::for_plain_header(tuple, &header)
         };
-        let (link, max_length) = (&mut self.io.link, flow.path_mtu.min(cached_mtu).into());
+        let (link, max_length) = (&mut self.cluster.link, flow.path_mtu.min(cached_mtu).into());
         match deadline_millis {
             None => segment.split_segment(max_length, |part| {
                 link.push_plain_packet(target, token, flow.take_ip_fields(), part);
@@ -386,7 +388,7 @@ impl Agent {
         let index = self.plain.find(&outer_tuple).map(|(index, _)| index);
         let fields = index.and_then(|index| Some(self.plain.get_mut(index)?.take_ip_fields()));
         let token = self.plain.token.unwrap_or_default();
-        (self.io.link).push_plain_packet(target, token, fields.unwrap_or_default(), &packet);
+        (self.cluster.link).push_plain_packet(target, token, fields.unwrap_or_default(), &packet);
     }
 
     /// Sets the differentiated services codepoint of the later packets of the flow `id`, if its peer is plain.

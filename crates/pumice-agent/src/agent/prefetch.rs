@@ -26,16 +26,20 @@ impl Agent {
     /// Starts to load the hosts of the flows at `indexes`, if the agent emulates any.
     #[inline]
     pub(crate) fn prefetch_hosts(&self, indexes: impl Iterator<Item = u32>) {
-        if self.hosts.len() > 1 {
+        if self.cluster.hosts.len() > 1 {
             indexes
-                .filter_map(|index| self.hosts.get(self.flows.get(index)?.host_index as usize))
+                .filter_map(|index| {
+                    self.cluster
+                        .hosts
+                        .get(self.flows.get(index)?.host_index as usize)
+                })
                 .for_each(prefetch_value);
         }
     }
 
     /// While `is_forced`, packets are bundled even if an XDP gateway asks for one in each datagram.
     pub fn set_bundling_forced(&mut self, is_forced: bool) {
-        self.io.link.is_bundling_forced = is_forced;
+        self.cluster.link.is_bundling_forced = is_forced;
     }
 
     /// Starts to load the flows of `datagrams`, and passes their likely indexes to `prefetch_index`.

@@ -6,9 +6,9 @@ use std::time::Duration;
 use pumice_wire::{DatagramFlags, Instant, SessionId};
 use rand::Rng;
 
-use super::input::DropReason;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
+use crate::cluster::DropReason;
 use crate::discovery::GatewayKey;
 use crate::failover::{
     BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, ReturnRoute, Silence,
@@ -47,7 +47,7 @@ impl Agent {
         }
         let flow = &self.flows[index];
         let (id, host_index) = (flow.get_id(index), flow.host_index);
-        let gateways = &mut self.hosts[host_index as usize].gateways;
+        let gateways = &mut self.cluster.hosts[host_index as usize].gateways;
         if let Some(address) = self.config.anycast.or(gateways.get_address(flow.gateway)) {
             self.statistics.get_gateway_mut(address).timeout_count += 1;
         }
@@ -59,9 +59,9 @@ impl Agent {
         let wait_start = flow.resend_timer.wait_start;
         let is_heard = gateways.heard_time > wait_start;
         let is_answered = matches!(reason, WaitReason::Queued | WaitReason::Sweep);
-        let horizon = self.hosts[host_index as usize].get_horizon();
+        let horizon = self.cluster.hosts[host_index as usize].get_horizon();
         if is_steered && reason != WaitReason::Queued && now - wait_start >= horizon {
-            self.probe_fallback(now, host_index);
+            self.cluster.probe_fallback(now, host_index);
         }
         if is_steered && !is_first && !is_answered && self.try_search(now, index) {
             self.back_off(now, index);
@@ -94,7 +94,7 @@ impl Agent {
     /// Such a guess is seldom right, and must not take the turn of the other.
     fn shorten_wait_for_guess(&mut self, now: Instant, index: u32) {
         let flow = &mut self.flows[index];
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         let (timer, heard_time) = (&mut flow.resend_timer, gateways.heard_time);
         // A gateway that answered early in a long wait may have died since.
         let recent_time = timer.wait_start + (heard_time - timer.wait_start) / 2;
@@ -108,7 +108,7 @@ impl Agent {
         let is_tcp_prompt = is_plain || flow.has_prompt_retransmission();
         let (timer, host) = (
             &mut flow.resend_timer,
-            &self.hosts[flow.host_index as usize],
+            &self.cluster.hosts[flow.host_index as usize],
         );
         let (gateways, wait_start) = (&host.gateways, timer.wait_start);
         let recent_time = now - timer.get_base_timeout().max(now - wait_start) / 2;
@@ -146,8 +146,9 @@ impl Agent {
     /// result, which is cheaper than a guess.
     fn try_search(&mut self, now: Instant, index: u32) -> bool {
         let flow = &self.flows[index];
-        let (host_index, host) = (flow.host_index, &mut self.hosts[flow.host_index as usize]);
-        host.try_probe_unlisted_seeds(&mut self.io.get_prober(now, host_index));
+        let host_index = flow.host_index;
+        let (host, mut prober) = self.cluster.get_host_and_prober(now, host_index);
+        host.try_probe_unlisted_seeds(&mut prober);
         let silence = Silence {
             wait_start: flow.resend_timer.wait_start,
             heard_time: host.gateways.heard_time,
@@ -162,7 +163,7 @@ impl Agent {
             return false;
         }
         let should_wait = !host.gateways.has_only_unready_gateways();
-        self.schedule_host(host_index);
+        self.cluster.schedule_host(host_index);
         should_wait
     }
 
@@ -196,7 +197,7 @@ impl Agent {
 
     pub(super) fn move_flow(&mut self, index: u32) {
         let flow = &mut self.flows[index];
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         let (timer, old_key) = (&flow.resend_timer, flow.gateway);
         let key = match timer.reason {
             WaitReason::Sweep => gateways.select_successor(flow.flow_key, old_key),
@@ -216,7 +217,7 @@ impl Agent {
 
     fn build_backoff_input(&mut self, now: Instant, index: u32) -> BackoffInput {
         let flow = &self.flows[index];
-        let host = &self.hosts[flow.host_index as usize];
+        let host = &self.cluster.hosts[flow.host_index as usize];
         BackoffInput {
             horizon: host.get_horizon(),
             queue_timeout: host.queue_delay.get_timeout(),
@@ -245,7 +246,7 @@ impl Agent {
     /// Lets a retransmission by TCP replace the next timeout, if that would repeat it on the same path.
     pub(super) fn yield_to_retransmission(&mut self, now: Instant, index: u32) {
         let flow = &self.flows[index];
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         let (timer, base_timeout) = (&flow.resend_timer, flow.resend_timer.get_base_timeout());
         if timer.timeout_count <= u8::from(self.config.anycast.is_some())
             && now - timer.wait_start > base_timeout
@@ -259,7 +260,7 @@ impl Agent {
     fn resend_segment(&mut self, now: Instant, index: u32) {
         self.counters.resend_count += 1;
         let flow = &mut self.flows[index];
-        flow.gateway_epoch = self.hosts[flow.host_index as usize].gateways.epoch;
+        flow.gateway_epoch = self.cluster.hosts[flow.host_index as usize].gateways.epoch;
         // Routers need longer than the first timeout to drop a gateway, so TCP's first one is useful.
         // A resend may repeat what the peer has behind a gap, and only TCP can then fill that.
         flow.is_suppressing_retransmissions = (self.config.anycast.is_none()
@@ -343,14 +344,14 @@ impl Agent {
 
     /// Makes each flow of a host time out now, if it waits on a failed gateway and a better one is known.
     pub(super) fn expedite_waiting_flows(&mut self, now: Instant, host_index: u32) {
-        let host = &self.hosts[host_index as usize];
+        let host = &self.cluster.hosts[host_index as usize];
         let is_best_unready = host.gateways.has_only_unready_gateways();
         if self.config.anycast.is_some() || !is_best_unready && !host.gateways.has_usable_gateway()
         {
             return;
         }
         for index in Vec::from_iter(self.timers.iter_running(host.flow_indexes.clone())) {
-            let gateways = &self.hosts[host_index as usize].gateways;
+            let gateways = &self.cluster.hosts[host_index as usize].gateways;
             if let Some(flow) = self.flows.get_mut(index)
                 && flow.host_index == host_index
                 && flow.can_resend()
@@ -397,7 +398,7 @@ impl Agent {
     ) -> Result<(), DropReason> {
         let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
         let (flow, key) = (&mut self.flows[index], GatewayKey::from_address(address));
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         if self.config.anycast.is_none()
             && flow.gateway == arrival.key
             && flow.can_resend()
@@ -419,12 +420,15 @@ impl Agent {
     ) -> Result<(), DropReason> {
         let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
         self.record_gateway_heard(arrival, index, Evidence::None);
-        if let Some(registration) = &mut self.registration {
+        if let Some(registration) = &mut self.cluster.registration {
             // The gateway may have restarted, and not know this endpoint.
             registration.expedite_heartbeat(arrival.now, arrival.key);
         }
         let flow = &mut self.flows[index];
-        let (host, timer) = (&self.hosts[flow.host_index as usize], &flow.resend_timer);
+        let (host, timer) = (
+            &self.cluster.hosts[flow.host_index as usize],
+            &flow.resend_timer,
+        );
         let is_starting = arrival.header.flags.contains(DatagramFlags::NOT_READY);
         // A storm's queue can outlast the peer's lease at every gateway. Their reports then come
         // late, and a resend would only lengthen that queue.
@@ -433,6 +437,7 @@ impl Agent {
         if flow.can_resend() && is_late && may_be_storm && !is_starting {
             return Ok(());
         }
+        let gateway_count = host.gateways.get_list().len();
         // The report may be a late duplicate. A probe's answer shows that the gateway runs, so that
         // resends return to it instead of trying only dead ones.
         if flow.can_resend()
@@ -440,7 +445,8 @@ impl Agent {
             && let Some(address) = host.gateways.get_address(arrival.key)
             && self.config.anycast.is_none()
         {
-            (self.io.get_prober(arrival.now, flow.host_index)).send_probe(address);
+            self.cluster
+                .send_probe(arrival.now, flow.host_index, address);
         }
         // Under overload every gateway may send `Unreachable`, so only the first moves the flow at once.
         // After that the resend timer moves it.
@@ -453,7 +459,6 @@ impl Agent {
                 self.resend_segment(arrival.now, index);
             }
         } else if is_current && !may_be_storm && !is_starting {
-            let gateway_count = host.gateways.get_list().len();
             (flow.resend_timer).schedule_sweep_step(
                 arrival.now,
                 gateway_count,

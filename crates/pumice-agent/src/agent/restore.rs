@@ -94,7 +94,7 @@ impl Agent {
         // The uptime must advance, although another time namespace may have measured the start.
         identity.start_time = identity.start_time.min(now);
         let mut agent = Self::create(config, ChaCha8Rng::from_seed(random_seed), identity, now);
-        if let Some(registration) = &mut agent.registration {
+        if let Some(registration) = &mut agent.cluster.registration {
             registration.mark_resumed(now);
         }
         agent
@@ -102,12 +102,12 @@ impl Agent {
 
     /// The order of an inside endpoint whose epoch is fixed.
     pub fn get_saved_order(&self) -> Option<SavedOrder> {
-        self.registration.as_ref()?.get_saved_order()
+        self.cluster.registration.as_ref()?.get_saved_order()
     }
 
     /// The data addresses of the gateways that flows may use, which can seed a successor.
     pub fn iter_gateways(&self) -> impl Iterator<Item = SocketAddr> {
-        self.hosts[LOCAL_HOST as usize]
+        self.cluster.hosts[LOCAL_HOST as usize]
             .gateways
             .get_list()
             .iter()

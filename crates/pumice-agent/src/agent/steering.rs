@@ -1,6 +1,6 @@
 //! Which gateway a flow's segments go to, and when it follows its peer to another.
 
-use pumice_wire::{DatagramFlags, Horizon, Instant};
+use pumice_wire::{DatagramFlags, Instant};
 
 use super::{Agent, Arrival};
 use crate::discovery::GatewayKey;
@@ -26,7 +26,7 @@ impl Agent {
         let flow = &self.flows[index];
         let target = match (self.config.anycast, &flow.phase) {
             (Some(address), _) => {
-                let lane_count = self.hosts[flow.host_index as usize].anycast_lane_count;
+                let lane_count = self.cluster.hosts[flow.host_index as usize].anycast_lane_count;
                 (self.find_detour(index)).or(Some(Target::for_flow(
                     address,
                     lane_count,
@@ -41,7 +41,11 @@ impl Agent {
                 },
             ) => Some(**target),
             (None, _) => self.steer_segment(now, index, expects_reply).or_else(|| {
-                let gateway = self.registration.as_ref()?.find_last_heard_gateway()?;
+                let gateway = self
+                    .cluster
+                    .registration
+                    .as_ref()?
+                    .find_last_heard_gateway()?;
                 let (address, flow_key) = (gateway.data_address, self.flows[index].flow_key);
                 Some(Target::for_flow(address, gateway.lane_count, flow_key))
             }),
@@ -54,7 +58,7 @@ impl Agent {
     fn steer_segment(&mut self, now: Instant, index: u32, expects_reply: bool) -> Option<Target> {
         let flow = &mut self.flows[index];
         let host_index = flow.host_index;
-        let gateways = &mut self.hosts[host_index as usize].gateways;
+        let gateways = &mut self.cluster.hosts[host_index as usize].gateways;
         let is_resend = flow.resend_timer.timeout_count > 0;
         // After a timeout, only further timeouts move the flow.
         // An ACK returns through the gateway that delivered the segment, which is known to work.
@@ -78,7 +82,7 @@ impl Agent {
             let old_deadline = gateways.deadline;
             gateways.handle_sent(now, flow.gateway);
             if gateways.deadline < old_deadline {
-                self.schedule_host(host_index);
+                self.cluster.schedule_host(host_index);
             }
         }
         Some(target)
@@ -93,7 +97,7 @@ impl Agent {
         if count < MIN_LOST_ANSWER_COUNT || count % 2 == 1 || self.config.anycast.is_some() {
             return None;
         }
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         // A SYN-ACK is not copied but diverted, so its turns include the gateway that delivered the SYN.
         // Otherwise an opener that alternates in step would never get one through that gateway.
         let skipped_key = match flow.phase {
@@ -119,57 +123,12 @@ impl Agent {
         evidence: Evidence,
     ) {
         let host_index = self.flows[index].host_index;
-        let old_horizon = self.hosts[host_index as usize].horizon;
-        self.record_gateway_heard_by_host(arrival, host_index, evidence);
+        let old_horizon = self.cluster.hosts[host_index as usize].horizon;
+        self.cluster
+            .record_gateway_heard(arrival, host_index, evidence, &mut self.rng);
         // Anyone can send a SYN to an outside acceptor, so its flags must not slow the other flows.
         if self.is_peer_unproven(index) {
-            self.hosts[host_index as usize].horizon = old_horizon;
-        }
-    }
-
-    #[inline]
-    pub(super) fn record_gateway_heard_by_host(
-        &mut self,
-        arrival: &Arrival,
-        host_index: u32,
-        evidence: Evidence,
-    ) {
-        if let Evidence::AliveSince(time) = evidence {
-            self.io.link.heard_time = time;
-        }
-        if (self.hosts[host_index as usize].nat).try_expedite(arrival.now) {
-            self.schedule_host(host_index);
-        }
-        let (host, flags) = (&mut self.hosts[host_index as usize], arrival.header.flags);
-        self.io.link.is_unbundled_requested = flags.contains(DatagramFlags::UNBUNDLED);
-        host.horizon = Some(Horizon::from_flags(flags));
-        if self.config.anycast.is_some() {
-            host.anycast_lane_count = arrival.header.lane_count;
-            if let Evidence::AliveSince(time) = evidence {
-                host.gateways.heard_time = time;
-            }
-            return;
-        }
-        host.frame_count = host.frame_count.wrapping_add(1);
-        if host.frame_count.is_multiple_of(16) {
-            let mut prober = self.io.get_prober(arrival.now, host_index);
-            let send_probe = |address| prober.send_probe(address);
-            let min_interval = host.get_horizon() / 2;
-            (host.gateways).recheck_suspects(arrival.now, min_interval, send_probe);
-        }
-        let (old_epoch, old_heard_time) = (host.gateways.epoch, host.gateways.heard_time);
-        (host.gateways).handle_heard(arrival.key, arrival.header, evidence);
-        let has_search_ended = host.gateways.heard_time > old_heard_time && host.search.stop();
-        let has_class_changed = host.gateways.epoch != old_epoch;
-        if has_search_ended || has_class_changed || host.frame_count == 0 {
-            host.is_flow_scan_due |= has_search_ended || has_class_changed;
-            if has_class_changed && flags.contains(DatagramFlags::NOT_READY) {
-                host.list_fetch.forget_version();
-            }
-            match host.frame_count == 0 || has_class_changed {
-                true => self.expedite_refresh(arrival.now, host_index),
-                false => self.schedule_host(host_index),
-            }
+            self.cluster.hosts[host_index as usize].horizon = old_horizon;
         }
     }
 
@@ -203,17 +162,18 @@ impl Agent {
             let (host_index, timer) = (flow.host_index, &flow.resend_timer);
             let (was_late, was_deferred) =
                 (timer.timeout_count > 0, timer.reason == WaitReason::Budget);
-            let host = &mut self.hosts[host_index as usize];
+            let host = &mut self.cluster.hosts[host_index as usize];
             (host.queue_delay).handle_answer(arrival.now - timer.wait_start);
             flow.handle_answer(arrival.now);
             if was_late {
                 // The last resend may have gone to a dead gateway while this one held an earlier copy.
-                let gateways = &self.hosts[host_index as usize].gateways;
+                let gateways = &self.cluster.hosts[host_index as usize].gateways;
                 if gateways.is_usable(arrival.key) && !is_arrival_avoided {
                     flow.gateway = arrival.key;
                 }
                 flow.gateway_epoch = gateways.epoch;
-                self.expedite_refresh(arrival.now, host_index);
+                self.cluster
+                    .expedite_refresh(arrival.now, host_index, &mut self.rng);
             }
             if !self.resend_budget.is_full() && !was_deferred {
                 self.resume_deferred_flows(arrival.now, 1 + u8::from(was_late));
@@ -303,7 +263,9 @@ impl Agent {
         let (gateway, host_index) = (flow.gateway, flow.host_index);
         gateway != arrival.key
             && is_avoided(self)
-            && self.hosts[host_index as usize].gateways.is_usable(gateway)
+            && self.cluster.hosts[host_index as usize]
+                .gateways
+                .is_usable(gateway)
     }
 
     fn select_reply_gateway(
@@ -315,7 +277,7 @@ impl Agent {
     ) {
         let is_sender_unproven = self.is_peer_unproven(index);
         let flow = &mut self.flows[index];
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         let is_listed = gateways.get_list().find(arrival.key).is_some();
         let follows_silence = observation.idle_time >= flow.resend_timer.get_base_timeout();
         let is_resending = flow.resend_timer.timeout_count > 0 && flow.can_resend();
@@ -351,7 +313,7 @@ impl Agent {
 
         let alternative = self.route_alternative(index);
         let flow = &mut self.flows[index];
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         match &mut flow.phase {
             // Anyone can send a SYN to an outside acceptor. Only a peer behind a listed gateway may
             // see the SYN-ACK, and so complete the handshake.

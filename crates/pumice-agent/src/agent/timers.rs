@@ -41,15 +41,11 @@ impl Agent {
     /// When [`handle_timeout`](Self::handle_timeout) is due.
     pub fn get_deadline(&self) -> Option<Instant> {
         let cluster_deadlines = [
-            self.registration
-                .as_ref()
-                .map(|registration| registration.deadline),
-            Some(self.host_timers.get_deadline()),
+            Some(self.cluster.get_deadline()),
             Some(self.resend_budget.deadline),
             self.plain.failover_scan.get_deadline(),
             self.reseal.scan.deadline,
             self.keepalive.deadline,
-            self.config_copy.get_deadline(),
             self.turnover_scan.deadline,
             self.quotas.get_deadline(),
             self.plain.get_deadline(),
@@ -58,7 +54,7 @@ impl Agent {
         cluster_deadlines
             .into_iter()
             .flatten()
-            .filter(|_| !self.is_silenced())
+            .filter(|_| !self.cluster.is_silenced())
             .chain([self.timers.get_deadline(), self.tombstones.deadline])
             .chain([self.plain.spent_cookies.deadline])
             .min()
@@ -72,7 +68,7 @@ impl Agent {
         if now - deadline > MIN_PAUSE_DURATION && deadline > self.grace_end + MIN_PAUSE_DURATION {
             self.grace_end = now + PAUSE_GRACE_PERIOD.min(self.config.user_timeout);
         }
-        if !self.is_silenced() {
+        if !self.cluster.is_silenced() {
             self.handle_cluster_timeouts(now);
         }
         let entries = self.timers.pop_due(now);
@@ -95,13 +91,19 @@ impl Agent {
 
     fn handle_cluster_timeouts(&mut self, now: Instant) {
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
-        let is_heartbeat_due = is_due(self.registration.as_ref().map(|state| state.deadline));
+        let is_heartbeat_due = is_due(
+            self.cluster
+                .registration
+                .as_ref()
+                .map(|state| state.deadline),
+        );
         if is_heartbeat_due {
             self.send_heartbeats(now);
         }
-        self.request_config_pages(now);
-        for (entry, host_index) in self.host_timers.pop_due(now) {
-            if (self.hosts.get_mut(host_index as usize))
+        self.cluster
+            .request_config_pages(now, self.config.credential.as_ref());
+        for (entry, host_index) in self.cluster.host_timers.pop_due(now) {
+            if (self.cluster.hosts.get_mut(host_index as usize))
                 .is_some_and(|host| host.timer.take_if_live(entry))
             {
                 self.handle_host_timeout(now, host_index);
@@ -126,26 +128,27 @@ impl Agent {
     }
 
     fn handle_host_timeout(&mut self, now: Instant, host_index: u32) {
-        let host = &mut self.hosts[host_index as usize];
-        host.send_probes(&mut self.io.get_prober(now, host_index));
+        let (host, mut prober) = self.cluster.get_host_and_prober(now, host_index);
+        host.send_probes(&mut prober);
         let is_refresh_due = host.refresh_timer.deadline <= now;
         if std::mem::take(&mut host.is_flow_scan_due) {
             self.expedite_waiting_flows(now, host_index);
         }
-        if self.hosts[host_index as usize].nat.deadline <= now {
+        if self.cluster.hosts[host_index as usize].nat.deadline <= now {
             self.handle_nat_timeout(now, host_index);
         }
         if is_refresh_due {
-            self.start_refresh(now, host_index);
+            self.cluster.start_refresh(now, host_index, &mut self.rng);
         }
-        self.schedule_host(host_index);
+        self.cluster.schedule_host(host_index);
     }
 
     fn handle_flow_timeout(&mut self, now: Instant, index: u32) {
         let flow = &self.flows[index];
         let final_deadline = flow.get_final_deadline(self.config.user_timeout, self.grace_end);
         if final_deadline <= now && self.flows[index].sequences.try_cancel_optional_probe() {
-            self.record_address_change(now, self.flows[index].host_index);
+            self.cluster
+                .record_address_change(now, self.flows[index].host_index);
         } else if final_deadline <= now && !self.flows[index].try_cancel_window_update() {
             let flow = &self.flows[index];
             let Phase::Ended { ending, .. } = flow.phase else {
@@ -222,7 +225,7 @@ impl Agent {
                 && (flow.sequences.try_cancel_optional_probe() || !flow.sequences.is_waiting())
             {
                 // Rebalancing would take the flow off the one NAT mapping that is kept open.
-                let host = &self.hosts[flow.host_index as usize];
+                let host = &self.cluster.hosts[flow.host_index as usize];
                 if flow.gateway == host.nat.gateway && host.gateways.is_usable(flow.gateway) {
                     flow.gateway_epoch = host.gateways.epoch;
                 }

@@ -14,18 +14,10 @@ const PASS_HORIZON_COUNT: u32 = 8;
 const BATCH_INTERVAL: Duration = Horizon::MIN.as_duration();
 
 impl Agent {
-    /// Starts a pass over the flows if the inside endpoint's new list completes a turnover that took
-    /// less than `keepalive_interval`. In a slower one, every peer has had a segment or refreshed its list.
-    pub(super) fn detect_turnover(&mut self, now: Instant) {
-        let Some(registration) = &self.registration else {
-            return;
-        };
-        let list = self.hosts[LOCAL_HOST as usize].gateways.get_list();
-        let is_known = |key| registration.find_gateway_address(key).is_some();
-        let age = (self.turnover).handle_list(now, list, self.flows.active_count > 0, is_known);
-        if age.is_some_and(|age| age < self.config.keepalive_interval)
-            && self.config.anycast.is_none()
-        {
+    /// Starts a pass over the flows if the oldest remaining gateway's `age` is below `keepalive_interval`.
+    /// After a slower replacement, every peer has had a segment or refreshed its list.
+    pub(super) fn handle_turnover(&mut self, now: Instant, age: Duration) {
+        if age < self.config.keepalive_interval && self.config.anycast.is_none() {
             self.turnover_scan = Scan::default();
             self.turnover_scan.deadline = Some(now + BATCH_INTERVAL);
         }
@@ -33,7 +25,8 @@ impl Agent {
 
     /// Probes the next batch of the idle flows whose outside peer was last heard through a former gateway.
     pub(super) fn probe_after_turnover(&mut self, now: Instant) {
-        let pass_duration = PASS_HORIZON_COUNT * self.hosts[LOCAL_HOST as usize].get_horizon();
+        let pass_duration =
+            PASS_HORIZON_COUNT * self.cluster.hosts[LOCAL_HOST as usize].get_horizon();
         let batch_count = pass_duration.div_duration_f32(BATCH_INTERVAL) as u32;
         let index_limit = self.flows.index_limit;
         let (indexes, is_last) =
@@ -43,7 +36,7 @@ impl Agent {
                 && matches!(flow.phase, Phase::Established)
                 && !flow.peer_id.is_inside()
                 && !flow.sequences.is_waiting()
-                && !(self.hosts[LOCAL_HOST as usize].gateways).is_usable(flow.gateway)
+                && !(self.cluster.hosts[LOCAL_HOST as usize].gateways).is_usable(flow.gateway)
                 && self.plain.get(index).is_none()
             {
                 flow.sequences.mark_probe_optional();

@@ -15,7 +15,7 @@ impl Agent {
         if !has_sent_heartbeats && scan.get_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
-        if let Some(registration) = &self.registration {
+        if let Some(registration) = &self.cluster.registration {
             scan.record_answering_count(now, registration.count_answering_gateways().into());
         }
         let indexes = self.plain.poll_zero_windows(now, |index| {

@@ -1,6 +1,7 @@
 //! Sends a host's `Probe` and `ListRequest` frames.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{Frame, Instant, LIST_REQUEST_PADDING};
@@ -10,6 +11,30 @@ use crate::link::{Link, Target};
 
 /// Makes a `Probe` as long as its reply.
 const PROBE_PADDING: Padding = Padding(6);
+
+/// What the probers of all hosts share.
+#[derive(Debug)]
+pub(crate) struct ProberConfig {
+    pub seeds: Arc<GatewayList>,
+    pub codec: TokenCodec,
+}
+
+impl ProberConfig {
+    pub fn build_prober<'a>(
+        &'a self,
+        now: Instant,
+        link: &'a mut Link,
+        host_index: u32,
+    ) -> Prober<'a> {
+        Prober {
+            now,
+            link,
+            seeds: &self.seeds,
+            codec: &self.codec,
+            host_index,
+        }
+    }
+}
 
 pub(crate) struct Prober<'a> {
     pub now: Instant,

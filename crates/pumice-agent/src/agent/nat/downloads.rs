@@ -11,9 +11,8 @@ use rand::Rng;
 use crate::FlowId;
 use crate::agent::Agent;
 use crate::discovery::GatewayKey;
+use crate::nat_keepalive::STALL_TIMEOUT;
 
-/// The interval between checks for a download that has stalled.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most probes of one check. The remaining downloads wait for the next.
 const MAX_PROBE_COUNT: usize = 4096;
 /// TCP's initial window.
@@ -31,24 +30,13 @@ impl Agent {
     pub(in crate::agent) fn watch_download(&mut self, now: Instant, index: u32) {
         let flow = &mut self.flows[index];
         let (id, host_index) = (flow.get_id(index), flow.host_index);
-        let nat = &mut self.hosts[host_index as usize].nat;
+        let nat = &mut self.cluster.hosts[host_index as usize].nat;
         if nat.deadline != Instant::MAX {
             flow.sequences.set_downloading(true);
             nat.segment_count = nat.segment_count.saturating_add(1);
             if nat.download.replace(id).is_none() {
-                self.schedule_download_check(now, host_index);
+                self.cluster.schedule_download_check(now, host_index);
             }
-        }
-    }
-
-    /// Brings a running NAT timer forward to the next check, if any download needs one.
-    pub(super) fn schedule_download_check(&mut self, now: Instant, host_index: u32) {
-        let nat = &mut self.hosts[host_index as usize].nat;
-        if nat.deadline == Instant::MAX {
-            nat.download = None;
-        } else if nat.download.is_some() {
-            nat.deadline = nat.deadline.min(now + STALL_TIMEOUT);
-            self.schedule_host(host_index);
         }
     }
 
@@ -56,11 +44,11 @@ impl Agent {
     /// pause must also exceed a *round*, in which the host receives a burst of each. If rounds are too long
     /// for that, a probe of a gateway shows whether the link has a queue.
     pub(super) fn check_downloads(&mut self, now: Instant, host_index: u32) {
-        let Some(latest_id) = self.hosts[host_index as usize].nat.download else {
+        let Some(latest_id) = self.cluster.hosts[host_index as usize].nat.download else {
             return;
         };
         let download_indexes = self.list_downloads(host_index);
-        let host = &mut self.hosts[host_index as usize];
+        let host = &mut self.cluster.hosts[host_index as usize];
         let segment_rate = u32::from(host.nat.update_segment_rate().max(1));
         let round_duration =
             STALL_TIMEOUT * BURST_SEGMENT_COUNT * download_indexes.len() as u32 / segment_rate;
@@ -89,7 +77,7 @@ impl Agent {
             let key =
                 (host.gateways).select_next(self.rng.random(), GatewayKey::NONE, 1, answer_time);
             if let Some(address) = self.config.anycast.or(host.gateways.get_address(key)) {
-                self.io.get_prober(now, host_index).send_probe(address);
+                self.cluster.send_probe(now, host_index, address);
             }
         }
         self.probe_downloads(now, stalled_ids);
@@ -102,7 +90,10 @@ impl Agent {
         host_index: u32,
         send_time: Instant,
     ) {
-        if self.hosts[host_index as usize].nat.download.is_some()
+        if self.cluster.hosts[host_index as usize]
+            .nat
+            .download
+            .is_some()
             && now - send_time < MAX_IDLE_ROUND_TRIP
         {
             let stalled_ids = (self.list_downloads(host_index).into_iter())
@@ -113,7 +104,7 @@ impl Agent {
     }
 
     fn list_downloads(&self, host_index: u32) -> Vec<u32> {
-        let host = &self.hosts[host_index as usize];
+        let host = &self.cluster.hosts[host_index as usize];
         let indexes = host.flow_indexes.start..host.flow_indexes.end.min(self.flows.index_limit);
         Vec::from_iter(indexes.filter(|&index| {
             (self.flows.get(index)).is_some_and(|flow| {

@@ -7,9 +7,10 @@ use pumice_wire::{
 };
 
 use crate::FlowId;
-use crate::agent::input::{Deliver, DropReason};
+use crate::agent::input::Deliver;
 use crate::agent::plain_segments::PlainSegment;
 use crate::agent::{Agent, Arrival};
+use crate::cluster::DropReason;
 use crate::flow::Phase;
 use crate::link::Target;
 use crate::plain::{CookieJar, Handshake};
@@ -85,7 +86,7 @@ impl Agent {
             return false;
         };
         // Such a gateway skips `CookieReject`, and may never reset the client.
-        if (self.registration.as_ref()).is_some_and(Registration::has_outdated_gateway) {
+        if (self.cluster.registration.as_ref()).is_some_and(Registration::has_outdated_gateway) {
             return false;
         }
         // With `anycast`, another gateway may still take an earlier backend for the holder.
@@ -115,7 +116,7 @@ impl Agent {
     ) {
         self.counters.rejection_count += 1;
         let packet = &PacketBuilder::for_plain_header(outer_tuple.reverse(), syn).to_vec();
-        (self.io.link).push_frame(
+        (self.cluster.link).push_frame(
             target,
             &Frame::CookieReject {
                 reason,

@@ -1,0 +1,49 @@
+# The agent's cluster client
+
+## The problem
+
+`impl Agent` was in 32 files, each of which could write every field, and none had a unit test. Registration, discovery
+and gateway health were methods of the type that owns the TCP flows, so flows of another protocol could not have got a
+gateway list without it.
+
+## The decision
+
+`ClusterClient` (`crates/pumice-agent/src/cluster/`) owns the link, the hosts with their gateway lists and timers, the
+registration, the configuration copy, the endpoint's final state and the part of the NAT keepalive that reads no flow.
+It does not import `Agent`.
+
+Of the code that moved, little depended on flows:
+
+| dependency | now |
+|---|---|
+| whether any flow or backup exists | the arguments `has_flows` and `has_backups` |
+| failing flows, resealing and the failover scan after a `HeartbeatAck` | the return value `AckEffects` |
+| probing idle flows after all earlier gateways have left | the return value of `update_inside_list` |
+| probing stalled downloads in the middle of a probe reply | two calls, with the agent's probes between them, since the order of the datagrams must stay |
+| the flows' share of a heartbeat | the agent completes the result of `build_heartbeat` |
+
+Choosing the keepalive's gateway, listing holders and probing flows iterate over the flow table, and stay in the agent.
+
+## Options not taken
+
+None of these was built.
+
+- **A context argument with the time, the configuration and the generator.** The client reads only five settings, none of
+  which changes, so it copies them. The anycast address does change, and the link already had it.
+- **A generator of its own.** It would change every random draw, and the digest could then show nothing. The agent's is an argument.
+- **Accessors for `hosts` and `link`.** The packet path borrows a flow, a host and the link at once, which fields allow and
+  methods do not. They are visible in the crate, so the packet path has the same calls as before and no new indirection.
+  Its speed was not measured.
+
+## What remains
+
+`client.rs` has about 1,200 lines. Discovery, health and the NAT keepalive call each other in a cycle, through the refresh
+timer and the list watch, so a further split needs more than moving code.
+
+## Evidence
+
+`testing/traffic-digest` hashes every datagram of every scripted cluster. Counters and logs are outside it.
+
+| change | clusters | lines that differ |
+|---|---|---|
+| extract `ClusterClient` | 2,474 | 0 |
