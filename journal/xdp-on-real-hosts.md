@@ -34,6 +34,10 @@ The cost is that 0.3.1 cannot attach over the leftover program, so a downgrade n
 - **`READY=1` needs a peer or an endpoint,** if `peers` names another gateway. Giving up after 30 s would let the first gateway of a cluster start as before, but a rolling restart with a wrong firewall rule would then go on to stop every gateway. A first version also sent `STATUS=` lines; a supervisor that takes any message for readiness would be misled, so the cause is only logged.
 - **Two programs in the package.** `pumice sim` and the lab need the feature `fault-injection`, and Cargo unifies features within one program. The second build costs the package's build one more compilation of the workspace.
 
+## Cost
+
+Cache hits for each CPU-second, in three alternating runs of the benchmark `forwarding`: 1,219,000, 1,219,000 and 1,077,000 at `0695f30`, and 1,205,000, 1,143,000 and 1,112,000 at `099fe06`, which has the tail call, the check of the MAC address and unrelated changes. The ranges overlap, and the medians differ by 6%.
+
 ## Trial on Linux 6.1
 
 Debian's 6.1.0-61 ran under QEMU's software emulation, with the test programs in its initial RAM disk. All 17 tests that were tried passed: `hosts.rs` with the bond of two members, `translation.rs`, and the two on MAC addresses and VLAN tags. So did three tests of the plain device's rules.
