@@ -436,7 +436,7 @@ local frames = {
     [95] = { "RoutedFlows", { read_ip, define_list(read_ip), define_rest("flow_backups", "bytes") } },
     [105] = { "ConfigSummary", {
         define_address("sender"), read_config_version, define_integer("is_provisional", 1),
-        define_integer("hears_all_holders", 1),
+        define_integer("hears_all_holders", 1), define_suffix(1, { define_list(define_hex("awaited_id", 8)) }),
     } },
     [106] = { "ConfigOffer", { define_address("data address"), read_config_version } },
     [107] = { "ConfigRequest", { read_token, define_address("gateway address"), read_page_index } },

@@ -46,9 +46,9 @@ struct RetiredEntry {
     selector: FlowSelector,
     /// When this endpoint learnt of it.
     retired_at: Instant,
-    /// The flows that it had at the end of the fence, and that remain. Later ones are of another entry.
+    /// Its flows when they were last listed, without those that have ended.
     flow_ids: Option<Vec<FlowId>>,
-    /// Whether no SYN cookie could add to `flow_ids`. Otherwise they are listed again once none can.
+    /// Whether they were listed after the fence and the last SYN cookie. Later flows are of another entry.
     is_final: bool,
     /// Whether this endpoint has carried out the selector's reset order.
     is_reset: bool,
@@ -76,7 +76,7 @@ impl ConfigCopy {
     }
 
     pub fn record_period(&mut self, period: Duration) {
-        self.max_period = match self.retired.values().all(|entry| entry.flow_ids.is_some()) {
+        self.max_period = match self.retired.values().all(|entry| entry.is_final) {
             true => period,
             false => period.max(self.max_period),
         };
@@ -150,6 +150,7 @@ impl ConfigCopy {
         self.bytes = bytes.into();
         self.report.version = header.version;
         self.report.secret_fingerprint = header.secret_fingerprint;
+        self.recount_at = now;
         self.update_flow_counts();
         let matches = select_flows(ordered_selectors.iter(), flows).into_iter();
         let reset_ids = matches.filter(|&(selector, id)| !is_exempt(selector, flows, id));
@@ -164,11 +165,13 @@ impl ConfigCopy {
         }
         self.recount_at = now + RECOUNT_INTERVAL;
         let fence = self.max_period * FENCE_PERIOD_COUNT;
-        let is_due = |entry: &RetiredEntry| {
-            !entry.is_final
-                && !fence.is_zero()
+        let is_closed = |entry: &RetiredEntry| {
+            !fence.is_zero()
                 && now - entry.retired_at >= fence
-                && (entry.flow_ids.is_none() || !is_awaiting_cookie(now, &entry.selector, flows))
+                && !is_awaiting_cookie(now, &entry.selector, flows)
+        };
+        let is_due = |entry: &RetiredEntry| {
+            !entry.is_final && (entry.flow_ids.is_none() || is_closed(entry))
         };
         let due_entries = self.retired.values().filter(|entry| is_due(entry));
         let mut new_ids = BTreeMap::<_, Vec<_>>::new();
@@ -182,7 +185,7 @@ impl ConfigCopy {
         for (entry_id, entry) in &mut self.retired {
             if is_due(entry) {
                 entry.flow_ids = Some(new_ids.remove(entry_id).unwrap_or_default());
-                entry.is_final = !is_awaiting_cookie(now, &entry.selector, flows);
+                entry.is_final = is_closed(entry);
             }
             if let Some(ids) = &mut entry.flow_ids {
                 ids.retain(|&id| {
@@ -320,7 +323,7 @@ mod tests {
     }
 
     #[test]
-    fn count_is_unknown_until_the_fence_ends_and_then_only_falls() {
+    fn count_is_not_zero_until_the_fence_ends_and_then_only_falls() {
         let (mut copy, mut flows) = (ConfigCopy::default(), RoutedFlows(vec![Some(1), Some(4)]));
         copy.record_period(PERIOD);
         (copy.replace_copy(Instant::ZERO, &create_copy(2, 0), &flows)).unwrap();
@@ -328,11 +331,13 @@ mod tests {
             copy.count_flows(Instant::ZERO + PERIOD * period_count, flows);
             copy.get_report().find_flow_count(7)
         };
+        assert_eq!(count_flows(2, &flows), Some(1));
+        flows.0[0] = None;
         assert_eq!(count_flows(3, &flows), None);
-        flows.0.push(Some(2));
+        flows.0.extend([Some(1), Some(2)]);
         assert_eq!(count_flows(4, &flows), Some(2));
         flows.0.push(Some(3));
-        flows.0[0] = None;
+        flows.0[2] = None;
         assert_eq!(count_flows(5, &flows), Some(1));
     }
 

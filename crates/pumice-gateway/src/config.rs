@@ -6,6 +6,7 @@ mod cluster_config;
 mod entries;
 mod generation;
 mod holders;
+mod release;
 mod reservation;
 mod retired;
 mod signature;
@@ -16,9 +17,10 @@ mod underlay;
 
 pub(crate) use entries::list_changes;
 pub(crate) use holders::Holder;
+pub(crate) use release::{Completeness, Evidence, PeerLosses};
 pub(crate) use retired::{Owner, RetiredIndex};
 pub(crate) use signature::CopyError;
-pub(crate) use store::{Completeness, ConfigStore, UpdateContext};
+pub(crate) use store::{ConfigStore, UpdateContext};
 pub(crate) use sync::{ConfigSync, Source};
 pub use types::{
     ConfigAction, ConfigChange, ConfigConflict, ConfigOrigin, ConfigStatus, ConfigUpdate,

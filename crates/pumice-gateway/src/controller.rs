@@ -47,7 +47,7 @@ pub(crate) use self::relay_hints::{RedirectTargets, RelayGroups};
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::visibility::Visibility;
-use crate::config::{ConfigStore, ConfigSync};
+use crate::config::{Completeness, ConfigStore, ConfigSync, PeerLosses};
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
 use crate::plain::{Census, HolderCache, PlainSnapshot};
@@ -95,6 +95,10 @@ pub struct Controller {
     knows_all_holders: bool,
     /// Whether this process has made generation 1, and no older endpoint has arrived with a copy.
     is_first_gateway: bool,
+    peer_losses: PeerLosses,
+    completeness: Completeness,
+    /// Present until an endpoint has shown its copy, one has been fetched, or [`GatewayConfig::discovery_timeout`] has passed.
+    discovery_deadline: Option<Instant>,
     started_at: Instant,
     cluster_clock: cluster_clock::ClusterClock,
     silent_sockets: silent_sockets::SilentSockets,
@@ -168,6 +172,7 @@ impl Controller {
                 has_partial_directory: false,
                 late_backends: BTreeSet::new(),
                 config_current_since: Instant::ZERO,
+                knows_all_holders: false,
                 relay_groups: RelayGroups::default(),
                 redirect_targets: RedirectTargets::default(),
                 lapse_counter,
@@ -184,6 +189,9 @@ impl Controller {
             copy_refusal: None,
             knows_all_holders: false,
             is_first_gateway: false,
+            peer_losses: PeerLosses::default(),
+            completeness: Completeness::Partial,
+            discovery_deadline: Some(now + config.discovery_timeout),
             started_at: now,
             key_coordinator: KeyCoordinator::new(now, process_id),
             policy,
@@ -447,6 +455,7 @@ impl Controller {
                 has_partial_directory: self.visibility.has_partial_directory,
                 late_backends: self.visibility.late_backends.clone(),
                 config_current_since: self.config_current_since,
+                knows_all_holders: self.completeness > Completeness::Partial,
                 relay_groups: Arc::clone(&self.relay_hints.groups),
                 redirect_targets: Arc::clone(&self.relay_hints.redirect_targets),
                 lapse_counter: self.lapse_counter,

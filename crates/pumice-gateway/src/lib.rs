@@ -61,8 +61,8 @@ pub use record::{Locator, Session};
 pub use rotation::{ClusterKeyReports, EndpointCoverage, KeyInUse, RotationBlocker};
 pub use session_cache::{CachedFlow, Position, Region, ScanCursor, SessionStore};
 pub use settings::{
-    Access, Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,
-    SharedConfig,
+    Access, Algorithm, Balancing, DISCOVERY_TIMEOUT, GatewayConfig, OutsideRoute, Service,
+    Settings, SettingsError, SharedConfig,
 };
 pub use statistics::{BackendCounts, CONNECTED, FlowSample, ResultName, TrafficStatistics};
 pub use wake::WakeDatagram;

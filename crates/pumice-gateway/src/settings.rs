@@ -14,6 +14,8 @@ use crate::plain::validate_egress_rules;
 use crate::{ClusterKeys, ConfigChange, EgressError, EgressRule, Limits};
 
 pub(crate) const DEFAULT_HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// The [`GatewayConfig::discovery_timeout`] in which every running endpoint has sent two heartbeats.
+pub const DISCOVERY_TIMEOUT: Duration = DEFAULT_HEARTBEAT_PERIOD.saturating_mul(2);
 
 /// The contents of a key file, and the shared keys of a configuration. It dereferences to the latter.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -311,6 +313,9 @@ pub struct GatewayConfig {
     pub shedding_syn_count: u32,
     /// The longest that a starting gateway waits for its peers' directory and those endpoints.
     pub catch_up_timeout: Duration,
+    /// The longest that a starting gateway waits for an endpoint with a copy of the configuration, before it
+    /// registers those without one. Only a gateway that is known to be of a new cluster may omit that.
+    pub discovery_timeout: Duration,
     /// Whether other gateways are configured, so that a starting gateway waits to hear of one.
     pub expects_peers: bool,
     /// Present if the gateway serves plain peers: how long an unheard endpoint may still hold flows.
@@ -341,6 +346,7 @@ impl GatewayConfig {
             initial_query_window: 1024,
             shedding_syn_count: 8192,
             catch_up_timeout: Duration::from_secs(2),
+            discovery_timeout: Duration::ZERO,
             expects_peers: false,
             holder_timeout: None,
             requests_unbundled: false,

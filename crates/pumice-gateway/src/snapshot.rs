@@ -53,6 +53,8 @@ pub(crate) struct Snapshot {
     /// Since then, `policy` has had the latest generation that the gateway knows of. It is [`Instant::MAX`]
     /// while a later one is fetched.
     pub config_current_since: Instant,
+    /// Whether the directory is complete enough for the release of a retired entry.
+    pub knows_all_holders: bool,
     pub relay_groups: crate::controller::RelayGroups,
     pub redirect_targets: crate::controller::RedirectTargets,
     /// Starts at a random value, and advances after any lease has lapsed.

@@ -6,10 +6,13 @@ use core::str::FromStr;
 
 use arrayvec::ArrayVec;
 
+use crate::codec::Suffix;
 use crate::{ParseError, wire_struct};
 
 /// The most [`ConfigReport::flow_counts`].
 pub const MAX_RETIRED_COUNTS: usize = 12;
+/// The most [`ConfigSummary::awaited_ids`].
+pub const MAX_AWAITED_IDS: usize = 96;
 
 wire_struct! {
     /// Names one state of the cluster configuration. The default names none.
@@ -53,7 +56,7 @@ wire_struct! {
 }
 
 impl RetiredCount {
-    /// A gateway with an earlier generation may still give the endpoint a flow on the entry.
+    /// The endpoint has no flow on the entry, but may still get one.
     pub const UNKNOWN: u32 = u32::MAX;
 }
 
@@ -85,7 +88,7 @@ impl ConfigReport {
 
 wire_struct! {
     /// The copy that a gateway holds.
-    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    #[derive(Clone, Debug, PartialEq, Eq)]
     pub struct ConfigSummary {
         /// The sender's control address.
         pub sender: SocketAddr,
@@ -95,6 +98,16 @@ wire_struct! {
         pub is_provisional: bool,
         /// Whether the sender knows every endpoint that may hold flows, and all of them are in lease.
         pub hears_all_holders: bool,
+        /// The lowest ids of the retired entries that a silent endpoint may use.
+        pub awaited_ids: Suffix<ArrayVec<u64, MAX_AWAITED_IDS>>,
+    }
+}
+
+impl ConfigSummary {
+    /// Whether the sender may know a silent endpoint with flows on the retired entry `id`.
+    pub fn is_awaited(&self, id: u64) -> bool {
+        let Suffix(ids) = &self.awaited_ids;
+        (ids.binary_search(&id).err()).is_none_or(|index| index == MAX_AWAITED_IDS)
     }
 }
 

@@ -350,8 +350,8 @@ frames! {
     SilentSockets = 64 { token: u64, sockets: &'a [u8] }
     /// Gateway to endpoint, ahead of an `Unreachable`: the peer at `gateway` reaches the session's holder.
     Redirect = 70 { session_id: SessionId, gateway: SocketAddr }
-    /// Between control addresses: the sender's cluster configuration.
-    ConfigSummary = 105 { summary: crate::ConfigSummary }
+    /// Between control addresses: the sender's [`ConfigSummary`](crate::ConfigSummary).
+    ConfigSummary = 105 { body: &'a [u8] }
     /// Gateway to inside endpoint: if your copy still has `replaced_version`, fetch that of `gateway`.
     ConfigOffer = 106 { gateway: SocketAddr, replaced_version: crate::ConfigVersion }
     /// Asks for the pages of the receiver's copy from `first_index` on. A gateway names the address to answer

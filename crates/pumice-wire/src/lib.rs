@@ -50,7 +50,8 @@ pub use config_copy::{
     iter_config_pages,
 };
 pub use config_report::{
-    ConfigReport, ConfigSummary, ConfigVersion, MAX_RETIRED_COUNTS, PageHeader, RetiredCount,
+    ConfigReport, ConfigSummary, ConfigVersion, MAX_AWAITED_IDS, MAX_RETIRED_COUNTS, PageHeader,
+    RetiredCount,
 };
 pub use control::{
     Claims, DirectoryEntry, EndpointHint, GatewayInfo, GatewayState, HANDOVER_MARK, Heartbeat,

@@ -7,7 +7,9 @@ use super::entries::{Entries, Patch};
 use super::{ConfigOrigin, GenerationSummary, compute_digest};
 use crate::SettingsError;
 
-/// The generations and the files that are remembered. An earlier generation counts as an ancestor.
+/// The ancestors before the history that are remembered. A still earlier generation is taken for one.
+const MAX_ANCESTOR_COUNT: usize = 8192;
+/// The generations and the files that are remembered.
 const MAX_HISTORY_LENGTH: usize = 256;
 /// The bytes of undo patches, apart from the latest one. They bound how far a rollback reaches: over the
 /// removal of about 15,000 services. Every gateway decodes them with each change.
@@ -32,6 +34,12 @@ struct HistoryEntry {
     undo: Option<Patch>,
 }
 
+impl HistoryEntry {
+    fn iter_versions(&self) -> impl Iterator<Item = ConfigVersion> {
+        self.merged_versions.iter().copied().chain([self.version])
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Generation {
@@ -42,6 +50,9 @@ pub(super) struct Generation {
     file_digests: Vec<u64>,
     /// Oldest first. It ends with this generation.
     history: Vec<HistoryEntry>,
+    /// The low halves of the digests of earlier ancestors, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    ancestors: Vec<u32>,
 }
 
 /// The contents of a new generation.
@@ -59,6 +70,7 @@ impl Generation {
         Self {
             entries: file,
             file_patch: Patch::new(),
+            ancestors: Vec::new(),
             file_digests: vec![digest],
             history: vec![HistoryEntry {
                 version: ConfigVersion {
@@ -125,8 +137,14 @@ impl Generation {
             merged_versions,
             undo: Some(undo),
         });
+        let mut ancestors = self.ancestors.clone();
+        for entry in history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH)) {
+            ancestors.extend(entry.iter_versions().map(|version| version.digest as u32));
+        }
+        ancestors.drain(..ancestors.len().saturating_sub(MAX_ANCESTOR_COUNT));
         trim_history(&mut history);
         Self {
+            ancestors,
             entries,
             file_patch,
             file_digests,
@@ -143,14 +161,16 @@ impl Generation {
     }
 
     fn iter_versions(&self) -> impl Iterator<Item = ConfigVersion> {
-        let entries = self.history.iter();
-        entries.flat_map(|entry| entry.merged_versions.iter().copied().chain([entry.version]))
+        self.history.iter().flat_map(HistoryEntry::iter_versions)
     }
 
     /// Whether `version` is that of this generation or of an ancestor.
     pub fn includes(&self, version: ConfigVersion) -> bool {
         let first_generation = (self.history.first()).map_or(0, |entry| entry.version.generation);
-        version.generation < first_generation || self.iter_versions().any(|own| own == version)
+        self.iter_versions().any(|own| own == version)
+            || version.generation < first_generation
+                && (first_generation - version.generation > MAX_ANCESTOR_COUNT as u64
+                    || self.ancestors.contains(&(version.digest as u32)))
     }
 
     /// The entries as the gateways' files last had them.
@@ -225,8 +245,7 @@ impl Generation {
     }
 }
 
-fn trim_history(history: &mut Vec<HistoryEntry>) {
-    history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
+fn trim_history(history: &mut [HistoryEntry]) {
     let mut undo_length = 0;
     for entry in history.iter_mut().rev().skip(1) {
         for (key, value) in entry.undo.iter().flatten() {

@@ -21,6 +21,12 @@ pub(crate) struct Holder<'a> {
 }
 
 impl Holder<'_> {
+    /// Whether it has flows, and a copy that precedes `generation`.
+    pub fn has_flows_before(&self, generation: u64) -> bool {
+        self.flow_count > 0
+            && (self.report).is_some_and(|own| (1..generation).contains(&own.version.generation))
+    }
+
     /// An offer counts only the flows on its current port, so those that no offer counts may be any.
     fn compute_max_flow_count(&self, resource: &Resource) -> u64 {
         let is_own = |offer: &ServiceOffer| matches!(resource, Resource::Service { service_id, .. } if *service_id == offer.service_id);

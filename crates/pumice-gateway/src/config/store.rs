@@ -3,9 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{ConfigVersion, Instant};
@@ -14,6 +12,7 @@ use super::cluster_config::{ClusterConfig, Transition};
 use super::entries::Entries;
 use super::generation::Revision;
 use super::holders::{Holder, HolderSet};
+use super::release::{AwaitedIds, Evidence, Release};
 use super::signature::{CopyError, check_copy_length, sign_copy, verify_copy};
 use super::{
     ConfigAction, ConfigConflict, ConfigOrigin, ConfigUpdate, GenerationSummary, RetiredIndex,
@@ -28,16 +27,6 @@ pub(crate) struct UpdateContext {
     pub is_catching_up: bool,
     /// Present if the gateway serves plain peers.
     pub underlay: Option<Underlay>,
-}
-
-/// How sure a gateway is that it knows every endpoint that may hold flows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Completeness {
-    Partial,
-    /// It seems to be of a new cluster, or a peer knows no silent endpoint.
-    Presumed,
-    /// It has listened for `holder_timeout`.
-    Observed,
 }
 
 pub(crate) struct ConfigStore {
@@ -59,8 +48,7 @@ pub(crate) struct ConfigStore {
     revision: u64,
     is_unsaved: bool,
     saved_fingerprint: u64,
-    /// When each retired entry was first checked, by its id and whether it was reset.
-    check_times: BTreeMap<(u64, bool), Instant>,
+    release: Release,
 }
 
 impl ConfigStore {
@@ -82,7 +70,7 @@ impl ConfigStore {
             revision: 0,
             is_unsaved: false,
             saved_fingerprint: 0,
-            check_times: BTreeMap::new(),
+            release: Release::default(),
         })
     }
 
@@ -399,43 +387,15 @@ impl ConfigStore {
         Vec::from_iter(entries.map(|entry| holders.describe_entry(entry, false)))
     }
 
-    /// Releases each entry on which every possible holder reports no flow. An entry stays for `min_age`, and a
-    /// reset one answers with RSTs for `reset_duration`.
-    pub fn release_entries(
-        &mut self,
-        now: Instant,
-        (holders, completeness): (&[Holder<'_>], Completeness),
-        (min_age, reset_duration): (Duration, Duration),
-    ) {
-        let holders = HolderSet::new(&self.config, holders);
-        let (old_times, mut is_changed) = (std::mem::take(&mut self.check_times), false);
-        self.config.retired.retain_mut(|entry| {
-            let (key, is_reset) = ((entry.id, entry.reset.is_some()), entry.reset.is_some());
-            let first_checked_at = old_times.get(&key).copied().unwrap_or(now);
-            self.check_times.insert(key, first_checked_at);
-            let age = now - first_checked_at;
-            let has_no_flow = (holders.iter_counts(entry)).all(|(_, count)| count == Some(0));
-            let old_state = (entry.is_reserved, entry.is_dormant);
-            entry.is_reserved &= !(has_no_flow
-                && age >= min_age
-                && (is_reset || completeness > Completeness::Partial));
-            entry.is_dormant = !entry.is_reserved
-                && !is_reset
-                && (holders.iter_counts(entry)).all(|(_, count)| count <= Some(0));
-            let is_kept = entry.is_reserved
-                || match is_reset {
-                    true => age < reset_duration,
-                    false => {
-                        entry.has_plain_flows()
-                            && !(has_no_flow && completeness == Completeness::Observed)
-                    }
-                };
-            is_changed |= old_state != (entry.is_reserved, entry.is_dormant);
-            is_changed |= !is_kept;
-            is_kept
-        });
-        if is_changed {
+    /// Releases the entries that `evidence` shows to be unused.
+    pub fn release_entries(&mut self, now: Instant, evidence: &Evidence<'_>) {
+        if self.release.check_entries(now, &mut self.config, evidence) {
             self.mark_changed();
         }
+    }
+
+    /// The lowest ids of the retired entries that a silent endpoint may use, as of the latest check.
+    pub fn get_awaited_ids(&self) -> &AwaitedIds {
+        &self.release.awaited_ids
     }
 }

@@ -86,10 +86,10 @@ impl ConfigSync {
         if self.summaries.len() >= MAX_SUMMARY_COUNT {
             self.summaries.clear();
         }
-        self.summaries.insert(summary.sender, summary);
         if !summary.is_provisional {
             self.check_version(now, Source::Peer(summary.sender), summary.version, store);
         }
+        self.summaries.insert(summary.sender, summary);
     }
 
     fn is_included(&self, version: ConfigVersion, store: &ConfigStore) -> bool {

@@ -99,6 +99,9 @@ impl Controller {
     /// Counts `catch_up_timeout` from `now`. Call it before the first turn if that follows the creation by
     /// a long time, as after an XDP attach. The gateway would otherwise be ready with an empty directory.
     pub fn restart_catch_up_timeout(&mut self, now: Instant) {
+        if let Some(deadline) = &mut self.discovery_deadline {
+            *deadline = now + self.config.discovery_timeout;
+        }
         if let Some(deadline) = &mut self.catch_up.wait_deadline {
             *deadline = now + self.config.catch_up_timeout;
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
+use pumice_wire::codec::{Field, Suffix, encode};
 use pumice_wire::{
     CONFIG_PAGE_LENGTH, ConfigSummary, ConfigVersion, EndpointId, Frame, GatewayState, Heartbeat,
     Instant, Signer, Verdict, iter_config_pages,
@@ -13,7 +14,7 @@ use pumice_wire::{
 use super::acks::Receiver;
 use super::registry::{Entry, Registry};
 use super::{Controller, LEASE_PERIOD_COUNT, collect_service_ids};
-use crate::config::{Completeness, ConfigStore, Holder, Source, Underlay, UpdateContext};
+use crate::config::{Completeness, ConfigStore, Evidence, Holder, Source, Underlay, UpdateContext};
 use crate::policy::Policy;
 use crate::{
     ConfigStatus, ConfigUpdate, DropReason, EgressRule, GenerationSummary, Settings, SettingsError,
@@ -22,7 +23,7 @@ use crate::{
 
 /// Stands in for `holder_timeout` at a gateway without plain peers.
 const DEFAULT_HOLDER_TIMEOUT: Duration = Duration::from_secs(120);
-/// The gateway that makes a generation offers a copy of up to this length to all endpoints at once. They
+/// A gateway offers a new copy of up to this length to all endpoints at once. They
 /// learn of a longer one at their next heartbeats, which spreads the load over time and over the gateways.
 const MAX_BROADCAST_LENGTH: usize = 4 * CONFIG_PAGE_LENGTH;
 
@@ -147,6 +148,13 @@ impl Controller {
         })
     }
 
+    /// Whether a later generation may be on its way.
+    fn is_catching_up(&self) -> bool {
+        self.config_sync.is_fetching()
+            || self.catch_up.is_waiting()
+            || self.config_store.is_provisional() && self.discovery_deadline.is_some()
+    }
+
     fn build_update_context(&self, now: Instant) -> UpdateContext {
         // Peers reach this gateway's own addresses too.
         let peers = (self.peers.iter()).flat_map(|peer| [peer, self.get_info()]);
@@ -157,7 +165,7 @@ impl Controller {
         let hosts = peer_ips.map(|ip| (ip, None)).chain(endpoints);
         UpdateContext {
             unix_seconds: self.config.get_unix_seconds(now),
-            is_catching_up: self.config_sync.is_fetching() || self.catch_up.is_waiting(),
+            is_catching_up: self.is_catching_up(),
             underlay: (self.config.holder_timeout).map(|_| Underlay {
                 own_ip: self.config.data_address.ip(),
                 hosts: hosts.collect(),
@@ -171,20 +179,11 @@ impl Controller {
         now: Instant,
         change: impl FnOnce(&mut ConfigStore, &UpdateContext) -> Result<(), SettingsError>,
     ) -> Result<(), SettingsError> {
-        let (context, old_version) = (self.build_update_context(now), self.get_config_version());
+        let context = self.build_update_context(now);
         let was_provisional = self.config_store.is_provisional();
         change(&mut self.config_store, &context)?;
         self.is_first_gateway |= was_provisional && !self.config_store.is_provisional();
         self.publish_config(now);
-        if (was_provisional || old_version != self.get_config_version())
-            && (self.config_store.get_copy()).is_some_and(|copy| copy.len() <= MAX_BROADCAST_LENGTH)
-        {
-            let entries = self.registry.entries.iter();
-            let leased = entries.filter(|(_, entry)| entry.endpoint.is_leased(now));
-            for endpoint_id in Vec::from_iter(leased.map(|(&id, _)| id)) {
-                self.offer_config(endpoint_id);
-            }
-        }
         Ok(())
     }
 
@@ -206,12 +205,13 @@ impl Controller {
                 }
             }
         }
-        if !self.config_sync.is_fetching() {
+        self.discovery_deadline.take_if(|deadline| *deadline <= now);
+        if !self.config_sync.is_fetching() && self.discovery_deadline.is_none() {
             for sender in std::mem::take(&mut self.deferred_senders).into_values() {
                 self.send_ack(now, &sender, Verdict::Challenge, None);
             }
         }
-        let is_settled = !self.config_sync.is_fetching() && !self.catch_up.is_waiting();
+        let is_settled = !self.is_catching_up();
         // An endpoint registers only once this gateway has its copy, so it shows what the cluster has.
         let has_evidence = !self.has_empty_directory()
             || !self.config_store.is_provisional()
@@ -235,8 +235,18 @@ impl Controller {
         );
         if std::mem::replace(&mut self.announced_config, state) != state {
             self.config_current_since = now;
+            // The sender of a copy may not know the endpoints that need its dormant entries.
+            self.release_retired_entries(now);
             for address in Vec::from_iter(self.peers.iter().map(|peer| peer.control_address)) {
                 self.send_config_summary(address);
+            }
+            if (self.config_store.get_copy()).is_some_and(|copy| copy.len() <= MAX_BROADCAST_LENGTH)
+            {
+                let entries = self.registry.entries.iter();
+                let leased = entries.filter(|(_, entry)| entry.endpoint.is_leased(now));
+                for endpoint_id in Vec::from_iter(leased.map(|(&id, _)| id)) {
+                    self.offer_config(endpoint_id);
+                }
             }
         }
         if self.config_sync.is_fetching() != (self.config_current_since == Instant::MAX) {
@@ -285,19 +295,36 @@ impl Controller {
             || (self.iter_peer_summaries())
                 .any(|(_, own)| own.is_some_and(|own| own.hears_all_holders));
         self.knows_all_holders |= hears_cluster && (has_listened || is_presumed);
-        let completeness = match (hears_cluster && self.knows_all_holders, has_listened) {
-            (false, _) => Completeness::Partial,
-            (true, false) => Completeness::Presumed,
-            (true, true) => Completeness::Observed,
+        self.peer_losses
+            .record_count(now, self.peers.count_lost_members());
+        let is_unsettled =
+            self.peer_losses
+                .is_recent(now, self.get_lease_duration(), holder_timeout);
+        let lacks_peer = self
+            .peer_losses
+            .is_recent(now, holder_timeout, Duration::MAX)
+            || self.has_unheard_configured_peer();
+        let completeness = if !hears_cluster || !self.knows_all_holders || is_unsettled {
+            Completeness::Partial
+        } else if !has_listened || lacks_peer {
+            Completeness::Presumed
+        } else {
+            Completeness::Observed
         };
+        self.is_snapshot_stale |=
+            std::mem::replace(&mut self.completeness, completeness) != completeness;
         if self.config_store.has_retired_entries() {
-            let holders = list_holders(now, &self.registry, &self.policy);
-            let min_age = self.leases.heartbeat_period * (LEASE_PERIOD_COUNT + 1);
-            (self.config_store).release_entries(
-                now,
-                (&holders, completeness),
-                (min_age, holder_timeout),
-            );
+            let peers = self.peers.iter();
+            let evidence = Evidence {
+                holders: list_holders(now, &self.registry, &self.policy),
+                peer_summaries: (peers
+                    .filter_map(|peer| self.config_sync.find_summary(peer.control_address)))
+                .collect(),
+                completeness,
+                min_age: self.leases.heartbeat_period * (LEASE_PERIOD_COUNT + 1),
+                reset_duration: holder_timeout,
+            };
+            self.config_store.release_entries(now, &evidence);
         }
     }
 
@@ -307,8 +334,14 @@ impl Controller {
             version: self.get_config_version(),
             is_provisional: self.config_store.is_provisional(),
             hears_all_holders: self.knows_all_holders && self.leases.lapsed_count == 0,
+            awaited_ids: Suffix(self.config_store.get_awaited_ids().clone()),
         };
-        self.send_to_peer(address, &Frame::ConfigSummary { summary });
+        self.send_to_peer(
+            address,
+            &Frame::ConfigSummary {
+                body: &encode(&summary),
+            },
+        );
     }
 
     /// Whether the sender of `heartbeat` may have a lease. Otherwise its copy is fetched first. An endpoint
@@ -319,15 +352,18 @@ impl Controller {
         heartbeat: &Heartbeat,
         sender: Receiver,
     ) -> bool {
-        let Some(report) = &heartbeat.config else {
-            return true;
-        };
-        self.is_first_gateway &= report.version == ConfigVersion::default()
+        let version = (heartbeat.config.as_ref()).map_or_else(Default::default, |own| own.version);
+        let has_copy = version != ConfigVersion::default();
+        self.is_first_gateway &= !has_copy
             || Duration::from_millis(heartbeat.uptime_millis) < now - self.started_at
             || (self.registry.entries).contains_key(&heartbeat.claims.endpoint_id);
         let source = Source::Endpoint(sender.address, sender.signer);
-        let is_known =
-            (self.config_sync).check_version(now, source, report.version, &self.config_store);
+        let is_known = match has_copy {
+            true => (self.config_sync).check_version(now, source, version, &self.config_store),
+            // It shows nothing of the cluster. Only one of an earlier release has flows, which must not wait.
+            false => self.discovery_deadline.is_none() || heartbeat.flow_count > 0,
+        };
+        self.discovery_deadline.take_if(|_| has_copy && is_known);
         if !is_known && self.deferred_senders.len() < self.config.max_endpoint_count {
             self.deferred_senders.insert(sender.address, sender);
         }
@@ -370,8 +406,8 @@ impl Controller {
         endpoint: Option<(SocketAddr, Signer)>,
     ) -> Result<(), DropReason> {
         match (frame, endpoint) {
-            (&Frame::ConfigSummary { summary }, None) => {
-                (self.config_sync).add_summary(now, summary, &self.config_store)
+            (&Frame::ConfigSummary { mut body }, None) => {
+                (self.config_sync).add_summary(now, Field::read(&mut body)?, &self.config_store)
             }
             (&Frame::ConfigPage { header, bytes }, _) => {
                 let result =
@@ -380,6 +416,9 @@ impl Controller {
                     self.copy_refusal = Some(error);
                     DropReason::InvalidBackup
                 })?;
+                let has_copy =
+                    !self.config_store.is_provisional() && !self.config_sync.is_fetching();
+                self.discovery_deadline.take_if(|_| has_copy);
                 self.publish_config(now);
             }
             (

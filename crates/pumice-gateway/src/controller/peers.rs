@@ -82,7 +82,11 @@ impl Peers {
 
     /// Whether a peer has fallen silent without a drain, and has not returned.
     pub fn has_lost_member(&self) -> bool {
-        !self.lost_addresses.is_empty() || self.iter_reports().count() < self.members.len()
+        self.count_lost_members() > 0
+    }
+
+    pub fn count_lost_members(&self) -> usize {
+        self.lost_addresses.len() + self.members.len() - self.iter_reports().count()
     }
 
     /// Whether a member that does not drain has no current report.

@@ -288,6 +288,8 @@ impl<'a> Turn<'a> {
         let has_holder_ended = lookup.is_closed
             || (state.holders.identify_sender(&lookup.segment))
                 .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
+        let is_reset_ordered =
+            (policy.retired.iter_owners(address, peer_ip)).any(|(_, is_reset)| is_reset);
         // A peer with a later generation may have an entry for a tuple that has no owner here.
         if policy.iter_owners(address, peer_ip).next().is_none()
             || !snapshot.has_current_config(lookup.arrived_at)
@@ -295,7 +297,7 @@ impl<'a> Turn<'a> {
             Evidence::Unavailable
         } else if has_holder_ended {
             Evidence::Conclusive
-        } else if !index.is_warm {
+        } else if !(index.is_warm || is_reset_ordered && snapshot.knows_all_holders) {
             Evidence::Unavailable
         } else if (policy.iter_owners(address, peer_ip))
             .all(|owner| index.is_complete(owner.get_service_id(), lookup.arrived_at))

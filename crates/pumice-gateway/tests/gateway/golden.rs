@@ -195,6 +195,13 @@ fn every_frame_type_has_its_bytes() {
         generation: 2,
         digest: token,
     };
+    let summary = encode(&ConfigSummary {
+        sender: address,
+        version,
+        is_provisional: false,
+        hears_all_holders: true,
+        awaited_ids: Default::default(),
+    });
     #[rustfmt::skip]
     let frames = [
         Frame::Packet { packet },
@@ -254,7 +261,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::CookieReject { reason: RejectReason::NotListening, attempt: 1, cookie: 0x0102_0304, packet },
         Frame::CookieSyn { offer: PlainOffer { attempt: 2, port: 8080, threshold, quota: None }, cookie: 0x0102_0304, packet },
         Frame::PlainDeadline { deadline_millis: 0x0102 },
-        Frame::ConfigSummary { summary: ConfigSummary { sender: address, version, is_provisional: false, hears_all_holders: true } },
+        Frame::ConfigSummary { body: &summary },
         Frame::ConfigOffer { gateway: address, replaced_version: version },
         Frame::ConfigRequest { token, gateway: address, first_index: 16 },
         Frame::ConfigPage { header: PageHeader { token, copy_id: 9, index: 16, page_count: 17 }, bytes: &[1, 2, 3] },

@@ -37,6 +37,7 @@ impl NodeConfig {
             path_mtu: self.path_mtu,
             cache_capacity: self.cache.capacity,
             cache_idle_timeout: self.cache.idle_timeout.0,
+            discovery_timeout: pumice_gateway::DISCOVERY_TIMEOUT,
             expects_peers: self.peers.iter().any(|&peer| peer != control_address),
             holder_timeout: self.plain.as_ref().map(|plain| plain.holder_timeout.0),
             requests_unbundled: self.xdp.is_enabled() && self.xdp.request_unbundled,

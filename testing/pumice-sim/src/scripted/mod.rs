@@ -182,6 +182,14 @@ impl TestCluster {
         config.data_address = data_address;
         config.control_address = SocketAddr::new(data_address.ip(), data_address.port() + 1);
         config.expects_peers |= self.has_membership && self.iter_gateways().next().is_some();
+        // The cluster is new until an endpoint has had a copy of its configuration.
+        let mut agents = self
+            .endpoints
+            .iter()
+            .filter_map(|&id| self.get_endpoint(id));
+        if agents.any(|endpoint| endpoint.stack.get_agent().get_config_copy().is_some()) {
+            config.discovery_timeout = pumice_gateway::DISCOVERY_TIMEOUT;
+        }
         let clock = self.draw_clock();
         config.wall_clock_offset_micros =
             (self.gateway_wall_clock_millis * 1000 + self.now()).wrapping_sub(clock.as_micros());

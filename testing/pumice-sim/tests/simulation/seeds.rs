@@ -99,7 +99,7 @@ fn assert_seeds_pass(seeds: &[u64]) {
 /// `journal/cluster-configuration.md` has their causes: SYN cookies, and hosts that a new gateway has not heard.
 #[test]
 fn seeds_with_early_releases_keep_every_promise() {
-    let numbers = [997, 7643, 10_307, 10_954, 23_965, 41_549, 44_893];
+    let numbers = [997, 7643, 10_307, 10_954, 23_965, 34_463, 41_549, 44_893];
     assert_seeds_pass(&numbers.map(|number| FIRST_PLAIN_SEED + number));
 }
 

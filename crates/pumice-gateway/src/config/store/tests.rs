@@ -1,10 +1,12 @@
 //! Tests of one store, and of several that exchange copies.
 
+use std::time::Duration;
+
 use proptest::prelude::*;
 use pumice_wire::{Claims, ConfigReport, EndpointId, InnerAddress, ServiceId};
 
 use super::*;
-use crate::config::Owner;
+use crate::config::{Completeness, Owner};
 use crate::{
     Algorithm, Balancing, EgressRule, Limits, OutsideRoute, Secret, Service, StandbySecret,
 };
@@ -366,6 +368,16 @@ fn gateway_that_has_missed_more_than_the_history_follows_without_a_conflict() {
 }
 
 #[test]
+fn edit_of_a_side_that_is_further_behind_than_the_history_is_a_conflict() {
+    let mut store = create_store(create_file(&[80]));
+    let mut absent = start_beside(&mut store, create_file(&[80]));
+    apply_ports(&mut absent, &[83]);
+    (0..300).for_each(|index| apply_ports(&mut store, &[81 + index % 2]));
+    copy_config(&mut absent, &mut store);
+    assert!(store.find_conflict().is_some());
+}
+
+#[test]
 fn entry_is_released_only_on_the_counts_of_all_possible_holders() {
     let mut store = create_store(create_file(&[80]));
     let create_report = |store: &ConfigStore| ConfigReport {
@@ -405,7 +417,12 @@ fn entry_is_released_only_on_the_counts_of_all_possible_holders() {
         } else {
             Completeness::Partial
         };
-        store.release_entries(Instant::ZERO, (&[holder], completeness), Default::default());
+        let evidence = Evidence {
+            holders: vec![holder],
+            completeness,
+            ..Evidence::default()
+        };
+        store.release_entries(Instant::ZERO, &evidence);
         let case = (report, is_leased, flow_count, is_complete);
         assert_eq!(!store.has_retired_entries(), expected, "{case:?}");
     }

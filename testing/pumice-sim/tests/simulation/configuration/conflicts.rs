@@ -177,3 +177,53 @@ fn gateway_that_has_missed_an_update_resets_no_flow_of_it() {
         );
     }
 }
+
+/// No gateway of the first side has ever heard the host.
+#[test]
+fn entry_that_one_side_removes_serves_a_host_that_has_started_on_the_other() {
+    for (duration, is_renamed) in [
+        (30 * SECOND, false),
+        (200 * SECOND, false),
+        (200 * SECOND, true),
+    ] {
+        let mut site = Site::new();
+        site.cluster.add_client(3);
+        site.cluster.run_for(70 * SECOND);
+        let far_ips = [
+            site.cluster.get_address(site.gateways[1]),
+            site.cluster.create_address(4, 1),
+        ]
+        .map(|own| own.ip());
+        let peer_ip = site.cluster.get_address(site.peer).ip();
+        let rule = (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            let ips = [datagram.source.ip(), datagram.destination.ip()];
+            far_ips.contains(&ips[0]) != far_ips.contains(&ips[1]) && !ips.contains(&peer_ip)
+        });
+        let backend = site
+            .cluster
+            .add_backend_at(1, site.cluster.create_address(4, 1));
+        site.cluster.run_for(10 * SECOND);
+        site.route_through(1);
+        let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.run_for(SECOND);
+        let result = site.apply_edit(0, |own| match is_renamed {
+            true => rename_service(own),
+            false => _ = own.services.remove(0),
+        });
+        result.unwrap();
+        site.cluster.run_for(duration);
+        assert_eq!(
+            site.get_status(0).retired.len(),
+            usize::from(duration < 50 * SECOND)
+        );
+        site.cluster.network.remove_rule(rule);
+        let acceptor = End {
+            process: backend,
+            index: 0,
+        };
+        for index in [1, 0, 1] {
+            site.route_through(index);
+            site.assert_request_arrives(Connection { opener, acceptor });
+        }
+    }
+}

@@ -159,6 +159,11 @@ fn update_before_the_first_heartbeat_releases_nothing_that_a_silent_host_may_use
     site.cluster.set_paused(connection.acceptor.process, true);
     site.cluster.kill(site.gateways[1]);
     site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+    assert_eq!(
+        site.apply_edit(0, rename_service),
+        Err(SettingsError::CatchingUp)
+    );
+    site.cluster.run_for(2 * SECOND);
     site.apply_edit(0, rename_service).unwrap();
     site.cluster.run_for(20 * SECOND);
     site.cluster.set_paused(connection.acceptor.process, false);
@@ -176,6 +181,7 @@ fn entry_that_a_presumed_new_cluster_has_released_serves_a_host_that_returns() {
         site.cluster.kill(site.gateways[1]);
         site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
         site.cluster.add_client(2);
+        site.cluster.run_for(3 * SECOND);
         site.apply_edit(0, |own| {
             (own.services, own.egress_rules) = Default::default()
         })
@@ -383,4 +389,55 @@ fn address_is_kept_while_a_syn_cookie_for_it_is_valid() {
     site.cluster.close(Connection { opener, acceptor });
     site.cluster.run_for(RELEASE_TIME);
     assert_eq!(site.count_retired(), [0, 0]);
+}
+
+#[test]
+fn restarted_gateway_releases_no_entry_for_which_a_peer_awaits_a_host() {
+    let (mut site, connection) = create_outbound_site();
+    site.cluster.add_client(2);
+    site.cluster.run_for(2 * SECOND);
+    site.cluster.set_paused(connection.opener.process, true);
+    site.apply_edit(1, |own| own.egress_rules.clear()).unwrap();
+    site.cluster.run_for(5 * SECOND);
+    site.restart_gateway(0);
+    site.cluster.run_for(90 * SECOND);
+    let mut rules = site.cluster.settings.egress_rules.clone();
+    rules[0].ports = 1040..=2063;
+    assert!(is_overlap(
+        site.apply_edit(0, |own| own.egress_rules = rules)
+    ));
+    site.cluster.set_paused(connection.opener.process, false);
+    site.assert_request_arrives(connection);
+}
+
+#[test]
+fn order_resets_the_client_of_a_silent_backend_on_a_renamed_address() {
+    let (mut site, connection) = create_inbound_site();
+    site.cluster.add_client(2);
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.set_paused(connection.acceptor.process, true);
+    site.apply_edit(0, rename_service).unwrap();
+    site.update_config(0, ConfigAction::ResetRetiredFlows)
+        .unwrap();
+    site.cluster.send(connection.opener, b"request");
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(
+        site.cluster.get_flow(connection.opener).error,
+        Some(FlowError::ResetByPeer)
+    );
+}
+
+/// Its opener does not know the flow's public address.
+#[test]
+fn flow_that_opens_just_after_a_change_of_the_pool_counts_for_the_former_pool() {
+    for (delay, expected_count) in [(SECOND, 1), (RELEASE_TIME, 0)] {
+        let (mut site, old) = create_routed_site(0);
+        site.apply_edit(0, |own| own.public_ports = 3000..=3000)
+            .unwrap();
+        site.cluster.run_for(delay);
+        site.cluster.connect(old.opener.process, SERVER);
+        site.cluster.close(old);
+        site.cluster.run_for(RELEASE_TIME);
+        assert_eq!(site.count_retired(), [expected_count; 2]);
+    }
 }

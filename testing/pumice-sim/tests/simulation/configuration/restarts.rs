@@ -414,3 +414,31 @@ fn restart_of_all_gateways_keeps_an_address_that_is_newer_than_the_last_heartbea
         site.assert_request_arrives(Connection { opener, acceptor });
     }
 }
+
+/// The new backend registers before the others' next heartbeats. Only the API has revoked it.
+#[test]
+fn replaced_gateways_wait_for_a_copy_before_they_serve_an_endpoint_without_one() {
+    for (pause_duration, expected_count) in [(0, 0), (3 * SECOND / 2, 0), (5 * SECOND, 1)] {
+        let mut site = Site::new();
+        let host = site.cluster.add_client(2);
+        site.cluster.run_for(5 * SECOND);
+        site.apply_edit(0, |own| {
+            own.revoked_endpoints = [pumice_wire::EndpointId(1)].into()
+        })
+        .unwrap();
+        site.cluster.run_for(SECOND / 3);
+        site.cluster.set_paused(host, true);
+        site.cluster.kill(site.gateways[1]);
+        site.gateways = site.gateways.map(|id| site.cluster.restart_gateway(id));
+        let backend = site.cluster.add_backend(1);
+        site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.run_for(pause_duration);
+        site.cluster.set_paused(host, false);
+        site.cluster.run_for(5 * SECOND);
+        let flow_count = site.cluster.get_endpoint(backend).unwrap().flows.len();
+        assert_eq!(
+            flow_count, expected_count,
+            "pause_duration={pause_duration}"
+        );
+    }
+}
