@@ -55,7 +55,7 @@ An independent model tester broke five rules on real processes, each by a case t
 | finding | cause | change |
 |---|---|---|
 | After all gateways were replaced from an old image, a host without a copy got a live flow's tuple in 4 of 6 runs. | It registered before the hosts with a copy. One seed of 60,000 had shown it too. | Such a host waits until a copy has been met, for at most 2 s. A longer wait would only move the limit, and delays every new cluster. |
-| One side of a partition released an entry that a new host on the other side used. | Uptime alone made a directory complete. | The loss of a peer delays releases, and keeps released entries dormant until it has been back for `holder_timeout`. Ending that at the peer's return dropped the entry before its hosts had registered. |
+| One side of a partition released an entry that a new host on the other side used. | Uptime alone made a directory complete. | The loss of a peer stops releases, and keeps released entries dormant until it has been back for `holder_timeout`. Ending that at the peer's return dropped the entry before its hosts had registered. |
 | A restarted gateway released an entry for which its peers awaited a paused host. | Releases were purely local. | A summary lists the entries that silent hosts may use. One flag for all entries would let one dead host block every release. |
 | An order reset no client of a silent backend on a renamed address. | The lookup waited for a warm directory. | The evidence that suffices for a release suffices here. |
 | A side that was over 256 generations behind lost its edit silently. | Any earlier number counted as an ancestor. | The 8,192 earlier ancestors keep four bytes each. |
@@ -63,4 +63,4 @@ An independent model tester broke five rules on real processes, each by a case t
 ## What no design without a quorum can do
 
 Two sides of a partition that each add a route, with different `via`s and one pool, can both reach their servers and use one tuple. The conflict is named when they meet.
-A gateway cannot know a host that has been silent since before its start. It waits `holder_timeout` for one, as it does before it resets a plain flow.
+A gateway cannot know a host that has been silent since before its start, or has started behind a partition. It first waited `holder_timeout` for one, and a reader's tests then showed a shared tuple and a stalled flow. Now only a reset order ends that wait. The cost is one order after each restart of all gateways, and after each loss of one for good. A list of the known hosts in the saved state and the copies would avoid the first.

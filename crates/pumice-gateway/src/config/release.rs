@@ -43,16 +43,13 @@ impl PeerLosses {
         }
     }
 
-    /// Whether a peer was missing within `return_timeout`, and the latest loss was within `loss_timeout`.
-    pub fn is_recent(
-        &self,
-        now: Instant,
-        return_timeout: Duration,
-        loss_timeout: Duration,
-    ) -> bool {
-        (self.times).is_some_and(|(lost_at, missing_at)| {
-            now - missing_at < return_timeout && now - lost_at < loss_timeout
-        })
+    pub fn was_missing_within(&self, now: Instant, timeout: Duration) -> bool {
+        (self.times).is_some_and(|(_, missing_at)| now - missing_at < timeout)
+    }
+
+    /// Whether a loss has followed the reset order of `ordered_at`, or any loss if there was none.
+    pub fn has_loss_after(&self, ordered_at: Option<Instant>) -> bool {
+        self.times.map(|(lost_at, _)| lost_at) > ordered_at
     }
 }
 
@@ -72,6 +69,8 @@ pub(super) struct Release {
     /// When each entry was first checked, by its id and whether it was reset.
     check_times: BTreeMap<(u64, bool), Instant>,
     pub awaited_ids: AwaitedIds,
+    /// When an order last reset an entry that had been checked before.
+    pub ordered_at: Option<Instant>,
 }
 
 impl Release {
@@ -89,6 +88,9 @@ impl Release {
             let (key, is_reset) = ((entry.id, entry.reset.is_some()), entry.reset.is_some());
             let first_checked_at = old_times.get(&key).copied().unwrap_or(now);
             self.check_times.insert(key, first_checked_at);
+            if is_reset && old_times.contains_key(&(entry.id, false)) {
+                self.ordered_at = Some(now);
+            }
             let age = now - first_checked_at;
             let list_possible_holders = || {
                 holders

@@ -394,6 +394,11 @@ impl ConfigStore {
         }
     }
 
+    /// When this process last saw a reset order take effect.
+    pub fn get_reset_order_time(&self) -> Option<Instant> {
+        self.release.ordered_at
+    }
+
     /// The lowest ids of the retired entries that a silent endpoint may use, as of the latest check.
     pub fn get_awaited_ids(&self) -> &AwaitedIds {
         &self.release.awaited_ids

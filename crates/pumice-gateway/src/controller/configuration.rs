@@ -294,16 +294,17 @@ impl Controller {
         let is_presumed = self.is_first_gateway
             || (self.iter_peer_summaries())
                 .any(|(_, own)| own.is_some_and(|own| own.hears_all_holders));
-        self.knows_all_holders |= hears_cluster && (has_listened || is_presumed);
-        self.peer_losses
-            .record_count(now, self.peers.count_lost_members());
+        // No timeout shows that an unknown host is dead. Only a reset order declares that.
+        let ordered_at = self.config_store.get_reset_order_time();
+        self.knows_all_holders |=
+            hears_cluster && (is_presumed || has_listened && ordered_at.is_some());
+        let lease_duration = self.leases.heartbeat_period * LEASE_PERIOD_COUNT;
+        let losses = &mut self.peer_losses;
+        losses.record_count(now, self.peers.count_lost_members());
         let is_unsettled =
-            self.peer_losses
-                .is_recent(now, self.get_lease_duration(), holder_timeout);
-        let lacks_peer = self
-            .peer_losses
-            .is_recent(now, holder_timeout, Duration::MAX)
-            || self.has_unheard_configured_peer();
+            losses.was_missing_within(now, lease_duration) && losses.has_loss_after(ordered_at);
+        let lacks_peer =
+            losses.was_missing_within(now, holder_timeout) || self.has_unheard_configured_peer();
         let completeness = if !hears_cluster || !self.knows_all_holders || is_unsettled {
             Completeness::Partial
         } else if !has_listened || lacks_peer {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pumice_check::{Action, Micros, Operation, Role, SECOND, Target, to_micros};
+use pumice_gateway::{ConfigAction, ConfigUpdate, SettingsError};
 use pumice_gateway::{EndpointCoverage, GatewayConfig, Secret, Worker};
 use pumice_wire::{Horizon, Instant};
 
@@ -156,11 +157,21 @@ impl Run<'_> {
         let settings = self.read_settings(index);
         let mut result = Ok(());
         self.update_gateway(index, |gateway, now| {
-            result = gateway.controller.replace_settings(now, settings)
+            let (controller, shared) = (&mut gateway.controller, settings.shared.clone());
+            result = controller.replace_settings(now, settings.clone());
+            // Two gateways have made generation 1 from different files. The operator chooses this one.
+            if let Err(SettingsError::Conflict(_)) = result {
+                let update = ConfigUpdate {
+                    resolves_conflict: true,
+                    ..ConfigAction::Apply(shared).into()
+                };
+                result = (controller.update_config(now, &update))
+                    .and_then(|_| controller.replace_settings(now, settings));
+            }
         });
         match result {
             // The runtime retries too.
-            Err(pumice_gateway::SettingsError::CatchingUp) => {
+            Err(SettingsError::CatchingUp) => {
                 self.schedule_task(self.cluster.now() + SECOND / 20, Task::Reload(index))
             }
             result => result.expect("generated settings are valid"),

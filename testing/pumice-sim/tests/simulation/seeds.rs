@@ -68,7 +68,7 @@ fn a_seed_sends_the_same_bytes_at_the_same_times() {
 
 #[test]
 fn seeds_with_plain_peers_keep_every_promise() {
-    let result = run_seeds(FIRST_PLAIN_SEED..FIRST_PLAIN_SEED + 1000, |_, _| {});
+    let result = run_seeds(FIRST_PLAIN_SEED..FIRST_PLAIN_SEED + 2000, |_, _| {});
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
     for mark in [
         ("plain", "live stream"),
@@ -79,7 +79,8 @@ fn seeds_with_plain_peers_keep_every_promise() {
         ("event", "packet_returned"),
         ("event", "unclaimed_segment_reset"),
     ] {
-        assert!(result.marks[&mark] > 100, "{mark:?}");
+        let count = result.marks[&mark];
+        assert!(count > 100, "{mark:?}: {count}");
     }
 }
 

@@ -756,7 +756,8 @@ fn check_restart_before_survivor_is_heard(gateway_lag_millis: u64, backend_lag_m
     cluster.wall_clock_millis -= backend_lag_millis;
     cluster.restart_gateway(gateway);
     cluster.add_backend(1);
-    cluster.run_for(SECOND / 2);
+    // The gateway waits 2 s for an endpoint with a copy of the configuration.
+    cluster.run_for(5 * SECOND / 2);
     cluster.set_paused(survivor, false);
     cluster.run_for(2 * SECOND);
     cluster.send(flow.opener, b"request");

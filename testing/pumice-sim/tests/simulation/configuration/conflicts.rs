@@ -212,10 +212,7 @@ fn entry_that_one_side_removes_serves_a_host_that_has_started_on_the_other() {
         });
         result.unwrap();
         site.cluster.run_for(duration);
-        assert_eq!(
-            site.get_status(0).retired.len(),
-            usize::from(duration < 50 * SECOND)
-        );
+        assert_eq!(site.get_status(0).retired.len(), 1);
         site.cluster.network.remove_rule(rule);
         let acceptor = End {
             process: backend,

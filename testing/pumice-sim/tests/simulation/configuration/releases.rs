@@ -138,16 +138,23 @@ fn two_updates_add_no_route_over_the_flow_of_an_egress_rule() {
 }
 
 #[test]
-fn restarted_gateway_waits_holder_timeout_for_a_silent_host() {
+fn restarted_cluster_releases_nothing_until_a_reset_order() {
     let (mut site, connection) = create_routed_site(0);
     site.cluster.add_client(2);
     site.apply_edit(0, |own| own.routes.clear()).unwrap();
     site.cluster.run_for(SECOND);
     site.cluster.set_paused(connection.opener.process, true);
     site.restart_all_gateways();
-    site.cluster.run_for(50 * SECOND);
+    site.cluster.run_for(200 * SECOND);
     assert_eq!(site.count_retired(), [1, 1]);
-    site.cluster.run_for(10 * SECOND);
+    site.update_config(0, ConfigAction::ResetRetiredFlows)
+        .unwrap();
+    site.cluster.run_for(70 * SECOND);
+    assert_eq!(site.count_retired(), [0, 0]);
+
+    site.apply_edit(0, rename_service).unwrap();
+    assert_eq!(site.count_retired()[0], 1);
+    site.cluster.run_for(RELEASE_TIME);
     assert_eq!(site.count_retired(), [0, 0]);
 }
 

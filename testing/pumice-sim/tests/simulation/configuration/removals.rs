@@ -103,8 +103,7 @@ fn host_cannot_use_a_public_address_after_the_release_of_its_rule() {
 }
 
 #[test]
-#[should_panic(expected = "two flows share a public tuple")]
-fn known_issue_new_flow_gets_no_tuple_of_a_host_that_is_silent_beyond_holder_timeout() {
+fn new_flow_gets_no_tuple_of_a_host_that_is_silent_beyond_holder_timeout() {
     let (mut site, connection) = create_routed_site(0);
     let (other_client, underlay) = (site.cluster.add_client(2), site.add_other_server(SERVER));
     let route = OutsideRoute {
@@ -128,8 +127,7 @@ fn known_issue_new_flow_gets_no_tuple_of_a_host_that_is_silent_beyond_holder_tim
 }
 
 #[test]
-#[should_panic(expected = "the request has not arrived")]
-fn known_issue_retired_address_outlasts_a_backend_that_is_silent_beyond_holder_timeout() {
+fn retired_address_outlasts_a_backend_that_is_silent_beyond_holder_timeout() {
     let (mut site, connection) = create_inbound_site();
     site.cluster.add_client(2);
     site.apply_edit(0, |own| _ = own.services.remove(0))
