@@ -47,3 +47,17 @@ timer and the list watch, so a further split needs more than moving code.
 | change | clusters | lines that differ |
 |---|---|---|
 | extract `ClusterClient` | 2,474 | 0 |
+| the same, after a rebase onto changes of the resend and epoch code | 2,483 | 0 |
+| the names in the agents | 2,483 | 0 |
+
+## Names
+
+Older journal entries use the former names. Terms of the user documentation stay, and so do the names of tests that it cites.
+
+| former | now |
+|---|---|
+| `Turnover` | `GatewaySetReplacement` |
+| `Detour` | `UnicastFallback` |
+| `shorten_wait_for_guess` | `skip_backoff_after_silent_gateway` |
+| `blind_ack_timer`, in the TUN agent, which the simulator does not run | `fallback_ack_timer` |
+| `ClaimWindow` | `SequenceWindow` |

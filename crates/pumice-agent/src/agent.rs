@@ -5,10 +5,10 @@ mod backups;
 mod closing;
 mod cluster;
 mod config_exchange;
-mod detour;
 mod discovery;
 mod first_bytes;
 mod flows;
+mod gateway_set_replacement;
 mod input;
 mod migration;
 mod nat;
@@ -23,7 +23,7 @@ mod restore;
 mod saved_cookies;
 mod steering;
 mod timers;
-mod turnover;
+mod unicast_fallback;
 mod window_probes;
 
 use std::collections::VecDeque;
@@ -118,11 +118,11 @@ pub struct Agent {
     pub(crate) flows: FlowTable,
     pub(crate) plain: PlainTable,
     /// By flow index: the gateways that replace the anycast address.
-    detours: std::collections::BTreeMap<u32, detour::Detour>,
+    unicast_fallbacks: std::collections::BTreeMap<u32, unicast_fallback::UnicastFallback>,
     /// By flow index, for the flows that have had a loss through the gateway of an outside peer with `anycast`.
     return_routes: std::collections::BTreeMap<u32, crate::failover::ReturnRoute>,
-    /// Until then, accepted flows start with a detour.
-    admission_detours_end: Instant,
+    /// Until then, accepted flows start with a unicast fallback.
+    admission_fallbacks_end: Instant,
     quotas: SourceQuotas,
     listeners: Listeners,
     tombstones: Tombstones,
@@ -149,7 +149,7 @@ pub struct Agent {
     device_bindings: crate::device_bindings::DeviceBindings,
     /// Present at an outside endpoint.
     device_key: Option<Box<pumice_wire::DeviceKey>>,
-    turnover_scan: timers::Scan,
+    replacement_scan: timers::Scan,
 }
 
 impl Agent {
@@ -195,9 +195,9 @@ impl Agent {
                     .or(config.is_plain_peer.then(Default::default)),
                 plain_key,
             ),
-            detours: Default::default(),
+            unicast_fallbacks: Default::default(),
             return_routes: Default::default(),
-            admission_detours_end: Instant::ZERO,
+            admission_fallbacks_end: Instant::ZERO,
             quotas: SourceQuotas::default(),
             listeners: Listeners::default(),
             former_sessions: FormerSessions::default(),
@@ -215,7 +215,7 @@ impl Agent {
             device_bindings: crate::device_bindings::DeviceBindings::new(key_rng.random()),
             device_key: (credential.is_none() && !config.is_plain_peer)
                 .then(|| Box::new(pumice_wire::DeviceKey::from_seed(key_rng.random()))),
-            turnover_scan: timers::Scan::default(),
+            replacement_scan: timers::Scan::default(),
             cluster: ClusterClient::new(now, &config, &identity, rng.random()),
             handshake_packet: Vec::new(),
 

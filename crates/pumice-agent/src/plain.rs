@@ -3,19 +3,19 @@
 //! Such a peer sends no session option. So this end translates the flow's addresses itself, and
 //! tells its segments from another connection's by their sequence numbers.
 
-mod claim_window;
 mod cookies;
 mod duplicate_acks;
 mod failover_scan;
 mod flow;
 mod path_mtu_cache;
 mod segment_size_cache;
+mod sequence_window;
 mod table;
 mod thresholds;
 
-pub(crate) use claim_window::Match;
 pub use cookies::MAX_COOKIE_AGE;
 pub(crate) use cookies::{CookieJar, CookieMatch};
 pub(crate) use duplicate_acks::{Direction, RefreshAction};
 pub(crate) use flow::{Handshake, PlainFlow, PlainRecord};
+pub(crate) use sequence_window::Match;
 pub(crate) use table::PlainTable;

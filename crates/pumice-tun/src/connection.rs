@@ -246,7 +246,7 @@ pub(super) struct Connection {
     pub has_restored_bytes: bool,
     /// The peer's last ACK at a resend, and when to acknowledge a byte if the socket cannot be queried
     /// and that ACK has not advanced.
-    pub blind_ack_timer: Option<(SequenceNumber, Instant)>,
+    pub fallback_ack_timer: Option<(SequenceNumber, Instant)>,
 }
 
 impl Connection {
@@ -292,7 +292,7 @@ impl Connection {
             filled_gap: None,
             has_pinned_bytes: false,
             has_restored_bytes: false,
-            blind_ack_timer: None,
+            fallback_ack_timer: None,
         }
     }
 
@@ -529,7 +529,7 @@ impl Connection {
             ..UnacknowledgedSegment::new(&header, bytes)
         });
         (self.has_pinned_bytes, self.has_restored_bytes) = (true, true);
-        self.blind_ack_timer = Some((header.sequence, now));
+        self.fallback_ack_timer = Some((header.sequence, now));
     }
 
     /// Whether the bridge has acknowledged bytes that the peer may lack.

@@ -176,7 +176,7 @@ impl Agent {
         self.device_bindings.set(index, binding);
         self.quotas
             .add_flow(arrival.now, index, quota, is_validated);
-        self.start_admission_detour(arrival.now, index, arrival.key);
+        self.start_admission_fallback(arrival.now, index, arrival.key);
         // Anyone can send a SYN to an outside acceptor, so its origin would prove nothing.
         let origin = origin.as_ref().filter(|_| self.endpoint_id.is_inside());
         self.deliver_segment(arrival, index, &segment, Some(origin), deliver);

@@ -179,7 +179,7 @@ impl Agent {
     pub(super) fn update_inside_list(&mut self, now: Instant) {
         let has_flows = self.flows.active_count > 0;
         if let Some(age) = (self.cluster).update_inside_list(now, has_flows, &mut self.rng) {
-            self.handle_turnover(now, age);
+            self.handle_gateway_set_replacement(now, age);
         }
     }
 }

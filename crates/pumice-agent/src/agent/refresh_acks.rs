@@ -9,7 +9,7 @@ use crate::flow::Phase;
 use crate::plain::{Direction, RefreshAction};
 
 impl Agent {
-    /// Counts a segment of the plain flow at `index`, which its claim window has recorded.
+    /// Counts a segment of the plain flow at `index`, which its sequence window has recorded.
     #[inline]
     pub(super) fn count_duplicate_acks(
         &mut self,

@@ -82,17 +82,17 @@ impl Agent {
         if should_move {
             self.move_after_loss(now, index);
         } else if reason != WaitReason::Queued {
-            self.update_detour_after_timeout(now, index);
+            self.update_unicast_fallback_after_timeout(now, index);
         }
         self.resend_segment(now, index);
         if should_move && reason != WaitReason::Sweep && now - wait_start >= horizon {
-            self.shorten_wait_for_guess(now, index);
+            self.skip_backoff_after_silent_gateway(now, index);
         }
     }
 
     /// Skips the backoff if the flow at `index` has just tried a silent gateway, although another answers.
-    /// Such a guess is seldom right, and must not take the turn of the other.
-    fn shorten_wait_for_guess(&mut self, now: Instant, index: u32) {
+    /// Such an attempt seldom succeeds, and must not delay the one through the other.
+    fn skip_backoff_after_silent_gateway(&mut self, now: Instant, index: u32) {
         let flow = &mut self.flows[index];
         let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
         let (timer, heard_time) = (&mut flow.resend_timer, gateways.heard_time);

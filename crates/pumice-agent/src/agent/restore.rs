@@ -147,7 +147,7 @@ impl Agent {
 
     /// Gives a restored plain flow its socket's `SND.UNA..SND.NXT` and `RCV.NXT`. Without them it
     /// cannot tell its segments from those of a later connection on its tuple, and claims none.
-    pub fn restore_claim_window(
+    pub fn restore_sequence_window(
         &mut self,
         id: FlowId,
         in_flight: Range<SequenceNumber>,

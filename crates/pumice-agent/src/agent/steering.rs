@@ -27,7 +27,7 @@ impl Agent {
         let target = match (self.config.anycast, &flow.phase) {
             (Some(address), _) => {
                 let lane_count = self.cluster.hosts[flow.host_index as usize].anycast_lane_count;
-                (self.find_detour(index)).or(Some(Target::for_flow(
+                (self.find_unicast_fallback(index)).or(Some(Target::for_flow(
                     address,
                     lane_count,
                     flow.flow_key,
@@ -150,7 +150,7 @@ impl Agent {
             false => Evidence::None,
         };
         self.record_gateway_heard(arrival, index, evidence);
-        self.update_detour_after_segment(arrival.now, index, observation);
+        self.update_unicast_fallback_after_segment(arrival.now, index, observation);
         let is_arrival_avoided = self.update_return_route(arrival, index, observation);
         let flow = &mut self.flows[index];
         let mut is_payload_due = observation.is_loss_proven;

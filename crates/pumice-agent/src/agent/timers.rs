@@ -46,7 +46,7 @@ impl Agent {
             self.plain.failover_scan.get_deadline(),
             self.reseal.scan.deadline,
             self.keepalive.deadline,
-            self.turnover_scan.deadline,
+            self.replacement_scan.deadline,
             self.quotas.get_deadline(),
             self.plain.get_deadline(),
             (self.plain.refresh_times.peek()).map(|&Reverse((deadline, _))| deadline),
@@ -121,8 +121,8 @@ impl Agent {
         if is_due(self.keepalive.deadline) {
             self.send_keepalives(now);
         }
-        if is_due(self.turnover_scan.deadline) {
-            self.probe_after_turnover(now);
+        if is_due(self.replacement_scan.deadline) {
+            self.probe_after_replacement(now);
         }
         self.probe_zero_windows(now, is_heartbeat_due);
     }

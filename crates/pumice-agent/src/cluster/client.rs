@@ -15,8 +15,8 @@ use slab::Slab;
 use super::{Arrival, DropReason};
 use crate::config_copy::ConfigCopy;
 use crate::discovery::{
-    Gateway, GatewayKey, GatewayList, ListPage, Prober, ProberConfig, RefreshTimer, RequestKind,
-    TOKEN_PERIOD, TokenCodec, Turnover,
+    Gateway, GatewayKey, GatewayList, GatewaySetReplacement, ListPage, Prober, ProberConfig,
+    RefreshTimer, RequestKind, TOKEN_PERIOD, TokenCodec,
 };
 use crate::failover::Evidence;
 use crate::host::{Host, LOCAL_HOST};
@@ -107,7 +107,7 @@ pub(crate) struct ClusterClient {
     probers: ProberConfig,
     last_fetched_list: Arc<GatewayList>,
     list_watch: Option<ListWatch>,
-    turnover: Turnover,
+    gateway_set_replacement: GatewaySetReplacement,
 }
 
 fn build_seed_list(seeds: &[SocketAddr]) -> Arc<GatewayList> {
@@ -154,7 +154,7 @@ impl ClusterClient {
                 codec: TokenCodec(token_key),
             },
             list_watch: None,
-            turnover: Turnover::default(),
+            gateway_set_replacement: GatewaySetReplacement::default(),
         };
         client.start_discovery(now, LOCAL_HOST);
         client
@@ -334,7 +334,12 @@ impl ClusterClient {
         let host = &mut self.hosts[LOCAL_HOST as usize];
         host.set_list(now, Arc::new(registration.build_list()));
         let is_known = |key| registration.find_gateway_address(key).is_some();
-        let age = (self.turnover).handle_list(now, host.gateways.get_list(), has_flows, is_known);
+        let age = (self.gateway_set_replacement).handle_list(
+            now,
+            host.gateways.get_list(),
+            has_flows,
+            is_known,
+        );
         self.expedite_refresh(now, LOCAL_HOST, rng);
         age
     }

@@ -8,9 +8,9 @@ use pumice_wire::{
     SegmentHeader, SequenceNumber, SessionId, TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
 };
 
-use super::claim_window::ClaimWindow;
 use super::cookies::COOKIE_WINDOW_SCALE;
 use super::duplicate_acks::DuplicateAcks;
+use super::sequence_window::SequenceWindow;
 use crate::failover::ReturnRoute;
 
 /// The version in the envelope of a [`PlainRecord`]. No gateway seals a backup with it.
@@ -90,7 +90,7 @@ impl Handshake {
 #[derive(Debug)]
 pub(crate) struct PlainFlow {
     pub record: PlainRecord,
-    pub window: ClaimWindow,
+    pub window: SequenceWindow,
     pub handshake: Option<Box<Handshake>>,
     /// The sequence number of an opener's final ACK, until the server shows that it has the connection.
     /// A server that uses SYN cookies has no state before that ACK, and resets any later segment.
@@ -112,7 +112,7 @@ impl PlainFlow {
     pub fn new(record: PlainRecord) -> Self {
         Self {
             record,
-            window: ClaimWindow::default(),
+            window: SequenceWindow::default(),
             handshake: None,
             final_ack_sequence: None,
             copy_deadline: Instant::ZERO,
@@ -158,7 +158,7 @@ impl PlainFlow {
         self.record_sent(cookie_syn_ack, 0);
     }
 
-    /// Restores the claim window from numbers of the transport.
+    /// Restores the sequence window from numbers of the transport.
     pub fn restore_window(
         &mut self,
         in_flight: Range<SequenceNumber>,

@@ -5,7 +5,7 @@
 //! byte of the segment that it holds for resends. No program can observe that.
 //!
 //! A socket behind the host's NAT may be in another network namespace, where it cannot be queried. Whether
-//! closed or not, it gets such a *blind ACK* between any two late timeouts, if its `SND.UNA` is certain.
+//! closed or not, it gets such a *fallback ACK* between any two late timeouts, if its `SND.UNA` is certain.
 //!
 //! The flow's slot keeps the start of that segment, since a restarted agent may see no further retransmission.
 
@@ -70,18 +70,18 @@ impl Bridge {
         };
         // The wait of a restored flow may be older than this process.
         connection.needs_early_check &= connection.get_peer_acknowledgment().is_none();
-        let blind_ack_delay = match connection.needs_early_check {
+        let fallback_ack_delay = match connection.needs_early_check {
             true => Duration::ZERO,
             false => quarter_duration * 3,
         };
-        connection.blind_ack_timer = connection.get_stalled_sequence().map(|sequence| {
+        connection.fallback_ack_timer = connection.get_stalled_sequence().map(|sequence| {
             (connection
-                .blind_ack_timer
+                .fallback_ack_timer
                 .filter(|timer| timer.0 == sequence))
-            .unwrap_or((sequence, now + blind_ack_delay))
+            .unwrap_or((sequence, now + fallback_ack_delay))
         });
         let is_check_due = (connection.history == SocketHistory::Known
-            || connection.blind_ack_timer.is_some())
+            || connection.fallback_ack_timer.is_some())
             && std::mem::take(&mut connection.needs_early_check);
         let delay = if is_check_due {
             Duration::ZERO
@@ -118,7 +118,7 @@ impl Bridge {
         else {
             return;
         };
-        let Some((stalled_sequence, mut due_time)) = (connection.blind_ack_timer)
+        let Some((stalled_sequence, mut due_time)) = (connection.fallback_ack_timer)
             .filter(|timer| connection.get_stalled_sequence() == Some(timer.0))
         else {
             return;
@@ -136,7 +136,7 @@ impl Bridge {
         let is_due = due_time <= now;
         if is_due {
             due_time = now + self.orphan_limit.get_quarter_duration() * 2;
-            connection.blind_ack_timer = Some((stalled_sequence, due_time));
+            connection.fallback_ack_timer = Some((stalled_sequence, due_time));
             connection.acknowledge_pinned_byte(sequence, output);
         }
         if !std::mem::replace(&mut connection.has_pinned_bytes, true) || is_due {

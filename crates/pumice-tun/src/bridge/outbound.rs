@@ -149,7 +149,7 @@ impl Bridge {
             let (is_empty, is_requested) = (end == header.sequence, connection.check_count > 0);
             // The sequence number of a pure ACK is `SND.NXT`, and that of a probe is one less.
             let in_flight = header.sequence..end + u32::from(is_empty);
-            (self.agent).restore_claim_window(id, in_flight, header.acknowledgment);
+            (self.agent).restore_sequence_window(id, in_flight, header.acknowledgment);
             if is_empty && is_requested && connection.stage == Stage::Closed {
                 // The peer may have another connection on the tuple.
                 (self.agent).restore_sequences(id, header.sequence, header.acknowledgment);

@@ -65,7 +65,7 @@ fn restore_connection(
     if stage == Stage::Completing {
         let (send_next, receive_next) = connection.get_sequences();
         agent.restore_sequences(id, send_next, receive_next);
-        agent.restore_claim_window(id, send_next..send_next, receive_next);
+        agent.restore_sequence_window(id, send_next..send_next, receive_next);
     }
     Some(id)
 }
@@ -227,7 +227,7 @@ impl Bridge {
         let (send_next, receive_next) = connection.get_sequences();
         let sequence = send_unacknowledged - connection.handshake.sequence_offset;
         (self.agent).restore_sequences(id, send_unacknowledged, receive_next);
-        (self.agent).restore_claim_window(id, send_unacknowledged..send_next, receive_next);
+        (self.agent).restore_sequence_window(id, send_unacknowledged..send_next, receive_next);
         // The peer may have opened its window while no agent ran, and ICMP errors do not end the
         // backoff of window probes.
         if socket.unsent_length > 0 && socket.in_flight_length == 0 {

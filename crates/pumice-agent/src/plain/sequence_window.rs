@@ -29,7 +29,7 @@ pub(crate) enum Match {
 
 /// The sequence numbers of one connection, as its peer sees them.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct ClaimWindow {
+pub(crate) struct SequenceWindow {
     pub send_unacknowledged: SequenceNumber,
     /// The bytes before `send_unacknowledged` that were really sent, up to [`MAX_FLIGHT`].
     history_length: u32,
@@ -45,7 +45,7 @@ pub(crate) struct ClaimWindow {
     unseen_length: u32,
 }
 
-impl ClaimWindow {
+impl SequenceWindow {
     /// Sets the numbers of a restored connection, in place of any that the agent's own segments had.
     /// `in_flight` is the known part of `SND.UNA..SND.NXT`.
     pub fn restore(&mut self, in_flight: Range<SequenceNumber>, receive_next: SequenceNumber) {
@@ -176,10 +176,10 @@ mod tests {
     const SEND_START: u32 = u32::MAX - 500;
     const RECEIVE_NEXT: u32 = 7000;
 
-    fn restore_window(in_flight_length: u32) -> ClaimWindow {
-        let mut window = ClaimWindow {
+    fn restore_window(in_flight_length: u32) -> SequenceWindow {
+        let mut window = SequenceWindow {
             is_restored: true,
-            ..ClaimWindow::default()
+            ..SequenceWindow::default()
         };
         let start = SequenceNumber(SEND_START);
         window.restore(
@@ -190,7 +190,7 @@ mod tests {
     }
 
     /// Classifies a segment that acknowledges `SEND_START + offset`.
-    fn classify_acknowledgment(window: &ClaimWindow, offset: i32, sequence: u32) -> Match {
+    fn classify_acknowledgment(window: &SequenceWindow, offset: i32, sequence: u32) -> Match {
         let address = SocketAddr::from(([192, 0, 2, 1], 80)).into();
         let tuple = Tuple {
             source: address,
@@ -227,9 +227,9 @@ mod tests {
 
     #[test]
     fn first_data_segment_claims_only_its_bytes_and_the_exact_sequence_number() {
-        let mut window = ClaimWindow {
+        let mut window = SequenceWindow {
             is_restored: true,
-            ..ClaimWindow::default()
+            ..SequenceWindow::default()
         };
         let header = SegmentHeader {
             sequence: SequenceNumber(SEND_START),

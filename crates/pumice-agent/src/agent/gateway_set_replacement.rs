@@ -16,21 +16,21 @@ const BATCH_INTERVAL: Duration = Horizon::MIN.as_duration();
 impl Agent {
     /// Starts a pass over the flows if the oldest remaining gateway's `age` is below `keepalive_interval`.
     /// After a slower replacement, every peer has had a segment or refreshed its list.
-    pub(super) fn handle_turnover(&mut self, now: Instant, age: Duration) {
+    pub(super) fn handle_gateway_set_replacement(&mut self, now: Instant, age: Duration) {
         if age < self.config.keepalive_interval && self.config.anycast.is_none() {
-            self.turnover_scan = Scan::default();
-            self.turnover_scan.deadline = Some(now + BATCH_INTERVAL);
+            self.replacement_scan = Scan::default();
+            self.replacement_scan.deadline = Some(now + BATCH_INTERVAL);
         }
     }
 
     /// Probes the next batch of the idle flows whose outside peer was last heard through a former gateway.
-    pub(super) fn probe_after_turnover(&mut self, now: Instant) {
+    pub(super) fn probe_after_replacement(&mut self, now: Instant) {
         let pass_duration =
             PASS_HORIZON_COUNT * self.cluster.hosts[LOCAL_HOST as usize].get_horizon();
         let batch_count = pass_duration.div_duration_f32(BATCH_INTERVAL) as u32;
         let index_limit = self.flows.index_limit;
         let (indexes, is_last) =
-            (self.turnover_scan).take_batch(index_limit.div_ceil(batch_count), index_limit);
+            (self.replacement_scan).take_batch(index_limit.div_ceil(batch_count), index_limit);
         for index in indexes {
             if let Some(flow) = self.flows.get_mut(index)
                 && matches!(flow.phase, Phase::Established)
@@ -44,6 +44,6 @@ impl Agent {
                 self.probe_flow(now, id);
             }
         }
-        self.turnover_scan.deadline = (!is_last).then_some(now + BATCH_INTERVAL);
+        self.replacement_scan.deadline = (!is_last).then_some(now + BATCH_INTERVAL);
     }
 }

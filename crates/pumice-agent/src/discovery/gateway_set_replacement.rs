@@ -12,7 +12,7 @@ const JOIN_DURATION: Duration = Duration::from_secs(3);
 /// An outside peer's list is older than its flow by up to its refresh interval. Once every gateway that
 /// was ready beside an earlier flow is gone, that list may name no running gateway.
 #[derive(Debug, Default)]
-pub(crate) struct Turnover {
+pub(crate) struct GatewaySetReplacement {
     /// When each gateway was first ready. [`Instant::ZERO`] if that preceded all flows.
     ready_times: Vec<(GatewayKey, Instant)>,
     first_list_time: Option<Instant>,
@@ -20,7 +20,7 @@ pub(crate) struct Turnover {
     oldest_ready_time: Instant,
 }
 
-impl Turnover {
+impl GatewaySetReplacement {
     /// Takes a new `list`. If a gateway that was older than all the ready ones has left, returns the age
     /// of the oldest ready one. A gateway keeps its age while it `is_known`, although its lease lapses.
     pub fn handle_list(
