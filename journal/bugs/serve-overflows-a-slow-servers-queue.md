@@ -11,16 +11,31 @@
 | Space the attempts, and let the kernel repeat them | Its timers are coarse at 1 s and beyond, so the repeats would collide again. |
 | A window of handshakes, each replaced by a new socket after four round trips or 20 ms (chosen) | In three runs each, no client was reset: 2,500 were served in 10 to 17 s at 300 a second, and in 88 to 92 s at 30, where the server needs 8.3 s and 83 s. |
 
-Only the last was built. A timeout takes one slot from the window and eight answers add one, so random loss leaves it large, and a full queue leaves one slot. With one handshake in flight, a SYN that finds room has room for its ACK.
+Only the last was built. A timeout takes one slot from the window, so a full queue leaves one slot. With one handshake in flight, a SYN that finds room has room for its ACK.
 Before an attempt is replaced, the kernel is asked whether it has completed, since a busy runtime may see the timer first. The window also replaces the fixed spacing of [reconnections](serve-resets-clients-of-a-cookie-server.md).
 
-**Cost.** The window must grow in a first burst to a distant server. These are the seconds for 10,000 requests from 400 clients at once, in three alternating runs of unoptimized builds on a busy machine. Faster growth would refill a slow server's queue with more handshakes in flight.
+**Cost, with the first growth rule.** The window must grow in a first burst to a distant server. These are the seconds for 10,000 requests from 400 clients at once, in three alternating runs of unoptimized builds on a busy machine. Faster growth would refill a slow server's queue with more handshakes in flight.
 
 | server | before | after |
 |---|---|---|
 | on loopback | 2.4, 3.3, 2.6 | 2.4, 2.9, 2.3 |
 | 20 ms away | 1.8, 1.9, 2.7 | 2.4, 2.9, 3.6 |
 
+**The first growth rule collapsed under random loss.** Eight consecutive answers added a slot, and a timeout cut the limit to the attempts in flight less one. The guess that random loss would leave the window large had been tested only with one loss in 50 and a window that was always full.
+Now two answers add a slot, consecutive or not, so the window shrinks only if over a third of the SYNs time out. Up to 16 it also grows while nothing waits, or the losses of a quiet period would add up. Only a limit of one still needs eight consecutive answers, which keeps a saturated server at one handshake.
+These are the median seconds of a request to a healthy server, at 500 new clients a second for 4 s, in one run each on a busy machine.
+
+| round trip, loss each way | no window (0.3.1) | first rule | present rule |
+|---|---|---|---|
+| 20 ms, 5% | 0.08 | 12, and 415 of 2,000 unanswered after 25 s | 0.09 |
+| 100 ms, 5% | 0.22 | over half unanswered | 0.23 |
+| 100 ms, 2% | 0.22 | 2.8 | 0.32 |
+| 2 ms, 10% | 0.01 | 5.3 | 0.01 |
+| 200 ms, none, 600 a second | 0.43 | 2.1 | 0.42 |
+
+Faster growth was expected to reset clients of a slow server on another host. With 1,000 clients, a backlog of 128, 30 accepts a second and round trips of 2 and 20 ms, 0.3.1 reset 40 and 46, and neither rule reset any.
+Shrinking only when no SYN at all is answered was not built: a saturated server that accepts within each timeout would let the window grow without bound.
+
 **Limit.** The server's other clients, or the first window of a burst to a remote server, can still take the room between a SYN and its ACK. If that queue then stays full until the server forgets the handshake, the client is reset, as it is by Linux alone.
 
-**Test.** `full_accept_queue_drops_no_final_ack_of_serve`, in which the former code resets clients.
+**Tests.** `full_accept_queue_drops_no_final_ack_of_serve`, in which the former code resets clients, and `window_keeps_up_with_arrivals_on_a_long_or_lossy_path`.

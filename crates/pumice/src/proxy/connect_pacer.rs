@@ -1,8 +1,8 @@
 //! Paces the handshakes with a server, so that a full accept queue drops SYNs and not final ACKs.
 //!
 //! A server answers every SYN that finds room in its queue, and drops the final ACKs of all but the first
-//! few. Such a connection looks established, and is later reset. So few handshakes are in flight once one
-//! goes unanswered, and a new socket replaces that one: the kernel would repeat many SYNs at the same tick.
+//! few. Such a connection looks established, and is later reset. So few handshakes are in flight while many
+//! go unanswered, and a new socket replaces each of those: the kernel would repeat many SYNs at the same tick.
 
 use std::collections::HashMap;
 use std::io;
@@ -20,8 +20,10 @@ use crate::HostAddress;
 use crate::resolver::{finish_connect, start_connect};
 
 const INITIAL_LIMIT: usize = 16;
-/// The limit grows by one after this many handshakes that others had to wait for.
-const GROWTH_INTERVAL: usize = 8;
+/// The limit grows by one after this many answers, so it shrinks only if over a third of the SYNs time out.
+const GROWTH_INTERVAL: usize = 2;
+/// A limit of one, which a saturated server needs, grows only after this many consecutive answers.
+const RECOVERY_INTERVAL: usize = 8;
 /// A saturated server's queue drains for this long before it is filled again.
 const MIN_TIMEOUT: Duration = Duration::from_millis(20);
 /// With the kernel's retransmission after 1 s, a stalled server gets a SYN each second.
@@ -141,8 +143,12 @@ impl HandshakeWindow {
     /// Records a SYN that was answered after `duration`.
     fn handle_answer(&mut self, duration: Duration, has_waiters: bool) {
         self.timeout = (4 * duration).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
-        self.growth_count += usize::from(has_waiters);
-        if self.growth_count == GROWTH_INTERVAL {
+        self.growth_count += usize::from(has_waiters || self.limit < INITIAL_LIMIT);
+        let interval = match self.limit {
+            1 => RECOVERY_INTERVAL,
+            _ => GROWTH_INTERVAL,
+        };
+        if self.growth_count == interval {
             (self.limit, self.growth_count) = (self.limit + 1, 0);
         }
     }
@@ -151,14 +157,22 @@ impl HandshakeWindow {
     /// A lost packet costs one slot. A full queue leaves every SYN unanswered, and so only one slot.
     fn handle_timeout(&mut self, timeout: Duration) -> bool {
         self.timeout = (2 * timeout).clamp(self.timeout, MAX_TIMEOUT);
-        self.limit = (self.attempt_count - 1).clamp(1, self.limit);
-        self.growth_count = 0;
+        // The unused slots of an earlier burst must not delay the reaction to a full queue.
+        self.limit = (self.limit - 1).clamp(1, self.attempt_count + INITIAL_LIMIT);
+        if self.limit == 1 {
+            self.growth_count = 0;
+        }
         self.attempt_count <= self.limit
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     /// Returns the number of attempts that were started.
@@ -183,6 +197,20 @@ mod tests {
     }
 
     #[test]
+    fn saturated_server_keeps_a_limit_of_one() {
+        let mut window = HandshakeWindow {
+            attempt_count: 1,
+            limit: 1,
+            ..HandshakeWindow::default()
+        };
+        for _ in 0..10 {
+            (1..RECOVERY_INTERVAL).for_each(|_| window.handle_answer(Duration::ZERO, true));
+            assert_eq!(window.limit, 1);
+            assert!(window.handle_timeout(MIN_TIMEOUT));
+        }
+    }
+
+    #[test]
     fn limit_grows_despite_random_loss_but_only_while_attempts_wait() {
         let (mut window, round_trip) = (HandshakeWindow::default(), Duration::from_millis(50));
         for has_waiters in [false, true] {
@@ -198,5 +226,56 @@ mod tests {
             }
         }
         assert!(window.limit > 100, "{window:?}");
+    }
+
+    /// Returns the median number of round trips for which `arrival_count` connections per round trip
+    /// wait before their successful SYN, if the path loses `loss_percent` of the handshakes.
+    fn simulate_median_wait(arrival_count: usize, loss_percent: u32, seed: u64) -> usize {
+        const ROUND_COUNT: usize = 40;
+        let (mut window, round_trip) = (HandshakeWindow::default(), Duration::from_millis(100));
+        let mut rng = StdRng::seed_from_u64(seed);
+        window.handle_answer(round_trip, false);
+        // An attempt is its arrival round. One in flight also has its last round, and a timeout if it is lost.
+        let (mut waiting, mut in_flight, mut waits) = (VecDeque::new(), Vec::new(), Vec::new());
+        let mut round = 0;
+        while waits.len() < ROUND_COUNT * arrival_count {
+            if round < ROUND_COUNT {
+                waiting.extend(std::iter::repeat_n(round, arrival_count));
+            }
+            while !waiting.is_empty() && window.try_start_attempt() {
+                let timeout = rng
+                    .random_ratio(loss_percent, 100)
+                    .then_some(window.timeout);
+                let duration = timeout.unwrap_or(round_trip).div_duration_f32(round_trip);
+                let arrival_round = waiting.pop_front().unwrap();
+                in_flight.push((arrival_round, round + duration.round() as usize, timeout));
+            }
+            round += 1;
+            for (arrival_round, _, timeout) in in_flight.extract_if(.., |entry| entry.1 == round) {
+                if let Some(timeout) = timeout {
+                    window.handle_timeout(timeout);
+                    waiting.push_front(arrival_round);
+                } else {
+                    window.handle_answer(round_trip, !waiting.is_empty());
+                    waits.push(round - 1 - arrival_round);
+                }
+                window.attempt_count -= 1;
+            }
+        }
+        waits.sort_unstable();
+        waits[waits.len() / 2]
+    }
+
+    #[test]
+    fn window_keeps_up_with_arrivals_on_a_long_or_lossy_path() {
+        for (arrival_count, loss_percent) in [(10, 10), (50, 10), (50, 4), (1, 19), (120, 0)] {
+            for seed in 0..20 {
+                let wait = simulate_median_wait(arrival_count, loss_percent, seed);
+                assert!(
+                    wait <= 1,
+                    "{arrival_count}, {loss_percent}%, seed {seed}: {wait}"
+                );
+            }
+        }
     }
 }
