@@ -41,6 +41,9 @@ So after the probe's first reset, the first data segment is the final ACK.
 The first version then never repeated the SYN, on the guess that Linux remembers one for 63 s. It passed with 1,000 connections, and reset 798 of 15,000 on one core: a crowded
 listener forgets after about 7 s. Now the SYN is repeated if every earlier probe was reset, which shows that no socket has had the data. After a restart that was unknown, so [an empty segment now ends the deferral](bugs/restart-resets-unaccepted-connections.md).
 
+The zero window that keeps an opener waiting for a full accept queue also answered the probes of an opener that had sent nothing. A server that deferred the accept then waited for data which the opener could not send, so a request that came over 1.4 s after `connect` was delayed until the deferral ended.
+The bridge cannot tell a deferral from a full queue, and an unanswered probe would end the flow. So it now answers with the SYN-ACK's window until the opener has sent data or a FIN.
+
 With 15,000 connections on one core and a backlog of 4,096, three runs then completed every connection in 23 s. Plain TCP, run beside them, reset 687 and left 190 waiting after 45 s.
 With a server that starts a thread for each connection, one run completed all and one left 89 waiting after 40 s, with no reset; that one was not explained.
 

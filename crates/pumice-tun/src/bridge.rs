@@ -230,7 +230,7 @@ impl Bridge {
             syn_timestamp: connection.handshake.syn.timestamp,
             syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
             has_delivered_data: connection.has_delivered_data,
-            is_window_closed: connection.is_window_closed,
+            is_opener_answered: connection.is_opener_answered,
             is_translated: connection.location == SocketLocation::Translated,
             may_have_deferral_ack: connection.may_have_deferral_ack,
             replayed_window_scale: connection.replayed_window_scale,

@@ -197,8 +197,8 @@ pub(super) struct Connection {
     pub may_have_deferral_ack: bool,
     /// Whether an agent of an earlier release gave the kernel the peer's data in [`Stage::Completing`].
     pub has_delivered_data: bool,
-    /// Whether the bridge has answered the opener with a zero window, while the kernel has no socket.
-    pub is_window_closed: bool,
+    /// Whether the bridge has answered the opener's final ACK, while the kernel has no socket.
+    pub is_opener_answered: bool,
     /// The sequence number of a reset that the kernel sent without a socket, until the next check, or of
     /// the one that waits in [`Stage::Aborting`].
     pub pending_reset: Option<SequenceNumber>,
@@ -275,7 +275,7 @@ impl Connection {
             replayed_window_scale: None,
             has_received_timestamps: false,
             may_have_wrapped: false,
-            is_window_closed: false,
+            is_opener_answered: false,
             timestamps: None,
             local_fin: Fin::Absent,
             remote_fin: Fin::Absent,

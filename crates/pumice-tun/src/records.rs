@@ -330,7 +330,7 @@ wire_struct! {
         /// The window scale of the kernel's answer to a replayed SYN, if the peer was told another.
         pub replayed_window_scale: Option<Option<u8>>,
         /// Whether the opener has had an answer to its final ACK, and so no longer repeats it.
-        pub is_window_closed: bool,
+        pub is_opener_answered: bool,
         /// Bytes that the peer may lack although the bridge has acknowledged them to the kernel, or may.
         pub pinned_bytes: Option<PinnedBytes>,
         /// How many of the last `pinned_bytes` the bridge has not acknowledged yet.

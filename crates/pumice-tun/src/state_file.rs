@@ -363,7 +363,7 @@ mod tests {
             has_delivered_data: true,
             added_timestamps: Some((10, 11)),
             replayed_window_scale: Some(Some(12)),
-            is_window_closed: true,
+            is_opener_answered: true,
             pinned_bytes: Some((13, [14; MAX_PINNED_BYTE_COUNT].into())),
             undiscarded_length: 15,
             has_pinned_fin: true,

@@ -12,7 +12,7 @@ use pumice_testbed::{
     FilterAction, LinkFilter, TIMEOUT, retry_on_interrupt, set_timeouts, wait_for_value, wait_until,
 };
 use pumice_wire::{Datagram, Frame};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::differential::start_proxy;
 use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
@@ -325,6 +325,31 @@ fn listener_that_defers_accept_gets_the_first_request() {
     let listener = network.listen();
     defer_accept(&listener);
     let (mut client, mut received) = (network.connect(SERVICE_IPV4).unwrap(), [0; 7]);
+    client.write_all(b"request").unwrap();
+    accept_stream(&listener).read_exact(&mut received).unwrap();
+    assert_eq!(&received, b"request");
+}
+
+#[test]
+fn listener_that_defers_accept_gets_a_request_that_follows_a_probe() {
+    let Some(network) = Network::start(&["nstat"]) else {
+        return;
+    };
+    let (_agents, listener) = (network.start_agents(), network.listen());
+    defer_accept(&listener);
+    let (mut client, mut received) = (network.connect(SERVICE_IPV4).unwrap(), [0; 7]);
+    wait_until("the retry interval has reached its maximum", || {
+        let counters = network.backend.run("nstat -asz TcpExtTCPDeferAcceptDrop");
+        let drop_count = counters.split_whitespace().nth(2).unwrap();
+        drop_count.parse::<u32>().unwrap() >= 5
+    });
+    // The client's socket is reset unless the agent answers these probes.
+    let interval = Duration::from_secs(1);
+    let keepalive = (TcpKeepalive::new().with_time(interval))
+        .with_interval(interval)
+        .with_retries(4);
+    (SockRef::from(&client).set_tcp_keepalive(&keepalive)).unwrap();
+    std::thread::sleep(7 * interval);
     client.write_all(b"request").unwrap();
     accept_stream(&listener).read_exact(&mut received).unwrap();
     assert_eq!(&received, b"request");

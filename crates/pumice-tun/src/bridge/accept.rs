@@ -195,15 +195,16 @@ impl Bridge {
                 let is_window_update =
                     header.window.abs_diff(handshake.build_final_ack().window) > 1;
                 let is_answer_overdue = (has_content || !is_next)
-                    && (connection.is_window_closed
+                    && (connection.is_opener_answered
                         || connection.check_count == MAX_DOUBLING_COUNT);
                 if has_content || !is_next || is_window_update {
                     self.held_segments.push(id, (header, payload));
                 }
-                if stage == Stage::Accepting || is_data_awaited && has_content {
+                let is_content_held = self.held_segments.has_content(id);
+                if stage == Stage::Accepting || is_data_awaited && is_content_held {
                     self.write_final_ack(now, id, output);
                 } else if is_answer_overdue {
-                    self.close_window(now, id);
+                    self.answer_opener(now, id, has_content || is_content_held);
                 }
             }
             _ => {}
@@ -219,18 +220,25 @@ impl Bridge {
         }
     }
 
-    /// Answers the opener with a zero window, behind which it waits for the accept queue without a timeout.
-    fn close_window(&mut self, now: Instant, id: FlowId) {
+    /// Answers an opener that `has_sent_content` with a zero window, behind which it waits for the accept
+    /// queue without a timeout. Any other keeps its window, since `TCP_DEFER_ACCEPT` may wait for its data.
+    fn answer_opener(&mut self, now: Instant, id: FlowId, has_sent_content: bool) {
         let Some(connection) = self.connections.get_mut(id) else {
             return;
         };
+        let Handshake { syn, syn_ack, .. } = connection.handshake;
+        let scale = syn.window_scale.and(syn_ack.window_scale).unwrap_or(0);
         let header = SegmentHeader {
-            sequence: connection.handshake.syn_ack.get_end(),
-            acknowledgment: connection.handshake.syn.get_end(),
+            sequence: syn_ack.get_end(),
+            acknowledgment: syn.get_end(),
             flags: TcpFlags::ACK,
+            window: match has_sent_content {
+                true => 0,
+                false => syn_ack.window.div_ceil(1 << scale.min(14)),
+            },
             ..SegmentHeader::default()
         };
-        if !std::mem::replace(&mut connection.is_window_closed, true) {
+        if !std::mem::replace(&mut connection.is_opener_answered, true) {
             self.write_flow(id);
         }
         self.agent.send_segment(now, id, &header, [&[], &[]]);
@@ -486,7 +494,7 @@ impl Bridge {
             if header.flags == TcpFlags::ACK
                 && payload.is_empty()
                 && !connection.has_delivered_data
-                && !connection.is_window_closed
+                && !connection.is_opener_answered
             {
                 // The answer to the probe is of no use to the peer.
                 let sequence = header.sequence + handshake.sequence_offset;

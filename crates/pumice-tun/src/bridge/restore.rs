@@ -31,7 +31,9 @@ fn restore_connection(
     let (stage, phase) = match (record.is_confirmed, handshake.is_opener) {
         (true, _) => (Stage::Established, SavedPhase::Established),
         (false, true) => (Stage::Unconfirmed, SavedPhase::Unconfirmed(&final_ack)),
-        (false, false) if trailer.is_window_closed => (Stage::Completing, SavedPhase::Established),
+        (false, false) if trailer.is_opener_answered => {
+            (Stage::Completing, SavedPhase::Established)
+        }
         (false, false) => (Stage::Accepting, SavedPhase::Accepting(&syn_ack)),
     };
     let saved = SavedFlow {
@@ -55,7 +57,7 @@ fn restore_connection(
     (connection.may_have_wrapped, connection.needs_early_check) = (true, true);
     connection.added_timestamps = trailer.added_timestamps.map(AddedTimestamps::restore);
     connection.replayed_window_scale = trailer.replayed_window_scale;
-    connection.is_window_closed = trailer.is_window_closed;
+    connection.is_opener_answered = trailer.is_opener_answered;
     if trailer.is_translated {
         connection.location = SocketLocation::Translated;
     }
