@@ -7,7 +7,7 @@ Version 0.3.1 [kept the server's connection alive](bugs/paused-gateway-replays-a
 
 ## Decision
 
-At most one copy is deliverable at any time. A `PlainDeadline` frame precedes each copy with the time of the host's next resend, between 0.25 and 1 s later. The gateway drops the copy after that time, and the host holds back its own resends and TCP's until then.
+At most one copy is deliverable at any time. A `PlainDeadline` frame precedes each copy with the time of the host's next resend, between 0.25 and 1 s later on a short path. The gateway drops the copy after that time, and the host holds back its own resends and TCP's until then.
 The deadline is on the [cluster time](epochs.md), so it also covers a queue before the gateway's socket, and a host need not know which gateway a router picks. The guard is gone.
 
 | choice | why |
@@ -43,10 +43,24 @@ In the lab with XDP, one of two gateways was killed under plain flows, three tim
 
 The machine was too busy to resolve a difference in the stalls. The full-size storm was not run.
 
+## Two regressions of the first version
+
+**The deadline ignored the path.** A host whose wall clock is behind learns the cluster time from answers, so it lags by the delay from the gateway, and the copy then takes the delay to it. Every first copy expired above a round trip of 250 ms: an answer took 0.75 s at 280 ms, and 3.7 s at 1.2 s.
+A copy now lives for at least 250 ms plus the round trip of the heartbeats to its gateway. That is a minimum and not an addition, which would have postponed every resend. The flow's own estimate does not serve, since its first sample is capped at 125 ms and includes the server's distance.
+
+**A gateway of 0.3.1 skips the deadline.** We had left that to the order of the upgrade, but a rollback of the gateways has the other order. One pause of 1.5 s made a server read all of 20 requests twice.
+Such a gateway's answers have no cluster time, and it discards its queue after a pause of 2 s. So while a host knows one, a copy lives for 2.5 s, and the same rule holds back the next.
+
+| option | why not |
+|---|---|
+| Bring the guard back for such gateways | It meets P4, but it is a second mechanism, and fails if the server aborts. |
+| Never resend through another gateway | A flow whose gateway has died would hang. |
+| Wait only if the flow's own gateway is old | Routers or a relay may pass the copy to another. |
+
 ## Costs, and what remains
 
 - A lost first segment is repeated after about 285 ms, where TCP's loss probe could have come sooner.
 - With XDP, each outbound connection sends one more packet through a worker.
 - A late final ACK has no deadline, so a cookie server can get an empty second connection. It reads nothing from it.
-- A gateway of 0.3.1 ignores the deadline, and the guard is gone. Upgrading the gateways before the hosts avoids that gap.
+- While a host knows a gateway of 0.3.1, a lost first segment is repeated after 2.5 s, which misses P4. Upgrading the gateways before the hosts avoids that.
 - If the first copy arrives and the server's ACK and RST are both lost, the host resends, and the server reads the request again. Linux alone does the same.

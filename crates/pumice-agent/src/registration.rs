@@ -211,6 +211,22 @@ impl Registration {
         })
     }
 
+    /// Whether any known gateway forwards a packet after its deadline, for lack of a cluster time.
+    pub fn has_gateway_without_cluster_time(&self) -> bool {
+        self.leases.values().any(|lease| lease.lacks_cluster_time)
+    }
+
+    /// The round trip of heartbeats to the gateway at `address`. For any other address, such as the anycast one,
+    /// it is the longest to an answering gateway.
+    pub fn estimate_round_trip(&self, address: SocketAddr) -> Duration {
+        match self.leases.get(&GatewayKey::from_address(address)) {
+            Some(lease) => lease.get_round_trip(),
+            None => (self.iter_answering_leases().map(Lease::get_round_trip))
+                .max()
+                .unwrap_or_default(),
+        }
+    }
+
     /// The gateways that have accepted this endpoint within a lease.
     pub fn build_list(&mut self) -> GatewayList {
         self.is_list_stale = false;
@@ -334,6 +350,8 @@ impl Registration {
         self.is_list_stale |= lease.info != ack.gateway;
         lease.info = ack.gateway;
         lease.nonce = ack.nonce;
+        let has_cluster_time = ack.cluster_time_millis != 0;
+        lease.lacks_cluster_time = !has_cluster_time;
         lease.period =
             Duration::from_millis(ack.period_millis.into()).clamp(STARTING_INTERVAL, MAX_PERIOD);
         lease.last_answered = now;
@@ -403,7 +421,6 @@ impl Registration {
         let must_raise = ack.verdict == Verdict::RaiseCounter
             && !ack.is_order_unknown
             && (ack.is_original || !self.is_contested(now));
-        let has_cluster_time = ack.cluster_time_millis != 0;
         if must_raise && !has_cluster_time {
             self.epoch.raise_above(ack.known_counter);
         }

@@ -10,7 +10,11 @@ use pumice_wire::{Instant, SequenceNumber};
 
 use super::Agent;
 use crate::failover::{MAX_EARLY_SILENCE, MIN_RESEND_INTERVAL};
+use crate::link::Target;
 
+/// A gateway discards its queue after a pause of 2 s, and needs some time to read it after a shorter one. That is
+/// the only deadline that one of version 0.3 obeys.
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(2500);
 /// Later copies have no deadline, so that they pass a queue of any length. A gateway discards its queue after a
 /// pause of 2 s, so a late one of those takes a second fault.
 const MAX_EXPIRING_WAIT: Duration = Duration::from_millis(2500);
@@ -36,25 +40,29 @@ impl Agent {
     }
 
     /// Returns the deadline on the cluster time for the payload at `sequence`, if it needs one. That is the time
-    /// of the next resend, but early enough for P4 after a move.
+    /// of the next resend, but early enough for P4 after a move, and late enough for the copy to reach `target`.
     #[inline]
     pub(super) fn start_expiring_copy(
         &mut self,
         now: Instant,
         index: u32,
+        target: Target,
         sequence: SequenceNumber,
     ) -> Option<u64> {
         let timer = &self.flows[index].resend_timer;
         if !self.is_first_sequence(index, sequence) || now - timer.wait_start >= MAX_EXPIRING_WAIT {
             return None;
         }
-        let deadline =
-            now + (timer.get_deadline() - now).clamp(MIN_RESEND_INTERVAL, MAX_EARLY_SILENCE);
-        let deadline_millis = self
-            .cluster
-            .registration
-            .as_ref()?
-            .get_cluster_time_millis(deadline);
+        let registration = self.cluster.registration.as_ref()?;
+        // Routers or a relay may pass the copy to any gateway.
+        let lifetime = match registration.has_gateway_without_cluster_time() {
+            true => MAX_QUEUE_TIME,
+            false => (timer.get_deadline() - now).min(MAX_EARLY_SILENCE),
+        };
+        // This host's cluster time lags by the delay from the gateway, and the copy takes the delay to it.
+        let min_lifetime = registration.estimate_round_trip(target.address) + MIN_RESEND_INTERVAL;
+        let deadline = now + lifetime.max(min_lifetime);
+        let deadline_millis = registration.get_cluster_time_millis(deadline);
         self.plain.get_mut(index)?.copy_deadline = deadline;
         Some(deadline_millis)
     }

@@ -346,7 +346,7 @@ impl Agent {
             (self.plain.path_mtus).get_mtu(now, self.flows[index].tuple.destination.ip);
         let length = payload[0].len() + payload[1].len();
         let deadline_millis = (length > 0)
-            .then(|| self.start_expiring_copy(now, index, header.sequence))
+            .then(|| self.start_expiring_copy(now, index, target, header.sequence))
             .flatten();
         let (Some(token), Some(flow)) = (self.plain.token, self.plain.get_mut(index)) else {
             return;

@@ -42,6 +42,8 @@ pub(super) struct Lease {
     /// From the answer to the last heartbeat that was answered.
     pub leased_count: u32,
     pub host_failure_count: u16,
+    /// Whether the last answer had no cluster time, as those of version 0.3 do.
+    pub lacks_cluster_time: bool,
 }
 
 impl Lease {
@@ -68,6 +70,7 @@ impl Lease {
             unknown_service_mask: 0,
             leased_count: 0,
             host_failure_count: 0,
+            lacks_cluster_time: false,
         }
     }
 
@@ -82,6 +85,11 @@ impl Lease {
         self.round_trips = [round_trip.saturating_sub(pause), self.round_trips[0]];
     }
 
+    /// The shorter of the last two round trips, so that one late answer does not count.
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trips[0].min(self.round_trips[1])
+    }
+
     /// How long after the nonce's issue the gateway may start the lease.
     ///
     /// Flow traffic that arrived after the nonce proves the path as a later nonce would, so lost
@@ -92,7 +100,7 @@ impl Lease {
     /// Those that do may be late too. Behind routers a gateway relays only once the lease has lapsed, so
     /// traffic extends it to half of `user_timeout` at most.
     pub fn get_nonce_credit(&self, user_timeout: Duration) -> Duration {
-        let round_trip = self.round_trips[0].min(self.round_trips[1]);
+        let round_trip = self.get_round_trip();
         let proven_at = self.last_progress.max(self.last_answered);
         let lease_duration = self.period * LEASE_PERIOD_COUNT;
         let heard_at = self.last_heard.min(proven_at + lease_duration);

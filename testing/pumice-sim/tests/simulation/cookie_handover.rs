@@ -120,6 +120,15 @@ fn client_with_a_cookie_keeps_waiting_for_busy_servers_after_its_gateway_dies() 
 
 /// Delivers the next `HeartbeatAck`s to `backend` without the fields that version 0.3.0 lacks.
 pub fn deliver_outdated_acks(cluster: &mut TestCluster, backend: ProcessId) {
+    deliver_edited_acks(cluster, backend, |ack| ack.leased_count = 0);
+}
+
+/// Applies `edit` to the next `HeartbeatAck`s to `backend`, and delivers them.
+pub fn deliver_edited_acks(
+    cluster: &mut TestCluster,
+    backend: ProcessId,
+    mut edit: impl FnMut(&mut HeartbeatAck),
+) {
     let address = cluster.get_address(backend);
     let rule = (cluster.network).add_filter(FilterAction::Hold, move |sent| {
         sent.destination == address && sent.is_lease_traffic()
@@ -137,10 +146,9 @@ pub fn deliver_outdated_acks(cluster: &mut TestCluster, backend: ProcessId) {
         let Some(Frame::HeartbeatAck { mut body }) = sent.iter_frames().next() else {
             panic!("the held datagram has no HeartbeatAck");
         };
-        let body = &encode(&HeartbeatAck {
-            leased_count: 0,
-            ..HeartbeatAck::read(&mut body).unwrap()
-        });
+        let mut ack = HeartbeatAck::read(&mut body).unwrap();
+        edit(&mut ack);
+        let body = &encode(&ack);
         let header = pumice_wire::Datagram::parse(&sent.bytes).unwrap().header;
         let frames = [Frame::HeartbeatAck { body }];
         let addresses = (sent.source, sent.destination);

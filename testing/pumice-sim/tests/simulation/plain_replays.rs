@@ -2,9 +2,10 @@
 //! gateway may deliver one.
 
 use pumice_gateway::DropReason;
-use pumice_sim::{Connection, End, FilterAction, Micros, ProcessId, SECOND, TestCluster};
-use pumice_wire::Packet;
+use pumice_sim::{Connection, Datagram, End, FilterAction, Micros, ProcessId, SECOND, TestCluster};
+use pumice_wire::{Frame, Packet};
 
+use crate::cookie_handover::deliver_edited_acks;
 use crate::plain_site::Site;
 
 /// A gateway that was paused for less than this delivers what it has queued.
@@ -60,6 +61,115 @@ fn paused_gateway_delivers_no_second_copy_of_the_first_bytes() {
                 .count();
             assert_eq!(copy_count, 1, "{length} bytes, a pause of {pause} us");
         }
+    }
+}
+
+/// Like [`open_flow`], but the last answer of the flow's gateway had no cluster time, as in version 0.3.1.
+fn open_flow_through_outdated_gateway() -> (TestCluster, Connection, ProcessId) {
+    let (mut cluster, connection, gateway) = open_flow();
+    let (address, mut is_edited) = (cluster.get_address(gateway), false);
+    while !is_edited {
+        deliver_edited_acks(&mut cluster, connection.opener.process, |ack| {
+            if ack.gateway.data_address == address {
+                (ack.cluster_time_millis, is_edited) = (0, true);
+            }
+        });
+    }
+    (cluster, connection, gateway)
+}
+
+#[test]
+fn paused_gateway_that_ignores_deadlines_delivers_no_second_copy() {
+    for pause in (1..MAX_PAUSE * 10 / SECOND).map(|count| count * SECOND / 10) {
+        let (mut cluster, Connection { opener, acceptor }, gateway) =
+            open_flow_through_outdated_gateway();
+        let address = cluster.get_address(gateway);
+        let rule = (cluster.network).add_filter(FilterAction::Hold, move |datagram| {
+            datagram.destination == address
+                && (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Plain { .. }))
+        });
+        cluster.set_paused(gateway, true);
+        cluster.send(opener, b"request");
+        cluster.run_for(pause);
+        cluster.set_paused(gateway, false);
+        cluster.network.remove_rule(rule);
+        for held in std::mem::take(&mut cluster.network.held) {
+            let header = pumice_wire::Datagram::parse(&held.bytes).unwrap().header;
+            let frames = Vec::from_iter(
+                (held.iter_frames()).filter(|frame| !matches!(frame, Frame::PlainDeadline { .. })),
+            );
+            let addresses = (held.source, held.destination);
+            cluster.inject(0, Datagram::from_frames(addresses, header, None, &frames));
+        }
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.get_flow(acceptor).received, b"request");
+        let sequences = list_delivered_sequences(&cluster, acceptor.process);
+        assert_eq!(sequences.len(), 1, "a pause of {pause} us");
+    }
+}
+
+/// The delay of a first request that is sent just after the death of a gateway that ignores deadlines.
+fn measure_delay_after_death_of_outdated_gateway() -> Micros {
+    let (mut cluster, Connection { opener, acceptor }, gateway) =
+        open_flow_through_outdated_gateway();
+    cluster.kill(gateway);
+    cluster.send(opener, b"request");
+    cluster.wait_until(|cluster| cluster.get_flow(acceptor).received == b"request")
+}
+
+#[test]
+fn first_bytes_leave_a_dead_gateway_that_ignores_deadlines_within_3_s() {
+    let delay = measure_delay_after_death_of_outdated_gateway();
+    assert!(delay < 3 * SECOND, "{delay}");
+}
+
+#[test]
+#[should_panic(expected = "the request missed P4")]
+fn known_issue_first_bytes_leave_a_dead_gateway_that_ignores_deadlines_within_2_s() {
+    let delay = measure_delay_after_death_of_outdated_gateway();
+    assert!(delay < 2 * SECOND, "the request missed P4: {delay} us");
+}
+
+#[test]
+fn paused_gateway_delivers_no_second_copy_after_an_idle_start() {
+    for idle_time in (1..40).map(|count| count * SECOND / 4) {
+        let (mut cluster, Connection { opener, acceptor }, _) = open_flow();
+        cluster.run_for(idle_time);
+        let gateway = cluster.find_gateway(opener).unwrap();
+        cluster.set_paused(gateway, true);
+        cluster.send(opener, b"request");
+        cluster.run_for(3 * SECOND / 2);
+        cluster.set_paused(gateway, false);
+        cluster.run_for(3 * SECOND);
+        let sequences = list_delivered_sequences(&cluster, acceptor.process);
+        assert_eq!(sequences.len(), 1, "idle for {idle_time} us");
+    }
+}
+
+#[test]
+fn first_copy_is_delivered_on_a_long_round_trip_to_the_gateway() {
+    for delay in [140, 300, 600, 1500].map(|millis| millis * SECOND / 1000) {
+        let mut site = Site::new();
+        // The host then has the cluster time only from answers, and lags by their delay.
+        site.cluster.wall_clock_millis -= 5000;
+        let (host, server) = (site.cluster.add_backend(1), site.get_server_address());
+        let mut cluster = site.cluster;
+        let address = cluster.get_address(host);
+        (cluster.network).add_filter(FilterAction::Delay(delay), move |datagram| {
+            [datagram.source, datagram.destination].contains(&address)
+        });
+        cluster.run_for(30 * SECOND);
+        let opener = cluster.start_connect(host, 0, server);
+        // One round trip for the grant of public ports, and one for the handshake.
+        cluster.run_for(4 * delay + SECOND / 100);
+        let acceptor = End {
+            process: site.peer,
+            index: 0,
+        };
+        cluster.send(opener, b"request");
+        cluster.run_for(delay + SECOND / 100);
+        let received = &cluster.get_flow(acceptor).received;
+        assert_eq!(received, b"request", "a delay of {delay} us each way");
     }
 }
 
