@@ -2,26 +2,23 @@
 
 mod acks;
 mod backend_pools;
-mod catch_up;
 mod cluster_clock;
 mod configuration;
 mod context;
+mod directory_pages;
 #[cfg(test)]
 mod fixture;
 mod heartbeat;
 mod key_coordinator;
 mod leases;
-mod peers;
+mod membership;
 mod plain_reports;
-mod readiness;
 mod registry;
-mod relay_hints;
 mod reports;
 mod service_bytes;
 mod silent_sockets;
 mod status;
 mod succession;
-mod visibility;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -30,25 +27,21 @@ use std::time::Duration;
 
 use pumice_wire::{
     BackupKey, ConfigVersion, Credential, Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo,
-    GatewayState, Horizon, Instant, KeyReport, Outbox, ServiceId, get_datagram_limit,
-    is_heartbeat_datagram,
+    GatewayState, Horizon, Instant, KeyReport, Outbox, ServiceId, Signer, Verdict,
+    get_datagram_limit, is_heartbeat_datagram,
 };
 
-use self::catch_up::CatchUp;
-use self::context::{LeaseSummary, borrow_context, send_to_peer};
+use self::context::{Context, LeaseSummary, borrow_context, send_to_peer};
+use self::directory_pages::{FIRST_ID, send_directory_pages};
 use self::key_coordinator::{KeyCoordinator, check_keys_in_use};
 pub use self::leases::compute_min_lease;
-use self::peers::Peers;
-use self::readiness::ConfiguredPeers;
-pub use self::readiness::UnreadyCause;
+pub use self::membership::UnreadyCause;
+use self::membership::{Membership, StatusChange, send_secret_mismatch};
+pub(crate) use self::membership::{RedirectTargets, RelayGroups};
 use self::registry::Registry;
-use self::relay_hints::RelayHints;
-pub(crate) use self::relay_hints::{RedirectTargets, RelayGroups};
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
-use self::visibility::Visibility;
 use crate::config::{Completeness, ConfigStore, ConfigSync, PeerLosses};
-use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
 use crate::plain::{Census, HolderCache, PlainSnapshot};
 use crate::policy::Policy;
@@ -79,9 +72,7 @@ pub struct Controller {
     /// The services that have an address in the settings.
     service_ids: BTreeSet<ServiceId>,
     service_bytes: service_bytes::ServiceBytes,
-    peers: Peers,
-    configured_peers: ConfiguredPeers,
-    catch_up: CatchUp,
+    membership: Membership,
     config_store: ConfigStore,
     config_sync: ConfigSync,
     /// The version that the peers were last told, and whether it was provisional.
@@ -102,19 +93,14 @@ pub struct Controller {
     started_at: Instant,
     cluster_clock: cluster_clock::ClusterClock,
     silent_sockets: silent_sockets::SilentSockets,
-    relay_hints: RelayHints,
     key_coordinator: KeyCoordinator,
     /// Present if the gateway serves plain peers.
     census: Option<Census>,
     holder_cache: HolderCache,
     plain_snapshot: Arc<PlainSnapshot>,
-    gateway_list: Arc<GatewayList>,
     publisher: Arc<Publisher>,
     is_snapshot_stale: bool,
     published_flags: DatagramFlags,
-    state: GatewayState,
-    visibility: Visibility,
-    first_lease_end: Instant,
     lapse_counter: u16,
     leases: LeaseSummary,
     host_failure_count: u16,
@@ -144,17 +130,14 @@ impl Controller {
         let config_store = ConfigStore::new(settings, config.get_unix_seconds(now))?;
         let policy = Arc::new(Policy::new(&config_store));
         let seed_hasher = Secret(random_seed).derive_hasher("pumice v1 process seed");
-        let wait_deadline = config.expects_peers.then(|| now + config.catch_up_timeout);
-        let state = if config.expects_peers {
-            GatewayState::Starting
-        } else {
-            GatewayState::Ready
+        let leases = LeaseSummary::new(now, config.heartbeat_period);
+        let context = Context {
+            now,
+            config: &config,
+            policy: &policy,
+            leases,
         };
-        let first_lease_end = now + config.heartbeat_period * LEASE_PERIOD_COUNT;
-        // A service manager waits for the first `Ready`, so the end of the catch-up must come first.
-        let start_grace_end =
-            first_lease_end.max(wait_deadline.unwrap_or(now) + config.heartbeat_period);
-        let fill_end = now + config.heartbeat_period * u32::from(config.expects_peers);
+        let membership = Membership::new(&context, seed_hasher);
         let lapse_counter = seed_hasher.hash(&1u64) as u16;
         let process_id = seed_hasher.hash(&config.data_address);
         let mut controller = Self {
@@ -167,8 +150,8 @@ impl Controller {
                 has_peer_with_old_key: false,
                 gateway_list: Arc::default(),
                 datagram_flags: DatagramFlags::empty(),
-                state,
-                first_lease_end,
+                state: membership.get_info().state,
+                first_lease_end: membership.get_visibility().first_lease_end,
                 has_partial_directory: false,
                 late_backends: BTreeSet::new(),
                 config_current_since: Instant::ZERO,
@@ -179,7 +162,6 @@ impl Controller {
             })),
             service_ids: collect_service_ids(&policy.settings),
             service_bytes: Default::default(),
-            relay_hints: RelayHints::default(),
             silent_sockets: Default::default(),
             announced_config: (config_store.get_version(), true),
             config_store,
@@ -196,14 +178,11 @@ impl Controller {
             key_coordinator: KeyCoordinator::new(now, process_id),
             policy,
             registry: Registry::default(),
-            peers: Peers::default(),
             cluster_clock: cluster_clock::ClusterClock::new(
                 config.wall_clock_offset_micros,
-                first_lease_end,
+                membership.get_visibility().first_lease_end,
             ),
-            configured_peers: ConfiguredPeers::default(),
-            catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
-            gateway_list: Arc::default(),
+            membership,
             census: config
                 .holder_timeout
                 .map(|timeout| Census::new(now, timeout)),
@@ -215,11 +194,8 @@ impl Controller {
             .ok_or(SettingsError::HolderTableTooLarge(config.cache_capacity))?,
             is_snapshot_stale: false,
             published_flags: DatagramFlags::empty(),
-            state,
-            visibility: Visibility::new(now, fill_end, start_grace_end),
-            first_lease_end,
             lapse_counter,
-            leases: LeaseSummary::new(now, config.heartbeat_period),
+            leases,
             host_failure_count: 0,
 
             horizon: config.min_horizon,
@@ -235,7 +211,6 @@ impl Controller {
             counters: Counters::default(),
             config,
         };
-        controller.rebuild_gateway_list();
         controller.refresh_key_report(now);
         controller.flush(now);
         Ok(controller)
@@ -262,7 +237,7 @@ impl Controller {
         };
         let is_from_peer = self.policy.is_from_peer(&datagram);
         if is_from_peer {
-            self.configured_peers.clear_rejection(source);
+            self.membership.clear_rejection(source);
         }
         for frame in datagram.iter_frames() {
             let result = match frame {
@@ -274,20 +249,15 @@ impl Controller {
                     Ok(())
                 }
                 Ok(Frame::SecretCheck { token }) if is_from_peer => {
-                    self.reject_previous_secret(source, token, &datagram);
+                    // Its sender may lack the current secret, and then verifies no other message of this gateway.
+                    if let Some(signer) = self.policy.find_previous_signer(&datagram) {
+                        self.reject_secret(source, token, Some(&signer));
+                    }
                     Ok(())
                 }
-                Ok(Frame::SecretMismatch {
-                    token,
-                    has_endpoints,
-                    retirement_tag,
-                }) => self.handle_secret_mismatch(
-                    now,
-                    source,
-                    (token, retirement_tag.0),
-                    has_endpoints,
-                    is_from_peer,
-                ),
+                Ok(frame @ Frame::SecretMismatch { .. }) => {
+                    self.handle_secret_mismatch(now, source, &frame, is_from_peer)
+                }
                 Ok(frame) if is_from_peer => self.handle_peer_frame(now, source, &frame),
                 // The trailer makes the request longer than its answer.
                 Ok(Frame::SecretCheck { token }) if datagram.trailer.is_some() => {
@@ -324,12 +294,15 @@ impl Controller {
         source: SocketAddr,
         frame: &Frame<'_>,
     ) -> Result<(), DropReason> {
+        let context = borrow_context!(self, now);
         match *frame {
             Frame::Gossip { .. } if self.gossip.len() >= MAX_GOSSIP_COUNT => {
                 return Err(DropReason::GossipFull);
             }
             Frame::Gossip { message } => self.gossip.push_back((source, message.to_vec())),
-            Frame::FormerGateways { addresses } => self.handle_former_gateways(addresses),
+            Frame::FormerGateways { addresses } => {
+                self.membership.handle_former_gateways(context, addresses)
+            }
             Frame::PeerStatus {
                 gateway,
                 leased_endpoint_count,
@@ -352,7 +325,7 @@ impl Controller {
             Frame::PeerSummary {
                 data_address,
                 summary,
-            } => self.peers.store_summary(now, data_address, summary),
+            } => self.membership.store_summary(now, data_address, summary),
             Frame::Census { .. } | Frame::SilentBackends { .. } => {
                 self.handle_plain_report(now, source, frame)
             }
@@ -364,15 +337,18 @@ impl Controller {
             Frame::RareLeases {
                 data_address,
                 endpoint_ids,
-            } => self.handle_rare_leases(now, data_address, endpoint_ids),
+            } => self
+                .membership
+                .handle_relay_hints(context, data_address, endpoint_ids),
             Frame::SilentSockets { token, sockets } => {
                 self.store_silent_sockets(now, token, sockets)
             }
             Frame::KeyReport { body } => {
-                let context = borrow_context!(self, now);
-                self.is_snapshot_stale |=
-                    self.key_coordinator
-                        .handle_report(context, &self.visibility, body)?;
+                self.is_snapshot_stale |= self.key_coordinator.handle_report(
+                    context,
+                    self.membership.get_visibility(),
+                    body,
+                )?;
             }
             Frame::DirectoryRequest {
                 token,
@@ -391,16 +367,21 @@ impl Controller {
         }
         if self.next_lease_check_at <= now {
             self.next_lease_check_at = now + self.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD;
-            if self.peers.expire_reports(now) {
-                self.rebuild_gateway_list();
-                self.is_snapshot_stale = true;
-            }
+            self.membership.expire_reports(borrow_context!(self, now));
             let interval = self.next_lease_check_at - now;
             self.check_leases(now);
-            self.update_visibility(now, interval);
+            self.membership.update_visibility(
+                borrow_context!(self, now),
+                &mut self.registry,
+                interval,
+            );
             self.release_retired_entries(now);
             self.update_plain_snapshot(now);
-            self.update_relay_groups(now);
+            self.membership.update_relay_groups(
+                borrow_context!(self, now),
+                &self.registry,
+                &mut self.outbox,
+            );
             self.check_silent_sockets();
             self.publish_connection_counts(now);
             self.expire_key_reports(now);
@@ -412,7 +393,11 @@ impl Controller {
         self.advance_catch_up(now);
         if self.next_status_at <= now {
             self.send_plain_reports(now);
-            self.send_rare_leases(now);
+            self.membership.send_relay_hints(
+                borrow_context!(self, now),
+                &self.registry,
+                &mut self.outbox,
+            );
             self.broadcast_status(now);
         }
     }
@@ -423,7 +408,7 @@ impl Controller {
             .next_lease_check_at
             .min(self.registry.pools.get_deadline())
             .min(self.config_sync.get_deadline());
-        match self.catch_up.is_active() {
+        match self.membership.get_catch_up().is_active() {
             true => deadline.min(self.next_catch_up_at),
             false => deadline,
         }
@@ -436,28 +421,39 @@ impl Controller {
         let flags = self.get_datagram_flags();
         if self.registry.apply_changes(now, &self.policy.settings)
             | (std::mem::replace(&mut self.published_flags, flags) != flags)
+            | self.membership.take_snapshot_change()
             | std::mem::take(&mut self.is_snapshot_stale)
         {
-            self.update_unserved_services(now);
+            let has_healthy_backend = |key| self.registry.pools.has_healthy_backend(key);
+            if self
+                .membership
+                .update_unserved_services(borrow_context!(self, now), has_healthy_backend)
+            {
+                self.broadcast_status(now);
+            }
             self.report_census_change(now);
             self.publish_connection_counts(now);
+            let (visibility, relay_hints) = (
+                self.membership.get_visibility(),
+                self.membership.get_relay_hints(),
+            );
             self.publisher.publish(Snapshot {
                 directory: self.registry.directory.clone(),
                 balancers: Arc::clone(&self.registry.pools.balancers),
-                remote_services: self.peers.remote_services.clone(),
+                remote_services: self.membership.get_peers().remote_services.clone(),
                 policy: Arc::clone(&self.policy),
                 plain: Arc::clone(&self.plain_snapshot),
                 has_peer_with_old_key: self.key_coordinator.has_peer_with_old_key,
-                gateway_list: Arc::clone(&self.gateway_list),
+                gateway_list: Arc::clone(self.membership.get_gateway_list()),
                 datagram_flags: flags,
-                state: self.state,
-                first_lease_end: self.first_lease_end,
-                has_partial_directory: self.visibility.has_partial_directory,
-                late_backends: self.visibility.late_backends.clone(),
+                state: self.get_state(),
+                first_lease_end: visibility.first_lease_end,
+                has_partial_directory: visibility.has_partial_directory,
+                late_backends: visibility.late_backends.clone(),
                 config_current_since: self.config_current_since,
                 knows_all_holders: self.completeness > Completeness::Partial,
-                relay_groups: Arc::clone(&self.relay_hints.groups),
-                redirect_targets: Arc::clone(&self.relay_hints.redirect_targets),
+                relay_groups: Arc::clone(&relay_hints.groups),
+                redirect_targets: Arc::clone(&relay_hints.redirect_targets),
                 lapse_counter: self.lapse_counter,
             });
         }
@@ -491,7 +487,10 @@ impl Controller {
     /// The flags of the datagrams that workers send after the next [`Self::flush`].
     pub fn get_datagram_flags(&self) -> DatagramFlags {
         let mut flags = DatagramFlags::empty();
-        flags.set(DatagramFlags::NOT_READY, self.state != GatewayState::Ready);
+        flags.set(
+            DatagramFlags::NOT_READY,
+            self.get_state() != GatewayState::Ready,
+        );
         flags.set(DatagramFlags::UNBUNDLED, self.config.requests_unbundled);
         flags | self.horizon.to_flags()
     }
@@ -528,22 +527,17 @@ impl Controller {
 
     /// This gateway's entry in the gateway list.
     pub fn get_info(&self) -> GatewayInfo {
-        GatewayInfo {
-            data_address: self.config.data_address,
-            control_address: self.config.control_address,
-            lane_count: self.config.worker_count,
-            state: self.state,
-        }
+        self.membership.get_info()
     }
 
     /// Whether the gateway takes flows. See [`Self::get_unready_cause`].
     pub fn get_state(&self) -> GatewayState {
-        self.state
+        self.get_info().state
     }
 
     /// The live gateways, this one included, sorted by data address.
     pub fn get_gateways(&self) -> &[GatewayInfo] {
-        &self.gateway_list.gateways
+        &self.membership.get_gateway_list().gateways
     }
 
     /// The endpoints that had a lease at the latest pass over the directory.
@@ -568,7 +562,11 @@ impl Controller {
 
     /// The reports of this gateway and of the other members.
     pub fn get_key_reports(&self, now: Instant) -> ClusterKeyReports {
-        let peer_addresses = self.peers.iter().map(|peer| peer.data_address);
+        let peer_addresses = self
+            .membership
+            .get_peers()
+            .iter()
+            .map(|peer| peer.data_address);
         self.key_coordinator
             .collect_reports(now, self.build_key_report(now), peer_addresses)
     }
@@ -587,6 +585,224 @@ impl Controller {
         }
     }
 
+    /// Counts `catch_up_timeout` from `now`. Call it before the first turn if that follows the creation by
+    /// a long time, as after an XDP attach. The gateway would otherwise be ready with an empty directory.
+    pub fn restart_catch_up_timeout(&mut self, now: Instant) {
+        if let Some(deadline) = &mut self.discovery_deadline {
+            *deadline = now + self.config.discovery_timeout;
+        }
+        self.membership.restart_catch_up_timeout(now, &self.config);
+    }
+
+    /// Replaces the live members that the membership protocol knows. This gateway's own entry is
+    /// ignored, and what a member reports about itself overrides its entry here.
+    pub fn set_peers(&mut self, now: Instant, members: impl IntoIterator<Item = GatewayInfo>) {
+        let members: BTreeMap<_, _> = (members.into_iter())
+            .filter(|member| member.data_address != self.config.data_address)
+            .map(|member| (member.data_address, member))
+            .collect();
+        for member in members.values() {
+            if !self.membership.get_peers().has_member(member) {
+                self.send_status(now, member.control_address);
+            }
+        }
+        self.membership
+            .replace_members(borrow_context!(self, now), members);
+        self.advance_catch_up(now);
+    }
+
+    /// Sets the control addresses that the configuration names. The gateway is not ready while they
+    /// belong to a cluster with another secret.
+    pub fn set_configured_peers(&mut self, addresses: &[SocketAddr]) {
+        self.membership.set_configured_peers(addresses);
+    }
+
+    /// The control addresses of the configured peers that have another cluster secret.
+    pub fn iter_foreign_peers(&self) -> impl Iterator<Item = SocketAddr> {
+        self.membership.get_peers().configured.iter_rejecters()
+    }
+
+    /// Why the gateway takes no flows, apart from a drain.
+    pub fn get_unready_cause(&self) -> Option<UnreadyCause> {
+        self.membership
+            .get_unready_cause(self.leases, self.is_secret_in_use())
+    }
+
+    /// Whether the cluster has another secret than this gateway.
+    pub fn has_wrong_key_file(&self) -> bool {
+        matches!(
+            self.get_unready_cause(),
+            Some(UnreadyCause::OtherClusterSecret(_))
+        )
+    }
+
+    /// Whether routers should use this gateway only if they have no other. It sees the same on the small
+    /// side of a partition as after the death of all that it has lost, and only they can tell which it is.
+    pub fn is_last_resort(&self) -> bool {
+        self.membership
+            .is_last_resort(self.leases, &self.registry, self.is_secret_in_use())
+    }
+
+    /// Whether the gateway has never had an endpoint. Nothing then shows that it reaches the inside network.
+    fn has_empty_directory(&self) -> bool {
+        self.registry.entries.is_empty()
+    }
+
+    /// Endpoints that have only the next secret do not show that the cluster still accepts this gateway's.
+    fn is_secret_in_use(&self) -> bool {
+        self.leases.leased_count > 0 && !self.key_coordinator.has_missed_activation
+    }
+
+    fn update_state(&mut self, now: Instant) {
+        match self.get_unready_cause() {
+            Some(_) => self.set_state(now, GatewayState::Starting),
+            None => self.set_state(now, GatewayState::Ready),
+        }
+    }
+
+    fn set_state(&mut self, now: Instant, state: GatewayState) {
+        if self.membership.set_state(borrow_context!(self, now), state) {
+            self.broadcast_status(now);
+        }
+    }
+
+    fn handle_peer_status(
+        &mut self,
+        now: Instant,
+        entry @ (gateway, _): (GatewayInfo, Option<SocketAddr>),
+        leased_count: u32,
+        unserved_services: &[u8],
+    ) {
+        let context = borrow_context!(self, now);
+        match self
+            .membership
+            .handle_status(context, entry, leased_count, unserved_services)
+        {
+            StatusChange::Ignored => return,
+            StatusChange::Renewed => {}
+            StatusChange::NewEntry => {
+                // The peer may have restarted, and then needs this gateway's state to catch up.
+                self.send_status(now, gateway.control_address);
+                self.advance_catch_up(now);
+            }
+        }
+        // Only the timer ends an isolation, since each change of state makes the peers report again.
+        if !self.membership.get_visibility().is_isolated {
+            self.membership
+                .compare_with_peers(borrow_context!(self, now), &self.registry);
+            self.update_state(now);
+        }
+    }
+
+    fn broadcast_status(&mut self, now: Instant) {
+        self.next_status_at = now + self.config.heartbeat_period;
+        self.refresh_key_report(now);
+        self.membership
+            .send_secret_checks(borrow_context!(self, now), &mut self.outbox);
+        for peer in Vec::from_iter(self.membership.get_peers().iter()) {
+            self.send_status(now, peer.control_address);
+        }
+    }
+
+    fn send_status(&mut self, now: Instant, address: SocketAddr) {
+        let body = &self.key_coordinator.encoded_report;
+        send_to_peer(
+            &mut self.outbox,
+            &self.policy,
+            address,
+            &Frame::KeyReport { body },
+        );
+        self.send_config_summary(address);
+        let (context, own_entry) = (borrow_context!(self, now), self.get_info());
+        self.membership
+            .get_peers()
+            .send_status(context, &mut self.outbox, own_entry, address);
+    }
+
+    /// Answers a `SecretCheck` that is not under the current secret.
+    fn reject_secret(&mut self, address: SocketAddr, token: u64, signer: Option<&Signer>) {
+        let has_endpoints = self.is_secret_in_use();
+        send_secret_mismatch(
+            &mut self.outbox,
+            &self.policy,
+            (address, signer),
+            token,
+            has_endpoints,
+        );
+    }
+
+    fn handle_secret_mismatch(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        frame: &Frame<'_>,
+        is_signed: bool,
+    ) -> Result<(), DropReason> {
+        let context = borrow_context!(self, now);
+        if self
+            .membership
+            .handle_secret_mismatch(context, source, frame, is_signed)?
+        {
+            self.update_state(now);
+        }
+        Ok(())
+    }
+
+    fn advance_catch_up(&mut self, now: Instant) {
+        self.membership.advance_catch_up(
+            borrow_context!(self, now),
+            &mut self.outbox,
+            self.config_sync.is_fetching(),
+            self.key_coordinator.get_longest_peer_uptime(),
+        );
+        self.send_catch_up_challenges(now);
+        self.update_state(now);
+    }
+
+    fn send_catch_up_challenges(&mut self, now: Instant) {
+        for receiver in self.membership.take_challenges() {
+            self.send_ack(now, &receiver, Verdict::Challenge, None);
+        }
+    }
+
+    fn handle_directory_request(
+        &mut self,
+        now: Instant,
+        token: u64,
+        requester: SocketAddr,
+        first_id: EndpointId,
+    ) {
+        // The requester must not become ready before it has the configuration.
+        if first_id == FIRST_ID {
+            self.send_config_summary(requester);
+            self.send_silent_sockets(now, token, requester);
+        }
+        let context = borrow_context!(self, now);
+        send_directory_pages(
+            context,
+            &self.registry,
+            &mut self.outbox,
+            token,
+            requester,
+            first_id,
+        );
+    }
+
+    fn handle_directory_page(&mut self, now: Instant, page: &Frame<'_>) -> Result<(), DropReason> {
+        let context = borrow_context!(self, now);
+        let is_last = self.membership.handle_directory_page(
+            context,
+            &mut self.registry,
+            &mut self.outbox,
+            page,
+        );
+        self.send_catch_up_challenges(now);
+        if is_last? {
+            self.advance_catch_up(now);
+        }
+        Ok(())
+    }
+
     fn build_key_report(&self, now: Instant) -> KeyReport {
         let saved_fingerprint = self.config_store.get_saved_fingerprint();
         self.key_coordinator.build_report(
@@ -603,10 +819,12 @@ impl Controller {
     }
 
     fn expire_key_reports(&mut self, now: Instant) {
-        let (context, is_partitioned) = (borrow_context!(self, now), self.is_partitioned(now));
-        self.is_snapshot_stale |=
-            self.key_coordinator
-                .expire_reports(context, &self.visibility, is_partitioned);
+        let (context, visibility) = (borrow_context!(self, now), self.membership.get_visibility());
+        self.is_snapshot_stale |= self.key_coordinator.expire_reports(
+            context,
+            visibility,
+            visibility.is_partitioned(context),
+        );
     }
 
     fn send_to_peer(&mut self, address: SocketAddr, frame: &Frame<'_>) {

@@ -97,7 +97,7 @@ impl Controller {
                 .and_then(|heartbeat| self.compute_missing_epoch(now, heartbeat, incarnation))
                 .unwrap_or(0),
         };
-        let is_accepted = verdict == Verdict::Accepted && self.state == GatewayState::Ready;
+        let is_accepted = verdict == Verdict::Accepted && self.get_state() == GatewayState::Ready;
         let Some(key) = (self.policy.sealer).find_derived_key(receiver.secret_fingerprint) else {
             return;
         };
@@ -121,7 +121,7 @@ impl Controller {
             unknown_service_mask: heartbeat.map_or(0, |heartbeat| {
                 self.compute_unknown_service_mask(&heartbeat.claims)
             }),
-            list_version: self.gateway_list.version,
+            list_version: self.membership.get_gateway_list().version,
             gateway: self.get_info(),
         };
         let mut buffer = [0; MAX_HEARTBEAT_ACK_LENGTH];

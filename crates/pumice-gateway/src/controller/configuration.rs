@@ -12,6 +12,7 @@ use pumice_wire::{
 };
 
 use super::acks::Receiver;
+use super::context::borrow_context;
 use super::registry::{Entry, Registry};
 use super::{Controller, LEASE_PERIOD_COUNT, collect_service_ids};
 use crate::config::{Completeness, ConfigStore, Evidence, Holder, Source, Underlay, UpdateContext};
@@ -142,7 +143,7 @@ impl Controller {
 
     /// The members' data addresses, each with its latest summary.
     fn iter_peer_summaries(&self) -> impl Iterator<Item = (SocketAddr, Option<&ConfigSummary>)> {
-        (self.peers.iter()).map(|peer| {
+        (self.membership.get_peers().iter()).map(|peer| {
             let summary = self.config_sync.find_summary(peer.control_address);
             (peer.data_address, summary)
         })
@@ -151,13 +152,13 @@ impl Controller {
     /// Whether a later generation may be on its way.
     fn is_catching_up(&self) -> bool {
         self.config_sync.is_fetching()
-            || self.catch_up.is_waiting()
+            || self.membership.get_catch_up().is_waiting()
             || self.config_store.is_provisional() && self.discovery_deadline.is_some()
     }
 
     fn build_update_context(&self, now: Instant) -> UpdateContext {
         // Peers reach this gateway's own addresses too.
-        let peers = (self.peers.iter()).flat_map(|peer| [peer, self.get_info()]);
+        let peers = (self.membership.get_peers().iter()).flat_map(|peer| [peer, self.get_info()]);
         let peer_ips = peers.flat_map(|peer| [peer.data_address.ip(), peer.control_address.ip()]);
         let endpoints = (self.registry.entries.values())
             .filter(|entry| entry.endpoint.is_leased(now))
@@ -215,7 +216,8 @@ impl Controller {
         // An endpoint registers only once this gateway has its copy, so it shows what the cluster has.
         let has_evidence = !self.has_empty_directory()
             || !self.config_store.is_provisional()
-                && (self.is_standalone() || self.peers.iter_reports().next().is_some());
+                && (self.membership.get_peers().is_standalone()
+                    || self.membership.get_peers().iter_reports().next().is_some());
         if self.config_store.has_start_file() && is_settled && has_evidence {
             // A refusal is kept in the store.
             let _ = self.change_config(now, |store, context| {
@@ -237,7 +239,12 @@ impl Controller {
             self.config_current_since = now;
             // The sender of a copy may not know the endpoints that need its dormant entries.
             self.release_retired_entries(now);
-            for address in Vec::from_iter(self.peers.iter().map(|peer| peer.control_address)) {
+            for address in Vec::from_iter(
+                self.membership
+                    .get_peers()
+                    .iter()
+                    .map(|peer| peer.control_address),
+            ) {
                 self.send_config_summary(address);
             }
             if (self.config_store.get_copy()).is_some_and(|copy| copy.len() <= MAX_BROADCAST_LENGTH)
@@ -272,10 +279,11 @@ impl Controller {
         self.service_ids = collect_service_ids(&self.policy.settings);
         if has_other_keys {
             self.config_sync.clear_rejections();
-            self.configured_peers.clear_rejections();
+            self.membership.clear_rejections();
             self.key_coordinator.compare_peer_keys(&self.policy);
             self.update_state(now);
-            self.rebuild_gateway_list();
+            self.membership
+                .rebuild_gateway_list(borrow_context!(self, now));
         }
         self.next_status_at = now;
         self.registry.pools.invalidate_balancers();
@@ -286,9 +294,9 @@ impl Controller {
     /// Call it after each pass over the directory.
     pub(super) fn release_retired_entries(&mut self, now: Instant) {
         let holder_timeout = self.config.holder_timeout.unwrap_or(DEFAULT_HOLDER_TIMEOUT);
-        let hears_cluster = self.state != GatewayState::Starting
-            && now >= self.first_lease_end
-            && !self.visibility.has_partial_directory;
+        let hears_cluster = self.get_state() != GatewayState::Starting
+            && now >= self.membership.get_visibility().first_lease_end
+            && !self.membership.get_visibility().has_partial_directory;
         // A directory lacks the endpoints that have been silent since before the gateway's start.
         let has_listened = now - self.started_at >= holder_timeout;
         let is_presumed = self.is_first_gateway
@@ -300,11 +308,11 @@ impl Controller {
             hears_cluster && (is_presumed || has_listened && ordered_at.is_some());
         let lease_duration = self.leases.heartbeat_period * LEASE_PERIOD_COUNT;
         let losses = &mut self.peer_losses;
-        losses.record_count(now, self.peers.count_lost_members());
+        losses.record_count(now, self.membership.get_peers().count_lost_members());
         let is_unsettled =
             losses.was_missing_within(now, lease_duration) && losses.has_loss_after(ordered_at);
-        let lacks_peer =
-            losses.was_missing_within(now, holder_timeout) || self.has_unheard_configured_peer();
+        let lacks_peer = losses.was_missing_within(now, holder_timeout)
+            || self.membership.get_peers().has_unheard_configured();
         let completeness = if !hears_cluster || !self.knows_all_holders || is_unsettled {
             Completeness::Partial
         } else if !has_listened || lacks_peer {
@@ -315,7 +323,7 @@ impl Controller {
         self.is_snapshot_stale |=
             std::mem::replace(&mut self.completeness, completeness) != completeness;
         if self.config_store.has_retired_entries() {
-            let peers = self.peers.iter();
+            let peers = self.membership.get_peers().iter();
             let evidence = Evidence {
                 holders: list_holders(now, &self.registry, &self.policy),
                 peer_summaries: (peers

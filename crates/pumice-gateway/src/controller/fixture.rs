@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{Claims, EndpointId, GatewayInfo, GatewayState, Incarnation, Instant, ServiceId};
+use pumice_wire::{
+    Claims, EndpointId, GatewayInfo, GatewayState, Incarnation, Instant, Outbox, ServiceId,
+};
 
 use super::context::{Context, LeaseSummary};
 use super::registry::{Registry, Report};
@@ -29,6 +31,19 @@ pub(super) fn create_gateway(index: u8, state: GatewayState) -> GatewayInfo {
 
 pub(super) fn create_endpoint_address(endpoint_id: u8) -> SocketAddr {
     ([10, 1, 0, endpoint_id], 7000).into()
+}
+
+pub(super) fn create_outbox() -> Outbox {
+    Outbox::new(1400)
+}
+
+pub(super) fn take_datagrams(outbox: &mut Outbox) -> Vec<Vec<u8>> {
+    let datagrams = outbox
+        .finish()
+        .map(|transmit| transmit.bytes.to_vec())
+        .collect();
+    outbox.clear();
+    datagrams
 }
 
 pub(super) fn create_claims(endpoint_id: u8) -> Claims {

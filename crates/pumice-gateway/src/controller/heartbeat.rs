@@ -11,6 +11,8 @@ use pumice_wire::{
 };
 
 use super::acks::Receiver;
+use super::context::borrow_context;
+use super::directory_pages::record_revoked_host;
 use super::registry::Report;
 use super::succession::ProcessOrder;
 use super::{Controller, DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
@@ -160,7 +162,12 @@ impl Controller {
         let (heartbeat, endpoint_id) = (sender.heartbeat, sender.heartbeat.claims.endpoint_id);
         if self.policy.is_credential_revoked(sender.credential) {
             self.report_sender(DirectoryEventKind::Revoked, sender);
-            self.record_revoked_host(endpoint_id, sender.incarnation);
+            record_revoked_host(
+                borrow_context!(self, now),
+                &mut self.registry,
+                endpoint_id,
+                sender.incarnation,
+            );
             return Ok(Some(Verdict::Revoked));
         }
         if let Some(event) = self
@@ -193,7 +200,7 @@ impl Controller {
         if heartbeat.nonce != self.create_nonce(issued_at, &sender.get_receiver()) {
             return Ok(Some(Verdict::Challenge));
         }
-        self.visibility.record_round_trip(now, issued_at);
+        self.membership.record_round_trip(now, issued_at);
         let is_registered = own_entry.is_some();
         if lease_end <= now {
             if let Some(entry) = self.registry.entries.get_mut(&endpoint_id) {
@@ -234,7 +241,7 @@ impl Controller {
         }
         self.counters.add_events(Event::HeartbeatLost, lost_count);
         self.registry.assign_inner_addresses(&heartbeat.claims);
-        self.catch_up.record_registration(now, endpoint_id);
+        self.membership.record_registration(now, endpoint_id);
         let Some(endpoint) =
             (self.registry.directory.get(endpoint_id)).filter(|_| !heartbeat.is_goodbye)
         else {
@@ -253,21 +260,6 @@ impl Controller {
             false => Verdict::Accepted,
         };
         Ok(Some(verdict))
-    }
-
-    /// Records that the flows of a revoked `incarnation` have ended. The settings name only the group of a
-    /// group's host, so a gateway that never served it has no other evidence for a reset.
-    pub(super) fn record_revoked_host(
-        &mut self,
-        endpoint_id: EndpointId,
-        incarnation: Incarnation,
-    ) {
-        if !self.policy.is_revoked(endpoint_id)
-            && self.registry.known_ids.len() < self.config.max_endpoint_count
-        {
-            self.registry
-                .add_former_incarnations(endpoint_id, &[incarnation]);
-        }
     }
 
     fn accept_goodbye(&mut self, sender: &HeartbeatSender<'_>) -> Verdict {

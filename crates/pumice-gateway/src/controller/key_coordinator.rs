@@ -9,9 +9,8 @@ use pumice_wire::{Instant, KeyReport, MAX_REPORTED_KEYS};
 
 use super::LEASE_PERIOD_COUNT;
 use super::context::Context;
-use super::peers::MAX_REPORT_COUNT;
+use super::membership::{MAX_REPORT_COUNT, Visibility};
 use super::registry::{Entry, Registry};
-use super::visibility::Visibility;
 
 use crate::policy::Policy;
 use crate::{ClusterKeyReports, ClusterKeys, DropReason, KeyInUse, Secret, StandbySecret};
@@ -352,10 +351,6 @@ mod tests {
     use crate::Settings;
     use crate::controller::fixture::{Fixture, create_instant};
 
-    fn create_visibility() -> Visibility {
-        Visibility::new(Instant::ZERO, Instant::ZERO, Instant::ZERO)
-    }
-
     fn encode_report(peer: &Fixture, endpoint_ids: &[u8], now_millis: u64) -> Vec<u8> {
         let registry = peer.create_registry(endpoint_ids, now_millis);
         let coordinator = KeyCoordinator::new(Instant::ZERO, 2);
@@ -370,7 +365,7 @@ mod tests {
         for now_millis in [1000, 3000] {
             let context = own.create_context(now_millis);
             coordinator
-                .handle_report(&context, &create_visibility(), &body)
+                .handle_report(&context, &Visibility::default(), &body)
                 .unwrap();
         }
         let list_silent_gateways = |now_millis| {
@@ -390,7 +385,7 @@ mod tests {
         let own = Fixture::new(1);
         let peer = Fixture::with_settings(2, Settings::new(ClusterKeys::from_seed([2; 32])));
         let (mut coordinator, visibility) =
-            (KeyCoordinator::new(Instant::ZERO, 1), create_visibility());
+            (KeyCoordinator::new(Instant::ZERO, 1), Visibility::default());
         let body = encode_report(&peer, &[], 1000);
         assert_eq!(
             coordinator.handle_report(&own.create_context(1000), &visibility, &body),
@@ -405,7 +400,7 @@ mod tests {
     #[test]
     fn coverage_restarts_only_after_losing_a_peer_with_more_endpoints() {
         for (endpoint_ids, expected_millis) in [(&[][..], 0), (&[7], 4000)] {
-            let (own, visibility) = (Fixture::new(1), create_visibility());
+            let (own, visibility) = (Fixture::new(1), Visibility::default());
             let mut coordinator = KeyCoordinator::new(Instant::ZERO, 1);
             let body = encode_report(&Fixture::new(2), endpoint_ids, 1000);
             coordinator

@@ -123,7 +123,7 @@ impl Controller {
         self.leases.heartbeat_period =
             compute_period(leased_count).max(self.config.heartbeat_period);
         (self.leases.leased_count, self.leases.lapsed_count) = (leased_count, lapsed_count);
-        let gateways = self.gateway_list.gateways.iter();
+        let gateways = self.membership.get_gateway_list().gateways.iter();
         let worker_count = gateways.map(|gateway| u64::from(gateway.lane_count)).sum();
         self.horizon = (self.recovery_rate.update_horizon(flow_count, worker_count))
             .max(self.config.min_horizon);

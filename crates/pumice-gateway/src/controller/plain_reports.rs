@@ -8,7 +8,8 @@ use pumice_wire::codec::{Field, encode};
 use pumice_wire::{Frame, Instant};
 
 use super::Controller;
-use super::peers::Peers;
+use super::context::borrow_context;
+use super::membership::Peers;
 use super::registry::Registry;
 use crate::plain::{CensusMember, PlainSnapshot};
 
@@ -17,17 +18,24 @@ const MAX_BOUNDS_LENGTH: usize = 85 * 12;
 
 impl Controller {
     pub(super) fn update_plain_snapshot(&mut self, now: Instant) {
-        let is_partitioned = self.is_partitioned(now)
+        let is_partitioned = self
+            .membership
+            .get_visibility()
+            .is_partitioned(borrow_context!(self, now))
             || self.has_empty_directory()
-            || self.configured_peers.has_hidden_endpoints(now);
+            || self
+                .membership
+                .get_peers()
+                .configured
+                .has_hidden_endpoints(now);
         if let Some(census) = &mut self.census {
-            let members = iter_members(&self.registry, &self.peers);
+            let members = iter_members(&self.registry, self.membership.get_peers());
             self.plain_snapshot = Arc::new(PlainSnapshot {
                 holders: census.build_index(
                     now,
                     self.config.heartbeat_period,
                     is_partitioned,
-                    self.visibility.all_heard_at,
+                    self.membership.get_visibility().all_heard_at,
                     members,
                 ),
             });
@@ -40,7 +48,7 @@ impl Controller {
     pub(super) fn report_census_change(&mut self, now: Instant) {
         let (period, members) = (
             self.config.heartbeat_period,
-            iter_members(&self.registry, &self.peers),
+            iter_members(&self.registry, self.membership.get_peers()),
         );
         if (self.census.as_mut()).is_some_and(|census| census.update_digest(now, period, members)) {
             self.send_plain_reports(now);
@@ -65,14 +73,22 @@ impl Controller {
             partial_hashes: &partial_hashes,
         }];
         let bounds = Vec::from_iter(
-            (census.iter_silent_bounds(now, iter_members(&self.registry, &self.peers)))
-                .flat_map(|bound| encode(&bound)),
+            (census.iter_silent_bounds(
+                now,
+                iter_members(&self.registry, self.membership.get_peers()),
+            ))
+            .flat_map(|bound| encode(&bound)),
         );
         frames.extend(
             (bounds.chunks(MAX_BOUNDS_LENGTH))
                 .map(|bounds| Frame::SilentBackends { process_id, bounds }),
         );
-        for address in Vec::from_iter(self.peers.iter().map(|peer| peer.control_address)) {
+        for address in Vec::from_iter(
+            self.membership
+                .get_peers()
+                .iter()
+                .map(|peer| peer.control_address),
+        ) {
             frames
                 .iter()
                 .for_each(|frame| self.send_to_peer(address, frame));
@@ -98,7 +114,7 @@ impl Controller {
             ) => {
                 let mut warm_up_time = Duration::from_millis(warm_up_millis.into());
                 // The peer may not have noticed yet that the unheard member is lost.
-                if self.peers.has_unheard_member() {
+                if self.membership.get_peers().has_unheard_member() {
                     warm_up_time = warm_up_time.max(self.config.holder_timeout.unwrap_or_default());
                 }
                 let hashes =

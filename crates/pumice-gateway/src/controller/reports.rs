@@ -76,7 +76,7 @@ impl Controller {
     /// Sends `summary`, which must fit a datagram, to every member. It is opaque here.
     pub fn broadcast_summary(&mut self, summary: &[u8]) {
         let data_address = self.config.data_address;
-        for peer in Vec::from_iter(self.peers.iter()) {
+        for peer in Vec::from_iter(self.membership.get_peers().iter()) {
             self.send_to_peer(
                 peer.control_address,
                 &Frame::PeerSummary {
@@ -89,6 +89,6 @@ impl Controller {
 
     /// What the members have passed to [`Self::broadcast_summary`] since the last call.
     pub fn take_peer_summaries(&mut self) -> PeerSummaries {
-        std::mem::take(&mut self.peers.summaries)
+        self.membership.take_summaries()
     }
 }

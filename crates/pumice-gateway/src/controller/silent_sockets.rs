@@ -56,7 +56,7 @@ impl Controller {
 
     /// They count only during a transfer, so that a replay cannot revive a socket that has since moved.
     pub(super) fn store_silent_sockets(&mut self, now: Instant, token: u64, mut bytes: &[u8]) {
-        while self.catch_up.is_expected(token)
+        while self.membership.get_catch_up().is_expected(token)
             && self.silent_sockets.len() < MAX_SOCKET_COUNT
             && let Ok(socket) = SilentSocket::read(&mut bytes)
         {

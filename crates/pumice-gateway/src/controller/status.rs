@@ -78,14 +78,14 @@ impl Controller {
                 .count()
         };
         ControllerStatus {
-            state: self.state,
+            state: self.get_state(),
             endpoint_count: entries.len(),
             leased_endpoint_count: count_state(EndpointState::Leased),
             departed_endpoint_count: count_state(EndpointState::Departed),
             shedding_endpoint_count: (entries.clone())
                 .filter(|entry| entry.endpoint.is_leased(now) && entry.endpoint.is_saturated(now))
                 .count(),
-            gateway_count: self.gateway_list.gateways.len(),
+            gateway_count: self.membership.get_gateway_list().gateways.len(),
             heartbeat_period: self.leases.heartbeat_period,
         }
     }

@@ -2,24 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Frame, GatewayInfo, GatewayState, Instant};
+use pumice_wire::{Frame, GatewayInfo, GatewayState, Instant, Outbox};
 
-use super::{Controller, PeerSummaries};
+use super::configured_peers::ConfiguredPeers;
 use crate::Algorithm;
+use crate::controller::PeerSummaries;
+use crate::controller::context::{Context, send_to_peer};
 use crate::gateway_list::GatewayList;
+use crate::keys::KeyedHasher;
 use crate::snapshot::BalancerKey;
 use crate::wake::FormerGateways;
 
 /// Bounds the reports of gateways that are not members yet. Beyond it, new ones are ignored.
-pub(super) const MAX_REPORT_COUNT: usize = 4096;
+pub(crate) const MAX_REPORT_COUNT: usize = 4096;
 /// The unserved services that fit in a `PeerStatus`. If the list is full, later ones count as unserved.
 const MAX_UNSERVED_COUNT: usize = 120;
 
-pub(super) struct PeerReport {
+pub(crate) struct PeerReport {
     pub gateway: GatewayInfo,
     advertised_address: Option<SocketAddr>,
     pub leased_count: u32,
@@ -37,9 +39,21 @@ impl PeerReport {
     }
 }
 
+/// What a `PeerStatus` has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StatusChange {
+    /// It is this gateway's own, or exceeds `MAX_REPORT_COUNT`.
+    Ignored,
+    /// At most the count of endpoints and the unserved services.
+    Renewed,
+    /// The sender is new, or its entry in the gateway list has changed.
+    NewEntry,
+}
+
 /// The maps are keyed by data address.
-#[derive(Default)]
-pub(super) struct Peers {
+pub(crate) struct Peers {
+    pub configured: ConfiguredPeers,
+    expects_peers: bool,
     members: BTreeMap<SocketAddr, GatewayInfo>,
     reports: BTreeMap<SocketAddr, PeerReport>,
     pub summaries: PeerSummaries,
@@ -54,6 +68,21 @@ pub(super) struct Peers {
 }
 
 impl Peers {
+    pub fn new(expects_peers: bool, token_hasher: KeyedHasher) -> Self {
+        Self {
+            configured: ConfiguredPeers::new(token_hasher),
+            expects_peers,
+            members: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            summaries: Vec::new(),
+            has_had_members: false,
+            lost_addresses: BTreeSet::new(),
+            former: FormerGateways::default(),
+            unserved_services: BTreeSet::new(),
+            remote_services: BTreeSet::new(),
+        }
+    }
+
     pub fn get_advertised_address(&self, data_address: SocketAddr) -> Option<SocketAddr> {
         self.reports.get(&data_address)?.advertised_address
     }
@@ -76,8 +105,20 @@ impl Peers {
         }
     }
 
-    pub fn has_had_members(&self) -> bool {
-        self.has_had_members
+    /// Whether the gateway has neither configured nor former peers.
+    pub fn is_standalone(&self) -> bool {
+        !self.expects_peers && !self.configured.has_peer_list && !self.has_had_members
+    }
+
+    pub fn has_unheard_configured(&self) -> bool {
+        self.iter_unheard_configured().next().is_some()
+    }
+
+    /// The control addresses of the configured peers that have no current report.
+    pub fn iter_unheard_configured(&self) -> impl Iterator<Item = SocketAddr> {
+        self.configured
+            .iter_addresses()
+            .filter(|&address| !self.is_heard(address))
     }
 
     /// Whether a peer has fallen silent without a drain, and has not returned.
@@ -103,6 +144,11 @@ impl Peers {
         (self.members.keys()).filter_map(|address| self.reports.get(address))
     }
 
+    /// The most endpoints in lease that a member reports.
+    pub fn get_max_leased_count(&self) -> Option<u32> {
+        self.iter_reports().map(|report| report.leased_count).max()
+    }
+
     /// The gateways, members or not, whose latest report arrived less than `timeout` ago.
     pub fn count_heard(&self, now: Instant, timeout: Duration) -> usize {
         (self
@@ -123,58 +169,50 @@ impl Peers {
         self.reports.retain(|_, report| now < report.expires_at);
         self.reports.len() < old_count
     }
-}
-
-impl Controller {
-    /// Replaces the live members that the membership protocol knows. This gateway's own entry is
-    /// ignored, and what a member reports about itself overrides its entry here.
-    pub fn set_peers(&mut self, now: Instant, members: impl IntoIterator<Item = GatewayInfo>) {
-        let members: BTreeMap<_, _> = (members.into_iter())
-            .filter(|member| member.data_address != self.config.data_address)
-            .map(|member| (member.data_address, member))
-            .collect();
-        for (address, member) in &members {
-            if self.peers.members.get(address) != Some(member) {
-                self.send_status(member.control_address);
-            }
-        }
-        self.peers.has_had_members |= !members.is_empty();
-        let undrained = (self.peers.iter()).filter(|peer| peer.state != GatewayState::Draining);
-        let lost_addresses = (self.peers.lost_addresses.iter().copied())
-            .chain(undrained.map(|peer| peer.data_address))
-            .filter(|address| !members.contains_key(address));
-        self.peers.lost_addresses = lost_addresses.take(MAX_REPORT_COUNT).collect();
-        for address in self.peers.members.keys() {
-            if !members.contains_key(address) {
-                self.peers.former.record_departure(*address);
-            }
-        }
-        self.peers.members = members;
-        self.rebuild_gateway_list();
-        self.advance_catch_up(now);
+    /// Whether the membership protocol has already given exactly this entry.
+    pub fn has_member(&self, member: &GatewayInfo) -> bool {
+        self.members.get(&member.data_address) == Some(member)
     }
 
-    pub(super) fn handle_peer_status(
+    pub fn replace_members(&mut self, members: BTreeMap<SocketAddr, GatewayInfo>) {
+        self.has_had_members |= !members.is_empty();
+        let undrained = self
+            .iter()
+            .filter(|peer| peer.state != GatewayState::Draining);
+        let lost_addresses = (self.lost_addresses.iter().copied())
+            .chain(undrained.map(|peer| peer.data_address))
+            .filter(|address| !members.contains_key(address));
+        self.lost_addresses = lost_addresses.take(MAX_REPORT_COUNT).collect();
+        for address in self.members.keys() {
+            if !members.contains_key(address) {
+                self.former.record_departure(*address);
+            }
+        }
+        self.members = members;
+    }
+
+    /// Also returns whether the sender is new or has other unserved services.
+    pub fn store_report(
         &mut self,
-        now: Instant,
+        context: &Context<'_>,
         (gateway, advertised_address): (GatewayInfo, Option<SocketAddr>),
         leased_count: u32,
         mut unserved_services: &[u8],
-    ) {
+    ) -> (StatusChange, bool) {
+        let now = context.now;
         let address = gateway.data_address;
         let old_info = self
-            .peers
             .reports
             .get(&address)
             .map(|report| (report.gateway, report.advertised_address));
-        let is_full = old_info.is_none() && self.peers.reports.len() >= MAX_REPORT_COUNT;
-        if address == self.config.data_address || is_full {
-            return;
+        let is_full = old_info.is_none() && self.reports.len() >= MAX_REPORT_COUNT;
+        if address == context.config.data_address || is_full {
+            return (StatusChange::Ignored, false);
         }
         let unserved_services = Vec::from_iter(std::iter::from_fn(|| {
             BalancerKey::read(&mut unserved_services).ok()
         }));
-        self.is_snapshot_stale |= (self.peers.reports.get(&address))
+        let has_other_services = (self.reports.get(&address))
             .is_none_or(|report| report.unserved_services != unserved_services);
         let report = PeerReport {
             gateway,
@@ -182,101 +220,94 @@ impl Controller {
             leased_count,
             unserved_services,
             arrived_at: now,
-            expires_at: now + self.leases.get_lease_duration(),
+            expires_at: now + context.leases.get_lease_duration(),
         };
-        self.peers.reports.insert(address, report);
-        if old_info != Some((gateway, advertised_address)) {
-            // The peer may have restarted, and then needs this gateway's state to catch up.
-            self.send_status(gateway.control_address);
-            self.rebuild_gateway_list();
-            self.advance_catch_up(now);
-        }
-        // Only the timer ends an isolation, since each change of state makes the peers report again.
-        if !self.visibility.is_isolated {
-            self.compare_with_peers(now);
-            self.update_state(now);
+        self.reports.insert(address, report);
+        match old_info == Some((gateway, advertised_address)) {
+            true => (StatusChange::Renewed, has_other_services),
+            false => (StatusChange::NewEntry, has_other_services),
         }
     }
 
     /// Takes the gateways that have left, from a peer that may have run for longer than this gateway.
-    pub(super) fn handle_former_gateways(&mut self, mut addresses: &[u8]) {
+    /// Returns whether their count has changed.
+    pub fn merge_former_gateways(&mut self, mut addresses: &[u8]) -> bool {
         let addresses = std::iter::from_fn(|| SocketAddr::read(&mut addresses).ok());
-        let old_count = self.peers.former.get_addresses().len();
-        (self.peers.former).merge_addresses(&Vec::from_iter(addresses));
-        if self.peers.former.get_addresses().len() != old_count {
-            self.rebuild_gateway_list();
-        }
+        let old_count = self.former.get_addresses().len();
+        self.former.merge_addresses(&Vec::from_iter(addresses));
+        self.former.get_addresses().len() != old_count
     }
 
-    /// Finds the services that only peers can serve, and tells peers of a change in this gateway's.
-    pub(super) fn update_unserved_services(&mut self, now: Instant) {
-        let keys = (self.policy.settings.services.iter()).map(|service| BalancerKey {
+    /// Finds the services that only peers can serve. Returns whether this gateway's unserved ones have changed.
+    pub fn update_unserved_services(
+        &mut self,
+        context: &Context<'_>,
+        is_filling: bool,
+        has_healthy_backend: impl Fn(BalancerKey) -> bool,
+    ) -> bool {
+        let keys = (context.policy.settings.services.iter()).map(|service| BalancerKey {
             service_id: service.service_id,
             is_ipv4: service.address.ip.is_ipv4(),
         });
         let unserved_services: BTreeSet<_> = keys
             .clone()
-            .filter(|&key| !self.registry.pools.has_healthy_backend(key))
+            .filter(|&key| !has_healthy_backend(key))
             .collect();
-        self.peers.remote_services = (unserved_services.iter().copied())
-            .filter(|key| self.peers.iter_reports().any(|peer| peer.is_serving(key)))
+        self.remote_services = (unserved_services.iter().copied())
+            .filter(|key| self.iter_reports().any(|peer| peer.is_serving(key)))
             .collect();
-        if self.visibility.is_filling {
+        if is_filling {
             // One missing backend would change these choices: a healthy one, or a source's own.
-            let balancing = &self.policy.settings.balancing;
+            let balancing = &context.policy.settings.balancing;
             let has_affinity = |key: &BalancerKey| {
                 (balancing.get(&key.service_id))
                     .is_some_and(|own| own.algorithm == Algorithm::SourceAffinity)
             };
-            (self.peers.remote_services)
+            self.remote_services
                 .extend(keys.filter(|key| unserved_services.contains(key) || has_affinity(key)));
         }
-        if unserved_services != self.peers.unserved_services {
-            self.peers.unserved_services = unserved_services;
-            self.broadcast_status(now);
-        }
+        std::mem::replace(&mut self.unserved_services, unserved_services) != self.unserved_services
     }
 
-    pub(super) fn broadcast_status(&mut self, now: Instant) {
-        self.next_status_at = now + self.config.heartbeat_period;
-        self.refresh_key_report(now);
-        self.check_configured_peers();
-        let addresses: Vec<_> = self.peers.iter().map(|peer| peer.control_address).collect();
-        for address in addresses {
-            self.send_status(address);
-        }
-    }
-
-    fn send_status(&mut self, address: SocketAddr) {
-        let body = &self.key_coordinator.encoded_report.clone();
-        self.send_to_peer(address, &Frame::KeyReport { body });
-        self.send_config_summary(address);
-        let former_addresses = self.peers.former.get_addresses();
-        if self.config.wakes_from_peer_address && !former_addresses.is_empty() {
+    /// Sends the former gateways and a `PeerStatus` with `gateway`, the entry of this one.
+    pub fn send_status(
+        &self,
+        context: &Context<'_>,
+        outbox: &mut Outbox,
+        gateway: GatewayInfo,
+        address: SocketAddr,
+    ) {
+        let former_addresses = self.former.get_addresses();
+        if context.config.wakes_from_peer_address && !former_addresses.is_empty() {
             let addresses = &Vec::from_iter(former_addresses.iter().flat_map(encode));
-            self.send_to_peer(address, &Frame::FormerGateways { addresses });
+            send_to_peer(
+                outbox,
+                context.policy,
+                address,
+                &Frame::FormerGateways { addresses },
+            );
         }
-        let unserved_services = self.peers.unserved_services.iter().take(MAX_UNSERVED_COUNT);
+        let unserved_services = self.unserved_services.iter().take(MAX_UNSERVED_COUNT);
         let frame = Frame::PeerStatus {
             unserved_services: &Vec::from_iter(unserved_services.flat_map(encode)),
-            gateway: self.get_info(),
-            advertised_address: self.config.advertised_address,
-            leased_endpoint_count: self.leases.leased_count,
+            gateway,
+            advertised_address: context.config.advertised_address,
+            leased_endpoint_count: context.leases.leased_count,
         };
-        self.send_to_peer(address, &frame);
+        send_to_peer(outbox, context.policy, address, &frame);
     }
 
-    pub(super) fn rebuild_gateway_list(&mut self) {
-        let gateways = self.peers.iter().chain([self.get_info()]).collect();
-        let cluster_id = self.policy.settings.keys.get_cluster_id();
+    pub fn build_gateway_list(&self, context: &Context<'_>, own_entry: GatewayInfo) -> GatewayList {
+        let gateways = self.iter().chain([own_entry]).collect();
+        let cluster_id = context.policy.settings.keys.get_cluster_id();
         let mut list = GatewayList::new(cluster_id, gateways);
         // If this gateway has an `advertised_address`, data addresses are unreachable from outside, so a
         // member without a report is omitted.
         let advertise = |gateway: &GatewayInfo| {
-            let own_address = self.config.advertised_address;
-            let address = match self.peers.reports.get(&gateway.data_address) {
+            let own_address = context.config.advertised_address;
+            let address = match self.reports.get(&gateway.data_address) {
                 Some(report) => report.advertised_address,
-                None if gateway.data_address == self.config.data_address => own_address,
+                None if gateway.data_address == context.config.data_address => own_address,
                 None if own_address.is_some() => return None,
                 None => None,
             };
@@ -288,21 +319,13 @@ impl Controller {
         let advertised = Vec::from_iter(list.gateways.iter().filter_map(advertise));
         list.advertised = (advertised != list.gateways)
             .then(|| Box::new(GatewayList::new(cluster_id, advertised)));
-        list.unlisted_addresses = (self.peers.reports.iter())
+        list.unlisted_addresses = (self.reports.iter())
             .filter(|(address, report)| {
-                report.gateway.state == GatewayState::Ready
-                    && !self.peers.members.contains_key(address)
+                report.gateway.state == GatewayState::Ready && !self.members.contains_key(address)
             })
             .map(|(address, _)| *address)
             .collect();
-        list.former_addresses = self.peers.former.get_addresses().to_vec();
-        if (list.version, &list.gateways)
-            != (self.gateway_list.version, &self.gateway_list.gateways)
-            || list.unlisted_addresses != self.gateway_list.unlisted_addresses
-            || list.former_addresses != self.gateway_list.former_addresses
-        {
-            self.gateway_list = Arc::new(list);
-            self.is_snapshot_stale = true;
-        }
+        list.former_addresses = self.former.get_addresses().to_vec();
+        list
     }
 }

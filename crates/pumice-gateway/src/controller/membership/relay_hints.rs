@@ -5,10 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{EndpointId, Frame, GatewayState, Instant};
+use pumice_wire::{EndpointId, Frame, GatewayState, Instant, Outbox};
 
-use super::Controller;
+use super::peers::Peers;
 use crate::EndpointState;
+use crate::controller::LEASE_PERIOD_COUNT;
+use crate::controller::context::{Context, send_to_peer};
+use crate::controller::registry::Registry;
 
 /// Fits the smallest datagram.
 const MAX_ENDPOINT_COUNT: usize = 256;
@@ -35,7 +38,7 @@ pub(crate) struct RedirectTarget {
 pub(crate) type RedirectTargets = Arc<BTreeMap<EndpointId, Vec<RedirectTarget>>>;
 
 #[derive(Default)]
-pub(super) struct RelayHints {
+pub(crate) struct RelayHints {
     /// By data address, with the time of its expiry.
     reports: BTreeMap<SocketAddr, (Instant, Vec<EndpointId>)>,
     /// The endpoints that this gateway's last report has named.
@@ -44,62 +47,70 @@ pub(super) struct RelayHints {
     pub redirect_targets: RedirectTargets,
 }
 
-impl Controller {
-    pub(super) fn send_rare_leases(&mut self, now: Instant) {
-        self.report_rare_leases(self.list_rare_leases(now));
+impl RelayHints {
+    /// Tells the members which endpoints in lease are partially reachable.
+    pub fn send_report(
+        &mut self,
+        context: &Context<'_>,
+        peers: &Peers,
+        registry: &Registry,
+        outbox: &mut Outbox,
+    ) {
+        let ids = list_partially_reachable(context.now, peers, registry);
+        self.send_ids(context, peers, outbox, ids);
     }
 
-    /// The endpoints in lease that at most half of the gateways answer, the fewest first.
-    fn list_rare_leases(&self, now: Instant) -> Vec<EndpointId> {
-        let rare_counts = 1..=self.peers.iter().count().div_ceil(2);
-        let mut leases = Vec::from_iter(
-            (self.registry.entries.iter())
-                .filter(|(_, entry)| entry.endpoint.is_leased(now))
-                .map(|(&id, entry)| (usize::from(entry.report.answering_gateway_count), id))
-                .filter(|(count, _)| rare_counts.contains(count)),
-        );
-        leases.sort_unstable();
-        leases.truncate(MAX_ENDPOINT_COUNT);
-        leases.into_iter().map(|(_, id)| id).collect()
-    }
-
-    fn report_rare_leases(&mut self, ids: Vec<EndpointId>) {
+    fn send_ids(
+        &mut self,
+        context: &Context<'_>,
+        peers: &Peers,
+        outbox: &mut Outbox,
+        ids: Vec<EndpointId>,
+    ) {
         let frame = Frame::RareLeases {
-            data_address: self.config.data_address,
+            data_address: context.config.data_address,
             endpoint_ids: &Vec::from_iter(ids.iter().flat_map(encode)),
         };
-        for peer in Vec::from_iter(self.peers.iter().filter(|_| !ids.is_empty())) {
-            self.send_to_peer(peer.control_address, &frame);
+        for peer in peers.iter().filter(|_| !ids.is_empty()) {
+            send_to_peer(outbox, context.policy, peer.control_address, &frame);
         }
-        self.relay_hints.reported_ids = ids.into_iter().collect();
+        self.reported_ids = ids.into_iter().collect();
     }
 
-    pub(super) fn handle_rare_leases(
+    pub fn handle_report(
         &mut self,
-        now: Instant,
+        context: &Context<'_>,
+        peers: &Peers,
         sender: SocketAddr,
         mut bytes: &[u8],
     ) {
-        if self.peers.iter().any(|peer| peer.data_address == sender) {
+        if peers.iter().any(|peer| peer.data_address == sender) {
             let ids = Vec::from_iter(std::iter::from_fn(|| EndpointId::read(&mut bytes).ok()));
-            let expires_at = now + self.config.heartbeat_period * super::LEASE_PERIOD_COUNT;
-            self.relay_hints.reports.insert(sender, (expires_at, ids));
+            let expires_at = context.now + context.config.heartbeat_period * LEASE_PERIOD_COUNT;
+            self.reports.insert(sender, (expires_at, ids));
         }
     }
 
-    pub(super) fn update_relay_groups(&mut self, now: Instant) {
+    /// Returns whether the snapshot must change.
+    pub fn update_groups(
+        &mut self,
+        context: &Context<'_>,
+        peers: &Peers,
+        registry: &Registry,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let now = context.now;
         // The periodic report could reach the peers after that endpoint's lease has lapsed there.
-        let ids = self.list_rare_leases(now);
-        if (ids.iter()).any(|id| !self.relay_hints.reported_ids.contains(id)) {
-            self.report_rare_leases(ids);
+        let ids = list_partially_reachable(now, peers, registry);
+        if (ids.iter()).any(|id| !self.reported_ids.contains(id)) {
+            self.send_ids(context, peers, outbox, ids);
         }
-        let hints = &mut self.relay_hints;
-        hints.reports.retain(|_, (expires_at, _)| now < *expires_at);
+        self.reports.retain(|_, (expires_at, _)| now < *expires_at);
         let mut peers_by_id = BTreeMap::<_, [Vec<_>; 2]>::new();
-        for peer in self.peers.iter() {
-            let report = hints.reports.get(&peer.data_address);
+        for peer in peers.iter() {
+            let report = self.reports.get(&peer.data_address);
             for &id in report.into_iter().flat_map(|(_, ids)| ids) {
-                if self.registry.directory.get_leased(now, id).is_none() {
+                if registry.directory.get_leased(now, id).is_none() {
                     let is_unready = peer.state != GatewayState::Ready;
                     peers_by_id.entry(id).or_default()[usize::from(is_unready)]
                         .push(peer.data_address);
@@ -108,8 +119,7 @@ impl Controller {
         }
         let create_target = |&data_address: &SocketAddr| RedirectTarget {
             data_address,
-            outside_address: self
-                .peers
+            outside_address: peers
                 .get_advertised_address(data_address)
                 .unwrap_or(data_address),
         };
@@ -117,8 +127,8 @@ impl Controller {
             (peers_by_id.iter())
                 .map(|(&id, [ready, _])| (id, ready.iter().map(create_target).collect())),
         );
-        self.is_snapshot_stale |= targets != *hints.redirect_targets;
-        hints.redirect_targets = Arc::new(targets);
+        let has_other_targets = targets != *self.redirect_targets;
+        self.redirect_targets = Arc::new(targets);
         let mut ids_by_peers = BTreeMap::<_, BTreeSet<_>>::new();
         for (id, [ready, unready]) in peers_by_id {
             let peer_addresses = if ready.is_empty() { unready } else { ready };
@@ -127,11 +137,11 @@ impl Controller {
         // A plain segment names no holder, and may be for a lapsed endpoint that most peers reach.
         let is_named = |id| ids_by_peers.values().any(|ids| ids.contains(id));
         if !ids_by_peers.is_empty()
-            && (self.registry.entries.iter())
+            && (registry.entries.iter())
                 .any(|(id, entry)| entry.get_state(now) == EndpointState::Lapsed && !is_named(id))
         {
             let other_addresses = Vec::from_iter(
-                (self.peers.iter())
+                (peers.iter())
                     .filter(|peer| peer.state == GatewayState::Ready)
                     .map(|peer| peer.data_address)
                     .filter(|address| !ids_by_peers.keys().any(|peers| peers.contains(address))),
@@ -146,7 +156,20 @@ impl Controller {
                 endpoint_ids,
             },
         ));
-        self.is_snapshot_stale |= groups != hints.groups;
-        hints.groups = groups;
+        has_other_targets | (std::mem::replace(&mut self.groups, groups) != self.groups)
     }
+}
+
+/// The endpoints in lease that at most half of the gateways answer, the fewest first.
+fn list_partially_reachable(now: Instant, peers: &Peers, registry: &Registry) -> Vec<EndpointId> {
+    let low_counts = 1..=peers.iter().count().div_ceil(2);
+    let mut leases = Vec::from_iter(
+        (registry.entries.iter())
+            .filter(|(_, entry)| entry.endpoint.is_leased(now))
+            .map(|(&id, entry)| (usize::from(entry.report.answering_gateway_count), id))
+            .filter(|(count, _)| low_counts.contains(count)),
+    );
+    leases.sort_unstable();
+    leases.truncate(MAX_ENDPOINT_COUNT);
+    leases.into_iter().map(|(_, id)| id).collect()
 }

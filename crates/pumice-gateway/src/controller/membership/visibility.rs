@@ -8,8 +8,11 @@ use std::time::Duration;
 
 use pumice_wire::{EndpointId, GatewayState, Instant, ServiceId};
 
-use super::registry::{Entry, Report};
-use super::{Controller, EndpointState, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT, UnreadyCause};
+use super::peers::Peers;
+use crate::GatewayConfig;
+use crate::controller::context::Context;
+use crate::controller::registry::{Entry, Registry, Report};
+use crate::controller::{EndpointState, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
 use crate::plain::CONTACT_PERIOD_COUNT;
 
 /// The fewest lapsed leases from which a gateway may conclude that peers see more than it does. Fewer
@@ -43,7 +46,7 @@ impl RelayedCount {
 
 /// The results of the latest pass over the directory, and what follows from them.
 #[derive(Default)]
-pub(super) struct Visibility {
+pub(crate) struct Visibility {
     /// For each lapsed endpoint, the time after which no peer's report counts it if it is dead. Sorted.
     lapse_deadlines: Vec<Instant>,
     /// The highest `answering_gateway_count` in a lapsed endpoint's last report, or `u8::MAX` if one omits it.
@@ -60,8 +63,8 @@ pub(super) struct Visibility {
     endpoint_counts: [(u32, u32); COUNT_HISTORY_LENGTH],
     /// Since then, another gateway has had twice as many endpoints in lease, and at least `MIN_LOST_COUNT` more.
     outnumbered_since: Option<Instant>,
-    /// Whether the configuration has `peers`, even if they name only this gateway.
-    pub has_peer_list: bool,
+    /// See [`Snapshot`](crate::snapshot::Snapshot).
+    pub first_lease_end: Instant,
     /// When the controller was created, until its first pass.
     creation_time: Option<Instant>,
     /// Until then, a gateway that has heard nothing may be the first of its cluster to start.
@@ -88,8 +91,15 @@ pub(super) struct Visibility {
 }
 
 impl Visibility {
-    pub fn new(now: Instant, fill_end: Instant, start_grace_end: Instant) -> Self {
+    pub fn new(now: Instant, config: &GatewayConfig) -> Self {
+        let (period, peer_factor) = (config.heartbeat_period, u32::from(config.expects_peers));
+        let first_lease_end = now + period * LEASE_PERIOD_COUNT;
+        // A service manager waits for the first `Ready`, so the end of the catch-up must come first.
+        let start_grace_end =
+            first_lease_end.max(now + config.catch_up_timeout * peer_factor + period);
+        let fill_end = now + period * peer_factor;
         Self {
+            first_lease_end,
             creation_time: Some(now),
             start_grace_end,
             all_heard_at: now,
@@ -120,45 +130,39 @@ impl Visibility {
             self.last_round_trip = (issued_at, now);
         }
     }
-}
 
-/// A dead endpoint stopped within a period of its last heartbeat here. Its lease at a peer ended one
-/// lease later at most, and the peer counted it until its next pass.
-fn compute_lapse_deadline(entry: &Entry) -> Instant {
-    // Its lease has lapsed although it was running, so its death is not the cause.
-    if entry.has_stale_heartbeat {
-        return Instant::ZERO;
-    }
-    let period = entry.report.period;
-    entry.report.arrived_at + period * (1 + LEASE_PERIOD_COUNT) + period / LEASE_CHECKS_PER_PERIOD
-}
-
-impl Controller {
-    /// Call it after each pass over the directory, `interval` before the next.
-    pub(super) fn update_visibility(&mut self, now: Instant, interval: Duration) {
+    /// Call it after each pass over the directory, `interval` before the next. Returns whether the
+    /// snapshot must change.
+    pub fn update(
+        &mut self,
+        context: &Context<'_>,
+        peers: &Peers,
+        registry: &mut Registry,
+        interval: Duration,
+    ) -> bool {
+        let (now, mut is_changed) = (context.now, false);
         // The runtime may take seconds to attach an XDP program, and nothing was heard meanwhile.
-        if let Some(delay) = self.visibility.creation_time.take().map(|time| now - time) {
-            self.visibility.start_grace_end += delay;
+        if let Some(delay) = self.creation_time.take().map(|time| now - time) {
+            self.start_grace_end += delay;
             self.first_lease_end += delay;
-            self.is_snapshot_stale = true;
+            is_changed = true;
         }
-        let is_standalone = self.is_standalone();
-        let contact_timeout = self.config.heartbeat_period * CONTACT_PERIOD_COUNT;
-        let heard_count = 1 + self.peers.count_heard(now, contact_timeout);
+        let is_standalone = peers.is_standalone();
+        let contact_timeout = context.config.heartbeat_period * CONTACT_PERIOD_COUNT;
+        let heard_count = 1 + peers.count_heard(now, contact_timeout);
         // The reports that count no endpoint that this gateway lacks, latest first.
         let mut report_times = Vec::from_iter(
-            (self.peers.iter_reports())
-                .filter(|report| report.leased_count <= self.leases.leased_count)
+            (peers.iter_reports())
+                .filter(|report| report.leased_count <= context.leases.leased_count)
                 .map(|report| report.arrived_at),
         );
         report_times.sort_unstable_by(|left, right| right.cmp(left));
-        let visibility = &mut self.visibility;
         let (mut late_backends, mut answering_count) = (BTreeSet::new(), 0);
         // From the endpoints that have answers from more than `heard_count` gateways.
         let mut relayed_counts = Vec::new();
-        visibility.lapse_deadlines.clear();
-        visibility.lapsed_answering_count = 0;
-        for entry in self.registry.entries.values_mut() {
+        self.lapse_deadlines.clear();
+        self.lapsed_answering_count = 0;
+        for entry in registry.entries.values_mut() {
             let (endpoint, report) = (&entry.endpoint, &entry.report);
             match entry.get_state(now) {
                 EndpointState::Departed => continue,
@@ -170,7 +174,7 @@ impl Controller {
                 }
                 EndpointState::Lapsed => {
                     let deadline = compute_lapse_deadline(entry);
-                    visibility.lapse_deadlines.push(deadline);
+                    self.lapse_deadlines.push(deadline);
                     let count = match report.answering_gateway_count {
                         0 => u8::MAX,
                         count => count,
@@ -179,9 +183,8 @@ impl Controller {
                     entry.is_lapse_confirmed |=
                         !entry.has_stale_heartbeat && usize::from(count) <= 1 + peer_count;
                     // All endpoints lapse in an outage of the inside network, and may return behind a partition.
-                    if !entry.is_lapse_confirmed || visibility.last_leased_at < deadline {
-                        visibility.lapsed_answering_count =
-                            visibility.lapsed_answering_count.max(count);
+                    if !entry.is_lapse_confirmed || self.last_leased_at < deadline {
+                        self.lapsed_answering_count = self.lapsed_answering_count.max(count);
                     }
                 }
             }
@@ -196,132 +199,99 @@ impl Controller {
                 );
             }
         }
-        visibility.lapse_deadlines.sort_unstable();
-        visibility.endpoint_counts.rotate_right(1);
-        visibility.endpoint_counts[0] = (
-            self.leases.leased_count,
-            self.leases.leased_count + self.leases.lapsed_count,
+        self.lapse_deadlines.sort_unstable();
+        self.endpoint_counts.rotate_right(1);
+        self.endpoint_counts[0] = (
+            context.leases.leased_count,
+            context.leases.leased_count + context.leases.lapsed_count,
         );
-        if self.leases.leased_count > 0 {
-            (visibility.last_answering_count, visibility.last_leased_at) = (answering_count, now);
+        if context.leases.leased_count > 0 {
+            (self.last_answering_count, self.last_leased_at) = (answering_count, now);
         }
         relayed_counts.sort_unstable_by(|left, right| right.cmp(left));
-        let median_index = self.leases.leased_count.saturating_sub(1) as usize / 2;
-        visibility.median_relayed_count =
-            (relayed_counts.get(median_index).copied()).unwrap_or_default();
-        visibility.has_unheard_gateway = (relayed_counts.first()).is_some_and(|highest| {
-            !is_standalone || visibility.is_outnumbered(highest.leased_count, 0)
-        });
-        if !visibility.has_unheard_gateway {
+        let median_index = context.leases.leased_count.saturating_sub(1) as usize / 2;
+        self.median_relayed_count = (relayed_counts.get(median_index).copied()).unwrap_or_default();
+        self.has_unheard_gateway = (relayed_counts.first())
+            .is_some_and(|highest| !is_standalone || self.is_outnumbered(highest.leased_count, 0));
+        if !self.has_unheard_gateway {
             let times = relayed_counts.iter().map(|count| count.reported_at);
-            visibility.all_heard_at = times.max().unwrap_or(now).max(visibility.all_heard_at);
+            self.all_heard_at = times.max().unwrap_or(now).max(self.all_heard_at);
         }
-        self.is_snapshot_stale |= late_backends != visibility.late_backends;
-        visibility.late_backends = late_backends;
-        self.compare_with_peers(now);
+        is_changed |= late_backends != self.late_backends;
+        self.late_backends = late_backends;
+        is_changed | self.compare_with_peers(context, peers, registry)
     }
 
-    /// Call it after a peer's report too, and then [`Self::update_state`].
-    pub(super) fn compare_with_peers(&mut self, now: Instant) {
-        let visibility = &self.visibility;
-        let is_cut_off = self.is_cut_off(now);
-        let has_partial_directory = visibility.has_unheard_gateway
+    /// Call it after a peer's report too. Returns whether the snapshot must change.
+    pub fn compare_with_peers(
+        &mut self,
+        context: &Context<'_>,
+        peers: &Peers,
+        registry: &Registry,
+    ) -> bool {
+        let now = context.now;
+        let is_cut_off = self.check_cut_off(context, peers, registry);
+        let has_partial_directory = self.has_unheard_gateway
             || is_cut_off
-            || self.peers.iter_reports().any(|report| {
+            || peers.iter_reports().any(|report| {
                 report.gateway.state == GatewayState::Ready
-                    && visibility.is_outnumbered(report.leased_count, 0)
+                    && self.is_outnumbered(report.leased_count, 0)
             });
-        self.is_snapshot_stale |= has_partial_directory != visibility.has_partial_directory;
-        self.visibility.has_partial_directory = has_partial_directory;
-        self.visibility.is_cut_off = is_cut_off;
-        let leased_count = self.leases.leased_count as usize;
-        let is_outnumbered = !self.is_standalone()
-            && self.iter_remote_counts().any(|(count, _)| {
+        let is_changed = has_partial_directory != self.has_partial_directory;
+        self.has_partial_directory = has_partial_directory;
+        self.is_cut_off = is_cut_off;
+        let leased_count = context.leases.leased_count as usize;
+        let is_outnumbered = !peers.is_standalone()
+            && self.iter_remote_counts(peers).any(|(count, _)| {
                 count as usize / 2 > leased_count && count as usize >= leased_count + MIN_LOST_COUNT
             });
-        self.visibility.outnumbered_since =
-            is_outnumbered.then(|| self.visibility.outnumbered_since.unwrap_or(now));
+        self.outnumbered_since = is_outnumbered.then(|| self.outnumbered_since.unwrap_or(now));
         // A gateway that has started without most endpoints has no lapsed leases to show for them.
-        let lacks_most_endpoints = (self.visibility.outnumbered_since).is_some_and(|time| {
-            now - time > self.leases.get_lease_duration() * OUTNUMBERED_LEASE_COUNT
+        let lacks_most_endpoints = (self.outnumbered_since).is_some_and(|time| {
+            now - time > context.leases.get_lease_duration() * OUTNUMBERED_LEASE_COUNT
         });
-        self.visibility.is_isolated = lacks_most_endpoints
-            || self.has_lost_most_endpoints()
+        self.is_isolated = lacks_most_endpoints
+            || self.has_lost_most_endpoints(context, peers)
             || is_cut_off && !self.has_outlived_peers();
-        if self.visibility.is_isolated || is_cut_off {
+        if self.is_isolated || is_cut_off {
             // After an isolation the directory refills gradually, as after a start. The change of the state
             // or of `has_partial_directory` publishes `first_lease_end`.
-            self.first_lease_end = now + self.leases.get_lease_duration();
-            self.visibility.fill_end = now + self.leases.heartbeat_period;
+            self.first_lease_end = now + context.leases.get_lease_duration();
+            self.fill_end = now + context.leases.heartbeat_period;
         }
-        let is_filling = now < self.visibility.fill_end;
-        self.is_snapshot_stale |= is_filling != self.visibility.is_filling;
-        self.visibility.is_filling = is_filling;
+        let is_filling = now < self.fill_end;
+        is_changed | (std::mem::replace(&mut self.is_filling, is_filling) != is_filling)
     }
 
     /// Whether other gateways may get endpoints, and then die, without this one learning of either.
     /// Endpoints count a dead gateway for less than a lease, so one that they count for longer runs.
-    pub(super) fn is_partitioned(&self, now: Instant) -> bool {
-        self.visibility.is_isolated
-            || self.visibility.is_cut_off
-            || self.visibility.has_unheard_gateway
-                && now - self.visibility.all_heard_at > self.leases.get_lease_duration()
-    }
-
-    /// Whether routers should use this gateway only if they have no other. It sees the same on the small
-    /// side of a partition as after the death of all that it has lost, and only they can tell which it is.
-    pub fn is_last_resort(&self) -> bool {
-        let may_be_partitioned = match self.get_max_peer_count() {
-            None if self.is_standalone() => self.has_empty_directory(),
-            None => self.leases.leased_count <= self.leases.lapsed_count,
-            Some(count) => {
-                count == 0 && self.leases.leased_count == 0 && self.peers.has_lost_member()
-            }
-        };
-        self.state != GatewayState::Draining
-            && (self.get_unready_cause())
-                .map_or(may_be_partitioned, |cause| cause == UnreadyCause::Isolated)
-    }
-
-    /// Whether the gateway has neither configured nor former peers.
-    pub(super) fn is_standalone(&self) -> bool {
-        !self.config.expects_peers
-            && !self.visibility.has_peer_list
-            && !self.peers.has_had_members()
-    }
-
-    /// The most endpoints in lease that a member reports.
-    fn get_max_peer_count(&self) -> Option<u32> {
-        (self.peers.iter_reports().map(|report| report.leased_count)).max()
+    pub fn is_partitioned(&self, context: &Context<'_>) -> bool {
+        self.is_isolated
+            || self.is_cut_off
+            || self.has_unheard_gateway
+                && context.now - self.all_heard_at > context.leases.get_lease_duration()
     }
 
     /// Whether every endpoint that the gateway has lost had already lost all other gateways.
     fn has_outlived_peers(&self) -> bool {
-        self.visibility.last_answering_count == 1 && self.visibility.lapsed_answering_count <= 1
+        self.last_answering_count == 1 && self.lapsed_answering_count <= 1
     }
 
     /// The other gateways' counts of endpoints in lease, each with the time of its report.
-    fn iter_remote_counts(&self) -> impl Iterator<Item = (u32, Instant)> {
-        let relayed = self.visibility.median_relayed_count;
-        (self.peers.iter_reports())
+    fn iter_remote_counts(&self, peers: &Peers) -> impl Iterator<Item = (u32, Instant)> {
+        let relayed = self.median_relayed_count;
+        (peers.iter_reports())
             .map(|report| (report.leased_count, report.arrived_at))
             .chain([(relayed.leased_count, relayed.reported_at)])
     }
 
-    /// Whether the gateway has never had an endpoint. Nothing then shows that it reaches the inside network.
-    pub(super) fn has_empty_directory(&self) -> bool {
-        self.registry.entries.is_empty()
-    }
-
     /// Whether another gateway has twice as many endpoints, and reported that after it would have lost the dead ones.
-    fn has_lost_most_endpoints(&self) -> bool {
-        let (deadlines, leased_count) = (
-            &self.visibility.lapse_deadlines,
-            self.leases.leased_count as usize,
-        );
+    fn has_lost_most_endpoints(&self, context: &Context<'_>, peers: &Peers) -> bool {
+        let (deadlines, leased_count) =
+            (&self.lapse_deadlines, context.leases.leased_count as usize);
         deadlines.len() >= MIN_LOST_COUNT
             && deadlines.len() > leased_count
-            && self.iter_remote_counts().any(|(count, reported_at)| {
+            && self.iter_remote_counts(peers).any(|(count, reported_at)| {
                 let lost_count = deadlines.partition_point(|&time| time <= reported_at);
                 count as usize / 2 > leased_count + deadlines.len() - lost_count
             })
@@ -329,20 +299,31 @@ impl Controller {
 
     /// Whether neither this gateway nor a peer that it hears has an endpoint, while other gateways may.
     /// If they are all dead instead, this one can serve nothing either.
-    pub(super) fn is_cut_off(&self, now: Instant) -> bool {
-        self.leases.leased_count == 0
-            && now >= self.visibility.start_grace_end
-            && now >= self.visibility.last_round_trip.1 + self.leases.get_lease_duration()
-            && match self.get_max_peer_count() {
-                None => !self.is_standalone(),
-                Some(0) if self.has_empty_directory() => self.has_unheard_configured_peer(),
+    fn check_cut_off(&self, context: &Context<'_>, peers: &Peers, registry: &Registry) -> bool {
+        let now = context.now;
+        context.leases.leased_count == 0
+            && now >= self.start_grace_end
+            && now >= self.last_round_trip.1 + context.leases.get_lease_duration()
+            && match peers.get_max_leased_count() {
+                None => !peers.is_standalone(),
+                Some(0) if registry.entries.is_empty() => peers.has_unheard_configured(),
                 // A peer that the endpoints had lost before they lapsed is no sign of a partition.
                 Some(0) => {
-                    usize::from(self.visibility.lapsed_answering_count)
-                        > 1 + self.peers.iter_reports().count()
-                        && self.peers.has_lost_member()
+                    usize::from(self.lapsed_answering_count) > 1 + peers.iter_reports().count()
+                        && peers.has_lost_member()
                 }
                 Some(_) => false,
             }
     }
+}
+
+/// A dead endpoint stopped within a period of its last heartbeat here. Its lease at a peer ended one
+/// lease later at most, and the peer counted it until its next pass.
+fn compute_lapse_deadline(entry: &Entry) -> Instant {
+    // Its lease has lapsed although it was running, so its death is not the cause.
+    if entry.has_stale_heartbeat {
+        return Instant::ZERO;
+    }
+    let period = entry.report.period;
+    entry.report.arrived_at + period * (1 + LEASE_PERIOD_COUNT) + period / LEASE_CHECKS_PER_PERIOD
 }

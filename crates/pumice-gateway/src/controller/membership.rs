@@ -1,0 +1,378 @@
+//! The other gateways, and what their reports imply for this one's state.
+
+mod catch_up;
+mod configured_peers;
+mod peers;
+mod relay_hints;
+#[cfg(test)]
+mod tests;
+mod visibility;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_wire::{EndpointId, Frame, GatewayInfo, GatewayState, Instant, Outbox};
+
+use self::catch_up::CatchUp;
+pub(super) use self::configured_peers::send_secret_mismatch;
+pub(super) use self::peers::{MAX_REPORT_COUNT, Peers, StatusChange};
+use self::relay_hints::RelayHints;
+pub(crate) use self::relay_hints::{RedirectTargets, RelayGroups};
+pub(super) use self::visibility::Visibility;
+use super::PeerSummaries;
+use super::acks::Receiver;
+use super::context::{Context, LeaseSummary};
+use super::registry::Registry;
+use crate::gateway_list::GatewayList;
+use crate::keys::KeyedHasher;
+use crate::snapshot::BalancerKey;
+use crate::{DropReason, GatewayConfig};
+
+/// Why a gateway is *starting*.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum UnreadyCause {
+    #[error("its peer {0} has another cluster secret; copy the current key file to it and reload")]
+    OtherClusterSecret(SocketAddr),
+    #[error(
+        "it has lost most of its endpoints, or hears no endpoint and no peer; check its network"
+    )]
+    Isolated,
+    #[error("it is fetching the directory from its peers")]
+    CatchingUp,
+}
+
+/// Keeps the gateway list and this gateway's state.
+///
+/// The state changes only in [`Self::set_state`]. Call that after each method that can change
+/// [`Self::get_unready_cause`], and tell the peers if it returns `true`.
+pub(super) struct Membership {
+    own_entry: GatewayInfo,
+    peers: Peers,
+    catch_up: CatchUp,
+    visibility: Visibility,
+    relay_hints: RelayHints,
+    gateway_list: Arc<GatewayList>,
+    is_snapshot_stale: bool,
+}
+
+impl Membership {
+    /// `seed_hasher` is secret and new for each process.
+    pub fn new(context: &Context<'_>, seed_hasher: KeyedHasher) -> Self {
+        let (now, config) = (context.now, context.config);
+        let wait_deadline = config.expects_peers.then(|| now + config.catch_up_timeout);
+        let mut membership = Self {
+            own_entry: GatewayInfo {
+                data_address: config.data_address,
+                control_address: config.control_address,
+                lane_count: config.worker_count,
+                state: match config.expects_peers {
+                    true => GatewayState::Starting,
+                    false => GatewayState::Ready,
+                },
+            },
+            peers: Peers::new(config.expects_peers, seed_hasher),
+            catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
+            visibility: Visibility::new(now, config),
+            relay_hints: RelayHints::default(),
+            gateway_list: Arc::default(),
+            is_snapshot_stale: false,
+        };
+        membership.rebuild_gateway_list(context);
+        membership
+    }
+
+    /// This gateway's entry in the gateway list.
+    pub fn get_info(&self) -> GatewayInfo {
+        self.own_entry
+    }
+
+    pub fn get_peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    pub fn get_visibility(&self) -> &Visibility {
+        &self.visibility
+    }
+
+    pub fn get_catch_up(&self) -> &CatchUp {
+        &self.catch_up
+    }
+
+    pub fn get_relay_hints(&self) -> &RelayHints {
+        &self.relay_hints
+    }
+
+    pub fn get_gateway_list(&self) -> &Arc<GatewayList> {
+        &self.gateway_list
+    }
+
+    /// Whether something that workers read has changed since the last call.
+    pub fn take_snapshot_change(&mut self) -> bool {
+        std::mem::take(&mut self.is_snapshot_stale)
+    }
+
+    /// The endpoints that the catch-up must challenge now.
+    pub fn take_challenges(&mut self) -> Vec<Receiver> {
+        std::mem::take(&mut self.catch_up.due_challenges)
+    }
+
+    pub fn take_summaries(&mut self) -> PeerSummaries {
+        std::mem::take(&mut self.peers.summaries)
+    }
+
+    /// Why the gateway takes no flows, apart from a drain. `is_secret_in_use` says whether an endpoint in
+    /// lease has this gateway's secret.
+    pub fn get_unready_cause(
+        &self,
+        leases: LeaseSummary,
+        is_secret_in_use: bool,
+    ) -> Option<UnreadyCause> {
+        let heard_count = self.peers.iter_reports().count();
+        let rejecter =
+            self.peers
+                .configured
+                .find_rejecter(leases.checked_at, heard_count, is_secret_in_use);
+        (rejecter.map(UnreadyCause::OtherClusterSecret))
+            .or(self
+                .visibility
+                .is_isolated
+                .then_some(UnreadyCause::Isolated))
+            .or(self
+                .catch_up
+                .is_waiting()
+                .then_some(UnreadyCause::CatchingUp))
+    }
+
+    /// See [`Controller::is_last_resort`](super::Controller::is_last_resort).
+    pub fn is_last_resort(
+        &self,
+        leases: LeaseSummary,
+        registry: &Registry,
+        is_secret_in_use: bool,
+    ) -> bool {
+        let may_be_partitioned = match self.peers.get_max_leased_count() {
+            None if self.peers.is_standalone() => registry.entries.is_empty(),
+            None => leases.leased_count <= leases.lapsed_count,
+            Some(count) => count == 0 && leases.leased_count == 0 && self.peers.has_lost_member(),
+        };
+        self.own_entry.state != GatewayState::Draining
+            && (self.get_unready_cause(leases, is_secret_in_use))
+                .map_or(may_be_partitioned, |cause| cause == UnreadyCause::Isolated)
+    }
+
+    /// Returns whether the state has changed. A drain is final.
+    pub fn set_state(&mut self, context: &Context<'_>, state: GatewayState) -> bool {
+        let is_changed = ![state, GatewayState::Draining].contains(&self.own_entry.state);
+        if is_changed {
+            self.own_entry.state = state;
+            self.rebuild_gateway_list(context);
+        }
+        is_changed
+    }
+
+    pub fn rebuild_gateway_list(&mut self, context: &Context<'_>) {
+        let (list, old) = (
+            self.peers.build_gateway_list(context, self.own_entry),
+            &self.gateway_list,
+        );
+        if (list.version, &list.gateways) != (old.version, &old.gateways)
+            || list.unlisted_addresses != old.unlisted_addresses
+            || list.former_addresses != old.former_addresses
+        {
+            self.gateway_list = Arc::new(list);
+            self.is_snapshot_stale = true;
+        }
+    }
+
+    /// `members` are keyed by data address, and exclude this gateway.
+    pub fn replace_members(
+        &mut self,
+        context: &Context<'_>,
+        members: BTreeMap<SocketAddr, GatewayInfo>,
+    ) {
+        self.peers.replace_members(members);
+        self.rebuild_gateway_list(context);
+    }
+
+    /// Stores the fields of a `PeerStatus`.
+    pub fn handle_status(
+        &mut self,
+        context: &Context<'_>,
+        entry: (GatewayInfo, Option<SocketAddr>),
+        leased_count: u32,
+        unserved_services: &[u8],
+    ) -> StatusChange {
+        let (change, has_other_services) =
+            self.peers
+                .store_report(context, entry, leased_count, unserved_services);
+        self.is_snapshot_stale |= has_other_services;
+        if change == StatusChange::NewEntry {
+            self.rebuild_gateway_list(context);
+        }
+        change
+    }
+
+    pub fn handle_former_gateways(&mut self, context: &Context<'_>, addresses: &[u8]) {
+        if self.peers.merge_former_gateways(addresses) {
+            self.rebuild_gateway_list(context);
+        }
+    }
+
+    pub fn store_summary(&mut self, now: Instant, data_address: SocketAddr, summary: &[u8]) {
+        self.peers.store_summary(now, data_address, summary);
+    }
+
+    pub fn expire_reports(&mut self, context: &Context<'_>) {
+        if self.peers.expire_reports(context.now) {
+            self.rebuild_gateway_list(context);
+            self.is_snapshot_stale = true;
+        }
+    }
+
+    /// Returns whether the services without a healthy backend have changed, which the peers must be told.
+    pub fn update_unserved_services(
+        &mut self,
+        context: &Context<'_>,
+        has_healthy_backend: impl Fn(BalancerKey) -> bool,
+    ) -> bool {
+        self.peers.update_unserved_services(
+            context,
+            self.visibility.is_filling,
+            has_healthy_backend,
+        )
+    }
+
+    /// Call it after each pass over the directory, `interval` before the next.
+    pub fn update_visibility(
+        &mut self,
+        context: &Context<'_>,
+        registry: &mut Registry,
+        interval: Duration,
+    ) {
+        self.is_snapshot_stale |= self
+            .visibility
+            .update(context, &self.peers, registry, interval);
+    }
+
+    /// Call it after a peer's report.
+    pub fn compare_with_peers(&mut self, context: &Context<'_>, registry: &Registry) {
+        self.is_snapshot_stale |=
+            self.visibility
+                .compare_with_peers(context, &self.peers, registry);
+    }
+
+    /// Records a heartbeat that echoes the nonce of `issued_at`.
+    pub fn record_round_trip(&mut self, now: Instant, issued_at: Instant) {
+        self.visibility.record_round_trip(now, issued_at);
+    }
+
+    pub fn record_registration(&mut self, now: Instant, endpoint_id: EndpointId) {
+        self.catch_up.record_registration(now, endpoint_id);
+    }
+
+    pub fn restart_catch_up_timeout(&mut self, now: Instant, config: &GatewayConfig) {
+        self.catch_up
+            .set_wait_deadline(now + config.catch_up_timeout);
+    }
+
+    /// Sends the due requests, and queues the due challenges for [`Self::take_challenges`].
+    pub fn advance_catch_up(
+        &mut self,
+        context: &Context<'_>,
+        outbox: &mut Outbox,
+        is_fetching_config: bool,
+        longest_peer_uptime: Duration,
+    ) {
+        let has_directory = self
+            .catch_up
+            .advance(context, &self.peers, outbox, is_fetching_config);
+        // A ready peer that has only just started lacks the same endpoints.
+        if has_directory && longest_peer_uptime >= context.config.heartbeat_period {
+            self.is_snapshot_stale |= self.visibility.end_filling();
+        }
+    }
+
+    /// Returns whether `page` ends the transfer. Even an error may leave challenges for [`Self::take_challenges`].
+    pub fn handle_directory_page(
+        &mut self,
+        context: &Context<'_>,
+        registry: &mut Registry,
+        outbox: &mut Outbox,
+        page: &Frame<'_>,
+    ) -> Result<bool, DropReason> {
+        self.catch_up.handle_page(context, registry, outbox, page)
+    }
+
+    pub fn set_configured_peers(&mut self, addresses: &[SocketAddr]) {
+        self.peers
+            .configured
+            .set_addresses(addresses, self.own_entry.control_address);
+    }
+
+    /// Asks each configured peer that sends no reports whether it has this cluster's secret.
+    pub fn send_secret_checks(&self, context: &Context<'_>, outbox: &mut Outbox) {
+        for address in self.peers.iter_unheard_configured() {
+            self.peers
+                .configured
+                .send_secret_check(outbox, context.policy, address);
+        }
+    }
+
+    /// Returns whether the `SecretMismatch` in `frame` counts. `is_signed` says whether its datagram verifies.
+    pub fn handle_secret_mismatch(
+        &mut self,
+        context: &Context<'_>,
+        source: SocketAddr,
+        frame: &Frame<'_>,
+        is_signed: bool,
+    ) -> Result<bool, DropReason> {
+        let is_heard = self.peers.is_heard(source);
+        self.peers
+            .configured
+            .handle_mismatch(context, source, frame, is_signed, is_heard)
+    }
+
+    /// Call it for each datagram from `source` that verifies.
+    pub fn clear_rejection(&mut self, source: SocketAddr) {
+        self.peers.configured.clear_rejection(source);
+    }
+
+    /// Call it when the keys change.
+    pub fn clear_rejections(&mut self) {
+        self.peers.configured.clear_rejections();
+    }
+
+    pub fn send_relay_hints(
+        &mut self,
+        context: &Context<'_>,
+        registry: &Registry,
+        outbox: &mut Outbox,
+    ) {
+        self.relay_hints
+            .send_report(context, &self.peers, registry, outbox);
+    }
+
+    pub fn handle_relay_hints(
+        &mut self,
+        context: &Context<'_>,
+        sender: SocketAddr,
+        endpoint_ids: &[u8],
+    ) {
+        self.relay_hints
+            .handle_report(context, &self.peers, sender, endpoint_ids);
+    }
+
+    pub fn update_relay_groups(
+        &mut self,
+        context: &Context<'_>,
+        registry: &Registry,
+        outbox: &mut Outbox,
+    ) {
+        self.is_snapshot_stale |=
+            self.relay_hints
+                .update_groups(context, &self.peers, registry, outbox);
+    }
+}
