@@ -19,6 +19,7 @@ mod service_bytes;
 mod silent_sockets;
 mod status;
 mod succession;
+mod timers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -41,6 +42,7 @@ pub(crate) use self::membership::{RedirectTargets, RelayGroups};
 use self::registry::Registry;
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
+use self::timers::{Timer, Timers};
 use crate::config::{Completeness, ConfigStore, ConfigSync, PeerLosses};
 use crate::keys::KeyedHasher;
 use crate::plain::{Census, HolderCache, PlainSnapshot};
@@ -55,7 +57,6 @@ use crate::{
 pub(crate) const LEASE_PERIOD_COUNT: u32 = 3;
 /// The passes over the directory in each configured heartbeat period.
 const LEASE_CHECKS_PER_PERIOD: u32 = 4;
-const CATCH_UP_INTERVAL: Duration = Duration::from_millis(20);
 /// The gossip that waits for the runtime. Beyond it messages are dropped, which SWIM tolerates.
 const MAX_GOSSIP_COUNT: usize = 4096;
 
@@ -107,9 +108,7 @@ pub struct Controller {
 
     horizon: Horizon,
     recovery_rate: Arc<RecoveryRate>,
-    next_lease_check_at: Instant,
-    next_status_at: Instant,
-    next_catch_up_at: Instant,
+    timers: Timers,
     nonce_hasher: KeyedHasher,
     seed_hasher: KeyedHasher,
     gossip: VecDeque<(SocketAddr, Vec<u8>)>,
@@ -200,9 +199,7 @@ impl Controller {
 
             horizon: config.min_horizon,
             recovery_rate: Arc::default(),
-            next_lease_check_at: now,
-            next_status_at: now,
-            next_catch_up_at: now,
+            timers: Timers::new(now, config.heartbeat_period),
             nonce_hasher: Secret(random_seed).derive_hasher("pumice v1 lease nonce"),
             seed_hasher,
             gossip: VecDeque::new(),
@@ -365,53 +362,63 @@ impl Controller {
         if now < self.get_deadline() {
             return;
         }
-        if self.next_lease_check_at <= now {
-            self.next_lease_check_at = now + self.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD;
-            self.membership.expire_reports(borrow_context!(self, now));
-            let interval = self.next_lease_check_at - now;
-            self.check_leases(now);
-            self.membership.update_visibility(
-                borrow_context!(self, now),
-                &mut self.registry,
-                interval,
-            );
-            self.release_retired_entries(now);
-            self.update_plain_snapshot(now);
-            self.membership.update_relay_groups(
-                borrow_context!(self, now),
-                &self.registry,
-                &mut self.outbox,
-            );
-            self.check_silent_sockets();
-            self.publish_connection_counts(now);
-            self.expire_key_reports(now);
-            self.update_state(now);
-            let period_fraction = interval.div_duration_f64(self.leases.heartbeat_period);
-            (self.registry).advance_weights(&self.policy.settings, period_fraction);
+        for timer in Timer::ORDER {
+            if !self.timers.is_due(timer, now) {
+                continue;
+            }
+            let interval = self.timers.restart(timer, now);
+            match timer {
+                Timer::LeaseCheck => self.run_lease_check(now, interval),
+                Timer::CatchUp => self.advance_catch_up(now),
+                Timer::Status => {
+                    self.send_plain_reports(now);
+                    self.membership.send_relay_hints(
+                        borrow_context!(self, now),
+                        &self.registry,
+                        &mut self.outbox,
+                    );
+                    self.broadcast_status(now);
+                }
+            }
         }
-        self.next_catch_up_at = now + CATCH_UP_INTERVAL;
-        self.advance_catch_up(now);
-        if self.next_status_at <= now {
-            self.send_plain_reports(now);
-            self.membership.send_relay_hints(
-                borrow_context!(self, now),
-                &self.registry,
-                &mut self.outbox,
-            );
-            self.broadcast_status(now);
-        }
+    }
+
+    /// Each stage reads the results of the earlier ones. The next check is `interval` later.
+    fn run_lease_check(&mut self, now: Instant, interval: Duration) {
+        // 1. Which peers and endpoints are still heard.
+        self.membership.expire_reports(borrow_context!(self, now));
+        self.check_leases(now);
+        // 2. Whether the silence of the others is their failure or this gateway's.
+        self.membership
+            .update_visibility(borrow_context!(self, now), &mut self.registry, interval);
+        // 3. What may be concluded from that silence.
+        self.release_retired_entries(now);
+        self.update_plain_snapshot(now);
+        let context = borrow_context!(self, now);
+        self.membership
+            .update_relay_groups(context, &self.registry, &mut self.outbox);
+        self.check_silent_sockets();
+        self.publish_connection_counts(now);
+        let (context, visibility) = (borrow_context!(self, now), self.membership.get_visibility());
+        self.is_snapshot_stale |= self.key_coordinator.expire_reports(
+            context,
+            visibility,
+            visibility.is_partitioned(context),
+        );
+        // 4. Whether this gateway takes new flows, and which backends get them.
+        self.update_state(now);
+        let period_fraction = interval.div_duration_f64(self.leases.heartbeat_period);
+        self.registry
+            .advance_weights(&self.policy.settings, period_fraction);
     }
 
     /// When [`Self::handle_timeout`] next has work. It may be in the past.
     pub fn get_deadline(&self) -> Instant {
-        let deadline = self
-            .next_lease_check_at
+        let is_catching_up = self.membership.get_catch_up().is_active();
+        // `flush` does the work of the other two: it rebuilds balancers, and repeats requests for a configuration.
+        (self.timers.get_deadline(is_catching_up))
             .min(self.registry.pools.get_deadline())
-            .min(self.config_sync.get_deadline());
-        match self.membership.get_catch_up().is_active() {
-            true => deadline.min(self.next_catch_up_at),
-            false => deadline,
-        }
+            .min(self.config_sync.get_deadline())
     }
 
     /// Publishes this turn's changes, so that workers know an endpoint before it learns that it
@@ -695,7 +702,7 @@ impl Controller {
     }
 
     fn broadcast_status(&mut self, now: Instant) {
-        self.next_status_at = now + self.config.heartbeat_period;
+        self.timers.restart(Timer::Status, now);
         self.refresh_key_report(now);
         self.membership
             .send_secret_checks(borrow_context!(self, now), &mut self.outbox);
@@ -816,15 +823,6 @@ impl Controller {
         let report = self.build_key_report(now);
         self.key_coordinator
             .set_own_report(borrow_context!(self, now), &self.registry, &report);
-    }
-
-    fn expire_key_reports(&mut self, now: Instant) {
-        let (context, visibility) = (borrow_context!(self, now), self.membership.get_visibility());
-        self.is_snapshot_stale |= self.key_coordinator.expire_reports(
-            context,
-            visibility,
-            visibility.is_partitioned(context),
-        );
     }
 
     fn send_to_peer(&mut self, address: SocketAddr, frame: &Frame<'_>) {

@@ -14,6 +14,7 @@ use pumice_wire::{
 use super::acks::Receiver;
 use super::context::borrow_context;
 use super::registry::{Entry, Registry};
+use super::timers::Timer;
 use super::{Controller, LEASE_PERIOD_COUNT, collect_service_ids};
 use crate::config::{Completeness, ConfigStore, Evidence, Holder, Source, Underlay, UpdateContext};
 use crate::policy::Policy;
@@ -285,7 +286,7 @@ impl Controller {
             self.membership
                 .rebuild_gateway_list(borrow_context!(self, now));
         }
-        self.next_status_at = now;
+        self.timers.expire(Timer::Status, now);
         self.registry.pools.invalidate_balancers();
         self.registry.remove_invalid_credentials(&self.policy);
         self.is_snapshot_stale = true;
