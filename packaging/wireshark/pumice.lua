@@ -411,8 +411,8 @@ local frames = {
         define_address("source"), define_address("peer"), read_tcp_sequence, define_list(define_integer("mtu", 4)),
     } },
     [52] = { "PlainGrant", { read_nonce, read_ip, read_port, read_port } },
-    [53] = { "Census", {
-        define_hex("process_id", 8), define_hex("digest", 8), define_integer("warm_up_millis", 4),
+    [53] = { "DirectoryDigest", {
+        define_hex("process_id", 8), define_hex("digest", 8), define_integer("history_wait_millis", 4),
         define_rest("partial_hashes", "bytes"),
     } },
     [54] = { "EgressRule", { read_ip, define_integer("public_prefix_length", 1), define_hex("rule_fingerprint", 8) } },
@@ -427,7 +427,7 @@ local frames = {
     [62] = { "PlanPage", {
         read_token, define_hex("digest", 8), define_integer("plan_offset", 4), define_rest("plan", "bytes"),
     } },
-    [63] = { "RareLeases", { define_address("data address"), define_rest("endpoint_ids", "bytes") } },
+    [63] = { "PartiallyReachableEndpoints", { define_address("data address"), define_rest("endpoint_ids", "bytes") } },
     [64] = { "SilentSockets", { read_token, define_rest("sockets", "bytes") } },
     [70] = { "Redirect", { read_session_id, define_address("data address") } },
     [82] = { "PlanBackup", { define_hex("digest", 8), define_rest("plan_backup", "bytes") } },

@@ -45,7 +45,7 @@ pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::timers::{Timer, Timers};
 use crate::config::{Completeness, ConfigStore, ConfigSync, PeerLosses};
 use crate::keys::KeyedHasher;
-use crate::plain::{Census, HolderCache, PlainSnapshot};
+use crate::plain::{DirectoryDigest, HolderCache, PlainSnapshot};
 use crate::policy::Policy;
 use crate::recovery_rate::{RateMeter, RecoveryRate};
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
@@ -96,7 +96,7 @@ pub struct Controller {
     silent_sockets: silent_sockets::SilentSockets,
     key_coordinator: KeyCoordinator,
     /// Present if the gateway serves plain peers.
-    census: Option<Census>,
+    directory_digest: Option<DirectoryDigest>,
     holder_cache: HolderCache,
     plain_snapshot: Arc<PlainSnapshot>,
     publisher: Arc<Publisher>,
@@ -182,9 +182,9 @@ impl Controller {
                 membership.get_visibility().first_lease_end,
             ),
             membership,
-            census: config
+            directory_digest: config
                 .holder_timeout
-                .map(|timeout| Census::new(now, timeout)),
+                .map(|timeout| DirectoryDigest::new(now, timeout)),
             plain_snapshot: Arc::default(),
             holder_cache: HolderCache::try_new(
                 config.holder_timeout.map_or(0, |_| config.cache_capacity),
@@ -306,8 +306,10 @@ impl Controller {
                 advertised_address,
                 unserved_services,
             } => {
-                if let (GatewayState::Draining, Some(census)) = (gateway.state, &mut self.census) {
-                    census.record_drain(source);
+                if let (GatewayState::Draining, Some(directory_digest)) =
+                    (gateway.state, &mut self.directory_digest)
+                {
+                    directory_digest.record_drain(source);
                 }
                 self.handle_peer_status(
                     now,
@@ -323,7 +325,7 @@ impl Controller {
                 data_address,
                 summary,
             } => self.membership.store_summary(now, data_address, summary),
-            Frame::Census { .. } | Frame::SilentBackends { .. } => {
+            Frame::DirectoryDigest { .. } | Frame::SilentBackends { .. } => {
                 self.handle_plain_report(now, source, frame)
             }
             Frame::ConfigSummary { .. }
@@ -331,7 +333,7 @@ impl Controller {
             | Frame::ConfigPage { .. } => {
                 return self.handle_config_frame(now, frame, None);
             }
-            Frame::RareLeases {
+            Frame::PartiallyReachableEndpoints {
                 data_address,
                 endpoint_ids,
             } => self
@@ -438,7 +440,7 @@ impl Controller {
             {
                 self.broadcast_status(now);
             }
-            self.report_census_change(now);
+            self.report_digest_change(now);
             self.publish_connection_counts(now);
             let (visibility, relay_hints) = (
                 self.membership.get_visibility(),

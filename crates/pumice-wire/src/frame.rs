@@ -335,7 +335,7 @@ frames! {
     PlainGrant = 52 { nonce: Nonce, public_ip: core::net::IpAddr, port_range: (u16, u16) }
     /// Between control addresses: a hash of the sender's endpoints, and when it will trust that list.
     /// `partial_hashes` are the terms of `digest` for the endpoints that not every gateway has in lease.
-    Census = 53 { process_id: u64, digest: u64, warm_up_millis: u32, partial_hashes: &'a [u8] }
+    DirectoryDigest = 53 { process_id: u64, digest: u64, history_wait_millis: u32, partial_hashes: &'a [u8] }
     /// Between data addresses: a plain peer's packet, whose holder the sender cannot reach.
     PlainRelay = 55 { packet: &'a [u8] }
     /// Between control addresses: backends without a lease, each with the highest draw of each kind among
@@ -345,7 +345,7 @@ frames! {
     /// device may not know.
     ListWatch = 57 { token: u32, list_version: u64 }
     /// Between control addresses: the sender's endpoints in lease that at most half of the gateways answer.
-    RareLeases = 63 { data_address: SocketAddr, endpoint_ids: &'a [u8] }
+    PartiallyReachableEndpoints = 63 { data_address: SocketAddr, endpoint_ids: &'a [u8] }
     /// Ahead of the first [`Frame::DirectoryPage`]: the last known sockets of silent endpoints.
     SilentSockets = 64 { token: u64, sockets: &'a [u8] }
     /// Gateway to endpoint, ahead of an `Unreachable`: the peer at `gateway` reaches the session's holder.

@@ -16,7 +16,7 @@ const RESEND_INTERVAL: Millis = 1000;
 const STRAY_SEGMENT_LIMIT: Millis = 4000;
 /// A push to a device behind a NAT may wait this long for the device to renew its mapping.
 const NAT_PUSH_DELAY: Millis = NAT_KEEPALIVE_INTERVAL + 8000;
-/// A warm gateway resets a lost plain flow this long after its next segment.
+/// A gateway with a full history resets a lost plain flow this long after its next segment.
 const PLAIN_RESET_DELAY: Millis = 5000;
 /// A longer write also waits for congestion control, so it does not measure recovery.
 const MAX_TIMED_LENGTH: usize = 1000;
@@ -233,7 +233,7 @@ impl Checker<'_> {
     /// Without either, the reset comes at `user_timeout`. A fenced sender is reset when it exits.
     fn is_reset_in_time(&self, ends: [&End; 2], write_time: Millis, reset_time: Millis) -> bool {
         if self.has_plain_peer(ends) {
-            // Gateways are certainly warm only `holder_timeout` after the last fault. By then the
+            // Gateways certainly have a full history only `holder_timeout` after the last fault. By then the
             // peer's retransmission interval has grown to the age of its segment.
             let last_fault_time = self.record.faults.last().map_or(0, |(time, _)| *time);
             let wait = (last_fault_time + HOLDER_TIMEOUT).saturating_sub(write_time);

@@ -11,7 +11,7 @@ use super::Controller;
 use super::context::borrow_context;
 use super::membership::Peers;
 use super::registry::Registry;
-use crate::plain::{CensusMember, PlainSnapshot};
+use crate::plain::{DigestMember, PlainSnapshot};
 
 /// The bytes of 85 entries, which fit the smallest datagram.
 const MAX_BOUNDS_LENGTH: usize = 85 * 12;
@@ -28,10 +28,10 @@ impl Controller {
                 .get_peers()
                 .configured
                 .has_hidden_endpoints(now);
-        if let Some(census) = &mut self.census {
+        if let Some(directory_digest) = &mut self.directory_digest {
             let members = iter_members(&self.registry, self.membership.get_peers());
             self.plain_snapshot = Arc::new(PlainSnapshot {
-                holders: census.build_index(
+                holders: directory_digest.build_index(
                     now,
                     self.config.heartbeat_period,
                     is_partitioned,
@@ -45,35 +45,40 @@ impl Controller {
 
     /// Reports a changed list before workers can use it, so that no peer resets the flows of an
     /// endpoint that only this gateway has heard, even if this gateway dies at once.
-    pub(super) fn report_census_change(&mut self, now: Instant) {
+    pub(super) fn report_digest_change(&mut self, now: Instant) {
         let (period, members) = (
             self.config.heartbeat_period,
             iter_members(&self.registry, self.membership.get_peers()),
         );
-        if (self.census.as_mut()).is_some_and(|census| census.update_digest(now, period, members)) {
+        if (self.directory_digest.as_mut())
+            .is_some_and(|directory_digest| directory_digest.update_digest(now, period, members))
+        {
             self.send_plain_reports(now);
         }
     }
 
     pub(super) fn send_plain_reports(&mut self, now: Instant) {
-        let Some(census) = &self.census else {
+        let Some(directory_digest) = &self.directory_digest else {
             return;
         };
         let process_id = self.seed_hasher.hash(&self.config.data_address);
-        let partial_hashes =
-            Vec::from_iter(census.iter_partial_hashes().flat_map(|hash| encode(&hash)));
-        let mut frames = vec![Frame::Census {
+        let partial_hashes = Vec::from_iter(
+            directory_digest
+                .iter_partial_hashes()
+                .flat_map(|hash| encode(&hash)),
+        );
+        let mut frames = vec![Frame::DirectoryDigest {
             process_id,
-            digest: census.get_digest(),
-            warm_up_millis: census
-                .get_warm_up_time(now)
+            digest: directory_digest.get_digest(),
+            history_wait_millis: directory_digest
+                .get_history_wait(now)
                 .as_millis()
                 .try_into()
                 .unwrap_or(u32::MAX),
             partial_hashes: &partial_hashes,
         }];
         let bounds = Vec::from_iter(
-            (census.iter_silent_bounds(
+            (directory_digest.iter_silent_bounds(
                 now,
                 iter_members(&self.registry, self.membership.get_peers()),
             ))
@@ -102,29 +107,29 @@ impl Controller {
         frame: &Frame<'_>,
     ) {
         let period = self.config.heartbeat_period;
-        match (frame, &mut self.census) {
+        match (frame, &mut self.directory_digest) {
             (
-                &Frame::Census {
+                &Frame::DirectoryDigest {
                     process_id,
                     digest,
-                    warm_up_millis,
+                    history_wait_millis,
                     mut partial_hashes,
                 },
-                Some(census),
+                Some(directory_digest),
             ) => {
-                let mut warm_up_time = Duration::from_millis(warm_up_millis.into());
+                let mut history_wait = Duration::from_millis(history_wait_millis.into());
                 // The peer may not have noticed yet that the unheard member is lost.
                 if self.membership.get_peers().has_unheard_member() {
-                    warm_up_time = warm_up_time.max(self.config.holder_timeout.unwrap_or_default());
+                    history_wait = history_wait.max(self.config.holder_timeout.unwrap_or_default());
                 }
                 let hashes =
                     Vec::from_iter(std::iter::from_fn(|| u64::read(&mut partial_hashes).ok()));
-                census.handle_report(
+                directory_digest.handle_report(
                     now,
                     period,
                     (process_id, source),
                     (digest, &hashes),
-                    warm_up_time,
+                    history_wait,
                 );
             }
             (
@@ -132,10 +137,10 @@ impl Controller {
                     process_id,
                     mut bounds,
                 },
-                Some(census),
+                Some(directory_digest),
             ) => {
                 let bounds = std::iter::from_fn(|| Field::read(&mut bounds).ok());
-                census.handle_silent_bounds(now, period, process_id, bounds);
+                directory_digest.handle_silent_bounds(now, period, process_id, bounds);
             }
             _ => {}
         }
@@ -145,14 +150,14 @@ impl Controller {
 fn iter_members<'a>(
     registry: &'a Registry,
     peers: &Peers,
-) -> impl Iterator<Item = CensusMember<'a>> + use<'a> {
+) -> impl Iterator<Item = DigestMember<'a>> + use<'a> {
     let gateway_count = 1 + peers.iter().count();
     let entries = registry
         .entries
         .values()
         .flat_map(|entry| entry.silent_successors.iter().chain([entry]))
         .filter(|entry| !entry.endpoint.is_departed);
-    entries.map(move |entry| CensusMember {
+    entries.map(move |entry| DigestMember {
         endpoint_id: entry.endpoint.get_id(),
         incarnation: entry.endpoint.get_incarnation(),
         services: &entry.endpoint.credential.claims.services,

@@ -33,7 +33,7 @@ pub(crate) struct HolderIndex {
     service_complete_at: HashMap<ServiceId, Instant>,
     /// Whether gateways in contact have listened for `holder_timeout` and lost no peer in that time, so that
     /// an endpoint that none has heard counts as gone.
-    pub is_warm: bool,
+    pub has_full_history: bool,
     /// Whether a live peer has other endpoints or leases, so that it may reach a holder that this
     /// gateway cannot.
     pub has_disagreeing_peer: bool,

@@ -297,7 +297,7 @@ impl<'a> Turn<'a> {
             Evidence::Unavailable
         } else if has_holder_ended {
             Evidence::Conclusive
-        } else if !(index.is_warm || is_reset_ordered && snapshot.knows_all_holders) {
+        } else if !(index.has_full_history || is_reset_ordered && snapshot.knows_all_holders) {
             Evidence::Unavailable
         } else if (policy.iter_owners(address, peer_ip))
             .all(|owner| index.is_complete(owner.get_service_id(), lookup.arrived_at))

@@ -1,6 +1,6 @@
 //! When a gateway may send a plain peer an RST: one backend, the deciding gateway and one peer.
 //!
-//! Time is reduced to "before or after the segment arrived". The guards of [`Action::WarmUp`]
+//! Time is reduced to "before or after the segment arrived". The guards of [`Action::CompleteHistory`]
 //! and [`Action::KillPeer`] are the assumptions of `docs/plain-peers.md`.
 
 use stateright::{Model, Property};
@@ -16,7 +16,7 @@ const PEER: usize = 1;
 enum Rule {
     ThresholdsAreNewer,
     PeersAgree,
-    GatewayIsWarm,
+    GatewayHasFullHistory,
     /// The next three bound the flows of a silent backend.
     SynAcksAreRecorded,
     PeerBoundIsNewer,
@@ -57,7 +57,7 @@ struct Knowledge {
     /// The connection of the tuple's cache entry.
     cached_connection: Option<Connection>,
     is_candidate: bool,
-    is_warm: bool,
+    has_full_history: bool,
     is_peer_disagreeing: bool,
     has_segment: bool,
     has_later_heartbeat: bool,
@@ -75,7 +75,7 @@ struct State {
     own: Knowledge,
     /// Whether the peer's own bound covers the flow.
     does_peer_cover_flow: bool,
-    is_peer_warm: bool,
+    has_peer_full_history: bool,
     is_peer_dead: bool,
     /// The backend's state when the RST was sent.
     reset_state: Option<Backend>,
@@ -88,8 +88,8 @@ enum Action {
     AcceptFlow(usize),
     ReceiveHeartbeat(usize),
     LapseLease(usize),
-    WarmUp(usize),
-    ReceiveCensus,
+    CompleteHistory(usize),
+    ReceiveDigest,
     ReceiveBound,
     KillPeer,
     RestartGateway,
@@ -129,7 +129,7 @@ impl PlainResets {
                 Rule::PeersAgree,
                 state.is_peer_dead || own.has_later_agreement,
             ),
-            (Rule::GatewayIsWarm, own.is_warm),
+            (Rule::GatewayHasFullHistory, own.has_full_history),
             (
                 Rule::PeerBoundIsNewer,
                 !is_silent || state.is_peer_dead || own.has_later_bound,
@@ -189,15 +189,15 @@ impl Model for PlainResets {
             );
             add_action(Action::LapseLease(gateway), leases[gateway] == Lease::Valid);
             add_action(
-                Action::WarmUp(gateway),
+                Action::CompleteHistory(gateway),
                 is_noticed || backend != Backend::HoldsFlow,
             );
         }
-        add_action(Action::ReceiveCensus, !state.is_peer_dead);
+        add_action(Action::ReceiveDigest, !state.is_peer_dead);
         add_action(Action::ReceiveBound, leases[PEER] == Lease::Lapsed);
         add_action(
             Action::KillPeer,
-            leases[OWN] == leases[PEER] || own.is_peer_disagreeing || !own.is_warm,
+            leases[OWN] == leases[PEER] || own.is_peer_disagreeing || !own.has_full_history,
         );
         add_action(Action::RestartGateway, true);
         // The earlier connection's holder may outlive its client's end of it.
@@ -235,14 +235,14 @@ impl Model for PlainResets {
             }
             Action::LapseLease(gateway) => state.leases[gateway] = Lease::Lapsed,
             // A cold gateway drops a segment as soon as its candidates have denied it.
-            Action::WarmUp(OWN) => {
+            Action::CompleteHistory(OWN) => {
                 own.end_lookup();
-                own.is_warm = true;
+                own.has_full_history = true;
             }
-            Action::WarmUp(_) => state.is_peer_warm = true,
-            Action::ReceiveCensus => {
+            Action::CompleteHistory(_) => state.has_peer_full_history = true,
+            Action::ReceiveDigest => {
                 own.is_peer_disagreeing = state.leases[OWN] != state.leases[PEER];
-                own.is_warm |= !own.is_peer_disagreeing && state.is_peer_warm;
+                own.has_full_history |= !own.is_peer_disagreeing && state.has_peer_full_history;
                 own.has_later_agreement |= !own.is_peer_disagreeing && own.has_segment;
             }
             Action::ReceiveBound => {
@@ -255,7 +255,7 @@ impl Model for PlainResets {
             }
             Action::RestartGateway => {
                 // The peer remembers a disagreement with the old process in the same way.
-                state.is_peer_warm &= state.leases[OWN] == state.leases[PEER];
+                state.has_peer_full_history &= state.leases[OWN] == state.leases[PEER];
                 (*own, state.leases[OWN]) = Default::default();
             }
             Action::ForwardReply(connection) => own.cached_connection = Some(connection),
@@ -283,7 +283,7 @@ impl Model for PlainResets {
             ),
             Property::sometimes(
                 "a cold gateway resets a lost flow",
-                |model: &Self, state: &State| !state.own.is_warm && model.may_reset(state),
+                |model: &Self, state: &State| !state.own.has_full_history && model.may_reset(state),
             ),
         ]
     }
@@ -300,7 +300,7 @@ fn each_rule_for_a_plain_reset_is_needed() {
     for rule in [
         ThresholdsAreNewer,
         PeersAgree,
-        GatewayIsWarm,
+        GatewayHasFullHistory,
         SynAcksAreRecorded,
         PeerBoundIsNewer,
         NoPeerLostSinceReport,

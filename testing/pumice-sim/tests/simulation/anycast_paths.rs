@@ -48,7 +48,7 @@ fn relays_find_the_only_gateway_of_forty_that_reaches_the_backend() {
     }
 }
 
-/// One `RareLeases` has room for the 256 endpoints with lower identifiers, and so omits the backend.
+/// One `PartiallyReachableEndpoints` has room for the 256 endpoints with lower identifiers, and so omits the backend.
 #[test]
 #[should_panic(expected = "a request took over 2 s")]
 fn known_issue_relays_find_the_only_gateway_of_a_backend_that_a_full_report_omits() {

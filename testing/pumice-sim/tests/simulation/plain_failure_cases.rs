@@ -13,7 +13,7 @@ use pumice_sim::{ANYCAST, Connection, End, FilterAction, ProcessId, SECOND, SERV
 use crate::fixtures::{count_flows, exchange_all, get_public_address};
 use crate::plain_site::Site;
 
-/// A [`Site`] with one inside host, whose gateways are warm and so may reset.
+/// A [`Site`] with one inside host, whose gateways have a full history and so may reset.
 struct Trial {
     site: Site,
     host: ProcessId,

@@ -67,7 +67,7 @@ impl RelayHints {
         outbox: &mut Outbox,
         ids: Vec<EndpointId>,
     ) {
-        let frame = Frame::RareLeases {
+        let frame = Frame::PartiallyReachableEndpoints {
             data_address: context.config.data_address,
             endpoint_ids: &Vec::from_iter(ids.iter().flat_map(encode)),
         };

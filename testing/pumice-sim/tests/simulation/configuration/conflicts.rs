@@ -140,7 +140,7 @@ fn rules_that_two_sides_give_other_owners_keep_their_flows_and_open_none() {
     site.connect_ends([hosts[0], site.peer], server);
 }
 
-/// The gateway is warm, so it resets a segment that no backend of the address's name claims.
+/// The gateway has a full history, so it resets a segment that no backend of the address's name claims.
 #[test]
 fn gateway_that_has_missed_an_update_resets_no_flow_of_it() {
     let egress_address = InnerAddress {

@@ -128,7 +128,8 @@ fn check_sweep(case: (bool, u64, u64), has_hints: bool, delay_seconds: u64) {
     }
     (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
         !has_hints
-            && (datagram.iter_frames()).any(|frame| matches!(frame, Frame::RareLeases { .. }))
+            && (datagram.iter_frames())
+                .any(|frame| matches!(frame, Frame::PartiallyReachableEndpoints { .. }))
     });
     cluster.run_for(delay_seconds * SECOND);
     for connection in &connections {

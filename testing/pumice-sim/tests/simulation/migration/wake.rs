@@ -65,10 +65,10 @@ fn gateway_that_started_after_the_death_wakes_the_device() {
     let dead = kill_keepalive_gateway(&mut cluster, connections[0]);
     cluster.update_membership();
     // The device knows this address, and the first process there is the only one that saw the death.
-    let witness = gateways.into_iter().find(|&id| id != dead).unwrap();
+    let survivor = gateways.into_iter().find(|&id| id != dead).unwrap();
     cluster.add_gateways::<1>();
     cluster.run_for(4 * SECOND);
-    cluster.restart_gateway(witness);
+    cluster.restart_gateway(survivor);
     cluster.run_for(4 * SECOND);
     let delay = measure_push(&mut cluster, &connections);
     assert!(delay < 2 * SECOND, "{delay}");

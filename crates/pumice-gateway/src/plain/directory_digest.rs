@@ -23,7 +23,7 @@ const MAX_PARTIAL_COUNT: usize = 120;
 type DrawBound = (u32, u32);
 
 /// An incarnation that has neither departed nor had a successor. An identifier may have several.
-pub(crate) struct CensusMember<'a> {
+pub(crate) struct DigestMember<'a> {
     pub endpoint_id: EndpointId,
     pub incarnation: Incarnation,
     pub services: &'a [ServiceId],
@@ -36,7 +36,7 @@ pub(crate) struct CensusMember<'a> {
     pub accepted_draws: &'a [AcceptedDraws; 2],
 }
 
-impl CensusMember<'_> {
+impl DigestMember<'_> {
     /// Its term in a digest.
     fn compute_hash(&self, is_leased: bool) -> u64 {
         let identity = u64::from(self.endpoint_id.0) << 32 | u64::from(self.incarnation.0);
@@ -64,8 +64,8 @@ struct PeerAgreement {
     is_draining: bool,
     /// The digest of its latest report, until this gateway has had the same one.
     unmatched_digest: Option<u64>,
-    /// When the peer will be warm.
-    warm_at: Instant,
+    /// When the peer will have a full history.
+    full_history_at: Instant,
     /// This gateway has had every endpoint and lease that the peer had at some time after this one.
     agreed_at: Instant,
     /// The peer's own bound for each silent backend, which it computed after the given time.
@@ -73,9 +73,9 @@ struct PeerAgreement {
 }
 
 /// One gateway's knowledge of how complete its directory is.
-pub(crate) struct Census {
+pub(crate) struct DirectoryDigest {
     holder_timeout: Duration,
-    warm_at: Instant,
+    full_history_at: Instant,
     /// `holder_timeout` after the latest loss of a peer that did not drain. No agreement advances it.
     settled_at: Instant,
     updated_at: Instant,
@@ -90,11 +90,11 @@ pub(crate) struct Census {
     peers: BTreeMap<u64, PeerAgreement>,
 }
 
-impl Census {
+impl DirectoryDigest {
     pub fn new(now: Instant, holder_timeout: Duration) -> Self {
         Self {
             holder_timeout,
-            warm_at: now + holder_timeout,
+            full_history_at: now + holder_timeout,
             settled_at: now,
             updated_at: now,
             contact_complete_at: now + holder_timeout,
@@ -135,7 +135,7 @@ impl Census {
         &mut self,
         now: Instant,
         period: Duration,
-        members: impl Iterator<Item = CensusMember<'a>>,
+        members: impl Iterator<Item = DigestMember<'a>>,
     ) -> bool {
         let (mut digest, mut partial_hashes) = (0_u64, Vec::new());
         for member in members.filter(|member| self.is_possible_holder(now, member)) {
@@ -153,13 +153,13 @@ impl Census {
     }
 
     /// The time until this gateway's list can be trusted, which a peer with the same list adopts.
-    pub fn get_warm_up_time(&self, now: Instant) -> Duration {
+    pub fn get_history_wait(&self, now: Instant) -> Duration {
         let disagreements = self
             .peers
             .values()
             .filter(|peer| peer.unmatched_digest.is_some());
         let times = disagreements.map(|peer| peer.heard_at + self.holder_timeout);
-        times.fold(self.warm_at.max(self.settled_at), Instant::max) - now
+        times.fold(self.full_history_at.max(self.settled_at), Instant::max) - now
     }
 
     /// Records a peer's report.
@@ -169,11 +169,11 @@ impl Census {
         period: Duration,
         (process_id, control_address): (u64, SocketAddr),
         (digest, partial_hashes): (u64, &[u64]),
-        warm_up_time: Duration,
+        history_wait: Duration,
     ) {
         let is_superset = self.is_superset(digest, partial_hashes);
         let peer = self.peers.entry(process_id).or_default();
-        (peer.heard_at, peer.warm_at) = (now, now + warm_up_time);
+        (peer.heard_at, peer.full_history_at) = (now, now + history_wait);
         (peer.unmatched_digest, peer.control_address) = (Some(digest), Some(control_address));
         if is_superset {
             peer.agreed_at = subtract_delay(now, period);
@@ -194,7 +194,7 @@ impl Census {
     pub fn iter_silent_bounds<'a>(
         &self,
         now: Instant,
-        members: impl Iterator<Item = CensusMember<'a>>,
+        members: impl Iterator<Item = DigestMember<'a>>,
     ) -> impl Iterator<Item = (EndpointId, DrawBound)> {
         let backends = members
             .filter(|member| now >= member.lease_end && self.is_possible_holder(now, member))
@@ -226,7 +226,7 @@ impl Census {
     fn merge_bounds(
         &self,
         now: Instant,
-        member: &CensusMember<'_>,
+        member: &DigestMember<'_>,
     ) -> Option<(DrawBound, Instant)> {
         let own = (member.reported_at > self.contact_complete_at)
             .then(|| (member.compute_own_bound(), now))?;
@@ -241,7 +241,7 @@ impl Census {
             if peer.unmatched_digest == Some(self.digest) {
                 peer.unmatched_digest = None;
                 peer.agreed_at = subtract_delay(peer.heard_at, period);
-                self.warm_at = self.warm_at.min(peer.warm_at);
+                self.full_history_at = self.full_history_at.min(peer.full_history_at);
             }
         }
     }
@@ -255,12 +255,12 @@ impl Census {
         period: Duration,
         is_isolated: bool,
         all_heard_at: Instant,
-        members: impl Iterator<Item = CensusMember<'a>>,
+        members: impl Iterator<Item = DigestMember<'a>>,
     ) -> HolderIndex {
         let contact_timeout = period * CONTACT_PERIOD_COUNT;
         let was_paused = now - std::mem::replace(&mut self.updated_at, now) > contact_timeout;
         if was_paused || is_isolated {
-            self.warm_at = now + self.holder_timeout;
+            self.full_history_at = now + self.holder_timeout;
         }
         for peer in self.peers.values().filter(|peer| !peer.is_draining) {
             let lost_at = peer.heard_at + contact_timeout;
@@ -281,7 +281,7 @@ impl Census {
             (peer.silent_bounds).retain(|_, &mut (_, time)| now - time < contact_timeout);
         }
         let mut index = HolderIndex::default();
-        index.is_warm = now >= self.warm_at && now >= self.settled_at;
+        index.has_full_history = now >= self.full_history_at && now >= self.settled_at;
         index.has_disagreeing_peer = (self.peers.values())
             .any(|peer| peer.unmatched_digest.is_some() && now - peer.heard_at < contact_timeout);
         index.complete_at = self
@@ -328,7 +328,7 @@ impl Census {
         index
     }
 
-    fn is_possible_holder(&self, now: Instant, member: &CensusMember<'_>) -> bool {
+    fn is_possible_holder(&self, now: Instant, member: &DigestMember<'_>) -> bool {
         now < member.lease_end + self.holder_timeout
     }
 }
