@@ -1,7 +1,6 @@
 //! The part of a gateway that handles heartbeats and the messages of other gateways.
 
 mod acks;
-mod backend_pools;
 mod cluster_clock;
 mod configuration;
 mod context;
@@ -12,7 +11,7 @@ mod heartbeat;
 mod key_coordinator;
 mod leases;
 mod membership;
-mod plain_reports;
+mod placement;
 mod registry;
 mod reports;
 mod service_bytes;
@@ -39,13 +38,14 @@ pub use self::leases::compute_min_lease;
 pub use self::membership::UnreadyCause;
 use self::membership::{Membership, StatusChange, send_secret_mismatch};
 pub(crate) use self::membership::{RedirectTargets, RelayGroups};
+use self::placement::{Placement, publish_connection_counts};
 use self::registry::Registry;
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::timers::{Timer, Timers};
 use crate::config::{Completeness, ConfigStore, ConfigSync, PeerLosses};
 use crate::keys::KeyedHasher;
-use crate::plain::{DirectoryDigest, HolderCache, PlainSnapshot};
+use crate::plain::HolderCache;
 use crate::policy::Policy;
 use crate::recovery_rate::{RateMeter, RecoveryRate};
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
@@ -57,6 +57,8 @@ use crate::{
 pub(crate) const LEASE_PERIOD_COUNT: u32 = 3;
 /// The passes over the directory in each configured heartbeat period.
 const LEASE_CHECKS_PER_PERIOD: u32 = 4;
+/// A peer, or this gateway's own timer, that is absent for this many periods is out of contact.
+const CONTACT_PERIOD_COUNT: u32 = 3;
 /// The gossip that waits for the runtime. Beyond it messages are dropped, which SWIM tolerates.
 const MAX_GOSSIP_COUNT: usize = 4096;
 
@@ -95,10 +97,8 @@ pub struct Controller {
     cluster_clock: cluster_clock::ClusterClock,
     silent_sockets: silent_sockets::SilentSockets,
     key_coordinator: KeyCoordinator,
-    /// Present if the gateway serves plain peers.
-    directory_digest: Option<DirectoryDigest>,
+    placement: Placement,
     holder_cache: HolderCache,
-    plain_snapshot: Arc<PlainSnapshot>,
     publisher: Arc<Publisher>,
     is_snapshot_stale: bool,
     published_flags: DatagramFlags,
@@ -139,6 +139,7 @@ impl Controller {
         let membership = Membership::new(&context, seed_hasher);
         let lapse_counter = seed_hasher.hash(&1u64) as u16;
         let process_id = seed_hasher.hash(&config.data_address);
+        let placement = Placement::new(&context, process_id);
         let mut controller = Self {
             publisher: Arc::new(Publisher::new(Snapshot {
                 directory: Default::default(),
@@ -182,10 +183,7 @@ impl Controller {
                 membership.get_visibility().first_lease_end,
             ),
             membership,
-            directory_digest: config
-                .holder_timeout
-                .map(|timeout| DirectoryDigest::new(now, timeout)),
-            plain_snapshot: Arc::default(),
+            placement,
             holder_cache: HolderCache::try_new(
                 config.holder_timeout.map_or(0, |_| config.cache_capacity),
                 seed_hasher.hash(&u64::MAX),
@@ -306,10 +304,8 @@ impl Controller {
                 advertised_address,
                 unserved_services,
             } => {
-                if let (GatewayState::Draining, Some(directory_digest)) =
-                    (gateway.state, &mut self.directory_digest)
-                {
-                    directory_digest.record_drain(source);
+                if gateway.state == GatewayState::Draining {
+                    self.placement.record_drain(source);
                 }
                 self.handle_peer_status(
                     now,
@@ -325,9 +321,9 @@ impl Controller {
                 data_address,
                 summary,
             } => self.membership.store_summary(now, data_address, summary),
-            Frame::DirectoryDigest { .. } | Frame::SilentBackends { .. } => {
-                self.handle_plain_report(now, source, frame)
-            }
+            Frame::DirectoryDigest { .. } | Frame::SilentBackends { .. } => self
+                .placement
+                .handle_report(context, self.membership.get_peers(), source, frame),
             Frame::ConfigSummary { .. }
             | Frame::ConfigRequest { .. }
             | Frame::ConfigPage { .. } => {
@@ -373,12 +369,12 @@ impl Controller {
                 Timer::LeaseCheck => self.run_lease_check(now, interval),
                 Timer::CatchUp => self.advance_catch_up(now),
                 Timer::Status => {
-                    self.send_plain_reports(now);
-                    self.membership.send_relay_hints(
-                        borrow_context!(self, now),
-                        &self.registry,
-                        &mut self.outbox,
-                    );
+                    let (context, peers) =
+                        (borrow_context!(self, now), self.membership.get_peers());
+                    self.placement
+                        .send_reports(context, &self.registry, peers, &mut self.outbox);
+                    self.membership
+                        .send_relay_hints(context, &self.registry, &mut self.outbox);
                     self.broadcast_status(now);
                 }
             }
@@ -395,13 +391,18 @@ impl Controller {
             .update_visibility(borrow_context!(self, now), &mut self.registry, interval);
         // 3. What may be concluded from that silence.
         self.release_retired_entries(now);
-        self.update_plain_snapshot(now);
         let context = borrow_context!(self, now);
+        self.is_snapshot_stale |= self.placement.update_plain_snapshot(
+            context,
+            &self.registry,
+            self.membership.get_peers(),
+            self.membership.get_visibility(),
+        );
         self.membership
             .update_relay_groups(context, &self.registry, &mut self.outbox);
         self.check_silent_sockets();
-        self.publish_connection_counts(now);
         let (context, visibility) = (borrow_context!(self, now), self.membership.get_visibility());
+        publish_connection_counts(context, &self.registry);
         self.is_snapshot_stale |= self.key_coordinator.expire_reports(
             context,
             visibility,
@@ -409,9 +410,8 @@ impl Controller {
         );
         // 4. Whether this gateway takes new flows, and which backends get them.
         self.update_state(now);
-        let period_fraction = interval.div_duration_f64(self.leases.heartbeat_period);
-        self.registry
-            .advance_weights(&self.policy.settings, period_fraction);
+        self.placement
+            .advance_weights(borrow_context!(self, now), &mut self.registry, interval);
     }
 
     /// When [`Self::handle_timeout`] next has work. It may be in the past.
@@ -419,7 +419,7 @@ impl Controller {
         let is_catching_up = self.membership.get_catch_up().is_active();
         // `flush` does the work of the other two: it rebuilds balancers, and repeats requests for a configuration.
         (self.timers.get_deadline(is_catching_up))
-            .min(self.registry.pools.get_deadline())
+            .min(self.placement.get_deadline(&self.registry))
             .min(self.config_sync.get_deadline())
     }
 
@@ -428,30 +428,35 @@ impl Controller {
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
         self.advance_config(now);
         let flags = self.get_datagram_flags();
-        if self.registry.apply_changes(now, &self.policy.settings)
+        if self
+            .placement
+            .rebuild_balancers(borrow_context!(self, now), &mut self.registry)
+            | self.registry.take_snapshot_change()
             | (std::mem::replace(&mut self.published_flags, flags) != flags)
             | self.membership.take_snapshot_change()
             | std::mem::take(&mut self.is_snapshot_stale)
         {
-            let has_healthy_backend = |key| self.registry.pools.has_healthy_backend(key);
+            let has_healthy_backend = |key| self.placement.has_healthy_backend(key);
             if self
                 .membership
                 .update_unserved_services(borrow_context!(self, now), has_healthy_backend)
             {
                 self.broadcast_status(now);
             }
-            self.report_digest_change(now);
-            self.publish_connection_counts(now);
+            let (context, peers) = (borrow_context!(self, now), self.membership.get_peers());
+            self.placement
+                .report_digest_change(context, &self.registry, peers, &mut self.outbox);
+            publish_connection_counts(context, &self.registry);
             let (visibility, relay_hints) = (
                 self.membership.get_visibility(),
                 self.membership.get_relay_hints(),
             );
             self.publisher.publish(Snapshot {
                 directory: self.registry.directory.clone(),
-                balancers: Arc::clone(&self.registry.pools.balancers),
-                remote_services: self.membership.get_peers().remote_services.clone(),
+                balancers: Arc::clone(self.placement.get_balancers()),
+                remote_services: peers.remote_services.clone(),
                 policy: Arc::clone(&self.policy),
-                plain: Arc::clone(&self.plain_snapshot),
+                plain: Arc::clone(&self.placement.plain_snapshot),
                 has_peer_with_old_key: self.key_coordinator.has_peer_with_old_key,
                 gateway_list: Arc::clone(self.membership.get_gateway_list()),
                 datagram_flags: flags,

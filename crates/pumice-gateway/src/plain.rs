@@ -3,7 +3,6 @@
 //! The inside endpoint translates such a flow itself, so a gateway needs only its holder.
 
 mod accepted_draws;
-mod directory_digest;
 mod egress;
 mod holder_cache;
 mod holder_index;
@@ -11,7 +10,6 @@ mod lookups;
 mod miss_queue;
 
 pub(crate) use accepted_draws::AcceptedDraws;
-pub(crate) use directory_digest::{CONTACT_PERIOD_COUNT, DigestMember, DirectoryDigest};
 pub use egress::{EgressError, EgressRule, PortBlock};
 pub(crate) use egress::{is_routable, validate_egress_rules};
 pub use holder_cache::{HolderCache, HolderSlots};

@@ -287,7 +287,7 @@ impl Controller {
                 .rebuild_gateway_list(borrow_context!(self, now));
         }
         self.timers.expire(Timer::Status, now);
-        self.registry.pools.invalidate_balancers();
+        self.placement.invalidate_balancers();
         self.registry.remove_invalid_credentials(&self.policy);
         self.is_snapshot_stale = true;
     }

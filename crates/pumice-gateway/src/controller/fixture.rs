@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{
-    Claims, EndpointId, GatewayInfo, GatewayState, Incarnation, Instant, Outbox, ServiceId,
+    Claims, Datagram, EndpointId, Frame, GatewayInfo, GatewayState, Incarnation, Instant, Outbox,
+    ServiceId,
 };
 
 use super::context::{Context, LeaseSummary};
@@ -44,6 +45,15 @@ pub(super) fn take_datagrams(outbox: &mut Outbox) -> Vec<Vec<u8>> {
         .collect();
     outbox.clear();
     datagrams
+}
+
+pub(super) fn parse_first_frame(datagram: &[u8]) -> Frame<'_> {
+    Datagram::parse(datagram)
+        .unwrap()
+        .iter_frames()
+        .next()
+        .unwrap()
+        .unwrap()
 }
 
 pub(super) fn create_claims(endpoint_id: u8) -> Claims {

@@ -28,32 +28,6 @@ fn compute_period(endpoint_count: u32) -> Duration {
 }
 
 impl Controller {
-    /// Tells the services with a limit on connections how many their leased backends report.
-    pub(super) fn publish_connection_counts(&self, now: Instant) {
-        for service in self
-            .policy
-            .settings
-            .services
-            .iter()
-            .filter(|service| service.limits.connections.is_some())
-        {
-            let entries = self
-                .registry
-                .entries
-                .values()
-                .filter(|entry| entry.endpoint.is_leased(now));
-            let counts = entries
-                .flat_map(|entry| &entry.report.offers)
-                .filter(|offer| offer.service_id == service.service_id);
-            if let Some(policy) = self.policy.find_service(service.address) {
-                policy.limiter.connection_count.store(
-                    counts.map(|offer| u64::from(offer.flow_count)).sum(),
-                    std::sync::atomic::Ordering::Relaxed,
-                );
-            }
-        }
-    }
-
     pub(super) fn check_leases(&mut self, now: Instant) {
         let (mut leased_count, mut lapsed_count) = (0, 0);
         let late_challenge_interval = (self.leases.get_lease_duration()).max(Duration::from_secs(

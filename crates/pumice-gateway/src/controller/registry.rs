@@ -1,4 +1,4 @@
-//! The controller's side of the directory: entries, their offers, and the balancers built of those.
+//! The controller's side of the directory: entries and their offers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,11 +10,9 @@ use pumice_wire::{
     Threshold,
 };
 
-use super::backend_pools::BackendPools;
 use super::reports::DirectoryEvents;
 use super::succession::ProcessOrder;
 use super::{DirectoryEventKind, EndpointState, EndpointStatus};
-use crate::Settings;
 use crate::backup_counts::BackupCounts;
 use crate::directory::{Directory, Endpoint};
 use crate::policy::Policy;
@@ -176,6 +174,16 @@ impl Entry {
     }
 }
 
+/// A backend's new offer for one balancer, or the end of its offer.
+pub(super) struct OfferChange {
+    pub key: BalancerKey,
+    pub endpoint_id: EndpointId,
+    pub group_id: Option<EndpointId>,
+    pub offer: Option<ServiceOffer>,
+    /// When slow start began, in microseconds on this gateway's clock. It may precede the clock.
+    pub ramp_start_micros: i128,
+}
+
 #[derive(Default)]
 pub(super) struct Registry {
     /// Departed and lapsed entries stay until room is needed: they are the evidence for resetting
@@ -185,9 +193,10 @@ pub(super) struct Registry {
     pub known_ids: BTreeSet<EndpointId>,
     pub directory: Directory,
     pub events: DirectoryEvents,
-    pub pools: BackendPools,
+    /// In order, until the balancers take them.
+    pub offer_changes: Vec<OfferChange>,
     is_directory_changed: bool,
-    /// The identifiers whose entry or lease changed since the last [`Self::apply_changes`].
+    /// The identifiers whose entry or lease changed since the last [`Self::take_snapshot_change`].
     pub changed_ids: Vec<EndpointId>,
     /// The identifiers that may have lost the use of a service or egress address since the last flush.
     pub stale_holder_ids: HashSet<EndpointId>,
@@ -398,18 +407,19 @@ impl Registry {
             - i128::from(entry.report.uptime_millis) * 1000 * i128::from(!has_history);
         let mut old_keys = Vec::from_iter(entry.iter_keyed_offers().map(|(key, _)| key));
         entry.offers = offers.collect();
+        let create_change = |key, offer| OfferChange {
+            key,
+            endpoint_id,
+            group_id: entry.get_group_id(),
+            offer,
+            ramp_start_micros,
+        };
         for (key, offer) in entry.iter_keyed_offers() {
             old_keys.retain(|&old_key| old_key != key);
-            (self.pools).insert(
-                key,
-                (endpoint_id, entry.get_group_id()),
-                offer,
-                ramp_start_micros,
-            );
+            self.offer_changes.push(create_change(key, Some(offer)));
         }
-        for key in old_keys {
-            self.pools.remove(key, endpoint_id);
-        }
+        self.offer_changes
+            .extend(old_keys.into_iter().map(|key| create_change(key, None)));
     }
 
     /// Returns whether there is room for another identifier, after removing the entries out of
@@ -428,20 +438,9 @@ impl Registry {
         self.entries.len() < max_count
     }
 
-    /// Advances slow starts and load factors by `period_fraction` of a heartbeat period.
-    pub fn advance_weights(&mut self, settings: &Settings, period_fraction: f64) {
-        let get_flow_count = |endpoint_id, service_id| {
-            let entry = self.entries.get(&endpoint_id).into_iter();
-            (entry.flat_map(|entry| &entry.report.offers))
-                .find(|offer| offer.service_id == service_id)
-                .map_or(0, |offer| offer.flow_count)
-        };
-        (self.pools).advance_weights(settings, period_fraction, get_flow_count);
-    }
-
-    /// Rebuilds the changed balancers that are due. Returns whether the snapshot must change.
-    pub fn apply_changes(&mut self, now: Instant, settings: &Settings) -> bool {
+    /// Clears `changed_ids`, and returns whether the directory has changed since the last call.
+    pub fn take_snapshot_change(&mut self) -> bool {
         self.changed_ids.clear();
-        self.pools.rebuild_balancers(now, settings) | std::mem::take(&mut self.is_directory_changed)
+        std::mem::take(&mut self.is_directory_changed)
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pumice_wire::{Claims, EndpointId, GatewayState, Incarnation, Instant, ServiceOffer};
 
 use super::Controller;
-use super::backend_pools::is_drained;
+use super::placement::is_drained;
 
 /// The current state of a [`Controller`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,12 +1,12 @@
 //! Tests of one gateway's membership, with scripted peers.
 
-use pumice_wire::Datagram;
 use pumice_wire::codec::{Suffix, encode};
 
 use super::*;
 use crate::controller::directory_pages::{FIRST_ID, send_directory_pages};
 use crate::controller::fixture::{
-    Fixture, PERIOD, create_endpoint_address, create_gateway, create_outbox, take_datagrams,
+    Fixture, PERIOD, create_endpoint_address, create_gateway, create_outbox, parse_first_frame,
+    take_datagrams,
 };
 
 fn create_membership(fixture: &Fixture) -> Membership {
@@ -23,15 +23,6 @@ fn add_ready_peer(
     membership.replace_members(context, [(peer.data_address, peer)].into());
     membership.handle_status(context, (peer, None), leased_count, &[]);
     peer
-}
-
-fn parse_first_frame(datagram: &[u8]) -> Frame<'_> {
-    Datagram::parse(datagram)
-        .unwrap()
-        .iter_frames()
-        .next()
-        .unwrap()
-        .unwrap()
 }
 
 #[test]

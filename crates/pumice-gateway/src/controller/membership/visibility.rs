@@ -12,8 +12,9 @@ use super::peers::Peers;
 use crate::GatewayConfig;
 use crate::controller::context::Context;
 use crate::controller::registry::{Entry, Registry, Report};
-use crate::controller::{EndpointState, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
-use crate::plain::CONTACT_PERIOD_COUNT;
+use crate::controller::{
+    CONTACT_PERIOD_COUNT, EndpointState, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT,
+};
 
 /// The fewest lapsed leases from which a gateway may conclude that peers see more than it does. Fewer
 /// are more likely failures of those endpoints.

@@ -11,10 +11,8 @@ use std::time::Duration;
 
 use pumice_wire::{EndpointId, FlowHashKind, Incarnation, Instant, ServiceId, Threshold, mix_bits};
 
-use super::{AcceptedDraws, HolderIndex};
-
-/// A peer, or this gateway's own timer, that is absent for this many periods is out of contact.
-pub(crate) const CONTACT_PERIOD_COUNT: u32 = 3;
+use crate::controller::CONTACT_PERIOD_COUNT;
+use crate::plain::{AcceptedDraws, HolderIndex};
 
 /// A report with this many hashes fits the smallest datagram. More partial endpoints are not listed.
 const MAX_PARTIAL_COUNT: usize = 120;

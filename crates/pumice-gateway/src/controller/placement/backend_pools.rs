@@ -28,7 +28,7 @@ const MAX_LOAD_FACTOR: f64 = 4.0;
 const SMOOTHING_PERIOD_COUNT: u32 = 4;
 
 /// Whether `drained_ids` name an endpoint or its group.
-pub(super) fn is_drained(
+pub(crate) fn is_drained(
     drained_ids: &BTreeSet<EndpointId>,
     endpoint_id: EndpointId,
     group_id: Option<EndpointId>,
@@ -186,11 +186,16 @@ impl BackendPools {
         }
     }
 
-    /// When [`Self::rebuild_balancers`] can next rebuild a changed balancer.
-    pub fn get_deadline(&self) -> Instant {
+    /// When [`Self::rebuild_balancers`] can next rebuild a changed balancer, or one of `pending_keys`.
+    pub fn get_deadline(&self, pending_keys: impl Iterator<Item = BalancerKey>) -> Instant {
         let pools = (self.changed_keys.iter()).filter_map(|key| self.pools.get(key));
         let times = pools.map(|pool| pool.next_rebuild_at);
-        times.min().unwrap_or(Instant::MAX)
+        let pending_times = pending_keys.map(|key| {
+            self.pools
+                .get(&key)
+                .map_or(Instant::ZERO, |pool| pool.next_rebuild_at)
+        });
+        times.chain(pending_times).min().unwrap_or(Instant::MAX)
     }
 
     /// Rebuilds the changed balancers that are due, and returns whether there were any.
