@@ -1,23 +1,14 @@
 //! The part of a gateway that handles heartbeats and the messages of other gateways.
 
-mod acks;
-mod cluster_clock;
 mod configuration;
 mod context;
-mod directory_pages;
+mod endpoint_directory;
 #[cfg(test)]
 mod fixture;
-mod heartbeat;
 mod key_coordinator;
-mod leases;
 mod membership;
 mod placement;
-mod registry;
-mod reports;
-mod service_bytes;
-mod silent_sockets;
 mod status;
-mod succession;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,22 +16,23 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pumice_wire::codec::Field;
 use pumice_wire::{
-    BackupKey, ConfigVersion, Credential, Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo,
-    GatewayState, Horizon, Instant, KeyReport, Outbox, ServiceId, Signer, Verdict,
-    get_datagram_limit, is_heartbeat_datagram,
+    BackupKey, ConfigVersion, Credential, Datagram, DatagramFlags, DatagramHeader, EndpointId,
+    Frame, GatewayInfo, GatewayState, Heartbeat, Horizon, Instant, KeyReport, Outbox, Route,
+    ServiceId, Signer, Verdict, get_datagram_limit, is_heartbeat_datagram,
 };
 
 use self::context::{Context, LeaseSummary, borrow_context, send_to_peer};
-use self::directory_pages::{FIRST_ID, send_directory_pages};
+pub use self::endpoint_directory::{DirectoryEvent, DirectoryEventKind, compute_min_lease};
+use self::endpoint_directory::{
+    EndpointDirectory, FIRST_ID, Receiver, Verification, push_ack, send_directory_pages,
+};
 use self::key_coordinator::{KeyCoordinator, check_keys_in_use};
-pub use self::leases::compute_min_lease;
-pub use self::membership::UnreadyCause;
 use self::membership::{Membership, StatusChange, send_secret_mismatch};
+pub use self::membership::{PeerSummaries, UnreadyCause};
 pub(crate) use self::membership::{RedirectTargets, RelayGroups};
 use self::placement::{Placement, publish_connection_counts};
-use self::registry::Registry;
-pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::timers::{Timer, Timers};
 use crate::config::{Completeness, ConfigStore, ConfigSync, PeerLosses};
@@ -71,10 +63,7 @@ const MAX_GOSSIP_COUNT: usize = 4096;
 pub struct Controller {
     config: GatewayConfig,
     policy: Arc<Policy>,
-    registry: Registry,
-    /// The services that have an address in the settings.
-    service_ids: BTreeSet<ServiceId>,
-    service_bytes: service_bytes::ServiceBytes,
+    directory: EndpointDirectory,
     membership: Membership,
     config_store: ConfigStore,
     config_sync: ConfigSync,
@@ -83,7 +72,7 @@ pub struct Controller {
     /// See [`Snapshot::config_current_since`].
     config_current_since: Instant,
     /// The endpoints whose heartbeats a fetch has left unanswered. They are challenged when it ends.
-    deferred_senders: BTreeMap<SocketAddr, acks::Receiver>,
+    deferred_senders: BTreeMap<SocketAddr, Receiver>,
     copy_refusal: Option<SettingsError>,
     /// Whether the directory has every endpoint that may hold flows, if only as a lapsed one.
     knows_all_holders: bool,
@@ -94,8 +83,6 @@ pub struct Controller {
     /// Present until an endpoint has shown its copy, one has been fetched, or [`GatewayConfig::discovery_timeout`] has passed.
     discovery_deadline: Option<Instant>,
     started_at: Instant,
-    cluster_clock: cluster_clock::ClusterClock,
-    silent_sockets: silent_sockets::SilentSockets,
     key_coordinator: KeyCoordinator,
     placement: Placement,
     holder_cache: HolderCache,
@@ -104,12 +91,9 @@ pub struct Controller {
     published_flags: DatagramFlags,
     lapse_counter: u16,
     leases: LeaseSummary,
-    host_failure_count: u16,
-
     horizon: Horizon,
     recovery_rate: Arc<RecoveryRate>,
     timers: Timers,
-    nonce_hasher: KeyedHasher,
     seed_hasher: KeyedHasher,
     gossip: VecDeque<(SocketAddr, Vec<u8>)>,
     outbox: Outbox,
@@ -139,6 +123,8 @@ impl Controller {
         let membership = Membership::new(&context, seed_hasher);
         let lapse_counter = seed_hasher.hash(&1u64) as u16;
         let process_id = seed_hasher.hash(&config.data_address);
+        let nonce_hasher = Secret(random_seed).derive_hasher("pumice v1 lease nonce");
+        let directory = EndpointDirectory::new(&context, nonce_hasher);
         let placement = Placement::new(&context, process_id);
         let mut controller = Self {
             publisher: Arc::new(Publisher::new(Snapshot {
@@ -160,9 +146,6 @@ impl Controller {
                 redirect_targets: RedirectTargets::default(),
                 lapse_counter,
             })),
-            service_ids: collect_service_ids(&policy.settings),
-            service_bytes: Default::default(),
-            silent_sockets: Default::default(),
             announced_config: (config_store.get_version(), true),
             config_store,
             config_sync: ConfigSync::new(Secret(random_seed).derive_hasher("pumice v3 page token")),
@@ -177,11 +160,7 @@ impl Controller {
             started_at: now,
             key_coordinator: KeyCoordinator::new(now, process_id),
             policy,
-            registry: Registry::default(),
-            cluster_clock: cluster_clock::ClusterClock::new(
-                config.wall_clock_offset_micros,
-                membership.get_visibility().first_lease_end,
-            ),
+            directory,
             membership,
             placement,
             holder_cache: HolderCache::try_new(
@@ -193,12 +172,9 @@ impl Controller {
             published_flags: DatagramFlags::empty(),
             lapse_counter,
             leases,
-            host_failure_count: 0,
-
             horizon: config.min_horizon,
             recovery_rate: Arc::default(),
             timers: Timers::new(now, config.heartbeat_period),
-            nonce_hasher: Secret(random_seed).derive_hasher("pumice v1 lease nonce"),
             seed_hasher,
             gossip: VecDeque::new(),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
@@ -336,7 +312,10 @@ impl Controller {
                 .membership
                 .handle_relay_hints(context, data_address, endpoint_ids),
             Frame::SilentSockets { token, sockets } => {
-                self.store_silent_sockets(now, token, sockets)
+                // They count only during a transfer, so that a replay cannot revive a socket that has since moved.
+                if self.membership.get_catch_up().is_expected(token) {
+                    self.directory.store_silent_sockets(now, sockets);
+                }
             }
             Frame::KeyReport { body } => {
                 self.is_snapshot_stale |= self.key_coordinator.handle_report(
@@ -371,10 +350,17 @@ impl Controller {
                 Timer::Status => {
                     let (context, peers) =
                         (borrow_context!(self, now), self.membership.get_peers());
-                    self.placement
-                        .send_reports(context, &self.registry, peers, &mut self.outbox);
-                    self.membership
-                        .send_relay_hints(context, &self.registry, &mut self.outbox);
+                    self.placement.send_reports(
+                        context,
+                        &self.directory.registry,
+                        peers,
+                        &mut self.outbox,
+                    );
+                    self.membership.send_relay_hints(
+                        context,
+                        &self.directory.registry,
+                        &mut self.outbox,
+                    );
                     self.broadcast_status(now);
                 }
             }
@@ -387,22 +373,25 @@ impl Controller {
         self.membership.expire_reports(borrow_context!(self, now));
         self.check_leases(now);
         // 2. Whether the silence of the others is their failure or this gateway's.
-        self.membership
-            .update_visibility(borrow_context!(self, now), &mut self.registry, interval);
+        self.membership.update_visibility(
+            borrow_context!(self, now),
+            &mut self.directory.registry,
+            interval,
+        );
         // 3. What may be concluded from that silence.
         self.release_retired_entries(now);
         let context = borrow_context!(self, now);
         self.is_snapshot_stale |= self.placement.update_plain_snapshot(
             context,
-            &self.registry,
+            &self.directory.registry,
             self.membership.get_peers(),
             self.membership.get_visibility(),
         );
         self.membership
-            .update_relay_groups(context, &self.registry, &mut self.outbox);
-        self.check_silent_sockets();
+            .update_relay_groups(context, &self.directory.registry, &mut self.outbox);
+        self.directory.check_silent_sockets();
         let (context, visibility) = (borrow_context!(self, now), self.membership.get_visibility());
-        publish_connection_counts(context, &self.registry);
+        publish_connection_counts(context, &self.directory.registry);
         self.is_snapshot_stale |= self.key_coordinator.expire_reports(
             context,
             visibility,
@@ -410,8 +399,11 @@ impl Controller {
         );
         // 4. Whether this gateway takes new flows, and which backends get them.
         self.update_state(now);
-        self.placement
-            .advance_weights(borrow_context!(self, now), &mut self.registry, interval);
+        self.placement.advance_weights(
+            borrow_context!(self, now),
+            &mut self.directory.registry,
+            interval,
+        );
     }
 
     /// When [`Self::handle_timeout`] next has work. It may be in the past.
@@ -419,7 +411,7 @@ impl Controller {
         let is_catching_up = self.membership.get_catch_up().is_active();
         // `flush` does the work of the other two: it rebuilds balancers, and repeats requests for a configuration.
         (self.timers.get_deadline(is_catching_up))
-            .min(self.placement.get_deadline(&self.registry))
+            .min(self.placement.get_deadline(&self.directory.registry))
             .min(self.config_sync.get_deadline())
     }
 
@@ -430,8 +422,8 @@ impl Controller {
         let flags = self.get_datagram_flags();
         if self
             .placement
-            .rebuild_balancers(borrow_context!(self, now), &mut self.registry)
-            | self.registry.take_snapshot_change()
+            .rebuild_balancers(borrow_context!(self, now), &mut self.directory.registry)
+            | self.directory.registry.take_snapshot_change()
             | (std::mem::replace(&mut self.published_flags, flags) != flags)
             | self.membership.take_snapshot_change()
             | std::mem::take(&mut self.is_snapshot_stale)
@@ -444,15 +436,19 @@ impl Controller {
                 self.broadcast_status(now);
             }
             let (context, peers) = (borrow_context!(self, now), self.membership.get_peers());
-            self.placement
-                .report_digest_change(context, &self.registry, peers, &mut self.outbox);
-            publish_connection_counts(context, &self.registry);
+            self.placement.report_digest_change(
+                context,
+                &self.directory.registry,
+                peers,
+                &mut self.outbox,
+            );
+            publish_connection_counts(context, &self.directory.registry);
             let (visibility, relay_hints) = (
                 self.membership.get_visibility(),
                 self.membership.get_relay_hints(),
             );
             self.publisher.publish(Snapshot {
-                directory: self.registry.directory.clone(),
+                directory: self.directory.registry.directory.clone(),
                 balancers: Arc::clone(self.placement.get_balancers()),
                 remote_services: peers.remote_services.clone(),
                 policy: Arc::clone(&self.policy),
@@ -472,8 +468,8 @@ impl Controller {
             });
         }
         // The XDP program takes an entry as authorization. Workers with the previous snapshot may have inserted some.
-        if !self.registry.stale_holder_ids.is_empty() {
-            let holder_ids = std::mem::take(&mut self.registry.stale_holder_ids);
+        if !self.directory.registry.stale_holder_ids.is_empty() {
+            let holder_ids = std::mem::take(&mut self.directory.registry.stale_holder_ids);
             self.holder_cache.remove_holders(&holder_ids);
         }
         &mut self.outbox
@@ -487,15 +483,7 @@ impl Controller {
     /// The leases that changed since the last [`Self::flush`], for a copy of the directory. `None`
     /// means that the identifier must not be served. An identifier may appear more than once.
     pub fn iter_lease_changes(&self) -> impl Iterator<Item = (EndpointId, Option<Lease>)> {
-        self.registry.changed_ids.iter().map(|&endpoint_id| {
-            let endpoint = self.registry.directory.get(endpoint_id);
-            let lease = (endpoint.filter(|endpoint| !endpoint.is_departed)).map(|endpoint| Lease {
-                incarnation: endpoint.get_incarnation(),
-                address: endpoint.address,
-                end: endpoint.lease_end.load(),
-            });
-            (endpoint_id, lease)
-        })
+        self.directory.iter_lease_changes()
     }
 
     /// The flags of the datagrams that workers send after the next [`Self::flush`].
@@ -561,7 +549,7 @@ impl Controller {
 
     /// The payload that the backends of each service have received and sent, as they report it.
     pub fn get_service_bytes(&self) -> &BTreeMap<ServiceId, [u64; 2]> {
-        &self.service_bytes.0
+        self.directory.get_service_bytes()
     }
 
     /// The totals since the controller was created.
@@ -571,7 +559,14 @@ impl Controller {
 
     /// The keys of a registered endpoint, for a forwarder outside the workers.
     pub fn find_credential(&self, endpoint_id: EndpointId) -> Option<&Credential> {
-        Some(&self.registry.directory.get(endpoint_id)?.credential)
+        Some(
+            &self
+                .directory
+                .registry
+                .directory
+                .get(endpoint_id)?
+                .credential,
+        )
     }
 
     /// The reports of this gateway and of the other members.
@@ -595,7 +590,11 @@ impl Controller {
     pub fn check_keys_in_use(&self, now: Instant, new_keys: &ClusterKeys) -> Result<(), KeyInUse> {
         match self.has_wrong_key_file() {
             true => Ok(()),
-            false => check_keys_in_use(borrow_context!(self, now), &self.registry, new_keys),
+            false => check_keys_in_use(
+                borrow_context!(self, now),
+                &self.directory.registry,
+                new_keys,
+            ),
         }
     }
 
@@ -653,13 +652,174 @@ impl Controller {
     /// Whether routers should use this gateway only if they have no other. It sees the same on the small
     /// side of a partition as after the death of all that it has lost, and only they can tell which it is.
     pub fn is_last_resort(&self) -> bool {
-        self.membership
-            .is_last_resort(self.leases, &self.registry, self.is_secret_in_use())
+        self.membership.is_last_resort(
+            self.leases,
+            &self.directory.registry,
+            self.is_secret_in_use(),
+        )
+    }
+
+    /// Reports that the host has begun to lose traffic, although this process runs. Endpoints then probe the
+    /// plain peers whose window updates it may have lost.
+    pub fn record_host_failure(&mut self) {
+        self.directory.record_host_failure();
+    }
+
+    /// The next change in the directory.
+    pub fn poll_directory_event(&mut self) -> Option<DirectoryEvent> {
+        self.directory.registry.events.pop()
+    }
+
+    /// Sends `summary`, which must fit a datagram, to every member. It is opaque here.
+    pub fn broadcast_summary(&mut self, summary: &[u8]) {
+        let data_address = self.config.data_address;
+        for peer in Vec::from_iter(self.membership.get_peers().iter()) {
+            self.send_to_peer(
+                peer.control_address,
+                &Frame::PeerSummary {
+                    data_address,
+                    summary,
+                },
+            );
+        }
+    }
+
+    /// What the members have passed to [`Self::broadcast_summary`] since the last call.
+    pub fn take_peer_summaries(&mut self) -> PeerSummaries {
+        self.membership.take_summaries()
+    }
+
+    /// The current state. It takes time linear in the directory's size.
+    pub fn get_status(&self, now: Instant) -> ControllerStatus {
+        self.directory.get_status(
+            borrow_context!(self, now),
+            self.get_state(),
+            self.get_gateways().len(),
+        )
+    }
+
+    /// The backups under each key, as last reported by every endpoint that has not departed.
+    #[cfg(feature = "fault-injection")]
+    pub fn get_key_usage(&self) -> BTreeMap<pumice_wire::KeyId, u64> {
+        self.directory.get_key_usage()
+    }
+
+    /// The directory, in identifier order.
+    pub fn iter_endpoints(&self, now: Instant) -> impl Iterator<Item = EndpointStatus> {
+        self.directory
+            .iter_endpoints(now, &self.policy.settings.drained_endpoints)
+    }
+
+    fn handle_heartbeat(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        datagram: &Datagram<'_>,
+        mut body: &[u8],
+    ) -> Result<(), DropReason> {
+        let (heartbeat, context) = (Heartbeat::read(&mut body)?, borrow_context!(self, now));
+        let sender = (self
+            .directory
+            .authenticate(context, &heartbeat, source, datagram))
+        .ok_or(DropReason::Unauthenticated)?;
+        let receiver = sender.get_receiver();
+        if let Some(frame) = datagram.iter_frames().nth(1) {
+            return self.handle_config_frame(now, &frame?, Some((source, receiver.signer)));
+        }
+        let verdict = match self
+            .directory
+            .verify_heartbeat(context, &mut self.counters, &sender)
+        {
+            Verification::Decided(verdict) => Some(verdict),
+            Verification::Expired { issued_at } => {
+                self.membership.record_round_trip(now, issued_at);
+                Some(Verdict::Challenge)
+            }
+            Verification::Valid(terms) => {
+                self.membership.record_round_trip(now, terms.issued_at);
+                if !self.check_endpoint_config(now, &heartbeat, receiver) {
+                    return Ok(());
+                }
+                let context = borrow_context!(self, now);
+                let (verdict, effects) =
+                    self.directory
+                        .admit_heartbeat(context, &mut self.counters, &sender, terms)?;
+                if let Some((holder, verdict)) = effects.holder_ack {
+                    self.send_ack(now, &holder, verdict, None);
+                }
+                if effects.is_stored {
+                    self.membership
+                        .record_registration(now, heartbeat.claims.endpoint_id);
+                }
+                verdict
+            }
+        };
+        if let Some(verdict) = verdict {
+            self.send_ack(now, &receiver, verdict, Some(&heartbeat));
+        }
+        Ok(())
+    }
+
+    /// Sends `verdict` with a new nonce, as the answer to `heartbeat` if there is one.
+    fn send_ack(
+        &mut self,
+        now: Instant,
+        receiver: &Receiver,
+        verdict: Verdict,
+        heartbeat: Option<&Heartbeat>,
+    ) {
+        let context = borrow_context!(self, now);
+        let gateway = (self.get_info(), self.membership.get_gateway_list().version);
+        let Some(ack) = self
+            .directory
+            .build_ack(context, gateway, receiver, verdict, heartbeat)
+        else {
+            return;
+        };
+        let route = self.get_ack_route(receiver.address, &receiver.signer);
+        self.counters
+            .count_event(push_ack(&mut self.ack_outbox, route, &ack));
+        if verdict == Verdict::Accepted && heartbeat.is_some() {
+            self.offer_config(receiver.signer.endpoint_id);
+        }
+    }
+
+    fn get_ack_route<'a>(&self, address: SocketAddr, signer: &'a Signer) -> Route<'a> {
+        Route {
+            address,
+            // An answer comes from the data address, so it has the header that a worker would send.
+            header: DatagramHeader {
+                flags: self.get_datagram_flags(),
+                lane: 0,
+                lane_count: self.config.worker_count,
+                token: self.policy.priority_tokens[0],
+            },
+            is_bundled: false,
+            signer: Some(signer),
+        }
+    }
+
+    fn check_leases(&mut self, now: Instant) {
+        let check = self.directory.check_leases(borrow_context!(self, now));
+        for (receiver, verdict) in check.reminders {
+            self.send_ack(now, &receiver, verdict, None);
+        }
+        self.leases = check.summary;
+        if check.has_new_lapse {
+            self.lapse_counter = self.lapse_counter.wrapping_add(1);
+            self.is_snapshot_stale = true;
+        }
+        let gateways = self.get_gateways().iter();
+        let worker_count = gateways.map(|gateway| u64::from(gateway.lane_count)).sum();
+        self.horizon = (self
+            .recovery_rate
+            .update_horizon(check.flow_count, worker_count))
+        .max(self.config.min_horizon);
     }
 
     /// Whether the gateway has never had an endpoint. Nothing then shows that it reaches the inside network.
     fn has_empty_directory(&self) -> bool {
-        self.registry.entries.is_empty()
+        self.directory.registry.entries.is_empty()
     }
 
     /// Endpoints that have only the next secret do not show that the cluster still accepts this gateway's.
@@ -703,7 +863,7 @@ impl Controller {
         // Only the timer ends an isolation, since each change of state makes the peers report again.
         if !self.membership.get_visibility().is_isolated {
             self.membership
-                .compare_with_peers(borrow_context!(self, now), &self.registry);
+                .compare_with_peers(borrow_context!(self, now), &self.directory.registry);
             self.update_state(now);
         }
     }
@@ -789,12 +949,17 @@ impl Controller {
         // The requester must not become ready before it has the configuration.
         if first_id == FIRST_ID {
             self.send_config_summary(requester);
-            self.send_silent_sockets(now, token, requester);
+            self.directory.send_silent_sockets(
+                borrow_context!(self, now),
+                &mut self.outbox,
+                token,
+                requester,
+            );
         }
         let context = borrow_context!(self, now);
         send_directory_pages(
             context,
-            &self.registry,
+            &self.directory.registry,
             &mut self.outbox,
             token,
             requester,
@@ -806,7 +971,7 @@ impl Controller {
         let context = borrow_context!(self, now);
         let is_last = self.membership.handle_directory_page(
             context,
-            &mut self.registry,
+            &mut self.directory.registry,
             &mut self.outbox,
             page,
         );
@@ -821,22 +986,21 @@ impl Controller {
         let saved_fingerprint = self.config_store.get_saved_fingerprint();
         self.key_coordinator.build_report(
             borrow_context!(self, now),
-            &self.registry,
+            &self.directory.registry,
             saved_fingerprint,
         )
     }
 
     fn refresh_key_report(&mut self, now: Instant) {
         let report = self.build_key_report(now);
-        self.key_coordinator
-            .set_own_report(borrow_context!(self, now), &self.registry, &report);
+        self.key_coordinator.set_own_report(
+            borrow_context!(self, now),
+            &self.directory.registry,
+            &report,
+        );
     }
 
     fn send_to_peer(&mut self, address: SocketAddr, frame: &Frame<'_>) {
         send_to_peer(&mut self.outbox, &self.policy, address, frame);
     }
-}
-
-fn collect_service_ids(settings: &Settings) -> BTreeSet<ServiceId> {
-    (settings.services.iter().map(|service| service.service_id)).collect()
 }

@@ -11,11 +11,10 @@ use pumice_wire::{
     Instant, Signer, Verdict, iter_config_pages,
 };
 
-use super::acks::Receiver;
 use super::context::borrow_context;
-use super::registry::{Entry, Registry};
+use super::endpoint_directory::{Entry, Receiver, Registry};
 use super::timers::Timer;
-use super::{Controller, LEASE_PERIOD_COUNT, collect_service_ids};
+use super::{Controller, LEASE_PERIOD_COUNT};
 use crate::config::{Completeness, ConfigStore, Evidence, Holder, Source, Underlay, UpdateContext};
 use crate::policy::Policy;
 use crate::{
@@ -81,7 +80,7 @@ impl Controller {
         now: Instant,
         update: &ConfigUpdate,
     ) -> Result<UpdatePreview, SettingsError> {
-        let holders = list_holders(now, &self.registry, &self.policy);
+        let holders = list_holders(now, &self.directory.registry, &self.policy);
         (self.config_store).preview_update(update, &self.build_update_context(now), &holders)
     }
 
@@ -111,7 +110,7 @@ impl Controller {
                 .map(|(address, own)| (address, own.map(|own| own.version))))
             .collect(),
             conflict: store.find_conflict(),
-            retired: store.list_retired(&list_holders(now, &self.registry, &self.policy)),
+            retired: store.list_retired(&list_holders(now, &self.directory.registry, &self.policy)),
         }
     }
 
@@ -161,7 +160,7 @@ impl Controller {
         // Peers reach this gateway's own addresses too.
         let peers = (self.membership.get_peers().iter()).flat_map(|peer| [peer, self.get_info()]);
         let peer_ips = peers.flat_map(|peer| [peer.data_address.ip(), peer.control_address.ip()]);
-        let endpoints = (self.registry.entries.values())
+        let endpoints = (self.directory.registry.entries.values())
             .filter(|entry| entry.endpoint.is_leased(now))
             .map(|entry| (entry.endpoint.address.ip(), Some(entry.endpoint.get_id())));
         let hosts = peer_ips.map(|ip| (ip, None)).chain(endpoints);
@@ -250,7 +249,7 @@ impl Controller {
             }
             if (self.config_store.get_copy()).is_some_and(|copy| copy.len() <= MAX_BROADCAST_LENGTH)
             {
-                let entries = self.registry.entries.iter();
+                let entries = self.directory.registry.entries.iter();
                 let leased = entries.filter(|(_, entry)| entry.endpoint.is_leased(now));
                 for endpoint_id in Vec::from_iter(leased.map(|(&id, _)| id)) {
                     self.offer_config(endpoint_id);
@@ -274,10 +273,11 @@ impl Controller {
             &policy.settings.keys,
         );
         let has_other_keys = policy.settings.keys != self.policy.settings.keys;
-        let stale_ids = (self.policy).select_unauthorized(&policy, self.registry.iter_claims());
-        self.registry.stale_holder_ids.extend(stale_ids);
+        let stale_ids =
+            (self.policy).select_unauthorized(&policy, self.directory.registry.iter_claims());
+        self.directory.registry.stale_holder_ids.extend(stale_ids);
         self.policy = Arc::new(policy);
-        self.service_ids = collect_service_ids(&self.policy.settings);
+        self.directory.update_service_ids(&self.policy.settings);
         if has_other_keys {
             self.config_sync.clear_rejections();
             self.membership.clear_rejections();
@@ -288,7 +288,9 @@ impl Controller {
         }
         self.timers.expire(Timer::Status, now);
         self.placement.invalidate_balancers();
-        self.registry.remove_invalid_credentials(&self.policy);
+        self.directory
+            .registry
+            .remove_invalid_credentials(&self.policy);
         self.is_snapshot_stale = true;
     }
 
@@ -326,7 +328,7 @@ impl Controller {
         if self.config_store.has_retired_entries() {
             let peers = self.membership.get_peers().iter();
             let evidence = Evidence {
-                holders: list_holders(now, &self.registry, &self.policy),
+                holders: list_holders(now, &self.directory.registry, &self.policy),
                 peer_summaries: (peers
                     .filter_map(|peer| self.config_sync.find_summary(peer.control_address)))
                 .collect(),
@@ -366,7 +368,7 @@ impl Controller {
         let has_copy = version != ConfigVersion::default();
         self.is_first_gateway &= !has_copy
             || Duration::from_millis(heartbeat.uptime_millis) < now - self.started_at
-            || (self.registry.entries).contains_key(&heartbeat.claims.endpoint_id);
+            || (self.directory.registry.entries).contains_key(&heartbeat.claims.endpoint_id);
         let source = Source::Endpoint(sender.address, sender.signer);
         let is_known = match has_copy {
             true => (self.config_sync).check_version(now, source, version, &self.config_store),
@@ -383,7 +385,7 @@ impl Controller {
     /// Offers the copy to a registered endpoint whose own is earlier, or has the previous secret's signature.
     pub(super) fn offer_config(&mut self, endpoint_id: EndpointId) {
         let (store, keys) = (&self.config_store, &self.policy.settings.keys);
-        let Some(entry) = self.registry.entries.get(&endpoint_id) else {
+        let Some(entry) = self.directory.registry.entries.get(&endpoint_id) else {
             return;
         };
         let Some(report) = (entry.report.config.as_ref()).filter(|_| !store.is_provisional())
@@ -445,7 +447,7 @@ impl Controller {
                     None => pages.for_each(|page| self.send_to_peer(gateway, &page)),
                     // The pages exceed the request, so they go only to an address that a lease has proved.
                     Some(receiver @ (address, signer)) => {
-                        let directory = &self.registry.directory;
+                        let directory = &self.directory.registry.directory;
                         (directory.get_leased(now, signer.endpoint_id))
                             .filter(|endpoint| endpoint.address == address)
                             .ok_or(DropReason::Unauthenticated)?;

@@ -9,7 +9,7 @@ use pumice_wire::{
 };
 
 use super::context::{Context, LeaseSummary};
-use super::registry::{Registry, Report};
+use super::endpoint_directory::{Registry, Report};
 use crate::config::ConfigStore;
 use crate::directory::Endpoint;
 use crate::policy::Policy;

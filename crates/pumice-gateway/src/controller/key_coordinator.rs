@@ -9,8 +9,8 @@ use pumice_wire::{Instant, KeyReport, MAX_REPORTED_KEYS};
 
 use super::LEASE_PERIOD_COUNT;
 use super::context::Context;
+use super::endpoint_directory::{Entry, Registry};
 use super::membership::{MAX_REPORT_COUNT, Visibility};
-use super::registry::{Entry, Registry};
 
 use crate::policy::Policy;
 use crate::{ClusterKeyReports, ClusterKeys, DropReason, KeyInUse, Secret, StandbySecret};

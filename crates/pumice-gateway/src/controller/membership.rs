@@ -17,14 +17,13 @@ use pumice_wire::{EndpointId, Frame, GatewayInfo, GatewayState, Instant, Outbox}
 
 use self::catch_up::CatchUp;
 pub(super) use self::configured_peers::send_secret_mismatch;
+pub use self::peers::PeerSummaries;
 pub(super) use self::peers::{MAX_REPORT_COUNT, Peers, StatusChange};
 use self::relay_hints::RelayHints;
 pub(crate) use self::relay_hints::{RedirectTargets, RelayGroups};
 pub(super) use self::visibility::Visibility;
-use super::PeerSummaries;
-use super::acks::Receiver;
 use super::context::{Context, LeaseSummary};
-use super::registry::Registry;
+use super::endpoint_directory::{Receiver, Registry};
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
 use crate::snapshot::BalancerKey;

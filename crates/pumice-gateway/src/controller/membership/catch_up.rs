@@ -10,10 +10,8 @@ use pumice_wire::{DirectoryEntry, EndpointHint, EndpointId, Frame, GatewayState,
 
 use super::peers::Peers;
 use crate::DropReason;
-use crate::controller::acks::Receiver;
 use crate::controller::context::{Context, send_to_peer};
-use crate::controller::directory_pages::{FIRST_ID, record_revoked_host};
-use crate::controller::registry::Registry;
+use crate::controller::endpoint_directory::{FIRST_ID, Receiver, Registry, record_revoked_host};
 use crate::directory::create_signer;
 use crate::keys::derive_credential;
 

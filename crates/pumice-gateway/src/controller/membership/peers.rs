@@ -9,7 +9,6 @@ use pumice_wire::{Frame, GatewayInfo, GatewayState, Instant, Outbox};
 
 use super::configured_peers::ConfiguredPeers;
 use crate::Algorithm;
-use crate::controller::PeerSummaries;
 use crate::controller::context::{Context, send_to_peer};
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
@@ -20,6 +19,9 @@ use crate::wake::FormerGateways;
 pub(crate) const MAX_REPORT_COUNT: usize = 4096;
 /// The unserved services that fit in a `PeerStatus`. If the list is full, later ones count as unserved.
 const MAX_UNSERVED_COUNT: usize = 120;
+
+/// Received summaries, each after its sender's data address and the time of its arrival.
+pub type PeerSummaries = Vec<(SocketAddr, Instant, Vec<u8>)>;
 
 pub(crate) struct PeerReport {
     pub gateway: GatewayInfo,

@@ -11,7 +11,7 @@ use super::peers::Peers;
 use crate::EndpointState;
 use crate::controller::LEASE_PERIOD_COUNT;
 use crate::controller::context::{Context, send_to_peer};
-use crate::controller::registry::Registry;
+use crate::controller::endpoint_directory::Registry;
 
 /// Fits the smallest datagram.
 const MAX_ENDPOINT_COUNT: usize = 256;

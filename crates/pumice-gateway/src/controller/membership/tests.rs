@@ -3,7 +3,7 @@
 use pumice_wire::codec::{Suffix, encode};
 
 use super::*;
-use crate::controller::directory_pages::{FIRST_ID, send_directory_pages};
+use crate::controller::endpoint_directory::{FIRST_ID, send_directory_pages};
 use crate::controller::fixture::{
     Fixture, PERIOD, create_endpoint_address, create_gateway, create_outbox, parse_first_frame,
     take_datagrams,

@@ -11,7 +11,7 @@ use pumice_wire::{EndpointId, GatewayState, Instant, ServiceId};
 use super::peers::Peers;
 use crate::GatewayConfig;
 use crate::controller::context::Context;
-use crate::controller::registry::{Entry, Registry, Report};
+use crate::controller::endpoint_directory::{Entry, Registry, Report};
 use crate::controller::{
     CONTACT_PERIOD_COUNT, EndpointState, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT,
 };

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{EndpointId, Frame, Incarnation, Instant, wire_struct};
+use pumice_wire::{EndpointId, Frame, Incarnation, Instant, Outbox, wire_struct};
 
-use super::Controller;
+use super::registry::Registry;
+use crate::controller::context::{Context, send_to_peer};
 
 /// The most recently heard ones are kept.
 const MAX_SOCKET_COUNT: usize = 1024;
@@ -27,15 +28,23 @@ wire_struct! {
 
 /// The sockets that a peer has named, each with the time of that message. Every proof that the endpoint
 /// held its address is earlier.
-pub(super) type SilentSockets = BTreeMap<SocketAddr, (SilentSocket, Instant)>;
+#[derive(Default)]
+pub(super) struct SilentSockets(BTreeMap<SocketAddr, (SilentSocket, Instant)>);
 
-impl Controller {
-    pub(super) fn send_silent_sockets(&mut self, now: Instant, token: u64, requester: SocketAddr) {
-        let directory = &self.registry.directory;
-        let own_sockets = self.registry.entries.values().filter_map(|entry| {
+impl SilentSockets {
+    pub fn send(
+        &self,
+        context: &Context<'_>,
+        registry: &Registry,
+        outbox: &mut Outbox,
+        token: u64,
+        requester: SocketAddr,
+    ) {
+        let directory = &registry.directory;
+        let own_sockets = registry.entries.values().filter_map(|entry| {
             let endpoint = &entry.endpoint;
             let holder = directory.find_by_address(endpoint.address)?;
-            let is_silent = !endpoint.is_departed && endpoint.overdue_at.load() <= now;
+            let is_silent = !endpoint.is_departed && endpoint.overdue_at.load() <= context.now;
             let socket = SilentSocket {
                 address: endpoint.address,
                 endpoint_id: endpoint.get_id(),
@@ -45,30 +54,32 @@ impl Controller {
             (is_silent && holder.get_id() == endpoint.get_id())
                 .then_some((socket, entry.report.proven_at))
         });
-        let mut sockets = Vec::from_iter(own_sockets.chain(self.silent_sockets.values().copied()));
+        let mut sockets = Vec::from_iter(own_sockets.chain(self.0.values().copied()));
         sockets.sort_by_key(|&(_, time)| Reverse(time));
         sockets.truncate(MAX_SOCKET_COUNT);
         for chunk in sockets.chunks(SOCKETS_PER_FRAME) {
             let sockets = &Vec::from_iter(chunk.iter().flat_map(|(socket, _)| encode(socket)));
-            self.send_to_peer(requester, &Frame::SilentSockets { token, sockets });
+            send_to_peer(
+                outbox,
+                context.policy,
+                requester,
+                &Frame::SilentSockets { token, sockets },
+            );
         }
     }
 
-    /// They count only during a transfer, so that a replay cannot revive a socket that has since moved.
-    pub(super) fn store_silent_sockets(&mut self, now: Instant, token: u64, mut bytes: &[u8]) {
-        while self.membership.get_catch_up().is_expected(token)
-            && self.silent_sockets.len() < MAX_SOCKET_COUNT
+    pub fn store(&mut self, now: Instant, mut bytes: &[u8]) {
+        while self.0.len() < MAX_SOCKET_COUNT
             && let Ok(socket) = SilentSocket::read(&mut bytes)
         {
-            self.silent_sockets.insert(socket.address, (socket, now));
+            self.0.insert(socket.address, (socket, now));
         }
     }
 
     /// Ends each incarnation whose socket another process has since proved that it holds. One that this
     /// gateway has heard itself is left to the rules for its entry.
-    pub(super) fn check_silent_sockets(&mut self) {
-        let registry = &mut self.registry;
-        self.silent_sockets.retain(|&address, (socket, time)| {
+    pub fn check_takeovers(&mut self, registry: &mut Registry) {
+        self.0.retain(|&address, (socket, time)| {
             if (registry.directory.get(socket.endpoint_id))
                 .is_some_and(|own| own.get_incarnation() == socket.incarnation)
             {

@@ -10,10 +10,10 @@ use pumice_wire::{
     Threshold,
 };
 
-use super::reports::DirectoryEvents;
+use super::events::DirectoryEvents;
 use super::succession::ProcessOrder;
-use super::{DirectoryEventKind, EndpointState, EndpointStatus};
 use crate::backup_counts::BackupCounts;
+use crate::controller::{DirectoryEventKind, EndpointState, EndpointStatus};
 use crate::directory::{Directory, Endpoint};
 use crate::policy::Policy;
 use crate::snapshot::BalancerKey;
@@ -23,7 +23,7 @@ const EVICTION_DIVISOR: usize = 16;
 
 /// What only the controller needs of the latest accepted heartbeats.
 #[derive(Clone)]
-pub(super) struct Report {
+pub(crate) struct Report {
     /// The latest time at which the endpoint proved that it held its address.
     pub proven_at: Instant,
     /// The first such time of this incarnation.
@@ -66,7 +66,7 @@ impl Report {
     }
 }
 
-pub(super) struct Entry {
+pub(crate) struct Entry {
     pub endpoint: Arc<Endpoint>,
     pub report: Report,
     /// The unsolicited challenges since the latest heartbeat.
@@ -175,7 +175,7 @@ impl Entry {
 }
 
 /// A backend's new offer for one balancer, or the end of its offer.
-pub(super) struct OfferChange {
+pub(crate) struct OfferChange {
     pub key: BalancerKey,
     pub endpoint_id: EndpointId,
     pub group_id: Option<EndpointId>,
@@ -185,7 +185,7 @@ pub(super) struct OfferChange {
 }
 
 #[derive(Default)]
-pub(super) struct Registry {
+pub(crate) struct Registry {
     /// Departed and lapsed entries stay until room is needed: they are the evidence for resetting
     /// a flow that has been silent for hours.
     pub entries: BTreeMap<EndpointId, Entry>,

@@ -1,11 +1,10 @@
-//! What a controller passes on for the operator: directory events, and its peers' summaries.
+//! The changes in the directory that the operator is told of.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use pumice_wire::{EndpointId, Frame, Incarnation, Instant};
+use pumice_wire::{EndpointId, Incarnation};
 
-use super::Controller;
 use crate::directory::Endpoint;
 
 /// Above the heartbeats of one turn. Beyond it the oldest event is dropped.
@@ -44,7 +43,7 @@ pub enum DirectoryEventKind {
 }
 
 #[derive(Default)]
-pub(super) struct DirectoryEvents(VecDeque<DirectoryEvent>);
+pub(crate) struct DirectoryEvents(VecDeque<DirectoryEvent>);
 
 impl DirectoryEvents {
     pub fn push(&mut self, event: DirectoryEvent) {
@@ -54,6 +53,10 @@ impl DirectoryEvents {
         self.0.push_back(event);
     }
 
+    pub fn pop(&mut self) -> Option<DirectoryEvent> {
+        self.0.pop_front()
+    }
+
     pub fn push_for_endpoint(&mut self, kind: DirectoryEventKind, endpoint: &Endpoint) {
         self.push(DirectoryEvent {
             kind,
@@ -61,34 +64,5 @@ impl DirectoryEvents {
             incarnation: endpoint.get_incarnation(),
             address: endpoint.address,
         });
-    }
-}
-
-/// Received summaries, each after its sender's data address and the time of its arrival.
-pub type PeerSummaries = Vec<(SocketAddr, Instant, Vec<u8>)>;
-
-impl Controller {
-    /// The next change in the directory.
-    pub fn poll_directory_event(&mut self) -> Option<DirectoryEvent> {
-        self.registry.events.0.pop_front()
-    }
-
-    /// Sends `summary`, which must fit a datagram, to every member. It is opaque here.
-    pub fn broadcast_summary(&mut self, summary: &[u8]) {
-        let data_address = self.config.data_address;
-        for peer in Vec::from_iter(self.membership.get_peers().iter()) {
-            self.send_to_peer(
-                peer.control_address,
-                &Frame::PeerSummary {
-                    data_address,
-                    summary,
-                },
-            );
-        }
-    }
-
-    /// What the members have passed to [`Self::broadcast_summary`] since the last call.
-    pub fn take_peer_summaries(&mut self) -> PeerSummaries {
-        self.membership.take_summaries()
     }
 }

@@ -8,8 +8,8 @@ use pumice_wire::{
     TRAILER_LENGTH, get_datagram_limit,
 };
 
-use super::context::{Context, send_to_peer};
 use super::registry::{Entry, Registry};
+use crate::controller::context::{Context, send_to_peer};
 
 /// A transfer starts with this identifier.
 pub(crate) const FIRST_ID: EndpointId = EndpointId(1);

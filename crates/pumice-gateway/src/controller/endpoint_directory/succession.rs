@@ -10,7 +10,7 @@ use pumice_wire::{EndpointId, Precedence};
 
 /// What a gateway knows of one process.
 #[derive(Clone, Debug)]
-pub(super) struct ProcessOrder {
+pub(crate) struct ProcessOrder {
     pub endpoint_id: EndpointId,
     pub address: SocketAddr,
     pub epoch: u64,

@@ -1,25 +1,27 @@
 //! The directory rules: nonces, leases, incarnations, epochs, goodbyes and address takeover.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pumice_wire::codec::Field;
 use pumice_wire::{
     Credential, Datagram, EndpointId, Heartbeat, Incarnation, Instant, MAX_NONCE_CREDIT_MILLIS,
-    Verdict,
+    ServiceId, Verdict,
 };
 
-use super::acks::Receiver;
-use super::context::borrow_context;
-use super::directory_pages::record_revoked_host;
-use super::registry::Report;
+use super::acks::{NonceIssuer, Receiver};
+use super::cluster_clock::ClusterClock;
+use super::pages::record_revoked_host;
+use super::registry::{Registry, Report};
+use super::service_bytes::ServiceBytes;
 use super::succession::ProcessOrder;
-use super::{Controller, DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
 use crate::backup_counts::BackupCounts;
+use crate::controller::context::Context;
+use crate::controller::{DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
 use crate::directory::{Endpoint, IncarnationOrder, create_signer};
 use crate::keys::derive_credential;
-use crate::{DropReason, Event};
+use crate::{Counters, DropReason, Event};
 
 /// A process that would lose to the registered one takes its place after this many challenges to that
 /// one have had no answer. An answer shows that the sender is a clone or a predecessor.
@@ -29,19 +31,61 @@ const CONFLICT_CHALLENGE_COUNT: u8 = 4;
 const CONFLICT_CHALLENGE_TIMEOUT: Duration = Duration::from_millis(40);
 
 /// An authenticated heartbeat and where it came from.
-struct HeartbeatSender<'a> {
+pub(crate) struct HeartbeatSender<'a> {
     heartbeat: &'a Heartbeat,
-    credential: &'a Credential,
+    credential: Credential,
     incarnation: Incarnation,
     address: SocketAddr,
     report: Report,
 }
 
-impl HeartbeatSender<'_> {
-    fn get_receiver(&self) -> Receiver {
+impl<'a> HeartbeatSender<'a> {
+    /// Returns `None` unless the credential that `heartbeat` describes has signed `datagram`.
+    pub(super) fn authenticate(
+        context: &Context<'_>,
+        registry: &Registry,
+        nonces: &NonceIssuer,
+        heartbeat: &'a Heartbeat,
+        address: SocketAddr,
+        datagram: &Datagram<'_>,
+    ) -> Option<Self> {
+        let endpoint_id = heartbeat.claims.endpoint_id;
+        let trailer = (datagram.trailer)
+            .filter(|trailer| trailer.endpoint_id == endpoint_id && endpoint_id.is_inside())?;
+        let (credential, secret_fingerprint) =
+            find_signing_credential(context, registry, heartbeat, address, datagram)?;
+        let issued_at = nonces.get_issue_time(heartbeat.nonce);
+        Some(Self {
+            heartbeat,
+            credential,
+            incarnation: trailer.incarnation,
+            address,
+            report: Report {
+                proven_at: issued_at,
+                first_proven_at: issued_at,
+                arrived_at: context.now,
+                uptime_millis: heartbeat.uptime_millis,
+                sequence: heartbeat.sequence,
+                period: context.leases.heartbeat_period,
+                secret_fingerprint,
+                precedence: heartbeat.precedence,
+                takeover_count: heartbeat.get_takeover_count(),
+                socket_identity: heartbeat.socket_identity,
+                answering_gateway_count: heartbeat.answering_gateway_count,
+                max_leased_count: heartbeat.max_leased_count,
+                config: heartbeat.config.clone(),
+                flow_count: heartbeat.flow_count,
+                offers: heartbeat.offers.to_vec(),
+                backup_counts: BackupCounts::from_heartbeat(heartbeat),
+                thresholds: heartbeat.thresholds.to_vec(),
+            },
+        })
+    }
+
+    pub fn get_receiver(&self) -> Receiver {
         Receiver {
             address: self.address,
-            signer: create_signer(self.credential, self.incarnation),
+            signer: create_signer(&self.credential, self.incarnation),
             secret_fingerprint: self.report.secret_fingerprint,
         }
     }
@@ -64,85 +108,95 @@ impl HeartbeatSender<'_> {
     }
 }
 
-impl Controller {
-    pub(super) fn handle_heartbeat(
-        &mut self,
-        now: Instant,
-        address: SocketAddr,
-        datagram: &Datagram<'_>,
-        mut body: &[u8],
-    ) -> Result<(), DropReason> {
-        let heartbeat = Heartbeat::read(&mut body)?;
-        let endpoint_id = heartbeat.claims.endpoint_id;
-        let trailer = (datagram.trailer)
-            .filter(|trailer| trailer.endpoint_id == endpoint_id && endpoint_id.is_inside())
-            .ok_or(DropReason::Unauthenticated)?;
-        let (credential, secret_fingerprint) = (self
-            .authenticate_heartbeat(&heartbeat, address, datagram))
-        .ok_or(DropReason::Unauthenticated)?;
-        if let Some(frame) = datagram.iter_frames().nth(1) {
-            let sender = (address, create_signer(&credential, trailer.incarnation));
-            return self.handle_config_frame(now, &frame?, Some(sender));
-        }
-        let issued_at = self.get_issue_time(heartbeat.nonce);
-        let sender = HeartbeatSender {
-            heartbeat: &heartbeat,
-            credential: &credential,
-            incarnation: trailer.incarnation,
-            address,
-            report: Report {
-                proven_at: issued_at,
-                first_proven_at: issued_at,
-                arrived_at: now,
-                uptime_millis: heartbeat.uptime_millis,
-                sequence: heartbeat.sequence,
-                period: self.leases.heartbeat_period,
-                secret_fingerprint,
-                precedence: heartbeat.precedence,
-                takeover_count: heartbeat.get_takeover_count(),
-                socket_identity: heartbeat.socket_identity,
-                answering_gateway_count: heartbeat.answering_gateway_count,
-                max_leased_count: heartbeat.max_leased_count,
-                config: heartbeat.config.clone(),
-                flow_count: heartbeat.flow_count,
-                offers: heartbeat.offers.to_vec(),
-                backup_counts: BackupCounts::from_heartbeat(&heartbeat),
-                thresholds: heartbeat.thresholds.to_vec(),
-            },
+/// The credential that has signed `datagram`, and the fingerprint of the secret that issued it.
+fn find_signing_credential(
+    context: &Context<'_>,
+    registry: &Registry,
+    heartbeat: &Heartbeat,
+    source: SocketAddr,
+    datagram: &Datagram<'_>,
+) -> Option<(Credential, u64)> {
+    let (claims, member) = (&heartbeat.claims, heartbeat.member);
+    let entry = registry.entries.get(&claims.endpoint_id).filter(|entry| {
+        let (known, known_ip) = (&entry.endpoint.credential, entry.endpoint.address.ip());
+        (&known.claims, known.member, known_ip) == (claims, member, source.ip())
+    });
+    context.policy.secrets.iter().find_map(|accepted| {
+        let credential = match entry {
+            Some(entry) if entry.report.secret_fingerprint == accepted.fingerprint => {
+                entry.endpoint.credential.clone()
+            }
+            _ => derive_credential(&accepted.secret, claims.clone(), member, source.ip()),
         };
-        if let Some(verdict) = self.evaluate_heartbeat(now, &sender)? {
-            self.send_ack(now, &sender.get_receiver(), verdict, Some(&heartbeat));
-        }
-        Ok(())
-    }
+        (credential.endpoint_key.verify(datagram)).then_some((credential, accepted.fingerprint))
+    })
+}
 
-    /// The credential that has signed `datagram`, and the fingerprint of the secret that issued it.
-    fn authenticate_heartbeat(
-        &self,
-        heartbeat: &Heartbeat,
-        source: SocketAddr,
-        datagram: &Datagram<'_>,
-    ) -> Option<(Credential, u64)> {
-        let (claims, member) = (&heartbeat.claims, heartbeat.member);
-        let entry = self
-            .registry
-            .entries
-            .get(&claims.endpoint_id)
-            .filter(|entry| {
-                let (known, known_ip) = (&entry.endpoint.credential, entry.endpoint.address.ip());
-                (&known.claims, known.member, known_ip) == (claims, member, source.ip())
-            });
-        self.policy.secrets.iter().find_map(|accepted| {
-            let credential = match entry {
-                Some(entry) if entry.report.secret_fingerprint == accepted.fingerprint => {
-                    entry.endpoint.credential.clone()
-                }
-                _ => derive_credential(&accepted.secret, claims.clone(), member, source.ip()),
-            };
-            (credential.endpoint_key.verify(datagram)).then_some((credential, accepted.fingerprint))
-        })
-    }
+/// The start on the cluster time of a new endpoint of version 0.3, if its `epoch` is lower. Such an endpoint
+/// reads only its wall clock, but raises its `epoch` when it is told to. The nonce must be valid.
+pub(super) fn compute_missing_epoch(
+    now: Instant,
+    registry: &Registry,
+    cluster_clock: &ClusterClock,
+    nonces: &NonceIssuer,
+    heartbeat: &Heartbeat,
+    incarnation: Incarnation,
+) -> Option<u64> {
+    let directory = &registry.directory;
+    let is_new = heartbeat.cluster_time_millis == 0
+        && heartbeat.precedence.settled_epoch.is_none()
+        && !(directory.get_former_incarnations(heartbeat.claims.endpoint_id))
+            .contains(&incarnation);
+    let issued_at = now.min(nonces.get_issue_time(heartbeat.nonce));
+    (cluster_clock.read_millis(issued_at))
+        .checked_sub(heartbeat.uptime_millis)
+        .filter(|&start_millis| is_new && heartbeat.epoch < start_millis)
+}
 
+/// The result of [`HeartbeatRules::verify`].
+pub(crate) enum Verification {
+    /// The heartbeat gets this verdict, and shows no round trip.
+    Decided(Verdict),
+    /// The nonce is this gateway's, but too old for a lease. The verdict is a challenge.
+    Expired {
+        issued_at: Instant,
+    },
+    Valid(LeaseTerms),
+}
+
+/// The lease that a valid nonce earns, if its sender holds the identifier.
+pub(crate) struct LeaseTerms {
+    pub issued_at: Instant,
+    period: Duration,
+    lease_end: Instant,
+    leased_since: Instant,
+    is_registered: bool,
+    /// The heartbeats that are missing before this one.
+    lost_count: usize,
+}
+
+/// What [`HeartbeatRules::admit`] leaves to its caller, besides the verdict.
+#[derive(Default)]
+pub(crate) struct AdmissionEffects {
+    /// An unsolicited answer for the registered process that the sender conflicts with.
+    pub holder_ack: Option<(Receiver, Verdict)>,
+    /// Whether the registry now has the sender.
+    pub is_stored: bool,
+}
+
+/// The state that one heartbeat may change.
+pub(super) struct HeartbeatRules<'a> {
+    pub context: &'a Context<'a>,
+    pub registry: &'a mut Registry,
+    pub cluster_clock: &'a mut ClusterClock,
+    pub nonces: &'a NonceIssuer,
+    pub service_ids: &'a BTreeSet<ServiceId>,
+    pub service_bytes: &'a mut ServiceBytes,
+    pub counters: &'a mut Counters,
+    pub effects: AdmissionEffects,
+}
+
+impl HeartbeatRules<'_> {
     fn report_sender(&mut self, kind: DirectoryEventKind, sender: &HeartbeatSender<'_>) {
         self.registry.events.push(DirectoryEvent {
             kind,
@@ -152,23 +206,18 @@ impl Controller {
         });
     }
 
-    /// Applies a heartbeat. There is no verdict while the registered process is challenged, the
-    /// sender's configuration is fetched, or the cluster time is provisional.
-    fn evaluate_heartbeat(
-        &mut self,
-        now: Instant,
-        sender: &HeartbeatSender<'_>,
-    ) -> Result<Option<Verdict>, DropReason> {
+    /// Applies the rules that precede the check of the sender's configuration.
+    pub fn verify(&mut self, sender: &HeartbeatSender<'_>) -> Verification {
+        let now = self.context.now;
         let (heartbeat, endpoint_id) = (sender.heartbeat, sender.heartbeat.claims.endpoint_id);
-        if self.policy.is_credential_revoked(sender.credential) {
+        if self
+            .context
+            .policy
+            .is_credential_revoked(&sender.credential)
+        {
             self.report_sender(DirectoryEventKind::Revoked, sender);
-            record_revoked_host(
-                borrow_context!(self, now),
-                &mut self.registry,
-                endpoint_id,
-                sender.incarnation,
-            );
-            return Ok(Some(Verdict::Revoked));
+            record_revoked_host(self.context, self.registry, endpoint_id, sender.incarnation);
+            return Verification::Decided(Verdict::Revoked);
         }
         if let Some(event) = self
             .cluster_clock
@@ -187,26 +236,25 @@ impl Controller {
         if heartbeat.is_goodbye
             && own_entry.is_some_and(|entry| entry.endpoint.address == sender.address)
         {
-            return Ok(Some(self.accept_goodbye(sender)));
+            return Verification::Decided(self.accept_goodbye(sender));
         }
         // When the period shrinks, the endpoint still follows the one that it was last told.
         let period = (own_entry.map(|entry| entry.report.period))
             .unwrap_or_default()
-            .max(self.leases.heartbeat_period);
+            .max(self.context.leases.heartbeat_period);
         let issued_at = sender.report.proven_at;
         let credit_millis = heartbeat.nonce_credit_millis.min(MAX_NONCE_CREDIT_MILLIS);
         let lease_start = now.min(issued_at + Duration::from_millis(credit_millis.into()));
         let lease_end = lease_start + period * LEASE_PERIOD_COUNT;
-        if heartbeat.nonce != self.create_nonce(issued_at, &sender.get_receiver()) {
-            return Ok(Some(Verdict::Challenge));
+        if heartbeat.nonce != self.nonces.create_nonce(issued_at, &sender.get_receiver()) {
+            return Verification::Decided(Verdict::Challenge);
         }
-        self.membership.record_round_trip(now, issued_at);
         let is_registered = own_entry.is_some();
         if lease_end <= now {
             if let Some(entry) = self.registry.entries.get_mut(&endpoint_id) {
                 entry.has_stale_heartbeat |= is_registered;
             }
-            return Ok(Some(Verdict::Challenge));
+            return Verification::Expired { issued_at };
         }
         // A lapsed lease means an outage of the endpoint rather than a lossy path.
         let lost_count = (own_entry.filter(|entry| entry.endpoint.is_leased(now)))
@@ -218,9 +266,33 @@ impl Controller {
                 entry.endpoint.is_leased(now) && entry.endpoint.address == sender.address
             })
             .map_or(now, |entry| entry.leased_since);
-        if !self.check_endpoint_config(now, heartbeat, sender.get_receiver()) {
-            return Ok(None);
-        }
+        Verification::Valid(LeaseTerms {
+            issued_at,
+            period,
+            lease_end,
+            leased_since,
+            is_registered,
+            lost_count,
+        })
+    }
+
+    /// Applies a verified heartbeat. There is no verdict while the registered process is challenged
+    /// or the cluster time is provisional.
+    pub fn admit(
+        &mut self,
+        sender: &HeartbeatSender<'_>,
+        terms: LeaseTerms,
+    ) -> Result<Option<Verdict>, DropReason> {
+        let LeaseTerms {
+            issued_at,
+            period,
+            lease_end,
+            leased_since,
+            is_registered,
+            lost_count,
+        } = terms;
+        let (now, heartbeat) = (self.context.now, sender.heartbeat);
+        let endpoint_id = heartbeat.claims.endpoint_id;
         let verdict = self.claim_identifier(now, sender);
         if verdict == Some(Verdict::Fenced) {
             self.report_sender(DirectoryEventKind::Fenced, sender);
@@ -241,7 +313,7 @@ impl Controller {
         }
         self.counters.add_events(Event::HeartbeatLost, lost_count);
         self.registry.assign_inner_addresses(&heartbeat.claims);
-        self.membership.record_registration(now, endpoint_id);
+        self.effects.is_stored = true;
         let Some(endpoint) =
             (self.registry.directory.get(endpoint_id)).filter(|_| !heartbeat.is_goodbye)
         else {
@@ -287,7 +359,16 @@ impl Controller {
         if self.cluster_clock.is_provisional(now) {
             return None;
         }
-        if (self.compute_missing_epoch(now, sender.heartbeat, sender.incarnation)).is_some() {
+        if (compute_missing_epoch(
+            now,
+            self.registry,
+            self.cluster_clock,
+            self.nonces,
+            sender.heartbeat,
+            sender.incarnation,
+        ))
+        .is_some()
+        {
             return Some(Verdict::RaiseCounter);
         }
         let Some(other) = entry else {
@@ -310,25 +391,6 @@ impl Controller {
         }
         (is_successor || self.confirm_silence(now, endpoint_id, Duration::ZERO))
             .then_some(Verdict::Accepted)
-    }
-
-    /// The start on the cluster time of a new endpoint of version 0.3, if its `epoch` is lower. Such an endpoint
-    /// reads only its wall clock, but raises its `epoch` when it is told to. The nonce must be valid.
-    pub(super) fn compute_missing_epoch(
-        &self,
-        now: Instant,
-        heartbeat: &Heartbeat,
-        incarnation: Incarnation,
-    ) -> Option<u64> {
-        let directory = &self.registry.directory;
-        let is_new = heartbeat.cluster_time_millis == 0
-            && heartbeat.precedence.settled_epoch.is_none()
-            && !(directory.get_former_incarnations(heartbeat.claims.endpoint_id))
-                .contains(&incarnation);
-        let issued_at = now.min(self.get_issue_time(heartbeat.nonce));
-        (self.cluster_clock.read_millis(issued_at))
-            .checked_sub(heartbeat.uptime_millis)
-            .filter(|&start_millis| is_new && heartbeat.epoch < start_millis)
     }
 
     /// Whether the registered process of `endpoint_id` has departed, or has left several challenges on a
@@ -363,7 +425,7 @@ impl Controller {
                 .max(answer_deadline.min(lease_end));
         }
         let receiver = Receiver::for_endpoint(&entry.endpoint);
-        self.send_ack(now, &receiver, Verdict::Challenge, None);
+        self.effects.holder_ack = Some((receiver, Verdict::Challenge));
         false
     }
 
@@ -388,7 +450,7 @@ impl Controller {
         {
             entry.required_takeover_count = sender.report.takeover_count.saturating_add(1);
             let original = Receiver::for_endpoint(&entry.endpoint);
-            self.send_ack(now, &original, Verdict::RaiseCounter, None);
+            self.effects.holder_ack = Some((original, Verdict::RaiseCounter));
             return Some(Verdict::Fenced);
         }
         let outranks_entry = (sender.get_order()).outranks_copy(&entry.get_order(now));
@@ -439,7 +501,7 @@ impl Controller {
             }
         } else if !self
             .registry
-            .reserve_entry(now, self.config.max_endpoint_count)
+            .reserve_entry(now, self.context.config.max_endpoint_count)
         {
             return Err(DropReason::DirectoryFull);
         }

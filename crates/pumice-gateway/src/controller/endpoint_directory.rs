@@ -1,0 +1,316 @@
+//! The inside endpoints: their heartbeats, leases and incarnations.
+
+mod acks;
+mod cluster_clock;
+mod events;
+mod heartbeat;
+mod leases;
+mod pages;
+mod registry;
+mod service_bytes;
+mod silent_sockets;
+mod succession;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use pumice_wire::{
+    Claims, Datagram, EndpointId, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant,
+    KeySummary, Outbox, ServiceId, Verdict,
+};
+
+use self::acks::NonceIssuer;
+pub(super) use self::acks::{Receiver, push_ack};
+use self::cluster_clock::ClusterClock;
+pub use self::events::{DirectoryEvent, DirectoryEventKind};
+pub(super) use self::heartbeat::Verification;
+use self::heartbeat::{
+    AdmissionEffects, HeartbeatRules, HeartbeatSender, LeaseTerms, compute_missing_epoch,
+};
+use self::leases::LeaseCheck;
+pub use self::leases::compute_min_lease;
+pub(super) use self::pages::{FIRST_ID, record_revoked_host, send_directory_pages};
+pub(super) use self::registry::{Entry, Registry, Report};
+use self::service_bytes::ServiceBytes;
+use self::silent_sockets::SilentSockets;
+use super::context::Context;
+use super::placement::is_drained;
+use super::{ControllerStatus, EndpointState, EndpointStatus};
+use crate::keys::KeyedHasher;
+use crate::{Counters, DropReason, Lease, Settings};
+
+/// Grants and ends the leases of endpoints.
+///
+/// A heartbeat passes [`Self::authenticate`], [`Self::verify_heartbeat`] and [`Self::admit_heartbeat`] in that
+/// order, with no change to `registry` in between. [`Self::build_ack`] then makes its answer.
+pub(super) struct EndpointDirectory {
+    pub registry: Registry,
+    /// The services that have an address in the settings.
+    service_ids: BTreeSet<ServiceId>,
+    service_bytes: ServiceBytes,
+    cluster_clock: ClusterClock,
+    silent_sockets: SilentSockets,
+    nonces: NonceIssuer,
+    host_failure_count: u16,
+}
+
+impl EndpointDirectory {
+    /// `nonce_hasher` is secret and new for each process.
+    pub fn new(context: &Context<'_>, nonce_hasher: KeyedHasher) -> Self {
+        let config = context.config;
+        Self {
+            registry: Registry::default(),
+            service_ids: collect_service_ids(&context.policy.settings),
+            service_bytes: ServiceBytes::default(),
+            cluster_clock: ClusterClock::new(
+                config.wall_clock_offset_micros,
+                context.now + context.leases.get_lease_duration(),
+            ),
+            silent_sockets: SilentSockets::default(),
+            nonces: NonceIssuer {
+                hasher: nonce_hasher,
+                wall_clock_offset_micros: config.wall_clock_offset_micros,
+            },
+            host_failure_count: 0,
+        }
+    }
+
+    /// Call it when the settings change.
+    pub fn update_service_ids(&mut self, settings: &Settings) {
+        self.service_ids = collect_service_ids(settings);
+    }
+
+    /// Returns `None` unless the credential that `heartbeat` describes has signed `datagram`.
+    pub fn authenticate<'a>(
+        &self,
+        context: &Context<'_>,
+        heartbeat: &'a Heartbeat,
+        source: SocketAddr,
+        datagram: &Datagram<'_>,
+    ) -> Option<HeartbeatSender<'a>> {
+        HeartbeatSender::authenticate(
+            context,
+            &self.registry,
+            &self.nonces,
+            heartbeat,
+            source,
+            datagram,
+        )
+    }
+
+    /// Handles a revoked credential or a goodbye, and otherwise checks the nonce.
+    pub fn verify_heartbeat(
+        &mut self,
+        context: &Context<'_>,
+        counters: &mut Counters,
+        sender: &HeartbeatSender<'_>,
+    ) -> Verification {
+        self.create_rules(context, counters).verify(sender)
+    }
+
+    /// Grants the lease of `terms` if `sender` holds its identifier. Without a verdict it gets no answer.
+    pub fn admit_heartbeat(
+        &mut self,
+        context: &Context<'_>,
+        counters: &mut Counters,
+        sender: &HeartbeatSender<'_>,
+        terms: LeaseTerms,
+    ) -> Result<(Option<Verdict>, AdmissionEffects), DropReason> {
+        let mut rules = self.create_rules(context, counters);
+        Ok((rules.admit(sender, terms)?, rules.effects))
+    }
+
+    fn create_rules<'a>(
+        &'a mut self,
+        context: &'a Context<'_>,
+        counters: &'a mut Counters,
+    ) -> HeartbeatRules<'a> {
+        HeartbeatRules {
+            context,
+            registry: &mut self.registry,
+            cluster_clock: &mut self.cluster_clock,
+            nonces: &self.nonces,
+            service_ids: &self.service_ids,
+            service_bytes: &mut self.service_bytes,
+            counters,
+            effects: AdmissionEffects::default(),
+        }
+    }
+
+    /// `verdict` with a new nonce, as the answer to `heartbeat` if there is one. It is absent if the
+    /// receiver's secret has been removed.
+    pub fn build_ack(
+        &self,
+        context: &Context<'_>,
+        (gateway, list_version): (GatewayInfo, u64),
+        receiver: &Receiver,
+        verdict: Verdict,
+        heartbeat: Option<&Heartbeat>,
+    ) -> Option<HeartbeatAck> {
+        let now = context.now;
+        let incarnation = receiver.signer.incarnation;
+        let own_entry = (self.registry.entries.get(&receiver.signer.endpoint_id))
+            .filter(|entry| entry.endpoint.get_incarnation() == incarnation);
+        let known_counter = match own_entry {
+            Some(entry) => {
+                (entry.report.takeover_count).max(entry.required_takeover_count.saturating_sub(1))
+            }
+            None => (heartbeat.filter(|_| verdict == Verdict::RaiseCounter))
+                .and_then(|heartbeat| {
+                    compute_missing_epoch(
+                        now,
+                        &self.registry,
+                        &self.cluster_clock,
+                        &self.nonces,
+                        heartbeat,
+                        incarnation,
+                    )
+                })
+                .unwrap_or(0),
+        };
+        let is_accepted = verdict == Verdict::Accepted && gateway.state == GatewayState::Ready;
+        let key = context
+            .policy
+            .sealer
+            .find_derived_key(receiver.secret_fingerprint)?;
+        // A heartbeat without a cluster time is padded for an answer without extensions.
+        let has_extensions = heartbeat.is_none_or(|heartbeat| heartbeat.cluster_time_millis != 0);
+        let ack = HeartbeatAck {
+            cluster_time_millis: u64::from(has_extensions)
+                * self.cluster_clock.read_millis(now).max(1),
+            host_failure_count: u16::from(has_extensions) * self.host_failure_count,
+            is_order_unknown: false,
+            is_original: verdict == Verdict::RaiseCounter && own_entry.is_some(),
+            // The count may not include the receiver yet, which would take 0 for version 0.3.0.
+            leased_count: u32::from(is_accepted) * context.leases.leased_count.max(1),
+            verdict,
+            nonce: self.nonces.create_nonce(now, receiver),
+            echoed_uptime_millis: heartbeat.map_or(0, |heartbeat| heartbeat.uptime_millis),
+            known_counter,
+            period_millis: context.leases.heartbeat_period.as_millis() as u32,
+            keys: KeySummary::new(
+                context.policy.settings.keys.get_oldest_current_id(),
+                key.name,
+            ),
+            observed_address: receiver.address,
+            unknown_service_mask: heartbeat.map_or(0, |heartbeat| {
+                self.compute_unknown_service_mask(&heartbeat.claims)
+            }),
+            list_version,
+            gateway,
+        };
+        Some(ack)
+    }
+
+    fn compute_unknown_service_mask(&self, claims: &Claims) -> u16 {
+        (claims.services.iter().enumerate())
+            .filter(|(_, service_id)| !self.service_ids.contains(*service_id))
+            .fold(0, |mask, (index, _)| mask | 1 << index)
+    }
+
+    pub fn record_host_failure(&mut self) {
+        self.host_failure_count = self.host_failure_count.wrapping_add(1);
+    }
+
+    /// The periodic pass. It withdraws the offers of the backends that answer no challenge.
+    pub fn check_leases(&mut self, context: &Context<'_>) -> LeaseCheck {
+        leases::check_leases(context, &mut self.registry)
+    }
+
+    pub fn send_silent_sockets(
+        &self,
+        context: &Context<'_>,
+        outbox: &mut Outbox,
+        token: u64,
+        requester: SocketAddr,
+    ) {
+        self.silent_sockets
+            .send(context, &self.registry, outbox, token, requester);
+    }
+
+    pub fn store_silent_sockets(&mut self, now: Instant, sockets: &[u8]) {
+        self.silent_sockets.store(now, sockets);
+    }
+
+    pub fn check_silent_sockets(&mut self) {
+        self.silent_sockets.check_takeovers(&mut self.registry);
+    }
+
+    pub fn get_service_bytes(&self) -> &BTreeMap<ServiceId, [u64; 2]> {
+        &self.service_bytes.0
+    }
+
+    pub fn iter_lease_changes(&self) -> impl Iterator<Item = (EndpointId, Option<Lease>)> {
+        self.registry.changed_ids.iter().map(|&endpoint_id| {
+            let endpoint = self.registry.directory.get(endpoint_id);
+            let lease = (endpoint.filter(|endpoint| !endpoint.is_departed)).map(|endpoint| Lease {
+                incarnation: endpoint.get_incarnation(),
+                address: endpoint.address,
+                end: endpoint.lease_end.load(),
+            });
+            (endpoint_id, lease)
+        })
+    }
+
+    pub fn get_status(
+        &self,
+        context: &Context<'_>,
+        state: GatewayState,
+        gateway_count: usize,
+    ) -> ControllerStatus {
+        let now = context.now;
+        let entries = self.registry.entries.values();
+        let count_state = |state| {
+            entries
+                .clone()
+                .filter(|entry| entry.get_state(now) == state)
+                .count()
+        };
+        ControllerStatus {
+            state,
+            endpoint_count: entries.len(),
+            leased_endpoint_count: count_state(EndpointState::Leased),
+            departed_endpoint_count: count_state(EndpointState::Departed),
+            shedding_endpoint_count: (entries.clone())
+                .filter(|entry| entry.endpoint.is_leased(now) && entry.endpoint.is_saturated(now))
+                .count(),
+            gateway_count,
+            heartbeat_period: context.leases.heartbeat_period,
+        }
+    }
+
+    #[cfg(feature = "fault-injection")]
+    pub fn get_key_usage(&self) -> BTreeMap<pumice_wire::KeyId, u64> {
+        let mut totals = BTreeMap::new();
+        for usage in self
+            .registry
+            .entries
+            .values()
+            .flat_map(|entry| &entry.report.backup_counts.usages)
+        {
+            *totals.entry(usage.key_id).or_default() += u64::from(usage.backup_count);
+        }
+        totals
+    }
+
+    pub fn iter_endpoints(
+        &self,
+        now: Instant,
+        drained_ids: &BTreeSet<EndpointId>,
+    ) -> impl Iterator<Item = EndpointStatus> {
+        self.registry.entries.values().map(move |entry| {
+            let mut status = entry.get_status(now);
+            status.is_drained = is_drained(drained_ids, status.endpoint_id, entry.get_group_id());
+            if status.is_drained {
+                status.offers.clear();
+            }
+            status
+        })
+    }
+}
+
+fn collect_service_ids(settings: &Settings) -> BTreeSet<ServiceId> {
+    (settings.services.iter().map(|service| service.service_id)).collect()
+}

@@ -1,0 +1,114 @@
+//! The periodic pass over the directory: challenges, lapsed backends and the period.
+
+use std::time::Duration;
+
+use pumice_wire::Verdict;
+
+use super::acks::Receiver;
+use super::registry::Registry;
+use crate::controller::context::{Context, LeaseSummary};
+use crate::controller::{DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT};
+
+/// The heartbeats a second that the period allows, which is about 4% of a core.
+const MAX_HEARTBEAT_RATE: u32 = 2000;
+/// The most challenges to an endpoint that does not answer, one for each lease check. After them it
+/// gets at most one in each lease.
+const MAX_CHALLENGE_COUNT: u8 = 8;
+/// An endpoint counts towards the horizon for this many leases after its own has lapsed.
+const LOST_LEASE_COUNT: u32 = 10;
+/// The further challenges a second to all lapsed endpoints together.
+const MAX_LATE_CHALLENGE_RATE: u32 = 100;
+
+/// The shortest lease that a gateway with `endpoint_count` leased endpoints grants, whatever its
+/// configured heartbeat period.
+pub fn compute_min_lease(endpoint_count: u32) -> Duration {
+    compute_period(endpoint_count) * LEASE_PERIOD_COUNT
+}
+
+fn compute_period(endpoint_count: u32) -> Duration {
+    Duration::from_millis(u64::from(endpoint_count) * 1000 / u64::from(MAX_HEARTBEAT_RATE))
+}
+
+/// The results of one pass over the directory.
+pub(crate) struct LeaseCheck {
+    pub summary: LeaseSummary,
+    /// The unsolicited answers to send.
+    pub reminders: Vec<(Receiver, Verdict)>,
+    /// Whether a lease has lapsed since the previous pass.
+    pub has_new_lapse: bool,
+    /// The flows of the endpoints that count towards the horizon.
+    pub flow_count: u64,
+}
+
+pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> LeaseCheck {
+    let now = context.now;
+    let (mut leased_count, mut lapsed_count) = (0, 0);
+    let late_challenge_interval = (context.leases.get_lease_duration()).max(Duration::from_secs(
+        (context.leases.lapsed_count / MAX_LATE_CHALLENGE_RATE).into(),
+    ));
+    let (mut reminders, mut withdrawn_ids) = (Vec::new(), Vec::new());
+    let (mut flow_count, mut has_new_lapse) = (0, false);
+    let last_check_at = context.leases.checked_at;
+    for (&endpoint_id, entry) in &mut registry.entries {
+        let (period, lease_end) = (entry.report.period, entry.endpoint.lease_end.load());
+        let is_recent = now - lease_end < period * LEASE_PERIOD_COUNT * LOST_LEASE_COUNT;
+        match entry.get_state(now) {
+            EndpointState::Departed => continue,
+            EndpointState::Leased => leased_count += 1,
+            EndpointState::Lapsed => {
+                lapsed_count += 1;
+                has_new_lapse |= lease_end >= last_check_at;
+                // `challenge_count` is used instead of a deadline, because it does not advance while
+                // this gateway is paused.
+                if entry.challenge_count == MAX_CHALLENGE_COUNT && entry.has_offers() {
+                    withdrawn_ids.push(endpoint_id);
+                }
+                // After a long partition the endpoint has forgotten this gateway, and may know no
+                // other that runs.
+                if entry.challenge_count == MAX_CHALLENGE_COUNT
+                    && now - entry.challenged_at >= late_challenge_interval
+                {
+                    entry.challenged_at = now;
+                    reminders.push((Receiver::for_endpoint(&entry.endpoint), Verdict::Challenge));
+                }
+            }
+        }
+        flow_count += u64::from(entry.report.flow_count) * u64::from(is_recent);
+        // A heartbeat that is on time arrives with one period of the lease left.
+        let is_late = lease_end - now < period * 3 / 4;
+        let must_raise = entry.must_raise_takeover_count();
+        if (is_late || must_raise) && entry.challenge_count < MAX_CHALLENGE_COUNT {
+            entry.challenge_count += 1;
+            entry.challenged_at = now;
+            if is_late && entry.challenge_count == MAX_CHALLENGE_COUNT {
+                registry
+                    .events
+                    .push_for_endpoint(DirectoryEventKind::Unresponsive, &entry.endpoint);
+            }
+            let verdict = if must_raise {
+                Verdict::RaiseCounter
+            } else {
+                Verdict::Challenge
+            };
+            // A challenge would only join the queue that has made the endpoint late.
+            if must_raise || !entry.endpoint.is_saturated(now) {
+                reminders.push((Receiver::for_endpoint(&entry.endpoint), verdict));
+            }
+        }
+    }
+    for endpoint_id in withdrawn_ids {
+        registry.set_offers(endpoint_id, &[]);
+    }
+    let summary = LeaseSummary {
+        checked_at: now,
+        leased_count,
+        lapsed_count,
+        heartbeat_period: compute_period(leased_count).max(context.config.heartbeat_period),
+    };
+    LeaseCheck {
+        summary,
+        reminders,
+        has_new_lapse,
+        flow_count,
+    }
+}
