@@ -38,7 +38,10 @@ None of these was built.
 ## What remains
 
 `client.rs` has about 1,200 lines. Discovery, health and the NAT keepalive call each other in a cycle, through the refresh
-timer and the list watch, so a further split needs more than moving code.
+timer and the list watch, so a further split needs more than moving code. Seven of its fields are visible in the crate,
+and the agent still writes some of them directly. `GatewayTable` and the other parts of a host stay in `failover/`, because
+they share constants with the resend timer. `ConfigCopy` and `NatKeepalive` name flows by `FlowId`, which flows of another
+protocol must share or generalize.
 
 ## Evidence
 
@@ -49,6 +52,7 @@ timer and the list watch, so a further split needs more than moving code.
 | extract `ClusterClient` | 2,474 | 0 |
 | the same, after a rebase onto changes of the resend and epoch code | 2,483 | 0 |
 | the names in the agents | 2,483 | 0 |
+| move the client's parts into `cluster/` | 2,493 | 0 |
 
 ## Names
 

@@ -2,6 +2,12 @@
 
 mod arrival;
 mod client;
+pub(crate) mod config_copy;
+pub(crate) mod discovery;
+pub(crate) mod host;
+pub(crate) mod link;
+pub(crate) mod nat_keepalive;
+pub(crate) mod registration;
 
 pub(crate) use arrival::{Arrival, DropReason};
 pub(crate) use client::{ClusterClient, FlowSummary};

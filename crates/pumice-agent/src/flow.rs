@@ -11,10 +11,10 @@ use pumice_wire::{
 };
 
 use crate::backup_store::StoredBackup;
-use crate::discovery::GatewayKey;
+use crate::cluster::discovery::GatewayKey;
+use crate::cluster::host::LOCAL_HOST;
+use crate::cluster::link::Target;
 use crate::failover::{ResendTimer, WaitReason};
-use crate::host::LOCAL_HOST;
-use crate::link::Target;
 use crate::sequence_tracker::{Observation, SentKind, SequenceTracker};
 use crate::timer_queue::Timer;
 

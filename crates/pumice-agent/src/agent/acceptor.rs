@@ -9,8 +9,8 @@ use super::input::{Deliver, Segment};
 use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
 use crate::cluster::DropReason;
+use crate::cluster::link::Target;
 use crate::flow::{Flow, Phase};
-use crate::link::Target;
 use crate::port_finder::Suggestion;
 use crate::{FlowId, ListenError, Listener};
 

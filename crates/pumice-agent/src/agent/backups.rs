@@ -12,8 +12,8 @@ use super::timers::Scan;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
 use crate::cluster::DropReason;
+use crate::cluster::link::Target;
 use crate::failover::Evidence;
-use crate::link::Target;
 
 /// With the interval below, an endpoint reseals 25,600 backups a second.
 const RESEAL_BATCH_LENGTH: u32 = 256;

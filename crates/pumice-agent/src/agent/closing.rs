@@ -8,9 +8,9 @@
 use pumice_wire::{Frame, Instant, SegmentHeader, TcpFlags};
 
 use super::Agent;
+use crate::cluster::host::LOCAL_HOST;
+use crate::cluster::link::Target;
 use crate::former_sessions::UnconfirmedClose;
-use crate::host::LOCAL_HOST;
-use crate::link::Target;
 
 impl Agent {
     /// Handles the flow at `index`, whose FINs have just both been acknowledged.

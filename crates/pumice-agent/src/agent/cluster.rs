@@ -7,8 +7,8 @@ use pumice_wire::{Credential, Heartbeat, HeartbeatAck, InnerAddress, Instant, Se
 
 use super::{Agent, Arrival};
 use crate::cluster::DropReason;
+use crate::cluster::host::LOCAL_HOST;
 use crate::flow::Flow;
-use crate::host::LOCAL_HOST;
 use crate::{AgentState, FlowError, FlowId};
 
 /// Lets the resets of a leaving endpoint's flows pass before its goodbye stops their recovery.

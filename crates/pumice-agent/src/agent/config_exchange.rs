@@ -1,4 +1,4 @@
-//! Connects the [`ConfigCopy`](crate::config_copy::ConfigCopy) to the gateways and to the flows.
+//! Connects the [`ConfigCopy`](crate::cluster::config_copy::ConfigCopy) to the gateways and to the flows.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use pumice_wire::{FlowKind, Frame, InnerAddress, Instant, ParseError, ServiceId}
 
 use super::Agent;
 use crate::cluster::DropReason;
-use crate::config_copy::{FlowAddresses, FlowSource};
+use crate::cluster::config_copy::{FlowAddresses, FlowSource};
 use crate::flow_table::FlowTable;
 use crate::plain::PlainTable;
 use crate::{FlowError, FlowId};

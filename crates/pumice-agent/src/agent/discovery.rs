@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use pumice_wire::Instant;
 
 use super::{Agent, Arrival};
+use crate::cluster::discovery::ListPage;
 use crate::cluster::{DropReason, FlowSummary};
-use crate::discovery::ListPage;
 use crate::failover::Evidence;
 
 impl Agent {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use pumice_wire::{Instant, SequenceNumber};
 
 use super::Agent;
+use crate::cluster::link::Target;
 use crate::failover::{MAX_EARLY_SILENCE, MIN_RESEND_INTERVAL};
-use crate::link::Target;
 
 /// A gateway discards its queue after a pause of 2 s, and needs some time to read it after a shorter one. That is
 /// the only deadline that one of version 0.3 obeys.

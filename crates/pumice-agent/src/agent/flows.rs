@@ -5,9 +5,9 @@ use std::time::Duration;
 use pumice_wire::{Instant, SessionId, Tuple};
 
 use super::{Agent, Notice, NoticeKind};
-use crate::discovery::RefreshTimer;
+use crate::cluster::discovery::RefreshTimer;
+use crate::cluster::host::LOCAL_HOST;
 use crate::flow::{Flow, Phase};
-use crate::host::LOCAL_HOST;
 use crate::{Ending, FlowError, FlowId, FlowInfo};
 
 /// How long an ended flow keeps its tuple and backup, so that its last segments can be recovered.

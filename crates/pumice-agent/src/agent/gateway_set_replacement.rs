@@ -6,8 +6,8 @@ use pumice_wire::{Horizon, Instant};
 
 use super::Agent;
 use super::timers::Scan;
+use crate::cluster::host::LOCAL_HOST;
 use crate::flow::Phase;
-use crate::host::LOCAL_HOST;
 
 /// Each probe costs a recovery, so a pass over the flows takes this many horizons.
 const PASS_HORIZON_COUNT: u32 = 8;

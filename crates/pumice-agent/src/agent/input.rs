@@ -11,10 +11,10 @@ use rand::Rng;
 
 use super::{Agent, Arrival, Delivery};
 use crate::cluster::DropReason;
-use crate::discovery::{GatewayKey, ListPage};
+use crate::cluster::discovery::{GatewayKey, ListPage};
+use crate::cluster::host::LOCAL_HOST;
+use crate::cluster::link::Target;
 use crate::flow::{Phase, ReturnPath};
-use crate::host::LOCAL_HOST;
-use crate::link::Target;
 use crate::{Ending, FlowError};
 
 /// A lower bound on a full segment's payload: the minimum MSS minus the longest TCP options.

@@ -9,10 +9,10 @@ use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SegmentHeader, S
 use super::steering::MIN_LOST_ANSWER_COUNT;
 use super::{Agent, Arrival, SavedFlow};
 use crate::cluster::DropReason;
+use crate::cluster::host::LOCAL_HOST;
+use crate::cluster::link::Target;
 use crate::failover::{Evidence, MIN_RESEND_INTERVAL};
 use crate::flow::{CoarseTime, Phase, ReturnPath};
-use crate::host::LOCAL_HOST;
-use crate::link::Target;
 
 /// A gateway holds a challenged segment for 1.5 s, so a proof after this long may come too late for it.
 const MAX_PROOF_DELAY: Duration = Duration::from_secs(1);

@@ -18,10 +18,10 @@ use rand::Rng;
 
 use super::Agent;
 use crate::FlowId;
+use crate::cluster::host::LOCAL_HOST;
+use crate::cluster::nat_keepalive::NatPresence;
 use crate::failover::DestinationDelays;
 use crate::flow::{Flow, Phase};
-use crate::host::LOCAL_HOST;
-use crate::nat_keepalive::NatPresence;
 
 /// With the interval below, a host probes at most 25,600 flows a second.
 const PROBE_BATCH_LENGTH: u32 = 256;

@@ -12,9 +12,9 @@ use super::input::{Deliver, Segment};
 use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
 use crate::cluster::DropReason;
+use crate::cluster::host::LOCAL_HOST;
 use crate::failover::{Evidence, WaitReason};
 use crate::flow::{Flow, Phase, ReturnPath};
-use crate::host::LOCAL_HOST;
 use crate::{AgentState, ConnectError, FlowId};
 
 const EPHEMERAL_PORTS: RangeInclusive<u16> = 1024..=u16::MAX;

@@ -10,8 +10,8 @@ use pumice_wire::{
 
 use super::Agent;
 use crate::FlowId;
+use crate::cluster::link::Target;
 use crate::flow::Phase;
-use crate::link::Target;
 use crate::plain::Direction;
 
 /// After this long without a received segment, a flow's gateway may have changed or evicted it.

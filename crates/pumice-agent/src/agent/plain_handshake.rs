@@ -16,8 +16,8 @@ use super::plain_segments::PlainSegment;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowError;
 use crate::cluster::DropReason;
+use crate::cluster::link::Target;
 use crate::flow::{Flow, Phase};
-use crate::link::Target;
 use crate::plain::{CookieJar, CookieMatch, Handshake, PlainFlow, PlainRecord};
 
 /// A SYN-ACK is resent after 1, 3, 7, 15 and 31 s, as Linux does, and then every 16 s until `user_timeout`.

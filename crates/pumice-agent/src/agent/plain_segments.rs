@@ -9,8 +9,8 @@ use pumice_wire::{
 use super::input::{Deliver, Segment};
 use super::{Agent, Arrival, Delivery};
 use crate::cluster::DropReason;
+use crate::cluster::link::Target;
 use crate::flow::Phase;
-use crate::link::Target;
 use crate::plain::{CookieMatch, Direction, Match, PlainFlow};
 use crate::{Ending, FlowError, FlowId};
 

@@ -9,12 +9,12 @@ use rand::Rng;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
 use crate::cluster::DropReason;
-use crate::discovery::GatewayKey;
+use crate::cluster::discovery::GatewayKey;
+use crate::cluster::host::LOCAL_HOST;
 use crate::failover::{
     BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, ReturnRoute, Silence,
     TimeoutAction, WaitReason,
 };
-use crate::host::LOCAL_HOST;
 
 impl Agent {
     /// Handles the expired resend timer of the flow at `index`.

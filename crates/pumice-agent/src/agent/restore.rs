@@ -13,8 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use super::Agent;
 use super::plain_handshake::FIRST_RESEND_INTERVAL;
 use crate::backup_store::check_backup;
+use crate::cluster::host::LOCAL_HOST;
 use crate::flow::{Flow, Phase};
-use crate::host::LOCAL_HOST;
 use crate::plain::{Handshake, PlainFlow, PlainRecord};
 use crate::{AgentConfig, FlowId};
 

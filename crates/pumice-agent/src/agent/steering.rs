@@ -3,10 +3,10 @@
 use pumice_wire::{DatagramFlags, Instant};
 
 use super::{Agent, Arrival};
-use crate::discovery::GatewayKey;
+use crate::cluster::discovery::GatewayKey;
+use crate::cluster::link::Target;
 use crate::failover::{Evidence, MIN_RESEND_INTERVAL, RECOVERY_BOUND, WaitReason};
 use crate::flow::Phase;
-use crate::link::Target;
 use crate::sequence_tracker::{DUPLICATE_BURST_GAP, Observation};
 
 /// A queue causes fewer consecutive duplicates than this.

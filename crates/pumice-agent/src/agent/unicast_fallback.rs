@@ -8,8 +8,8 @@ use std::time::Duration;
 use pumice_wire::Instant;
 
 use super::Agent;
-use crate::discovery::GatewayKey;
-use crate::link::Target;
+use crate::cluster::discovery::GatewayKey;
+use crate::cluster::link::Target;
 use crate::sequence_tracker::{DUPLICATE_BURST_GAP, Observation};
 
 /// Routers get this many timeouts to drop a dead gateway, since a fallback costs another recovery.

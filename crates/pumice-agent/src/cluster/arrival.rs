@@ -2,8 +2,8 @@
 
 use pumice_wire::{DatagramHeader, Instant, ParseError};
 
-use crate::discovery::GatewayKey;
-use crate::link::Target;
+use super::discovery::GatewayKey;
+use super::link::Target;
 
 /// The origin of the datagram that is being handled.
 #[derive(Clone, Copy, Debug)]

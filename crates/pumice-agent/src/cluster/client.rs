@@ -12,17 +12,17 @@ use pumice_wire::{
 use rand::Rng;
 use slab::Slab;
 
-use super::{Arrival, DropReason};
-use crate::config_copy::ConfigCopy;
-use crate::discovery::{
+use super::config_copy::ConfigCopy;
+use super::discovery::{
     Gateway, GatewayKey, GatewayList, GatewaySetReplacement, ListPage, Prober, ProberConfig,
     RefreshTimer, RequestKind, TOKEN_PERIOD, TokenCodec,
 };
+use super::host::{Host, LOCAL_HOST};
+use super::link::{Link, Target};
+use super::nat_keepalive::{NatPresence, STALL_TIMEOUT};
+use super::registration::Registration;
+use super::{Arrival, DropReason};
 use crate::failover::Evidence;
-use crate::host::{Host, LOCAL_HOST};
-use crate::link::{Link, Target};
-use crate::nat_keepalive::{NatPresence, STALL_TIMEOUT};
-use crate::registration::Registration;
 use crate::timer_queue::TimerQueue;
 use crate::{AgentConfig, AgentState, Identity};
 

@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use super::MIN_RESEND_INTERVAL;
 use super::gateway_health::{Evidence, GatewayHealth};
-use crate::discovery::{Gateway, GatewayKey, GatewayList};
-use crate::link::Target;
+use crate::cluster::discovery::{Gateway, GatewayKey, GatewayList};
+use crate::cluster::link::Target;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 /// The probe interval before the first round-trip sample.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
-use crate::discovery::GatewayKey;
+use crate::cluster::discovery::GatewayKey;
 
 /// After this long the flow tries that gateway again, since one that sees both directions resets a lost
 /// flow sooner. If it still cannot send, that costs one failover.

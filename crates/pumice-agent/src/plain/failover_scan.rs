@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
-use crate::discovery::GatewayKey;
+use crate::cluster::discovery::GatewayKey;
 
 /// How long a gateway must stay silent. One lost heartbeat, or one peer that changes its path, is no failover.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(250);

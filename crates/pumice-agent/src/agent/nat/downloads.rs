@@ -10,8 +10,8 @@ use rand::Rng;
 
 use crate::FlowId;
 use crate::agent::Agent;
-use crate::discovery::GatewayKey;
-use crate::nat_keepalive::STALL_TIMEOUT;
+use crate::cluster::discovery::GatewayKey;
+use crate::cluster::nat_keepalive::STALL_TIMEOUT;
 
 /// The most probes of one check. The remaining downloads wait for the next.
 const MAX_PROBE_COUNT: usize = 4096;

@@ -11,10 +11,10 @@ use crate::agent::input::Deliver;
 use crate::agent::plain_segments::PlainSegment;
 use crate::agent::{Agent, Arrival};
 use crate::cluster::DropReason;
+use crate::cluster::link::Target;
+use crate::cluster::registration::Registration;
 use crate::flow::Phase;
-use crate::link::Target;
 use crate::plain::{CookieJar, Handshake};
-use crate::registration::Registration;
 
 impl Agent {
     /// The outer tuple, the handshake and the cookie of the flow at `index`, until its transport answers.

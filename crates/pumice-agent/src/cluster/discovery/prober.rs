@@ -7,7 +7,7 @@ use pumice_wire::codec::Padding;
 use pumice_wire::{Frame, Instant, LIST_REQUEST_PADDING};
 
 use super::{GatewayKey, GatewayList, RequestKind, TokenCodec};
-use crate::link::{Link, Target};
+use crate::cluster::link::{Link, Target};
 
 /// Makes a `Probe` as long as its reply.
 const PROBE_PADDING: Padding = Padding(6);

@@ -16,8 +16,8 @@ use rand::Rng;
 
 use self::epoch::Epoch;
 use self::lease::Lease;
-use crate::discovery::{Gateway, GatewayKey, GatewayList};
-use crate::link::Link;
+use super::discovery::{Gateway, GatewayKey, GatewayList};
+use super::link::Link;
 use crate::{AgentState, Identity, SavedOrder};
 
 const MAX_PERIOD: Duration = Duration::from_secs(60);

@@ -9,7 +9,7 @@ use pumice_wire::{
     PacketBuilder, Route, Signer, TcpFlags,
 };
 
-use crate::nat_keepalive::AnycastCheck;
+use super::nat_keepalive::AnycastCheck;
 
 /// A flow that has a segment in a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

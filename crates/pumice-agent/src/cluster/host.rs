@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use pumice_wire::{Horizon, Instant};
 
-use crate::discovery::{Fallback, GatewayList, ListFetch, Prober, RefreshTimer};
+use super::discovery::{Fallback, GatewayList, ListFetch, Prober, RefreshTimer};
+use super::nat_keepalive::NatKeepalive;
 use crate::failover::{ConnectLimiter, GatewayTable, MIN_RESEND_INTERVAL, QueueDelay, Search};
-use crate::nat_keepalive::NatKeepalive;
 use crate::timer_queue::Timer;
 
 /// The index of the host on which the agent itself runs.

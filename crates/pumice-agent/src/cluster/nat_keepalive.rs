@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
+use super::discovery::GatewayKey;
 use crate::FlowId;
-use crate::discovery::GatewayKey;
 
 /// The wait for the first reply is the keepalive interval divided by this, or 2 s by default. It
 /// doubles up to that interval, so that retries do not sustain an overload.

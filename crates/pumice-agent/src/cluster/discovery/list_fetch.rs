@@ -8,7 +8,7 @@ use pumice_wire::{GatewayInfo, Instant};
 
 use super::cluster_identity::ClusterIdentity;
 use super::{Gateway, GatewayKey, GatewayList, Prober};
-use crate::host::Host;
+use crate::cluster::host::Host;
 
 /// The minimum time between two list fetches. Versions differ while gossip spreads, and each mismatch would
 /// otherwise cause one.
