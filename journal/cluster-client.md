@@ -53,6 +53,7 @@ protocol must share or generalize.
 | the same, after a rebase onto changes of the resend and epoch code | 2,483 | 0 |
 | the names in the agents | 2,483 | 0 |
 | move the client's parts into `cluster/` | 2,493 | 0 |
+| the names of claims in `pumice-wire` | 2,493 | 0 |
 
 ## Names
 
@@ -65,3 +66,7 @@ Older journal entries use the former names. Terms of the user documentation stay
 | `shorten_wait_for_guess` | `skip_backoff_after_silent_gateway` |
 | `blind_ack_timer`, in the TUN agent, which the simulator does not run | `fallback_ack_timer` |
 | `ClaimWindow` | `SequenceWindow` |
+| `Claim`, the answer to a `PlainQuery` | `SegmentClaim` |
+| `ClaimSignature` | `AddressClaimSignature` |
+
+`Claims` and `AddressClaim` stay, since the protocol's reference uses both terms.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    AddressClaim, ClaimSignature, DeviceBinding, Instant, NetworkId, SessionId, mix_bits,
+    AddressClaim, AddressClaimSignature, DeviceBinding, Instant, NetworkId, SessionId, mix_bits,
 };
 
 /// The least mean time between two verifications, each of which takes about 50 µs.
@@ -63,7 +63,7 @@ impl DeviceBindings {
             return true;
         };
         let is_allowed = network == binding.network
-            || <(AddressClaim, ClaimSignature)>::read(&mut evidence).is_ok_and(
+            || <(AddressClaim, AddressClaimSignature)>::read(&mut evidence).is_ok_and(
                 |(claim, signature)| {
                     signature.has_committed_key(binding.commitment)
                         && self.try_charge_verification(now, network)

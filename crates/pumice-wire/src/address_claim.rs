@@ -76,7 +76,7 @@ wire_struct! {
 wire_struct! {
     /// Proves an [`AddressClaim`] in another network.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-    pub struct ClaimSignature {
+    pub struct AddressClaimSignature {
         /// That of the flow's [`KeyCommitment`].
         pub salt: [u8; 16],
         /// The device's Ed25519 key.

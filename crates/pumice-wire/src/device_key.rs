@@ -5,7 +5,7 @@
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 
 use crate::codec::encode;
-use crate::{AddressClaim, ClaimSignature, KeyCommitment, Nonce};
+use crate::{AddressClaim, AddressClaimSignature, KeyCommitment, Nonce};
 
 const SALT_CONTEXT: &str = "pumice v3 device key salt";
 const COMMITMENT_CONTEXT: &str = "pumice v3 device key commitment";
@@ -38,8 +38,8 @@ impl DeviceKey {
     }
 
     /// Signs `claim`, and opens the commitment for `nonce`.
-    pub fn sign_claim(&self, nonce: Nonce, claim: &AddressClaim) -> ClaimSignature {
-        ClaimSignature {
+    pub fn sign_claim(&self, nonce: Nonce, claim: &AddressClaim) -> AddressClaimSignature {
+        AddressClaimSignature {
             salt: self.derive_salt(nonce),
             public_key: self.signing_key.verifying_key().to_bytes(),
             signature: self.signing_key.sign(&build_message(claim)).to_bytes(),
@@ -57,7 +57,7 @@ impl core::fmt::Debug for DeviceKey {
     }
 }
 
-impl ClaimSignature {
+impl AddressClaimSignature {
     /// Whether `commitment` is that of the signer's key. This is far cheaper than [`Self::verify_claim`].
     pub fn has_committed_key(&self, commitment: KeyCommitment) -> bool {
         hash_public_key(&self.salt, &self.public_key) == commitment

@@ -4,9 +4,9 @@ use core::net::SocketAddr;
 
 use crate::codec::{Field, Padding};
 use crate::{
-    AddressClaim, AddressCounter, Backup, Claim, DenyReason, EndpointId, EnrollmentRequest,
-    GatewayInfo, IcmpError, InnerAddress, LinkToken, Nonce, PLAIN_FRAME_TYPE, Packet, ParseError,
-    PlainOffer, RefuseReason, RejectReason, ResetCause, SegmentSummary, SessionId, wire_struct,
+    AddressClaim, AddressCounter, Backup, DenyReason, EndpointId, EnrollmentRequest, GatewayInfo,
+    IcmpError, InnerAddress, LinkToken, Nonce, PLAIN_FRAME_TYPE, Packet, ParseError, PlainOffer,
+    RefuseReason, RejectReason, ResetCause, SegmentClaim, SegmentSummary, SessionId, wire_struct,
 };
 
 /// The type byte of [`Frame::Packet`], whose body is just the inner packet.
@@ -260,7 +260,7 @@ frames! {
         /// Between gateway and holder: the source of the device's frame.
         address: Option<SocketAddr>,
         backup: Backup<'a>,
-        /// A [`ClaimSignature`](crate::ClaimSignature), or empty.
+        /// An [`AddressClaimSignature`](crate::AddressClaimSignature), or empty.
         signature: &'a [u8],
     }
     /// Gateway to inside acceptor, ahead of the [`Frame::Syn`] of a device that has committed to a key.
@@ -326,7 +326,7 @@ frames! {
     /// Gateway to inside endpoint: does this segment belong to one of your connections?
     PlainQuery = 48 { lookup_id: u64, segment: SegmentSummary }
     /// The answer to a [`Frame::PlainQuery`].
-    PlainAnswer = 49 { lookup_id: u64, claim: Claim }
+    PlainAnswer = 49 { lookup_id: u64, claim: SegmentClaim }
     /// Inside endpoint to gateway: a plain peer's packet, whose holder must be looked up.
     PlainReturn = 50 { token: LinkToken, packet: &'a [u8] }
     /// Gateway to inside endpoint: an ICMP error about one of its segments.

@@ -38,7 +38,9 @@ mod time;
 
 #[cfg(feature = "std")]
 pub use address_claim::hash_underlay_address;
-pub use address_claim::{AddressClaim, ClaimSignature, DeviceBinding, KeyCommitment, NetworkId};
+pub use address_claim::{
+    AddressClaim, AddressClaimSignature, DeviceBinding, KeyCommitment, NetworkId,
+};
 pub use address_counter::{AddressCounter, NatMark};
 pub use authentication::{Credential, EnrollmentRequest, GroupMember, MacKey, Signer};
 pub use backup::{
@@ -93,9 +95,10 @@ pub use packet::{
     translate_packet,
 };
 pub use plain::{
-    Claim, DrawSeed, FlowHashKind, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, LinkToken,
-    MAX_THRESHOLDS, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, PlainOffer, SegmentSummary, SequenceTag,
-    Threshold, compute_draw, get_max_plain_packet_length, hash_tuple, mix_bits,
+    DrawSeed, FlowHashKind, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, LinkToken,
+    MAX_THRESHOLDS, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, PlainOffer, SegmentClaim,
+    SegmentSummary, SequenceTag, Threshold, compute_draw, get_max_plain_packet_length, hash_tuple,
+    mix_bits,
 };
 pub use reasons::{DenyReason, RefuseReason, RejectReason, ResetCause};
 pub use seal::{SEAL_OVERHEAD, SealError, SealingKey};

@@ -95,7 +95,7 @@ impl SegmentSummary {
 
 /// An endpoint's answer to whether a segment belongs to one of its connections. It ends its frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Claim {
+pub enum SegmentClaim {
     /// It does not.
     Denied,
     /// It does.
@@ -106,7 +106,7 @@ pub enum Claim {
     Closed,
 }
 
-impl Claim {
+impl SegmentClaim {
     fn get_bytes(self) -> &'static [u8] {
         match self {
             Self::Denied => &[0],
@@ -117,7 +117,7 @@ impl Claim {
     }
 }
 
-impl Field<'_> for Claim {
+impl Field<'_> for SegmentClaim {
     fn get_length(&self) -> usize {
         self.get_bytes().len()
     }

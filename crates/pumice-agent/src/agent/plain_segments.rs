@@ -1,9 +1,9 @@
 //! The segments of flows with plain TCP peers, and the gateways' questions about them.
 
 use pumice_wire::{
-    Claim, Frame, IcmpError, Instant, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet, PacketBuilder,
-    RefuseReason, SegmentHeader, SegmentSummary, SequenceNumber, SessionId, SessionOption,
-    TcpFlags, Timestamps, Tuple,
+    Frame, IcmpError, Instant, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet, PacketBuilder,
+    RefuseReason, SegmentClaim, SegmentHeader, SegmentSummary, SequenceNumber, SessionId,
+    SessionOption, TcpFlags, Timestamps, Tuple,
 };
 
 use super::input::{Deliver, Segment};
@@ -253,23 +253,23 @@ impl Agent {
             Match::Current => match flow {
                 Some((index, plain)) if !plain.window.is_known => {
                     self.request_transport_ack(index, plain, segment, deliver);
-                    Claim::Uncertain
+                    SegmentClaim::Uncertain
                 }
-                _ => Claim::Held,
+                _ => SegmentClaim::Held,
             },
-            Match::Reordered | Match::Distant => Claim::Uncertain,
-            Match::Foreign if self.has_tombstone(segment) => Claim::Held,
+            Match::Reordered | Match::Distant => SegmentClaim::Uncertain,
+            Match::Foreign if self.has_tombstone(segment) => SegmentClaim::Held,
             // A gateway that has missed the handover would drop this backend's `CookieReject`.
-            Match::Foreign if self.has_pending_cookie(segment) => Claim::Held,
+            Match::Foreign if self.has_pending_cookie(segment) => SegmentClaim::Held,
             Match::Foreign => match self.check_cookie(arrival.now, segment) {
-                Some(CookieMatch::First(..)) => Claim::Held,
-                Some(CookieMatch::Later) => Claim::Uncertain,
-                None if is_contested() => Claim::Uncertain,
-                None if self.was_dropped(segment) => Claim::Closed,
-                None => Claim::Denied,
+                Some(CookieMatch::First(..)) => SegmentClaim::Held,
+                Some(CookieMatch::Later) => SegmentClaim::Uncertain,
+                None if is_contested() => SegmentClaim::Uncertain,
+                None if self.was_dropped(segment) => SegmentClaim::Closed,
+                None => SegmentClaim::Denied,
             },
         };
-        self.counters.answer_count += u64::from(claim == Claim::Held);
+        self.counters.answer_count += u64::from(claim == SegmentClaim::Held);
         self.cluster
             .link
             .push_frame(arrival.sender, &Frame::PlainAnswer { lookup_id, claim });

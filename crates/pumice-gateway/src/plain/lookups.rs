@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{Claim, EndpointId, Instant, SegmentSummary};
+use pumice_wire::{EndpointId, Instant, SegmentClaim, SegmentSummary};
 use slab::Slab;
 
 use super::miss_queue::{MAX_SEGMENT_AGE, MissQueue};
@@ -158,12 +158,12 @@ impl Lookup {
         (self.first_id, self.remaining_ids) = (None, None);
     }
 
-    /// Records an answer other than [`Claim::Held`]. Each makes room for two more queries, so the
+    /// Records an answer other than [`SegmentClaim::Held`]. Each makes room for two more queries, so the
     /// candidate of rank `n` is reached in log2(`n`) round trips with fewer than 2`n` queries.
-    pub fn handle_denial(&mut self, endpoint_id: EndpointId, claim: Claim) -> Step {
+    pub fn handle_denial(&mut self, endpoint_id: EndpointId, claim: SegmentClaim) -> Step {
         self.pending_ids.retain(|&id| id != endpoint_id);
-        self.is_vetoed |= claim == Claim::Uncertain;
-        self.is_closed |= claim == Claim::Closed;
+        self.is_vetoed |= claim == SegmentClaim::Uncertain;
+        self.is_closed |= claim == SegmentClaim::Closed;
         Step::Widen(2)
     }
 

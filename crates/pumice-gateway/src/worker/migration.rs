@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::{Field, Suffix};
 use pumice_wire::{
-    AddressClaim, AddressCounter, Backup, ClaimSignature, Frame, MAX_BACKUP_LENGTH, NetworkId,
-    SessionFlags, SessionId,
+    AddressClaim, AddressClaimSignature, AddressCounter, Backup, Frame, MAX_BACKUP_LENGTH,
+    NetworkId, SessionFlags, SessionId,
 };
 
 use super::Turn;
@@ -133,7 +133,7 @@ impl<'a> Turn<'a> {
         backup: Backup<'_>,
     ) -> Result<(), DropReason> {
         let signature = signature
-            .get(..size_of::<ClaimSignature>())
+            .get(..size_of::<AddressClaimSignature>())
             .unwrap_or_default();
         let address = match (input.sender, echoed_address) {
             (Sender::Anonymous, None) => input.source.address,
@@ -250,7 +250,7 @@ impl<'a> Turn<'a> {
             .snapshot
             .seal_backup(&record, Side::Acceptor, &mut buffer))
         .ok_or(DropReason::UnknownKey)?;
-        let mut buffer = [0; size_of::<(NetworkId, AddressClaim, ClaimSignature)>()];
+        let mut buffer = [0; size_of::<(NetworkId, AddressClaim, AddressClaimSignature)>()];
         let network = NetworkId::from_ip(address.ip());
         let signed_fields = (network, (claim, signature));
         signed_fields.write(&mut buffer.as_mut_slice());

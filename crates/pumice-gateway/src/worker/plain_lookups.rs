@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use pumice_wire::{Claim, EndpointId, Frame, IcmpError, Packet, SegmentSummary, Tuple};
+use pumice_wire::{EndpointId, Frame, IcmpError, Packet, SegmentClaim, SegmentSummary, Tuple};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -49,7 +49,7 @@ impl<'a> Turn<'a> {
         &mut self,
         input: &Input<'a>,
         id: u64,
-        claim: Claim,
+        claim: SegmentClaim,
     ) -> Result<(), DropReason> {
         let Sender::Inside(endpoint) = input.sender else {
             return Err(DropReason::Unauthenticated);
@@ -63,14 +63,14 @@ impl<'a> Turn<'a> {
         &mut self,
         endpoint: &'a Endpoint,
         id: u64,
-        claim: Claim,
+        claim: SegmentClaim,
     ) -> Result<(), DropReason> {
         let lookups = &mut self.state.plain.lookups;
         // The other candidates of a finished lookup still answer.
         let Some(lookup) = lookups.record_answer(self.now, id, endpoint.get_id()) else {
             return Ok(());
         };
-        if claim != Claim::Held {
+        if claim != SegmentClaim::Held {
             let step = lookup.handle_denial(endpoint.get_id(), claim);
             self.take_step(id, step);
             return Ok(());

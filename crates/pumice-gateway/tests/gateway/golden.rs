@@ -245,7 +245,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlainSyn { offer: PlainOffer { attempt: 1, port: 8080, threshold, quota: None }, packet },
         Frame::PlainReject { reason: RejectReason::NotListening, attempt: 1, packet },
         Frame::PlainQuery { lookup_id: token, segment: SegmentSummary { tuple, sequence: 1, acknowledgment: Some(2) } },
-        Frame::PlainAnswer { lookup_id: token, claim: Claim::Uncertain },
+        Frame::PlainAnswer { lookup_id: token, claim: SegmentClaim::Uncertain },
         Frame::PlainReturn { token: link_token, packet },
         Frame::PlainError { error: IcmpError { tuple, sequence: 1, mtu: Some(1400) } },
         Frame::PlainGrant { nonce, public_ip: tuple.source.ip, port_range: (1024, 2047) },
@@ -302,8 +302,8 @@ fn every_frame_type_has_its_bytes() {
 
 #[test]
 fn closed_claim_is_a_denial_with_one_more_byte() {
-    assert_eq!(encode_body(Claim::Denied), [0]);
-    assert_eq!(encode_body(Claim::Closed), [0, 1]);
+    assert_eq!(encode_body(SegmentClaim::Denied), [0]);
+    assert_eq!(encode_body(SegmentClaim::Closed), [0, 1]);
 }
 
 #[test]

@@ -9,7 +9,8 @@ use pumice_node::local_cluster::LocalCluster;
 use pumice_testbed::scripted::create_segment_header;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Claim, Frame, Packet, PacketBuilder, SegmentHeader, SequenceNumber, SessionId, TcpFlags, Tuple,
+    Frame, Packet, PacketBuilder, SegmentClaim, SegmentHeader, SequenceNumber, SessionId, TcpFlags,
+    Tuple,
 };
 
 use super::Binding;
@@ -67,7 +68,7 @@ impl Endpoints<'_> {
             }
             // The packet that follows shows whether this backend is the holder.
             Frame::PlainQuery { lookup_id, .. } => {
-                let claim = Claim::Held;
+                let claim = SegmentClaim::Held;
                 let answer = (self.load.get_backend(arrival.destination)).encode_signed(
                     self.lane_index as u8,
                     Frame::PlainAnswer { lookup_id, claim },
