@@ -63,8 +63,9 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
         )
     };
     let (state, cause, is_last_resort) = node.control.call(read_state).await?;
+    let failure = node.find_host_failure();
     if state == GatewayState::Ready
-        && let Some(failure) = node.find_host_failure()
+        && let Some(failure) = failure
     {
         // The failure may be common to all gateways, and each may still carry most flows.
         let headers = Some([(LAST_RESORT_HEADER, "true")]);
@@ -73,10 +74,12 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
     }
     let (status, text) = match state {
         GatewayState::Starting => {
-            let cause_line = cause.map(|cause| format!("{cause}\n")).unwrap_or_default();
+            // A failure of the host, such as a link that is down, isolates the gateway within seconds.
+            let causes = (cause.map(|cause| cause.to_string()).into_iter()).chain(failure);
+            let cause_lines = String::from_iter(causes.map(|cause| cause + "\n"));
             (
                 StatusCode::SERVICE_UNAVAILABLE,
-                format!("starting\n{cause_line}"),
+                format!("starting\n{cause_lines}"),
             )
         }
         GatewayState::Ready => (StatusCode::OK, "ready\n".into()),
