@@ -25,6 +25,8 @@ pub struct FailoverSettings {
     pub shared_config: String,
     /// Whether the router and the gateways run BIRD, and the router `pumice resilient-routes`.
     pub has_bird: bool,
+    /// Replaces the packaged files' number of BFD intervals after which a session fails.
+    pub bfd_multiplier: Option<u8>,
     /// Whether the gateways use XDP.
     pub has_xdp: bool,
 }
@@ -71,7 +73,11 @@ impl FailoverSite {
         site.start_pumice(&site.router, "init").wait_for_success();
         if site.settings.has_bird {
             site.route_copier = Some(site.start_pumice(&site.router, "resilient-routes"));
-            site.router_bird = Some(Bird::start_router(&site.router, site.get_directory()));
+            site.router_bird = Some(Bird::start_router(
+                &site.router,
+                site.get_directory(),
+                site.settings.bfd_multiplier,
+            ));
         }
         for index in 0..site.settings.gateway_count {
             let host = site.add_switch_host(index + 2);
@@ -231,7 +237,12 @@ impl FailoverSite {
     fn start_bird(&mut self, index: usize) {
         if self.settings.has_bird {
             let (host, [ip, _]) = (&self.gateway_hosts[index], get_host_ips(index + 2));
-            let bird = Bird::start_gateway(host, self.get_directory(), &ip, ROUTER_IP);
+            let bird = Bird::start_gateway(
+                host,
+                self.get_directory(),
+                [&ip, ROUTER_IP],
+                self.settings.bfd_multiplier,
+            );
             self.gateway_birds.insert(index, bird);
         }
     }

@@ -7,7 +7,7 @@ use pumice_io::Signal;
 use pumice_testbed::{Namespace, Process, check_requirements, wait_for_value, wait_until};
 
 use crate::failover_fixture::{ALL_GATEWAYS, FailoverTest};
-use crate::fixture::{PROGRAM, assert_echoes};
+use crate::fixture::{PROGRAM, SERVICES, assert_echoes};
 
 /// Returns once the client has connections through all gateways.
 fn start_test(keys: &str) -> Option<FailoverTest> {
@@ -58,10 +58,28 @@ fn power_loss_is_detected_by_bfd_and_not_by_the_hold_timer() {
     };
     let bird = test.site.router_bird.take().unwrap();
     let sessions = bird.run_command("show bfd sessions");
-    assert_eq!(sessions.matches("0.050    0.150").count(), 3, "{sessions}");
+    assert_eq!(sessions.matches("0.050    2.000").count(), 3, "{sessions}");
     test.expect_failover(0, |test| test.site.cut_power(0));
     let protocols = bird.run_command("show protocols");
     assert!(protocols.contains("BFD session down"), "{protocols}");
+}
+
+#[test]
+fn default_timers_detect_a_power_loss_and_a_stopped_process() {
+    let Some(mut test) = FailoverTest::start_with("[announce]", SERVICES) else {
+        return;
+    };
+    test.expect_gateways(&ALL_GATEWAYS);
+    test.connections = test.open_connections(&test.client);
+    let bird = test.site.router_bird.take().unwrap();
+    wait_until("every BFD session has a timeout of 150 ms", || {
+        let sessions = bird.run_command("show bfd sessions");
+        sessions.matches("0.050    0.150").count() == ALL_GATEWAYS.len()
+    });
+    test.site.cut_power(0);
+    test.expect_gateways(&[1, 2]);
+    test.signal_gateway(1, Signal::STOP);
+    test.expect_gateways(&[2]);
 }
 
 #[test]
@@ -77,9 +95,14 @@ fn gateway_whose_link_is_down_loses_its_flows_until_it_returns() {
         return;
     };
     test.expect_failover(1, |test| test.site.set_link_state(1, false));
-    wait_until("the gateway names the link", || {
-        (test.fetch_page(1, "/ready")).contains("the link of eth0 is down")
-    });
+    wait_until(
+        "the gateway names the link, also once it is isolated",
+        || {
+            let response = test.fetch_page(1, "/ready");
+            assert!(response.contains("the link of eth0 is down"), "{response}");
+            response.contains("hears no endpoint and no peer")
+        },
+    );
     test.site.set_link_state(1, true);
     test.expect_gateways(&ALL_GATEWAYS);
 }

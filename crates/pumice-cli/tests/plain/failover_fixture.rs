@@ -15,6 +15,10 @@ use crate::fixture::{
 };
 
 pub const ALL_GATEWAYS: [usize; 3] = [0, 1, 2];
+/// A loaded host can pause a process for longer than the default timers, which causes a failover. So a
+/// test that asserts that flows stay at their gateways detects a failure only after 2 s.
+const LONG_TIMEOUT: &str = "timeout = '2s'";
+const LONG_BFD_MULTIPLIER: u8 = 40;
 const CONNECTIONS_PER_SERVICE: usize = 20;
 
 pub struct FailoverTest {
@@ -27,12 +31,22 @@ pub struct FailoverTest {
 }
 
 impl FailoverTest {
-    /// `table` ends each gateway's file. Returns `None` if the test is skipped.
+    /// `table` ends each gateway's file, and gets the long timers unless it has a `timeout`. Returns
+    /// `None` if the test is skipped.
     pub fn start(table: &str) -> Option<Self> {
-        Self::start_with(table, SERVICES)
+        let table = match table.contains("timeout =") {
+            true => table.into(),
+            false => format!("{table}\n{LONG_TIMEOUT}"),
+        };
+        Self::start_site(&table, SERVICES, Some(LONG_BFD_MULTIPLIER))
     }
 
+    /// Leaves the timers unchanged. With the defaults, any gateway can lose its flows.
     pub fn start_with(table: &str, services: [&str; 2]) -> Option<Self> {
+        Self::start_site(table, services, None)
+    }
+
+    fn start_site(table: &str, services: [&str; 2], bfd_multiplier: Option<u8>) -> Option<Self> {
         let has_bird = table.contains("[announce]");
         if !check_requirements(&["nft", "bird"][..1 + usize::from(has_bird)]) {
             return None;
@@ -51,6 +65,7 @@ impl FailoverTest {
                 [plain]\n{table}"
             ),
             has_bird,
+            bfd_multiplier,
             has_xdp: HAS_XDP,
         });
         let (client, backend) = (site.add_routed_host(1), site.add_routed_host(2));

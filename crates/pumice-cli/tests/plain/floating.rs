@@ -244,6 +244,6 @@ fn gateway_is_not_ready_before_it_can_claim_an_address() {
     wait_until("the gateway is ready but for its listening", || {
         let response = test.fetch_page(0, "/ready");
         assert!(response.starts_with("HTTP/1.1 503"), "{response}");
-        response.contains("listening for its peers on eth0")
+        response.contains("starting\nthe gateway is listening for its peers on eth0")
     });
 }

@@ -76,6 +76,7 @@ impl Site {
                 services.join(", ")
             ),
             has_bird,
+            bfd_multiplier: None,
             has_xdp: design.has_xdp(),
         });
         let add_hosts = |first_subnet| {
