@@ -6,4 +6,4 @@
 
 **Fix.** It lists each `settings_not_applied` as a difference.
 
-**Test.** `start_routes_no_service_at_a_backends_underlay_address_and_config_check_reports_it`.
+**Test.** `start_routes_no_service_at_a_peers_address_and_config_check_reports_it`.

@@ -25,3 +25,5 @@ My first guess, a backend that had no plan backup yet, was refuted by a capture:
 
 The test now pauses the backend during the set-up. It passes with `rp_filter=2`, and with 1 it is `known_issue_restart_of_all_gateways_captures_no_backend_behind_a_strict_rp_filter`.
 A policy rule that keeps the gateway's own UDP off the plain device might fix the whole kind. It was not tried.
+
+The plain device's routes have since moved behind policy rules, so they take no datagram of the gateway's own. The refusal of an endpoint's address is therefore deleted: `reload_adds_a_service_at_a_backends_underlay_address` and `service_at_a_backends_underlay_address_captures_no_datagram` test that the flows continue. The refusal of a peer's address and of a `via` remains.

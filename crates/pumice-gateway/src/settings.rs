@@ -179,10 +179,6 @@ pub enum SettingsError {
     #[error("the copy of the cluster configuration cannot be used: {0}")]
     InvalidConfigCopy(String),
     #[error(
-        "{0} is the underlay address of endpoint {1}, which a gateway with `[plain]` would no longer reach; use an address that no host has"
-    )]
-    CapturedEndpoint(IpAddr, EndpointId),
-    #[error(
         "{0} is the address of another gateway or a route's `via`, which a gateway with `[plain]` would no longer reach; use an address that no host has"
     )]
     CapturedHost(IpAddr),

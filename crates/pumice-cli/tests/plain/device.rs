@@ -250,7 +250,7 @@ fn new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
 }
 
 #[test]
-fn start_routes_no_service_at_a_backends_underlay_address_and_config_check_reports_it() {
+fn start_routes_no_service_at_a_peers_address_and_config_check_reports_it() {
     let Some(mut site) = Site::start(&[]) else {
         return;
     };
@@ -259,7 +259,7 @@ fn start_routes_no_service_at_a_backends_underlay_address_and_config_check_repor
     site.start_edited_gateway(2, |config| {
         config.replace(
             "services = [",
-            "services = [{ name = 'db', address = '10.9.21.2:5432' },",
+            "services = [{ name = 'db', address = '10.9.10.2:5432' },",
         )
     });
     wait_until("`config check` reports the unapplied service", || {
@@ -268,13 +268,33 @@ fn start_routes_no_service_at_a_backends_underlay_address_and_config_check_repor
         !process.wait_for_exit().success()
             && process
                 .read_output()
-                .contains("10.9.21.2 is the underlay address")
+                .contains("10.9.10.2 is the address of another gateway")
     });
-    wait_until("the gateway has a route to the backend", || {
-        (site.gateway_hosts[2].run("ip route get 10.9.21.2 ipproto tcp")).contains("eth0")
+    wait_until("the gateway has a route to its peer", || {
+        (site.gateway_hosts[2].run("ip route get 10.9.10.2 ipproto tcp")).contains("eth0")
     });
     site.route_through(&[2]);
     assert_echoes(&connections);
+}
+
+#[test]
+fn reload_adds_a_service_at_a_backends_underlay_address() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let _backend = site.add_echo_backend(1, HostKind::Proxy);
+    let connections = [site.connect(SERVICES[0])];
+    let services = "services = [{ name = 'db', address = '10.9.21.2:5432' },";
+    let (is_reloaded, output) = site.reload_gateway(0, "services = [", services);
+    assert!(is_reloaded, "{output}");
+    for index in 0..2 {
+        wait_until("the gateway routes the service's address", || {
+            list_routing(&site.gateway_hosts[index]).contains("10.9.21.2 dev pumice-plain")
+        });
+        site.route_through(&[index]);
+        assert_echoes(&connections);
+        assert_echoes(&[site.connect(SERVICES[0])]);
+    }
 }
 
 /// Restarts the cluster as gateway 0 alone, with a new service at the underlay address of `backend`.

@@ -160,16 +160,12 @@ impl Controller {
         // Peers reach this gateway's own addresses too.
         let peers = (self.membership.get_peers().iter()).flat_map(|peer| [peer, self.get_info()]);
         let peer_ips = peers.flat_map(|peer| [peer.data_address.ip(), peer.control_address.ip()]);
-        let endpoints = (self.directory.registry.entries.values())
-            .filter(|entry| entry.endpoint.is_leased(now))
-            .map(|entry| (entry.endpoint.address.ip(), Some(entry.endpoint.get_id())));
-        let hosts = peer_ips.map(|ip| (ip, None)).chain(endpoints);
         UpdateContext {
             unix_seconds: self.config.get_unix_seconds(now),
             is_catching_up: self.is_catching_up(),
             underlay: (self.config.holder_timeout).map(|_| Underlay {
                 own_ip: self.config.data_address.ip(),
-                hosts: hosts.collect(),
+                peer_ips: peer_ips.collect(),
             }),
         }
     }

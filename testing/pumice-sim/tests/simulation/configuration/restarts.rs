@@ -339,12 +339,11 @@ fn rolling_restart_keeps_the_address_of_a_silent_backend() {
 }
 
 #[test]
-fn neither_reload_nor_restart_adds_a_service_at_the_address_of_a_host() {
-    for host in ["endpoint", "peer", "via"] {
+fn neither_reload_nor_restart_adds_a_service_at_the_address_of_a_peer_or_via() {
+    for host in ["peer", "via"] {
         let (mut site, connection) = create_inbound_site();
         let expected_settings = site.cluster.settings.clone();
         let address = match host {
-            "endpoint" => site.cluster.get_address(connection.acceptor.process),
             "peer" => site.cluster.get_address(site.gateways[1]),
             _ => expected_settings.routes[0].underlay,
         };
@@ -355,13 +354,8 @@ fn neither_reload_nor_restart_adds_a_service_at_the_address_of_a_host() {
         site.cluster.run_for(2 * SECOND);
         site.assert_in_force(&expected_settings);
         assert_eq!(site.count_refusals(), 1, "host={host}");
-        // A gateway that has yet to hear the endpoint cannot refuse its address, and takes no datagram for it.
         site.restart_all_gateways();
-        assert_eq!(
-            site.count_refusals(),
-            2 * usize::from(host != "endpoint"),
-            "host={host}"
-        );
+        assert_eq!(site.count_refusals(), 2, "host={host}");
         site.assert_request_arrives(connection);
     }
 }
