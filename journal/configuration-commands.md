@@ -63,3 +63,8 @@ The first version of the benchmark alternated small and large changes. Once remo
 | A gateway that went down with a mistaken file applied it again, after the others had reverted it. | Its saved state had only the file before. | It also saves the generation at which it read that file. A start skips a file that has made a generation since. Skipping every file in the history was rejected: it would end reverts by a restart, which saved state exists for. |
 | The removal of 10,000 services could not be undone after one more change. | Its undo patch is about 600 KiB, and the limit was 256 KiB. | The limit is 1 MiB. Each change then carries up to that much more JSON. |
 | After a file without shared keys, the next file's removals were ignored. | Its difference is taken from the empty file. | None, except that the reload warns. With a difference from the file before, one revocation that is added to an emptied file would remove every service. |
+
+## An idle machine
+
+The first figures were taken beside a load average of about 50. With 10,000 services, a change took 518 to 1,800 ms to reach 40 gateways, and stalled flows for 47 to 88 ms.
+The same benchmark on an idle 32-core VM, at `1d30f33`, took 339 to 533 ms and stalled them for 15 to 35 ms in nine changes. So the misses were the machine's.

@@ -87,3 +87,13 @@ The same method compared `e52f8e1` with `2ae139a` in `storm`, with at most 3 s o
 
 The median of the longest recovery is 19% later, and within the old range. The fixes after `dd1e8f8` to `serve`, the library, the TUN agent and plain flows were not timed on their own paths.
 [Single runs](../docs/performance.md#version-031) of the other scenarios followed. An earlier `real-faults`, at `cecdd6e` beside a load average of 88 and without its two periods of loss, had missed P4 for 66 flows; those listed were in its sweep.
+
+## Epochs, derived keys and generations
+
+`storm` ran three times alternately at `3f6236b` and `1d30f33`, on an idle 32-core VM. All six runs passed. No difference exceeds the spread of the runs.
+
+| | 0.3.1 | `1d30f33` |
+|---|---|---|
+| stall p99.9, ms | 381, 432, 360 | 350, 422, 346 |
+| longest recovery, ms | 250, 340, 242 | 256, 324, 254 |
+| gateway CPU for a flow, µs | 13.2, 14.1, 13.2 | 12.8, 14.0, 13.0 |
