@@ -13,7 +13,7 @@ use crate::streams::assert_reset;
 const HOST_RULE: &str = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
 
 /// Runs `pumice ARGUMENTS` at the first running gateway, and returns its exit status and output.
-fn run_command(site: &Site, arguments: &str) -> (i32, String) {
+pub(super) fn run_command(site: &Site, arguments: &str) -> (i32, String) {
     let index = site.gateways.keys().next().unwrap();
     let command_line = format!("{PROGRAM} {arguments} --admin unix:{index}.sock");
     let mut process = site.start_program(&site.router, &command_line);
@@ -59,6 +59,15 @@ fn remove_second_address(keys: &mut SharedKeys) {
 
 #[test]
 fn removed_address_serves_its_flows_and_is_released_after_the_last() {
+    check_removed_address(false);
+}
+
+#[test]
+fn removed_address_outlives_all_gateways_until_a_reset_order() {
+    check_removed_address(true);
+}
+
+fn check_removed_address(replaces_gateways: bool) {
     let Some(mut site) = Site::start_with(&[], "holder_timeout = '3s'") else {
         return;
     };
@@ -75,13 +84,19 @@ fn removed_address_serves_its_flows_and_is_released_after_the_last() {
         "Generation 2",
     );
     EchoConnection::open(&site.peer, "192.0.2.2:80").unwrap_err();
-    // The new gateways' files still have the address.
-    site.replace_gateways();
+    if replaces_gateways {
+        // The new gateways' files still have the address.
+        site.replace_gateways();
+    }
     assert_echoes(&connections);
     EchoConnection::open(&site.peer, "192.0.2.2:80").unwrap_err();
     assert_result(run_command(&site, "config release"), 0, "192.0.2.2:80");
 
     drop(connections);
+    if replaces_gateways {
+        let output = run_command(&site, "config release --reset-flows");
+        assert_result(output, 0, "Generation 3");
+    }
     wait_until("the entry and its routes are gone", || {
         count_retired_entries(&site) == 0
             && (site.gateways.keys()).all(|&index| !has_route(&site, index, "192.0.2.2"))

@@ -241,6 +241,8 @@ fn new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
 
     let (is_reloaded, output) = site.reload_gateway(0, &services, "services = [");
     assert!(is_reloaded, "{output}");
+    // After the loss of gateway 1, only an order releases an entry.
+    super::config_changes::run_command(&site, "config release --reset-flows");
     let routes = wait_for_value("the retired addresses are released", || {
         let has_route = |routes: &str, ip| routes.contains(&format!("{ip} "));
         Some(list_routing(gateway))
