@@ -54,6 +54,7 @@ protocol must share or generalize.
 | the names in the agents | 2,483 | 0 |
 | move the client's parts into `cluster/` | 2,493 | 0 |
 | the names of claims in `pumice-wire` | 2,493 | 0 |
+| the last two together, after a rebase onto the split of the gateway's controller | 2,557 | 0 |
 
 ## Names
 
