@@ -1,6 +1,7 @@
 //! Peers without an agent, on Linux's TCP, behind a router with ECMP. Each test needs root.
 
 mod announce;
+mod blocked_worker;
 mod client_ports;
 mod config_changes;
 mod cookie_servers;
