@@ -60,6 +60,22 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [tc-program](tc-program.md) | Should the kernel carry the TUN agent's established flows? |
 | [tun-agent](tun-agent.md) | What changes when Linux's TCP runs above the agent? |
 | [agent-state-file](agent-state-file.md) | How does the TUN agent restart without ending a connection? |
+| [wire-extensions](wire-extensions.md) | How do many features extend wire version 3 without colliding? |
+| [derived-sealing-key](derived-sealing-key.md) | How does a wrong key file become unable to seal a backup? |
+| [epochs](epochs.md) | How are two processes with one identity ordered without comparing clocks? |
+| [settled-cluster](settled-cluster.md) | When is the absence of a holder evidence that a plain flow is lost? |
+| [expiring-first-bytes](expiring-first-bytes.md) | How does a paused gateway deliver no request twice? |
+| [cluster-configuration](cluster-configuration.md) | How do gateways agree on one configuration without a quorum? |
+| [configuration-commands](configuration-commands.md) | How do files, reloads and the API change that configuration? |
+| [control-plane-owners](control-plane-owners.md) | How was the gateway's controller split? |
+| [cluster-client](cluster-client.md) | How was the agent's cluster client split from its flows? |
+| [failover-tables](failover-tables.md) | How does traffic leave a dead gateway within one retransmission timeout? |
+| [xdp-on-real-hosts](xdp-on-real-hosts.md) | What does XDP need outside a veth? |
+| [signed-moves](signed-moves.md) | How is a device's move protected from whoever recorded its handshake? |
+| [waking-devices](waking-devices.md) | How does a push reach a device whose NAT admits only a dead gateway? |
+| [loss-probes-without-sack](loss-probes-without-sack.md) | How do resends spare a slow link if the peer has no SACK? |
+| [tun-socket-evidence](tun-socket-evidence.md) | When may the TUN agent take a socket for gone? |
+| [flow-log-proofs](flow-log-proofs.md) | What can a log say about a device's address after a loss? |
 
 ## Verification
 
@@ -82,8 +98,12 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [operator-trial](operator-trial.md) | Does an operator's day work from the manual alone? |
 | [systemd-trial](systemd-trial.md) | Do the package and its units work under systemd? |
 | [flaky-tests](flaky-tests.md) | Why did the process tests fail on a busy machine? |
+| [storm-phases](storm-phases.md) | Where does the time of a full-size storm go? |
+| [outage-benchmark](outage-benchmark.md) | How long do Linux clients stall from a fault, beside keepalived? |
 
 ## Bugs
+
+[Known issues](../docs/known-issues.md) lists those that are still open.
 
 - [The TUN agent assumed that it had the host to itself](bugs/tun-host-assumptions.md)
 - [After a pause of a month, a cache entry looked new](bugs/cache-entry-from-the-future.md)
@@ -241,14 +261,14 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A restart reset connections that waited for the accept queue](bugs/restart-resets-unaccepted-connections.md)
 - [A restart stalled flows behind a zero window and at a deferring server](bugs/restart-stalls-silent-sockets.md)
 - [A gateway that restarted with another egress rule stalled flows](bugs/restart-with-another-egress-rule.md)
-- [Restarted gateways miss the takeover of a crashed backend's address (open)](bugs/restarted-gateways-miss-a-takeover.md)
+- [Restarted gateways miss the takeover of a crashed backend's address](bugs/restarted-gateways-miss-a-takeover.md)
 - [A restored plain flow claimed another backend's connection](bugs/restored-flow-claims-a-later-connection.md)
 - [A restored half-closed flow dropped all its new data](bugs/restored-flow-suppresses-new-data.md)
 - [After a restart, a socket's keepalives never failed over](bugs/restored-keepalives-never-fail-over.md)
 - [A restored snapshot ran a replayed request twice](bugs/restored-snapshot-accepts-a-replay.md)
 - [A resumed gateway sent to an address whose lease had ended](bugs/resumed-gateway-sends-after-the-lease.md)
 - [`key retire` missed an endpoint that only a dead gateway had heard](bugs/retire-misses-a-dead-peers-endpoint.md)
-- [A flow with a retired key learns late of its backend's departure (open)](bugs/retired-key-delays-a-reset.md)
+- [A flow with a retired key learns late of its backend's departure](bugs/retired-key-delays-a-reset.md)
 - [A device's retries kept a broken NAT entry alive](bugs/retries-keep-a-broken-nat-entry.md)
 - [A reused port left a stale slot, which displaced the live flow](bugs/reused-port-leaves-a-stale-slot.md)
 - [A device at a reused port reset another device's flows](bugs/reused-port-resets-flows.md)
@@ -406,9 +426,9 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [Masquerade picked a former inner address](bugs/masquerade-picks-a-former-inner-address.md)
 - [A flow of the new name stopped a rolling rename](bugs/new-names-flow-stops-a-rolling-rename.md)
 - [A new agent that saw only one retransmission lost a closed socket's data](bugs/one-retransmission-loses-a-closed-sockets-data.md)
-- [A closed socket whose backoff is ended near its limit loses its data earlier (open)](bugs/ended-backoff-ends-a-closed-socket-early.md)
-- [A server that uses SYN cookies accepts a repeated final ACK again (open)](bugs/repeated-final-ack-is-accepted-twice.md)
-- [A paused gateway replays a request to a server that uses SYN cookies (open)](bugs/paused-gateway-replays-a-request-to-a-cookie-server.md)
+- [A closed socket whose backoff is ended near its limit loses its data earlier](bugs/ended-backoff-ends-a-closed-socket-early.md)
+- [A server that uses SYN cookies accepts a repeated final ACK again](bugs/repeated-final-ack-is-accepted-twice.md)
+- [A paused gateway replays a request to a server that uses SYN cookies](bugs/paused-gateway-replays-a-request-to-a-cookie-server.md)
 - [An outage of all backends hid a later partition](bugs/outage-hides-a-later-partition.md)
 - [The PROXY header made a busy server reset the connection](bugs/proxy-header-resets-a-cookie-servers-connection.md)
 - [The proxies reset a program about 105 s after its peer's orderly close](bugs/proxy-resets-the-reader-of-a-closed-peer.md)
@@ -461,10 +481,10 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [An older peer's plan dropped an address that a gateway had kept](bugs/older-peer-drops-a-kept-address.md)
 - [A plan backup lagged four heartbeats behind a change](bugs/plan-backup-lags-behind-a-change.md)
 - [Each plan backup expanded the whole pool](bugs/plan-backups-expand-the-pool-for-each-host.md)
-- [A restart reset an idle flow that had lost its tracking entry (partly open)](bugs/restart-forgets-a-lost-tracking-entry.md)
+- [A restart reset an idle flow that had lost its tracking entry](bugs/restart-forgets-a-lost-tracking-entry.md)
 - [The runbook's return to an older key file left the gateway starting](bugs/return-to-an-older-key-file-needs-an-order.md)
 - [A second restart forgot the reset of an idle plain client](bugs/second-restart-forgets-a-reset.md)
-- [`serve` connects again after a server's lost reset (open)](bugs/serve-reconnects-after-a-lost-reset.md)
+- [`serve` connects again after a server's lost reset](bugs/serve-reconnects-after-a-lost-reset.md)
 - [`serve` reset established clients while its server's accept queue was full](bugs/serve-resets-clients-of-a-cookie-server.md)
 - [An idle device on a slow link lost its NAT mapping at every keepalive](bugs/slow-link-loses-its-nat-mapping.md)
 - [A gateway that started slowly applied a change that breaks flows](bugs/slow-start-skips-the-plan-check.md)
@@ -481,7 +501,20 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A restart of all gateways removes an address that no backup has yet](bugs/restart-precedes-the-backup-of-a-new-address.md)
 - [A slow flow log stalls the flows of a draining gateway](bugs/slow-log-stalls-a-draining-gateway.md)
 - [The endpoints' veto withdrew a gateway that had the active key](bugs/veto-withdraws-a-gateway-with-the-active-key.md)
-- [A half-closed socket loses its flow when its NAT entry expires (open)](bugs/expired-entry-ends-a-half-closed-flow.md)
+- [A half-closed socket loses its flow when its NAT entry expires](bugs/expired-entry-ends-a-half-closed-flow.md)
 - [One lost ACK left a plain peer's NAT entry with the short timeout](bugs/lost-refresh-ack-leaves-the-short-timeout.md)
-- [A gateway's restart drops a device's list watch (open)](bugs/gateway-restart-drops-a-list-watch.md)
+- [A gateway's restart drops a device's list watch](bugs/gateway-restart-drops-a-list-watch.md)
 - [Fresh seeds are late, and one times out](bugs/fresh-seeds-are-late.md)
+- [Closed sockets lost their responses when their agent restarted in an outage](bugs/closed-sockets-lost-at-a-restart.md)
+- [Every IPv4 packet to a plain peer had the identification 0](bugs/constant-ip-identification.md)
+- [A SYN cookie could exceed the client's MSS](bugs/cookie-exceeds-the-clients-mss.md)
+- [Outbound flows were reset once their server used SYN cookies](bugs/cookie-servers-reset-distant-flows.md)
+- [A default route cut a host off from link-local servers](bugs/default-route-took-link-local-servers.md)
+- [A window update that was lost with a gateway stalled a plain flow](bugs/lost-window-update-stalls-a-plain-flow.md)
+- [Each plain flow learned the path MTU by itself](bugs/path-mtu-is-learned-for-each-flow.md)
+- [The plain device captured datagrams, and its MTU fragmented segments](bugs/plain-device-captures-datagrams.md)
+- [The default PROXY header had an address that an outside client chose](bugs/proxy-header-has-a-chosen-address.md)
+- [`serve` reset established clients of a slow server](bugs/serve-overflows-a-slow-servers-queue.md)
+- [A server saw a false client port](bugs/server-sees-a-false-client-port.md)
+- [A gateway and an endpoint that both missed a rotation reset live plain flows](bugs/stale-gateway-with-an-endpoint-resets-plain-flows.md)
+- [Behind `serve`, vanished clients held a source's quota for two hours](bugs/vanished-clients-hold-a-quota.md)
