@@ -18,6 +18,7 @@ mod key_metrics;
 mod late_readers;
 mod library;
 mod monitoring;
+mod next_secrets;
 mod operations;
 mod paused_gateway;
 mod proxy;
