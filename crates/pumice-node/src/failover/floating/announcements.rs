@@ -56,22 +56,21 @@ impl Announcements {
         }
     }
 
-    /// A burst of the due announcements, those of the newest addresses first.
-    pub fn poll_burst(&mut self, now: Instant) -> Vec<Announcement> {
+    /// A burst of the due announcements, those of the newest addresses first. Those that the caller
+    /// does not take stay due.
+    pub fn poll_burst(&mut self, now: Instant) -> impl Iterator<Item = Announcement> {
         let mut due = Vec::from_iter(
             (self.schedules.iter_mut()).filter(|(_, schedule)| schedule.next_time <= now),
         );
         due.sort_by_key(|(_, schedule)| schedule.step);
-        Vec::from_iter(
-            due.into_iter()
-                .take(MAX_BURST_LENGTH)
-                .map(|(&ip, schedule)| {
-                    let is_periodic = schedule.step == LAST_STEP;
-                    schedule.next_time = now + Duration::from_millis(PAUSE_MILLIS[schedule.step]);
-                    schedule.step = (schedule.step + 1).min(LAST_STEP);
-                    Announcement { ip, is_periodic }
-                }),
-        )
+        due.into_iter()
+            .take(MAX_BURST_LENGTH)
+            .map(move |(&ip, schedule)| {
+                let is_periodic = schedule.step == LAST_STEP;
+                schedule.next_time = now + Duration::from_millis(PAUSE_MILLIS[schedule.step]);
+                schedule.step = (schedule.step + 1).min(LAST_STEP);
+                Announcement { ip, is_periodic }
+            })
     }
 
     pub fn get_deadline(&self) -> Instant {
@@ -99,11 +98,23 @@ mod tests {
         announcements.set_addresses(now, ips.iter().copied());
         let mut announced = Vec::new();
         while announced.len() < ips.len() {
-            let burst = announcements.poll_burst(now);
+            let burst = Vec::from_iter(announcements.poll_burst(now));
             assert_eq!(burst.len(), MAX_BURST_LENGTH);
             announced.extend(burst.iter().map(|announcement| announcement.ip));
             now += Duration::from_millis(5);
         }
         assert_eq!(announced, ips);
+    }
+
+    #[test]
+    fn rest_of_an_interrupted_burst_stays_due() {
+        let ips = [1, 2, 3].map(|number| IpAddr::from([10, 0, 0, number]));
+        let (mut announcements, now) = (Announcements::default(), Instant::ZERO);
+        announcements.set_addresses(now, ips.into_iter());
+        for ip in ips {
+            assert_eq!(announcements.get_deadline(), now);
+            assert_eq!(announcements.poll_burst(now).next().unwrap().ip, ip);
+        }
+        assert_eq!(announcements.poll_burst(now).next(), None);
     }
 }

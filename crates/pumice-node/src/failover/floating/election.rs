@@ -41,12 +41,11 @@ pub(super) struct ElectionSettings {
     pub has_router: bool,
 }
 
-/// The frames to send, in this order: a former owner must stop before the new one announces.
+/// The frames to send before any announcement: a former owner must stop before the new one announces.
 #[derive(Debug, Default)]
 pub(super) struct Output {
     pub heartbeat: Option<Heartbeat>,
     pub should_query_routers: bool,
-    pub announcements: Vec<Announcement>,
 }
 
 /// A gateway that receives nothing would take every peer for dead, and attract all traffic.
@@ -77,8 +76,8 @@ struct Peer {
     has_extension: bool,
 }
 
-/// Pass every input, then call [`poll_output`](Self::poll_output), and call it again within
-/// [`get_wait_time`](Self::get_wait_time).
+/// Pass every input, then call [`poll_output`](Self::poll_output) and
+/// [`poll_announcements`](Self::poll_announcements), and call both again within [`get_wait_time`](Self::get_wait_time).
 pub(super) struct Election {
     id: GatewayId,
     settings: ElectionSettings,
@@ -203,10 +202,14 @@ impl Election {
         if self.get_query_deadline() <= self.time {
             (self.query_time, output.should_query_routers) = (self.time, true);
         }
-        if is_receiving {
-            output.announcements = self.announcements.poll_burst(self.time);
-        }
         output
+    }
+
+    /// The announcements to send. Those that the caller does not take stay due.
+    pub fn poll_announcements(&mut self) -> impl Iterator<Item = Announcement> {
+        let is_receiving = self.reception == Reception::Working;
+        let burst = is_receiving.then(|| self.announcements.poll_burst(self.time));
+        burst.into_iter().flatten()
     }
 
     /// The longest time from the last call to the next one of [`poll_output`](Self::poll_output).

@@ -31,6 +31,10 @@ use super::rank::Rank;
 use super::{Inputs, PublisherStatus};
 use crate::config::{NodeConfig, Prefix};
 
+/// On an overloaded core, each `sendto` also runs the kernel's receive path for milliseconds. A whole
+/// burst of announcements would then delay the next heartbeat beyond the timeout.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(5);
+
 pub(super) struct FloatingAddresses {
     id: GatewayId,
     keys: HeartbeatKeys,
@@ -138,24 +142,28 @@ impl Link {
         if let Some(heartbeat) = output.heartbeat {
             sockets.broadcast_heartbeat(index, &keys.encode_frame(&heartbeat));
         }
-        let mut requests = Vec::new();
+        let send_request = |request| {
+            if let Some(frame) = builder.build_request(request) {
+                sockets.send_frame(index, &frame);
+            }
+        };
         if output.should_query_routers {
-            requests.extend(&self.plan.router_queries);
+            (self.plan.router_queries.iter().copied()).for_each(send_request);
         }
-        for announcement in output.announcements {
+        let deadline = read_clock() + MAX_BURST_DURATION;
+        for announcement in self.election.poll_announcements() {
             sockets.send_frame(index, &builder.build_announcement(announcement.ip));
             // A router that ignores announcements still learns from a request for its own address.
             let queries = (self.plan.router_queries.iter()).filter(|_| !announcement.is_periodic);
-            requests.extend(queries.map(|query| Request {
-                source: announcement.ip,
-                ..*query
-            }));
-        }
-        for frame in requests
-            .into_iter()
-            .filter_map(|request| builder.build_request(request))
-        {
-            sockets.send_frame(index, &frame);
+            for query in queries {
+                send_request(Request {
+                    source: announcement.ip,
+                    ..*query
+                });
+            }
+            if read_clock() >= deadline {
+                break;
+            }
         }
         let owned_count = self.election.count_addresses();
         if std::mem::replace(&mut self.logged_address_count, owned_count) != owned_count {

@@ -117,6 +117,7 @@ impl Link {
             return;
         };
         let output = election.poll_output(now, host.rank);
+        let announcements = Vec::from_iter(election.poll_announcements());
         (host.next_poll_time, host.has_input) = (now + election.get_wait_time(), false);
         if !host.can_send {
             return;
@@ -138,7 +139,7 @@ impl Link {
             self.next_reply_time = now + self.reply_interval;
             self.deliver_frame(index, |election| election.handle_router_reply(now));
         }
-        for Announcement { ip, .. } in output.announcements {
+        for Announcement { ip, .. } in announcements {
             if !self.random.random_bool(self.loss_rate) {
                 self.move_count += usize::from(self.cache.insert(ip, index) != Some(index));
             }
