@@ -100,3 +100,29 @@ A longer timeout would cost every failover a second retransmission. Letting the 
 | The probe needs no route out of the host, so a deleted default route went unnoticed. | 6.8 s | A lost default route is a failure. One that was never there gives rank 2 and leaves `/ready` at 200, since a site may have none. |
 | The discard routes were in the main table, and captured the gateway's own datagrams to a backend in an announced prefix. | no registration | They are in the table that only forwarded packets reach. |
 | A floating gateway was ready while it still listened, so a rolling restart could leave no owner. | 2.1 s with a timeout of 3 s | It is not ready until it can claim. |
+
+## Failovers under a flood
+
+One 45 s run of the benchmark's overload counted 36 changes at the router with `[floating]`, and runs counted 3 and 13 flows as broken. The runs below shared a 32-core machine with a load average of 50 to 120.
+
+**The flows had only backed off.** The benchmark waits 20 s for a response, and a Linux client that loses its retransmissions at 25 and 51 s sends the next at 102 s. Three runs with that wait counted 5, 0 and 22 broken flows. With a wait of 130 s, none broke in 11 runs with floods of 45 or 150 s, and the longest exchange took 268 s.
+
+**The failovers were real.** Two of those 14 runs had 46 and 2,995 changes. One failover and its failback change each of a gateway's 18 or 23 addresses twice, which gives 36 or 46. In both runs the owner's liveness thread had taken no turn for 141 to 255 ms.
+
+The first guess was a pause of the virtual machine. But during the second run, a sampler with a higher real-time priority on the same cores was never 60 ms late. The time was in the thread's own `sendto` calls: on a saturated core, each takes milliseconds, as the kernel runs the pending receive work in it. A burst of 32 announcements took up to 255 ms, with no heartbeat in between, and the standby thread cannot take a turn that has begun. Each failover then made every gateway announce again.
+
+A burst now ends after 5 ms, and the rest stays due. At twice the capacity the fault was too rare to compare, so these alternating runs offered 665,000 to 700,000 packets a second for 20 s, three or more times the capacity:
+
+| | longest burst, ms | changes at the router | packets read a second |
+|---|---|---|---|
+| whole bursts | 20, 255, 234 | 0, 7,695, 4,963 | 167,000, 67,000, 97,000 |
+| **5 ms** | 60, 12, 61 | 3,122, 1,950, 807 | 59,000, 168,000, 36,000 |
+
+The bursts of about 60 ms were single announcements, and were not traced. The three runs of each kind vary too much to show a gain in changes.
+
+**A second cause remains.** At that rate the kernel's backlog overflows: `softnet_stat` counted no drop on the gateways' cores until the flood exceeded 400,000 packets a second, and 2.4 million after these runs. It drops heartbeats with the flood. In the election's model, three runs of 10 minutes had no move at a loss of 64%, 0 to 2 at 70%, and 176 to 347 at 80%. That is a known issue. A receive queue of their own for the heartbeats would be needed, and was not tried. Replies to a burst of ARP requests have no time limit either.
+
+## Timers in tests
+
+A test that asserts that flows stay at their gateways uses a `timeout` of 2 s and BFD at 40 × 50 ms, since a loaded host pauses even real-time threads for over 100 ms. Three tests keep the defaults, and only wait for states that a false failover cannot prevent.
+The longer timers exposed a fault: 3 s after its link went down, a gateway was isolated, and `/ready` then named only the isolation. It now names both causes.

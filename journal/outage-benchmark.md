@@ -53,4 +53,4 @@ XDP is slower here than the TUN device. A guess, not tested: with XDP a veth has
 | floating | 266,000, 531,000, 190,000 | 795 | 42 of 300 | 369 |
 
 The gateways read less than their capacity, since the kernel's receive path takes the core first. Under `[floating]`, no gateway logged a fault of its own, and each flow that answered ended at its first gateway. The 795 changes equal about 35 failovers of one gateway's addresses.
-The cause is open. Heartbeats may be dropped with the flood in the kernel's backlog, or the host's pauses may have exceeded the timeout.
+[Later runs](failover-tables.md#failovers-under-a-flood) found two causes: slow bursts of announcements, and heartbeats that the kernel's backlog drops with the flood.

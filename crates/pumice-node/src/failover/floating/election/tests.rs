@@ -381,6 +381,16 @@ fn loss_of_half_of_all_frames_causes_no_failover_and_prevents_none() {
     }
 }
 
+/// A flood that overflows the kernel's receive queue drops heartbeats as often as its own packets.
+#[test]
+#[should_panic(expected = "addresses have moved")]
+fn known_issue_loss_of_80_percent_of_all_frames_causes_no_failover() {
+    let mut link = Link::start(3, 0);
+    link.loss_rate = 0.8;
+    link.run_for(120_000);
+    assert_eq!(link.move_count, 0, "addresses have moved");
+}
+
 /// After each random change, every address is soon at a gateway that can carry it. After the last,
 /// every address returns to its first owner.
 #[test]
