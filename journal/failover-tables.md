@@ -120,7 +120,7 @@ A burst now ends after 5 ms, and the rest stays due. At twice the capacity the f
 
 The bursts of about 60 ms were single announcements, and were not traced. The three runs of each kind vary too much to show a gain in changes.
 
-**A second cause remains.** At that rate the kernel's backlog overflows: `softnet_stat` counted no drop on the gateways' cores until the flood exceeded 400,000 packets a second, and 2.4 million after these runs. It drops heartbeats with the flood. In the election's model, three runs of 10 minutes had no move at a loss of 64%, 0 to 2 at 70%, and 176 to 347 at 80%. That is a known issue. A receive queue of their own for the heartbeats would be needed, and was not tried. Replies to a burst of ARP requests have no time limit either.
+**A second cause remains.** At that rate the kernel's backlog overflows: `softnet_stat` counted no drop on the gateways' cores after the runs with up to 277,000 packets a second, and 2.4 million after these. It drops heartbeats with the flood. In the election's model, three runs of 10 minutes had no move at a loss of 64%, 0 to 2 at 70%, and 176 to 347 at 80%. That is a known issue. A receive queue of their own for the heartbeats would be needed, and was not tried. Replies to a burst of ARP requests have no time limit either.
 
 ## Timers in tests
 
