@@ -41,7 +41,10 @@ fn new_agent_shows_the_port_of_a_socket_that_its_predecessor_left_in_time_wait()
     let observe_port = || {
         let mut client = connect_client(&site, ADDRESSES[0]).unwrap();
         let port = listener.accept().unwrap().1.port();
-        assert_eq!(client.read(&mut [0]).unwrap(), 0);
+        assert_eq!(
+            pumice_testbed::retry_on_interrupt(|| client.read(&mut [0])).unwrap(),
+            0
+        );
         port
     };
     assert_eq!(observe_port(), CLIENT_PORT);

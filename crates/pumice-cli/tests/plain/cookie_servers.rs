@@ -181,7 +181,8 @@ fn check_request_replay(
     let timeout = Some(Duration::from_secs(1));
     SockRef::from(&listener).set_read_timeout(timeout).unwrap();
     // An accepted socket inherits that timeout.
-    (listener.accept()).is_ok_and(|(mut server, _)| server.read_exact(&mut [0; 7]).is_ok())
+    pumice_testbed::retry_on_interrupt(|| listener.accept())
+        .is_ok_and(|(mut server, _)| server.read_exact(&mut [0; 7]).is_ok())
 }
 
 /// Returns whether a server reads a request twice in up to `attempt_count` connections, or `None` if the test
@@ -209,7 +210,10 @@ fn abort_stream(stream: TcpStream) {
 fn short_pause_of_a_gateway_replays_no_request() {
     let is_replayed = find_request_replay(6, |client, mut server| {
         drop(client);
-        assert_eq!(server.read(&mut [0]).unwrap(), 0);
+        assert_eq!(
+            pumice_testbed::retry_on_interrupt(|| server.read(&mut [0])).unwrap(),
+            0
+        );
     });
     assert_ne!(is_replayed, Some(true), "a request was read twice");
 }

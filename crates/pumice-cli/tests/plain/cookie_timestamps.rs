@@ -25,7 +25,7 @@ fn cookie_flow_echoes_the_clients_latest_timestamp() {
     let (mut echoes, mut bytes) = (BTreeSet::new(), vec![0; 1 << 16]);
     wait_until("the server has echoed five timestamps", || {
         assert_echoes(&connections);
-        while let Ok(length) = capture.read(&mut bytes) {
+        while let Ok(length) = pumice_testbed::retry_on_interrupt(|| capture.read(&mut bytes)) {
             let header = Packet::parse(&bytes[..length])
                 .unwrap()
                 .parse_header()

@@ -28,7 +28,7 @@ fn packets_of_a_flow_have_distinct_identifications() {
         capture.set_nonblocking(true).unwrap();
         assert_echoes(&[site.connect(SERVICES[0])]);
         let (mut identifications, mut bytes) = (BTreeSet::new(), vec![0; 1 << 16]);
-        while let Ok(length) = capture.read(&mut bytes) {
+        while let Ok(length) = pumice_testbed::retry_on_interrupt(|| capture.read(&mut bytes)) {
             if !Packet::parse(&bytes[..length]).unwrap().payload.is_empty() {
                 let identification = u16::from_be_bytes([bytes[4], bytes[5]]);
                 assert!(

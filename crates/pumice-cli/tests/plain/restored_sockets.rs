@@ -39,7 +39,10 @@ fn open_pairs(site: &Site, listener: &TcpListener) -> Vec<[TcpStream; 2]> {
 fn close_from_server(site: &Site, pairs: Vec<[TcpStream; 2]>) {
     for [mut client, server] in pairs {
         drop(server);
-        assert_eq!(client.read(&mut [0]).unwrap(), 0);
+        assert_eq!(
+            pumice_testbed::retry_on_interrupt(|| client.read(&mut [0])).unwrap(),
+            0
+        );
     }
     wait_until("the client has no socket", || {
         site.peer.run("ss -Htan").is_empty()
@@ -151,7 +154,7 @@ fn restarted_agent_learns_of_a_window_that_opened_while_none_ran() {
     });
     backend.process.kill();
     let mut buffer = vec![0; LENGTH];
-    let first_length = client.read(&mut buffer).unwrap();
+    let first_length = pumice_testbed::retry_on_interrupt(|| client.read(&mut buffer)).unwrap();
     site.restart_endpoint(&mut backend);
     client.read_exact(&mut buffer[first_length..]).unwrap();
 }

@@ -15,7 +15,7 @@ fn abort_after_response(network: &Network, selector: &str) -> ([Agent; 2], TcpSt
     let agents = network.start_agents();
     let (mut client, mut server) = network.open_pair(&network.listen(), SERVICE_IPV4);
     client.write_all(b"unread").unwrap();
-    server.peek(&mut [0]).unwrap();
+    pumice_testbed::retry_on_interrupt(|| server.peek(&mut [0])).unwrap();
     for command in [
         "add table ip faults",
         "add chain ip faults forward { type filter hook forward priority 0 ; }",

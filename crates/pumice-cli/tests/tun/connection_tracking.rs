@@ -224,7 +224,10 @@ fn half_closed_socket_receives_data_after_its_nat_entry_expires() {
     let [(mut client, mut server), _open_pair] =
         [SERVICE_IPV4; 2].map(|address| network.open_pair(&listener, address));
     server.shutdown(Shutdown::Write).unwrap();
-    assert_eq!(client.read(&mut [0]).unwrap(), 0);
+    assert_eq!(
+        pumice_testbed::retry_on_interrupt(|| client.read(&mut [0])).unwrap(),
+        0
+    );
     wait_until("the client has acknowledged the FIN", || {
         pumice_io::get_send_queue_length(&server).unwrap() == 0
     });
