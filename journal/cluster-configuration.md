@@ -58,7 +58,7 @@ An independent model tester broke five rules on real processes, each by a case t
 | One side of a partition released an entry that a new host on the other side used. | Uptime alone made a directory complete. | The loss of a peer stops releases, and keeps released entries dormant until it has been back for `holder_timeout`. Ending that at the peer's return dropped the entry before its hosts had registered. |
 | A restarted gateway released an entry for which its peers awaited a paused host. | Releases were purely local. | A summary lists the entries that silent hosts may use. One flag for all entries would let one dead host block every release. |
 | An order reset no client of a silent backend on a renamed address. | The lookup waited for a warm directory. | The evidence that suffices for a release suffices here. |
-| A side that was over 256 generations behind lost its edit silently. | Any earlier number counted as an ancestor. | The 8,192 earlier ancestors keep four bytes each. |
+| A side that was over 256 generations behind lost its edit silently. | Any earlier number counted as an ancestor. | The 8,192 earlier ancestors keep four bytes each. At first a still earlier number counted as an ancestor, which only moved the loss. It is now a conflict, which costs a needless `--resolve` if that copy had no edit. A version vector would be exact, but 40 gateways make one generation together, so it has no single author. |
 
 ## What no design without a quorum can do
 

@@ -7,7 +7,7 @@ use super::entries::{Entries, Patch};
 use super::{ConfigOrigin, GenerationSummary, compute_digest};
 use crate::SettingsError;
 
-/// The ancestors before the history that are remembered. A still earlier generation is taken for one.
+/// The ancestors before the history that are remembered. A still earlier one is reported as a conflict.
 const MAX_ANCESTOR_COUNT: usize = 8192;
 /// The generations and the files that are remembered.
 const MAX_HISTORY_LENGTH: usize = 256;
@@ -164,13 +164,12 @@ impl Generation {
         self.history.iter().flat_map(HistoryEntry::iter_versions)
     }
 
-    /// Whether `version` is that of this generation or of an ancestor.
+    /// Whether `version` is that of this generation or of a remembered ancestor.
     pub fn includes(&self, version: ConfigVersion) -> bool {
         let first_generation = (self.history.first()).map_or(0, |entry| entry.version.generation);
         self.iter_versions().any(|own| own == version)
             || version.generation < first_generation
-                && (first_generation - version.generation > MAX_ANCESTOR_COUNT as u64
-                    || self.ancestors.contains(&(version.digest as u32)))
+                && self.ancestors.contains(&(version.digest as u32))
     }
 
     /// The entries as the gateways' files last had them.

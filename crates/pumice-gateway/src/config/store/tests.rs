@@ -372,9 +372,14 @@ fn edit_of_a_side_that_is_further_behind_than_the_history_is_a_conflict() {
     let mut store = create_store(create_file(&[80]));
     let mut absent = start_beside(&mut store, create_file(&[80]));
     apply_ports(&mut absent, &[83]);
-    (0..300).for_each(|index| apply_ports(&mut store, &[81 + index % 2]));
-    copy_config(&mut absent, &mut store);
-    assert!(store.find_conflict().is_some());
+    // The second total exceeds the remembered ancestors too.
+    for change_count in [300, 8_300] {
+        (0..change_count).for_each(|index| apply_ports(&mut store, &[81 + index % 2]));
+        let mut peer = start_beside(&mut store, create_file(&[80]));
+        copy_config(&mut absent, &mut peer);
+        assert!(peer.find_conflict().is_some(), "{change_count}");
+        assert_eq!(get_state(&peer), get_state(&store));
+    }
 }
 
 #[test]
