@@ -61,7 +61,7 @@ impl PlainRun {
     pub(super) fn draw_update(&mut self) {
         let random = &mut self.operator.random;
         if self.operator.is_active && random.random_ratio(1, 12) {
-            let count = 1 + usize::from(random.random_ratio(1, 4));
+            let count = 1 + usize::from(random.random_ratio(2, 3));
             for gateway in Vec::from_iter(self.gateways.choose_multiple(random, count).copied()) {
                 if !self.cluster.is_paused(gateway) {
                     self.update_config(gateway);

@@ -257,7 +257,8 @@ impl Run<'_> {
         for end in &mut self.history.ends {
             if let Some(&acceptor) = self.late_acceptors.get(&SessionId(end.session))
                 && end.side == Side::Opener
-                && end.peer.is_none_or(|peer| peer.generation.is_none())
+                && (end.peer)
+                    .is_none_or(|peer| peer.target == acceptor.target && peer.generation.is_none())
             {
                 end.peer = Some(acceptor.into());
             }

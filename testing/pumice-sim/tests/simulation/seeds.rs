@@ -80,7 +80,7 @@ fn seeds_with_plain_peers_keep_every_promise() {
         ("event", "unclaimed_segment_reset"),
     ] {
         let count = result.marks[&mark];
-        assert!(count > 100, "{mark:?}: {count}");
+        assert!(count > 200, "{mark:?}: {count}");
     }
 }
 

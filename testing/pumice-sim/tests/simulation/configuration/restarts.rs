@@ -436,3 +436,36 @@ fn replaced_gateways_wait_for_a_copy_before_they_serve_an_endpoint_without_one()
         );
     }
 }
+
+/// The gateways cannot tell the paused holder of the latest generation from a cluster that never had one.
+#[test]
+fn hosts_can_share_public_ports_before_replaced_gateways_get_the_latest_generation() {
+    const BLOCK_LENGTH: usize = 16;
+    let mut site = Site::new();
+    let (first_host, server) = (site.cluster.add_client(40), site.get_server_address());
+    site.cluster.run_for(5 * SECOND);
+    let mut rules = site.cluster.settings.egress_rules.clone();
+    // It gives host 40 the block that the file gives host 41.
+    rules[0].ports = 1040..=2063;
+    for rules in [Vec::new(), rules] {
+        site.apply_edit(0, |own| own.egress_rules = rules).unwrap();
+        site.cluster.run_for(RELEASE_TIME);
+    }
+    let open_flow = |site: &mut Site, host, server| {
+        let connection = site.connect_ends([host, site.peer], server);
+        get_public_address(&site.cluster, connection)
+    };
+    let sources = [(); BLOCK_LENGTH].map(|()| open_flow(&mut site, first_host, server));
+
+    site.cluster.set_paused(first_host, true);
+    site.restart_all_gateways();
+    let second_host = site.cluster.add_client(41);
+    site.cluster.run_for(5 * SECOND);
+    let other_server = InnerAddress {
+        port: server.port + 1,
+        ..server
+    };
+    site.cluster.listen(site.peer, other_server.port, None);
+    let source = open_flow(&mut site, second_host, other_server);
+    assert!(sources.contains(&source), "{source:?} {sources:?}");
+}

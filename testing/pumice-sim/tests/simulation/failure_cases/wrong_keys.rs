@@ -411,3 +411,52 @@ fn endpoint_with_a_credential_for_a_new_cluster_does_not_withdraw_it() {
         exchange_all(&mut cluster, &flows);
     }
 }
+
+/// The newcomer has no `peers`, so it serves the endpoint while the cluster's gateways cannot.
+#[test]
+fn gateway_with_a_stale_key_file_does_not_withdraw_the_cluster() {
+    for stale_keys in list_stale_files(&TestCluster::new().settings.keys) {
+        for has_flow in [false, true] {
+            let mut cluster = TestCluster::new();
+            let gateways = cluster.add_gateways::<2>();
+            let flow = has_flow.then(|| open_inbound_flow(&mut cluster));
+            let backend = flow.map_or_else(|| cluster.add_backend(1), |own| own.acceptor.process);
+            cluster.run_for(10 * SECOND);
+            cluster.has_membership = false;
+            start_with_keys(&mut cluster, &stale_keys, TestCluster::add_gateways::<1>);
+            cluster.has_membership = true;
+            cluster.update_membership();
+            for _ in 0..10 {
+                if has_flow {
+                    // The backend's leases lapse, except that of the newcomer.
+                    let cuts = gateways.map(|id| cluster.cut_link(backend, id));
+                    cluster.run_for(10 * SECOND);
+                    for cut in cuts {
+                        cluster.network.remove_rule(cut);
+                    }
+                }
+                cluster.run_for(20 * SECOND);
+                assert_eq!(gateways.map(|id| get_cause(&cluster, id)), [None; 2]);
+            }
+            exchange_all(&mut cluster, flow.as_slice());
+        }
+    }
+}
+
+/// The backend starts with the stale gateways, and the only current one joins after the flow has opened.
+#[test]
+fn flows_outlive_a_majority_of_gateways_with_a_stale_key_file() {
+    for stale_keys in list_stale_files(&TestCluster::new().settings.keys) {
+        let mut cluster = TestCluster::new();
+        cluster.gateway_config.expects_peers = true;
+        let stale = start_with_keys(&mut cluster, &stale_keys, TestCluster::add_gateways::<2>);
+        let flow = open_inbound_flow(&mut cluster);
+        cluster.add_gateways::<1>();
+        cluster.run_for(EVERY_TIMEOUT);
+        stale.into_iter().for_each(|id| drop(cluster.kill(id)));
+        // The device may know no other gateway.
+        cluster.restart_gateway(stale[0]);
+        exchange_all(&mut cluster, &[flow]);
+        assert_no_reset(&cluster);
+    }
+}
