@@ -39,6 +39,11 @@ impl DigestSet {
         }
     }
 
+    /// A keyed hash, for a request without a session.
+    pub fn hash_content(&self, content: impl Hash) -> u64 {
+        self.hasher.hash_one(content)
+    }
+
     /// Starts to load the digests of `session_id`.
     #[inline]
     pub fn prefetch(&self, session_id: SessionId) {

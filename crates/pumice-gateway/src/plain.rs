@@ -7,7 +7,6 @@ mod egress;
 mod holder_cache;
 mod holder_index;
 mod lookups;
-mod miss_queue;
 
 pub(crate) use accepted_draws::AcceptedDraws;
 pub use egress::{EgressError, EgressRule, PortBlock};

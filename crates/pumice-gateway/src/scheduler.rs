@@ -28,8 +28,8 @@ const RECENT_HOLDER_COUNT: usize = 8;
 /// The most by which the answers to SYNs multiply the shared window in a round trip.
 const MAX_SYN_GROWTH_FACTOR: f32 = 1.0625;
 
-/// The kind of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The kind of a request. Those from [`Class::Syn`] on go last, since anybody can send them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
     /// A packet from its holder, whose session is cached but idle. It takes no slot.
     Idle,
@@ -38,6 +38,8 @@ pub(crate) enum Class {
     /// A miss from its holder.
     Outward,
     Syn,
+    /// A plain peer's miss, in the queue of its first candidate.
+    Lookup,
 }
 
 /// A request that has waited too long.
@@ -66,7 +68,7 @@ struct Backlog {
 /// bottleneck. A holder's window shrinks if only its own are.
 pub(crate) struct Scheduler<T> {
     holders: HashMap<EndpointId, Holder<T>>,
-    backlogs: [Backlog; 4],
+    backlogs: [Backlog; Class::ALL.len()],
     /// An item is stale unless it has its holder's `timer_at`.
     timers: HolderHeap,
     shared_window: Window,
@@ -102,7 +104,7 @@ impl<T> Scheduler<T> {
 
     /// Whether a new request may go to `holder_id` at once, without overtaking a queued one.
     pub fn can_send(&self, now: Instant, holder_id: EndpointId, class: Class) -> bool {
-        let competing_classes = ..[1, 3, 3, 4][class as usize];
+        let competing_classes = ..[1, 3, 3, 4, 5][class as usize];
         self.get_shared_free_slot_count(class) > 0
             && (self.backlogs[competing_classes].iter())
                 .all(|backlog| backlog.ready_holders.is_empty())
@@ -144,7 +146,7 @@ impl<T> Scheduler<T> {
             .is_some_and(|holder| holder.queues[class as usize].delayed_count > 0)
     }
 
-    /// Whether any queued request other than a SYN has been [`Overdue::Delayed`].
+    /// Whether any queued packet of an agent has been [`Overdue::Delayed`].
     pub fn has_delayed_packets(&self) -> bool {
         (self.backlogs[..Class::Syn as usize].iter()).any(|backlog| backlog.delayed_count > 0)
     }
@@ -159,12 +161,12 @@ impl<T> Scheduler<T> {
         }
     }
 
-    /// The class that [`Self::take_run`] should serve next. SYNs go last, and of the others the shortest
+    /// The class that [`Self::take_run`] should serve next. The shortest of its rank
     /// goes first: behind routers, it has the replies to packets that have already waited elsewhere.
     pub fn get_sendable_class(&self) -> Option<Class> {
         self.iter_ready_classes()
             .filter(|&class| self.get_shared_free_slot_count(class) > 0)
-            .min_by_key(|&class| (class == Class::Syn, self.get_queued_count(class)))
+            .min_by_key(|&class| (class >= Class::Syn, self.get_queued_count(class)))
     }
 
     /// Moves up to `max_count` requests of the holder that has waited longest in `class` to the empty `run`.
@@ -348,14 +350,14 @@ impl<T> Scheduler<T> {
         &mut self.get_holder(holder_id).timing
     }
 
-    /// Whether a request other than a SYN waits only for the worker or its link.
+    /// Whether a packet of an agent waits only for the worker or its link.
     pub fn has_backlog(&self) -> bool {
-        self.iter_ready_classes().any(|class| class != Class::Syn)
+        self.iter_ready_classes().any(|class| class < Class::Syn)
     }
 
-    /// When the oldest SYN arrived, of those that wait only for the worker or its link.
-    pub fn get_oldest_syn_time(&self) -> Option<Instant> {
-        (self.backlogs[Class::Syn as usize].ready_holders.peek()).map(|item| item.0.0)
+    /// When the oldest request of `class` arrived, of those that wait only for the worker or its link.
+    pub fn get_oldest_time(&self, class: Class) -> Option<Instant> {
+        (self.backlogs[class as usize].ready_holders.peek()).map(|item| item.0.0)
     }
 
     /// Whether a SYN has just been refused for its wait.
@@ -446,7 +448,13 @@ impl<T> Scheduler<T> {
 }
 
 impl Class {
-    pub const ALL: [Self; 4] = [Self::Idle, Self::Inward, Self::Outward, Self::Syn];
+    pub const ALL: [Self; 5] = [
+        Self::Idle,
+        Self::Inward,
+        Self::Outward,
+        Self::Syn,
+        Self::Lookup,
+    ];
 }
 
 #[cfg(test)]

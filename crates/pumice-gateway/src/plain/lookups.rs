@@ -9,15 +9,19 @@
 //! lookup, so a stray one cannot block its tuple.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, SegmentClaim, SegmentSummary};
 use slab::Slab;
 
-use super::miss_queue::{MAX_SEGMENT_AGE, MissQueue};
+use crate::DropReason;
 
+/// A segment that a pause or a queue has held this long is dropped: without timestamps, a flow at
+/// 10 Gbit/s reuses a sequence number after 3.4 s.
+const MAX_SEGMENT_AGE: Duration = Duration::from_secs(2);
+/// The memory of a queued segment, beside its bytes.
+const QUEUED_SEGMENT_OVERHEAD: usize = 96;
 /// Every lookup is visited this often. Its timeouts are at visits 1, 2, 4, 8 and 16.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A timeout repeats at most one query to a candidate in this time, since a busy one has the others
@@ -32,11 +36,6 @@ const MAX_EVIDENCE_TICKS: u8 = 100;
 /// Stray segments end up awaiting evidence. Beyond this many they get no RST, so that a flood
 /// neither fills the table nor is reflected at its full rate.
 const MAX_AWAITING_COUNT: usize = 16_384;
-/// The bounds of the window: the lookups that may have had neither an answer nor a visit.
-const WINDOW_RANGE: RangeInclusive<usize> = 256..=4096;
-/// The window shrinks for each answer that takes this much longer than its sender's fastest, and grows for
-/// any other. So the backlog stays in the [`MissQueue`], and no TCP times out on a queue elsewhere.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
 /// SYNs are dropped while the oldest miss has waited longer. A shorter storm delays no connection.
 const MAX_MISS_WAIT: Duration = Duration::from_millis(500);
 
@@ -46,6 +45,18 @@ pub(crate) struct Arrival {
     pub time: Instant,
     /// Whether it came from another gateway.
     pub is_relayed: bool,
+    /// The first candidate of its lookup, once the scheduler has admitted that.
+    pub scheduled_id: Option<EndpointId>,
+}
+
+impl Arrival {
+    pub fn new(time: Instant, is_relayed: bool) -> Self {
+        Self {
+            time,
+            is_relayed,
+            scheduled_id: None,
+        }
+    }
 }
 
 /// What the unanimous denial of a segment would prove now.
@@ -86,8 +97,8 @@ pub(crate) struct Lookup {
     pub packet: Box<[u8]>,
     pub arrived_at: Instant,
     visited_at: Instant,
-    /// Whether it has a slot of the window.
-    is_unanswered: bool,
+    /// The candidate in whose window of the scheduler its first query has a slot, and when that was sent.
+    pub slot: Option<(EndpointId, Instant)>,
     /// The endpoint that this gateway took for the holder.
     pub former_holder_id: Option<EndpointId>,
     /// Whether a peer gateway may get the packet if no candidate claims it.
@@ -124,7 +135,7 @@ impl Lookup {
             packet: packet.into(),
             arrived_at: arrival.time,
             visited_at: now,
-            is_unanswered: true,
+            slot: None,
             former_holder_id,
             is_relayable: !arrival.is_relayed,
             first_id: None,
@@ -167,6 +178,11 @@ impl Lookup {
         Step::Widen(2)
     }
 
+    /// Whether no candidate has been queried yet.
+    pub fn is_new(&self) -> bool {
+        self.first_serial == self.last_serial
+    }
+
     fn get_size(&self) -> usize {
         size_of::<Self>() + self.packet.len()
     }
@@ -179,19 +195,20 @@ struct AnswerProgress {
     serial: Option<u32>,
     answered_at: Instant,
     probed_at: Instant,
-    min_delay: Option<Duration>,
+    /// Whether a lookup has bypassed it since its last answer.
+    is_silent: bool,
 }
 
 /// One worker's lookups, by an id that queries and answers carry: a serial number and an index.
 pub(crate) struct LookupTable {
-    pub misses: MissQueue,
+    /// When the latest copy of each segment in the scheduler's queue arrived, by its digest.
+    copy_times: HashMap<u64, Instant>,
+    queued_bytes: usize,
     lookups: Slab<Lookup>,
     /// One entry for each lookup, in order of time, and those of recently ended ones.
     ticks: VecDeque<(Instant, u64)>,
     progress: HashMap<EndpointId, AnswerProgress>,
     next_serial: u32,
-    unanswered_count: usize,
-    window: usize,
     awaiting_count: usize,
     /// The recent lookups that found a holder, less the rounds that found none.
     claim_balance: i8,
@@ -202,14 +219,13 @@ pub(crate) struct LookupTable {
 impl LookupTable {
     pub fn new(max_bytes: usize, seed: u64) -> Self {
         Self {
-            misses: MissQueue::new(max_bytes, seed),
+            copy_times: HashMap::new(),
+            queued_bytes: 0,
             lookups: Slab::new(),
             ticks: VecDeque::new(),
             progress: HashMap::new(),
             // An answer to an earlier process must not match.
             next_serial: seed as u32,
-            unanswered_count: 0,
-            window: *WINDOW_RANGE.start(),
             awaiting_count: 0,
             claim_balance: 0,
             used_bytes: 0,
@@ -218,23 +234,53 @@ impl LookupTable {
     }
 
     pub fn len(&self) -> usize {
-        self.lookups.len() + self.misses.len()
+        self.lookups.len() + self.copy_times.len()
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        self.used_bytes + self.misses.get_used_bytes()
+        self.used_bytes + self.queued_bytes
     }
 
-    /// Whether a miss may start its lookup now.
-    pub fn is_window_open(&self) -> bool {
-        self.unanswered_count < self.window
+    /// Accounts for a segment of `length` bytes that joins the scheduler's queue, unless that is full or has a
+    /// copy. A peer retransmits after 200 ms whatever a gateway does, and each copy only renews the queued one.
+    pub fn add_queued_segment(
+        &mut self,
+        now: Instant,
+        digest: u64,
+        length: usize,
+    ) -> Result<(), DropReason> {
+        if let Some(time) = self.copy_times.get_mut(&digest) {
+            *time = now;
+            return Err(DropReason::SpuriousRetransmission);
+        }
+        self.queued_bytes = Some(self.queued_bytes + length + QUEUED_SEGMENT_OVERHEAD)
+            .filter(|&bytes| bytes <= self.max_bytes)
+            .ok_or(DropReason::HoldFull)?;
+        self.copy_times.insert(digest, now);
+        Ok(())
     }
 
-    /// Frees the slot of the lookup `id` in the window, if it has one, and returns the lookup.
-    fn release_slot(&mut self, id: u64) -> Option<&mut Lookup> {
-        let was_unanswered = std::mem::take(&mut self.get_mut(id)?.is_unanswered);
-        self.unanswered_count -= usize::from(was_unanswered);
-        self.get_mut(id)
+    /// Undoes [`Self::add_queued_segment`]. It is an error if the latest copy is older than [`MAX_SEGMENT_AGE`].
+    pub fn remove_queued_segment(
+        &mut self,
+        now: Instant,
+        digest: u64,
+        length: usize,
+    ) -> Result<(), DropReason> {
+        self.queued_bytes -= length + QUEUED_SEGMENT_OVERHEAD;
+        let copy_time = self.copy_times.remove(&digest);
+        if self.copy_times.is_empty() {
+            self.copy_times.shrink_to_fit();
+        }
+        match copy_time.is_some_and(|time| now - time < MAX_SEGMENT_AGE) {
+            true => Ok(()),
+            false => Err(DropReason::RecoveryFailed),
+        }
+    }
+
+    /// Whether a lookup has bypassed `endpoint_id` since its last answer.
+    pub fn is_silent(&self, endpoint_id: EndpointId) -> bool {
+        (self.progress.get(&endpoint_id)).is_some_and(|progress| progress.is_silent)
     }
 
     /// Records that a lookup has found its holder.
@@ -242,10 +288,11 @@ impl LookupTable {
         self.claim_balance = self.claim_balance.saturating_add(1);
     }
 
-    /// Whether new connections must yield to the misses. They do not wait for stray segments.
-    pub fn is_overloaded(&self, now: Instant) -> bool {
+    /// Whether new connections must yield to the misses, of which the oldest has been queued for `queue_delay`.
+    /// They do not wait for stray segments.
+    pub fn is_overloaded(&self, queue_delay: Duration) -> bool {
         self.used_bytes > self.max_bytes / 2
-            || self.claim_balance > 0 && self.misses.get_wait(now) > MAX_MISS_WAIT
+            || self.claim_balance > 0 && queue_delay > MAX_MISS_WAIT
     }
 
     /// Returns the id of `lookup`, or `None` if the table is full.
@@ -257,7 +304,6 @@ impl LookupTable {
         let id = u64::from(self.next_serial) << 32 | self.lookups.vacant_key() as u64;
         self.ticks
             .push_back((lookup.visited_at + TICK_INTERVAL, id));
-        self.unanswered_count += 1;
         self.lookups.insert(lookup);
         Some(id)
     }
@@ -294,21 +340,10 @@ impl LookupTable {
         id: u64,
         endpoint_id: EndpointId,
     ) -> Option<&mut Lookup> {
-        let delay = (self.get_mut(id).filter(|lookup| lookup.is_unanswered))
-            .map(|lookup| now - lookup.visited_at);
         let progress = self.progress.entry(endpoint_id).or_default();
         (progress.serial, progress.answered_at) = (Some((id >> 32) as u32), now);
-        if let Some(delay) = delay {
-            let min_delay = delay.min(progress.min_delay.unwrap_or(delay));
-            progress.min_delay = Some(min_delay);
-            // `window` grows only while `misses` is not empty, since otherwise it is not the limit.
-            let window = match delay - min_delay < MAX_QUEUE_DELAY {
-                true => self.window + usize::from(self.misses.len() > 0),
-                false => self.window - 1,
-            };
-            self.window = window.clamp(*WINDOW_RANGE.start(), *WINDOW_RANGE.end());
-        }
-        (self.release_slot(id)).filter(|lookup| lookup.pending_ids.contains(&endpoint_id))
+        progress.is_silent = false;
+        (self.get_mut(id)).filter(|lookup| lookup.pending_ids.contains(&endpoint_id))
     }
 
     /// The pending candidates of the lookup `id` to query again, and the number of further ones to query.
@@ -327,13 +362,16 @@ impl LookupTable {
                 retry_ids.push(endpoint_id);
             }
             let silence = now - progress.answered_at.max(lookup.arrived_at);
-            further_count += 2 * usize::from(is_timeout && silence >= SILENCE_TIMEOUT);
+            if is_timeout && silence >= SILENCE_TIMEOUT {
+                progress.is_silent = true;
+                further_count += 2;
+            }
         }
         (retry_ids, further_count)
     }
 
     pub fn remove(&mut self, id: u64) -> Option<Lookup> {
-        self.release_slot(id)?;
+        self.get_mut(id)?;
         let lookup = self.lookups.remove(id as u32 as usize);
         self.used_bytes -= lookup.get_size();
         self.awaiting_count -= usize::from(lookup.stage == Stage::AwaitingEvidence);
@@ -350,7 +388,6 @@ impl LookupTable {
         if self.get_mut(id).is_some() {
             self.ticks.push_back((now + TICK_INTERVAL, id));
         } else if self.ticks.is_empty() {
-            self.window = *WINDOW_RANGE.start();
             // Frees the memory of a storm.
             (self.lookups, self.ticks, self.progress) = Default::default();
         }
@@ -358,7 +395,7 @@ impl LookupTable {
     }
 
     pub fn handle_tick(&mut self, now: Instant, id: u64, evidence: Evidence) -> Step {
-        let Some(lookup) = self.release_slot(id) else {
+        let Some(lookup) = self.get_mut(id) else {
             return Step::Wait;
         };
         if lookup.is_expired(now) {
@@ -408,32 +445,39 @@ impl LookupTable {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
-
-    use pumice_wire::{Packet, PacketBuilder, SegmentHeader, Tuple};
-
     use super::*;
 
     #[test]
     fn backlog_delays_new_connections_only_if_its_segments_have_holders() {
-        let address = SocketAddr::from(([192, 0, 2, 1], 80)).into();
-        let tuple = Tuple {
-            source: address,
-            destination: address,
-        };
-        let (mut table, header) = (LookupTable::new(1 << 20, 1), SegmentHeader::default());
-        let bytes = PacketBuilder::for_plain_header(tuple, &header).to_vec();
-        (table
-            .misses
-            .push(Instant::ZERO, &Packet::parse(&bytes).unwrap(), &header))
-        .unwrap();
-        let late_time = Instant::ZERO + 2 * MAX_MISS_WAIT;
+        let mut table = LookupTable::new(1 << 20, 1);
         (0..1000).for_each(|_| table.record_claim());
-        assert!(!table.is_overloaded(Instant::ZERO + MAX_MISS_WAIT));
-        assert!(table.is_overloaded(late_time));
+        assert!(!table.is_overloaded(MAX_MISS_WAIT));
+        assert!(table.is_overloaded(2 * MAX_MISS_WAIT));
         for id in 0..200 {
             table.finish_round(id, Evidence::Unavailable);
         }
-        assert!(!table.is_overloaded(late_time));
+        assert!(!table.is_overloaded(2 * MAX_MISS_WAIT));
+    }
+
+    #[test]
+    fn retransmission_takes_no_memory_and_renews_its_segment() {
+        let mut table = LookupTable::new(2 * (52 + QUEUED_SEGMENT_OVERHEAD), 1);
+        let (start, later) = (Instant::ZERO, Instant::ZERO + MAX_SEGMENT_AGE);
+        assert_eq!(
+            [1, 2].map(|digest| table.add_queued_segment(start, digest, 52)),
+            [Ok(()); 2]
+        );
+        assert_eq!(
+            [3, 2].map(|digest| table.add_queued_segment(later, digest, 52)),
+            [
+                Err(DropReason::HoldFull),
+                Err(DropReason::SpuriousRetransmission)
+            ]
+        );
+        assert_eq!(
+            [1, 2].map(|digest| table.remove_queued_segment(later, digest, 52)),
+            [Err(DropReason::RecoveryFailed), Ok(())]
+        );
+        assert_eq!(table.add_queued_segment(later, 2, 52), Ok(()));
     }
 }

@@ -139,7 +139,7 @@ impl HolderTiming {
 
 pub(super) struct Holder<T> {
     /// By [`Class`].
-    pub queues: [Queue<T>; 4],
+    pub queues: [Queue<T>; Class::ALL.len()],
     pub window: Window,
     pub in_flight_count: u32,
     /// The part of `in_flight_count` that is SYNs.
@@ -228,7 +228,11 @@ impl<T> Holder<T> {
         }
         let has_backlog =
             |class: Class| self.queues[class as usize].entries.len() >= MIN_ADOPTION_BACKLOG;
-        if !is_late || !has_backlog(Class::Inward) && !has_backlog(Class::Outward) {
+        if !is_late
+            || ![Class::Inward, Class::Outward, Class::Lookup]
+                .into_iter()
+                .any(has_backlog)
+        {
             return;
         }
         let is_exhausted =

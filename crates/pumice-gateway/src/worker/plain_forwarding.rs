@@ -40,10 +40,7 @@ impl PlainState {
 impl Worker {
     /// Handles one IP packet that was routed to a service or egress address. Any `bytes` are safe.
     pub fn handle_plain_packet(&mut self, now: Instant, bytes: &[u8]) {
-        let arrival = Arrival {
-            time: now,
-            is_relayed: false,
-        };
+        let arrival = Arrival::new(now, false);
         if let Err(reason) = self.start_turn(now).handle_peer_packet(bytes, arrival) {
             self.state.counters.count_drop(reason);
         }
@@ -86,13 +83,9 @@ impl<'a> Turn<'a> {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         match (input.sender, self.state.config.holder_timeout) {
-            (Sender::Gateway, Some(_)) => self.handle_peer_packet(
-                bytes,
-                Arrival {
-                    time: self.now,
-                    is_relayed: true,
-                },
-            ),
+            (Sender::Gateway, Some(_)) => {
+                self.handle_peer_packet(bytes, Arrival::new(self.now, true))
+            }
             _ => Err(DropReason::Unauthenticated),
         }
     }
@@ -182,15 +175,8 @@ impl<'a> Turn<'a> {
                 self.forward_to_holder(holder, packet);
                 Ok(())
             }
-            None if !arrival.is_relayed && !self.state.plain.lookups.is_window_open() => {
-                packet.verify_checksums()?;
-                (self.state.plain.lookups.misses).push(
-                    self.now,
-                    packet,
-                    &packet.parse_header()?,
-                )?;
-                self.count_event(Event::QueryQueued);
-                Ok(())
+            None if !arrival.is_relayed && arrival.scheduled_id.is_none() => {
+                self.submit_lookup(packet, holder_id, arrival)
             }
             _ => self.look_up_packet(packet, holder_id, arrival),
         }
@@ -305,10 +291,7 @@ impl<'a> Turn<'a> {
         self.look_up_packet(
             &packet,
             Some(token.endpoint_id),
-            Arrival {
-                time: self.now,
-                is_relayed: false,
-            },
+            Arrival::new(self.now, false),
         )
     }
 

@@ -15,6 +15,7 @@ use crate::config::Owner;
 use crate::counters::REFUSAL_LABELS;
 use crate::directory::Endpoint;
 use crate::plain::{FlowHashes, is_routable};
+use crate::scheduler::Class;
 use crate::snapshot::BalancerKey;
 use crate::{Algorithm, DropReason, Event, Locator, PortBlock};
 
@@ -183,7 +184,8 @@ impl<'a> Turn<'a> {
         check_limits: impl FnOnce(&Self, Tuple, Locator) -> Result<(), Failure>,
     ) -> Result<(&'a Endpoint, PlainOffer), Failure> {
         self.check_admission(None, *tuple, EndpointId::OUTSIDE)?;
-        if self.state.plain.lookups.is_overloaded(self.now) {
+        let oldest_at = self.state.scheduler.get_oldest_time(Class::Lookup);
+        if (self.state.plain.lookups).is_overloaded(self.now - oldest_at.unwrap_or(self.now)) {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }
         check_limits(self, *tuple, Locator::Outside(tuple.source.into()))?;

@@ -6,8 +6,10 @@ use pumice_wire::{EndpointId, Frame, IcmpError, Packet, SegmentClaim, SegmentSum
 
 use super::Turn;
 use super::input::{Input, Sender};
+use super::scheduling::Request;
 use crate::directory::Endpoint;
 use crate::plain::{Arrival, Evidence, Lookup, Step};
+use crate::scheduler::{Class, Entry};
 use crate::snapshot::Snapshot;
 use crate::{DropReason, Event};
 
@@ -21,6 +23,52 @@ fn has_silent_successor(snapshot: &Snapshot, endpoint_id: EndpointId) -> bool {
 }
 
 impl<'a> Turn<'a> {
+    /// Starts the lookup of a missed `packet`, or queues it in the scheduler under its first candidate.
+    pub(super) fn submit_lookup(
+        &mut self,
+        packet: &Packet<'_>,
+        holder_id: Option<EndpointId>,
+        mut arrival: Arrival,
+    ) -> Result<(), DropReason> {
+        packet.verify_checksums()?;
+        let (header, bytes) = (packet.parse_header()?, packet.as_bytes());
+        let candidate_id = (holder_id.or_else(|| self.find_first_candidate(&packet.tuple)))
+            .unwrap_or(EndpointId::OUTSIDE);
+        if self.try_admit_request(candidate_id, Class::Lookup) {
+            arrival.scheduled_id = Some(candidate_id);
+            let segment = SegmentSummary::new(packet.tuple, &header);
+            return self.start_lookup(segment, bytes, holder_id, arrival);
+        }
+        // Timestamps and the IP identifier differ between copies.
+        let numbers = (header.sequence.0, header.acknowledgment.0, header.window);
+        let content = (
+            packet.tuple,
+            numbers,
+            header.flags.bits(),
+            packet.payload.len(),
+        );
+        let digest = self.state.digests.hash_content(content);
+        (self.state.plain.lookups).add_queued_segment(self.now, digest, bytes.len())?;
+        let entry = Entry {
+            arrived_at: self.now,
+            digest: Default::default(),
+            request: Request::Lookup {
+                candidate_id,
+                digest,
+                packet: bytes.into(),
+            },
+        };
+        self.state
+            .scheduler
+            .enqueue(candidate_id, Class::Lookup, entry);
+        self.count_event(Event::QueryQueued);
+        Ok(())
+    }
+
+    fn find_first_candidate(&self, tuple: &Tuple) -> Option<EndpointId> {
+        Some(self.iter_candidates(tuple).min()?.1)
+    }
+
     /// Holds `packet` and queries `holder_id`, or else the best candidate.
     pub(super) fn start_lookup(
         &mut self,
@@ -37,7 +85,8 @@ impl<'a> Turn<'a> {
             .lookups
             .insert(lookup)
             .ok_or(DropReason::HoldFull)?;
-        let first_id = holder_id.or_else(|| Some(self.iter_candidates(&segment.tuple).min()?.1));
+        let first_id = (holder_id.or(arrival.scheduled_id))
+            .or_else(|| self.find_first_candidate(&segment.tuple));
         match first_id.and_then(|first_id| self.snapshot.directory.get_leased(self.now, first_id)) {
             Some(endpoint) => self.send_plain_query(id, endpoint),
             None => self.take_step(id, Step::Widen(1)),
@@ -54,29 +103,23 @@ impl<'a> Turn<'a> {
         let Sender::Inside(endpoint) = input.sender else {
             return Err(DropReason::Unauthenticated);
         };
-        let result = self.apply_claim(endpoint, id, claim);
-        self.start_queued_lookups();
-        result
-    }
-
-    fn apply_claim(
-        &mut self,
-        endpoint: &'a Endpoint,
-        id: u64,
-        claim: SegmentClaim,
-    ) -> Result<(), DropReason> {
         let lookups = &mut self.state.plain.lookups;
         // The other candidates of a finished lookup still answer.
         let Some(lookup) = lookups.record_answer(self.now, id, endpoint.get_id()) else {
             return Ok(());
         };
+        if let Some((holder_id, sent_at)) = lookup.slot.take_if(|slot| slot.0 == endpoint.get_id())
+        {
+            (self.state.scheduler).record_answer(self.now, holder_id, sent_at);
+            self.state.scheduler.release_slot(self.now, holder_id);
+        }
         if claim != SegmentClaim::Held {
             let step = lookup.handle_denial(endpoint.get_id(), claim);
             self.take_step(id, step);
             return Ok(());
         }
         lookups.record_claim();
-        let lookup = (lookups.remove(id))
+        let lookup = (self.remove_lookup(id))
             .filter(|lookup| !lookup.is_expired(self.now))
             .ok_or(DropReason::StaleAnswer)?;
         self.state
@@ -110,26 +153,19 @@ impl<'a> Turn<'a> {
             let step = self.state.plain.lookups.handle_tick(self.now, id, evidence);
             self.take_step(id, step);
         }
-        self.start_queued_lookups();
     }
 
-    fn start_queued_lookups(&mut self) {
-        while self.state.plain.lookups.is_window_open()
-            && let Some(miss) = self.state.plain.lookups.misses.pop(self.now)
-        {
-            let result = miss.and_then(|miss| {
-                self.handle_peer_packet(
-                    &miss.packet,
-                    Arrival {
-                        time: miss.arrived_at,
-                        is_relayed: false,
-                    },
-                )
-            });
-            if let Err(reason) = result {
-                self.state.counters.count_drop(reason);
-            }
+    /// Frees the slot of the lookup `id`, if it has one.
+    fn release_lookup_slot(&mut self, id: u64) {
+        let lookup = self.state.plain.lookups.get_mut(id);
+        if let Some((holder_id, _)) = lookup.and_then(|lookup| lookup.slot.take()) {
+            self.state.scheduler.release_slot(self.now, holder_id);
         }
+    }
+
+    fn remove_lookup(&mut self, id: u64) -> Option<Lookup> {
+        self.release_lookup_slot(id);
+        self.state.plain.lookups.remove(id)
     }
 
     fn take_step(&mut self, id: u64, step: Step) {
@@ -144,6 +180,7 @@ impl<'a> Turn<'a> {
                         .all(|&id| directory.get_leased(self.now, id).is_none()) =>
             {
                 lookup.restart_round();
+                self.release_lookup_slot(id);
                 self.widen_lookup(id, 2);
             }
             (Step::Retry, _) => {
@@ -156,12 +193,13 @@ impl<'a> Turn<'a> {
                     self.send_plain_query(id, endpoint);
                 }
                 if further_count > 0 {
+                    self.release_lookup_slot(id);
                     self.widen_lookup(id, further_count);
                 }
             }
             (Step::Reset | Step::Drop, _) => {
                 self.state.counters.count_drop(DropReason::RecoveryFailed);
-                if let Some(lookup) = lookups.remove(id)
+                if let Some(lookup) = self.remove_lookup(id)
                     && step == Step::Reset
                     && let Ok(packet) = Packet::parse(&lookup.packet)
                 {
@@ -229,6 +267,13 @@ impl<'a> Turn<'a> {
 
     fn send_plain_query(&mut self, id: u64, endpoint: &'a Endpoint) {
         let lookups = &mut self.state.plain.lookups;
+        // The queue of a silent candidate must drain, since others may hold its segments.
+        if !lookups.is_silent(endpoint.get_id())
+            && let Some(lookup) = lookups.get_mut(id).filter(|lookup| lookup.is_new())
+        {
+            lookup.slot = Some((endpoint.get_id(), self.now));
+            (self.state.scheduler).acquire_slot(self.now, endpoint.get_id());
+        }
         if let Some((lookup_id, segment)) = lookups.add_query(id, endpoint.get_id()) {
             let query = Frame::PlainQuery { lookup_id, segment };
             self.send_frame(&self.get_inside_route(endpoint), &query);

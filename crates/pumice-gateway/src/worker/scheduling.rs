@@ -13,6 +13,7 @@ use super::offer::Offer;
 use super::placement::Failure;
 use super::queries::{SILENCE_TIMEOUT, can_send_notice, get_reply_credit};
 use crate::directory::Endpoint;
+use crate::plain::Arrival;
 use crate::record::{PacketKey, Side};
 use crate::recovery::{ParkedPacket, Purpose, Source};
 use crate::scheduler::{Class, Entry, Overdue, QUEUED_NOTICE_DELAY, SYN_TIMEOUT};
@@ -34,9 +35,26 @@ pub(super) enum Request {
         packet: ParkedPacket,
     },
     Syn(Box<Offer>),
+    /// A plain peer's packet, with the digest that [`LookupTable`](crate::plain::LookupTable) has of it.
+    Lookup {
+        candidate_id: EndpointId,
+        digest: u64,
+        packet: Box<[u8]>,
+    },
 }
 
 impl Turn<'_> {
+    /// Returns whether a new request may start at once, and charges the turn for it if so.
+    pub(super) fn try_admit_request(&mut self, holder_id: EndpointId, class: Class) -> bool {
+        let state = &mut *self.state;
+        let is_admitted = state.admission.get_allowance(class) > 0
+            && state.scheduler.can_send(self.now, holder_id, class);
+        if is_admitted {
+            state.admission.charge_request(class);
+        }
+        is_admitted
+    }
+
     /// Queues or relays `packet`, which is a miss unless `is_idle`, or returns `false` if it may proceed now.
     pub(super) fn try_defer_packet(
         &mut self,
@@ -73,13 +91,10 @@ impl Turn<'_> {
         if !is_idle && self.try_relay_miss(holder_id, source, packet) {
             return Ok(true);
         }
-        let state = &mut *self.state;
-        if state.admission.get_allowance(class) > 0
-            && state.scheduler.can_send(now, holder_id, class)
-        {
-            state.admission.charge_request(class);
+        if self.try_admit_request(holder_id, class) {
             return Ok(false);
         }
+        let state = &mut *self.state;
         // A flood can replay the ids of ended sessions, so a denied session is never queued. It gets a
         // query only while the window has a free slot. If a silent holder frees none, the recovery fails
         // at once, as for a holder without a lease. If queries are being repeated, a peer may
@@ -124,23 +139,18 @@ impl Turn<'_> {
         let session = &offer.record.session;
         let acceptor_id = session.acceptor.get_endpoint_id();
         let digest = self.state.digests.compute_digest(session.session_id, ());
-        let (now, state) = (self.now, &mut *self.state);
-        state.admission.record_syn(now);
-        if state.digests.contains(digest) {
-            state
-                .counters
-                .count_drop(DropReason::SpuriousRetransmission);
-        } else if state.admission.get_allowance(Class::Syn) > 0
-            && state.scheduler.can_send(now, acceptor_id, Class::Syn)
-        {
-            state.admission.charge_request(Class::Syn);
+        let now = self.now;
+        self.state.admission.record_syn(now);
+        if self.state.digests.contains(digest) {
+            (self.state.counters).count_drop(DropReason::SpuriousRetransmission);
+        } else if self.try_admit_request(acceptor_id, Class::Syn) {
             return self.start_offer(&offer);
-        } else if state.scheduler.get_queued_count(Class::Syn) >= MAX_QUEUED_SYN_COUNT {
+        } else if self.state.scheduler.get_queued_count(Class::Syn) >= MAX_QUEUED_SYN_COUNT {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         } else {
             let request = Request::Syn(Box::new(offer));
-            state.digests.insert(digest);
-            state.scheduler.enqueue(
+            self.state.digests.insert(digest);
+            self.state.scheduler.enqueue(
                 acceptor_id,
                 Class::Syn,
                 Entry {
@@ -164,7 +174,7 @@ impl Turn<'_> {
                 .scheduler
                 .take_run(self.now, class, allowance, &mut run);
             self.prefetch_run(&run);
-            packet_count += run.len() as u32 * u32::from(class != Class::Syn);
+            packet_count += run.len() as u32 * u32::from(class < Class::Syn);
             for entry in run.drain(..) {
                 self.state.admission.charge_request(class);
                 if let Err(reason) = self.start_request(entry) {
@@ -178,7 +188,7 @@ impl Turn<'_> {
         state.admission.record_syn_backlog(
             self.now,
             state.scheduler.get_queued_count(Class::Syn),
-            state.scheduler.get_oldest_syn_time(),
+            state.scheduler.get_oldest_time(Class::Syn),
         );
         let backlog_count = state.scheduler.has_backlog().then_some(packet_count);
         state.rate_meter.record_turn(self.now, backlog_count);
@@ -193,7 +203,7 @@ impl Turn<'_> {
                 self.state.digests.prefetch(*session_id);
                 Some(*session_id)
             }
-            Request::Syn(_) => None,
+            _ => None,
         });
         let batch: ArrayVec<_, BATCH_LENGTH> = session_ids.take(BATCH_LENGTH).collect();
         self.state.cache.prefetch_entries(&batch);
@@ -212,6 +222,18 @@ impl Turn<'_> {
             }
             Request::Syn(offer) => {
                 (self.start_offer(&offer)).or(Err(DropReason::ReceiverUnreachable))
+            }
+            Request::Lookup {
+                candidate_id,
+                digest,
+                packet,
+            } => {
+                (self.state.plain.lookups).remove_queued_segment(self.now, digest, packet.len())?;
+                let arrival = Arrival {
+                    scheduled_id: Some(candidate_id),
+                    ..Arrival::new(entry.arrived_at, false)
+                };
+                self.handle_peer_packet(&packet, arrival)
             }
         }
     }

@@ -29,6 +29,7 @@ mod plain_resets;
 mod plain_services;
 mod plain_silent_flows;
 mod plain_site;
+mod plain_storms;
 mod plain_window_updates;
 mod prompt_recovery;
 mod prompt_reset;
