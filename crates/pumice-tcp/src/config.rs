@@ -21,6 +21,10 @@ pub struct Config {
     pub max_ack_delay: Duration,
     /// How long a closed connection keeps its data for a peer whose window is zero.
     pub orphan_timeout: Duration,
+    /// The lower bound of the retransmission timeout, from 1 ms to 60 s.
+    pub min_retransmission_timeout: Duration,
+    /// Whether the timestamps option is negotiated.
+    pub use_timestamps: bool,
 }
 
 impl Default for Config {
@@ -31,6 +35,8 @@ impl Default for Config {
             receive_buffer_bytes: 4 << 20,
             max_ack_delay: Duration::from_millis(20),
             orphan_timeout: Duration::from_secs(120),
+            min_retransmission_timeout: Duration::from_millis(200),
+            use_timestamps: true,
         }
     }
 }

@@ -3,7 +3,6 @@
 use core::time::Duration;
 
 const INITIAL_TIMEOUT_MICROS: u64 = 1_000_000;
-const MIN_TIMEOUT_MICROS: u64 = 200_000;
 const MAX_TIMEOUT_MICROS: u64 = 60_000_000;
 /// The `G` of RFC 6298. It covers a delayed ACK (40 ms in Linux) on a path without variance.
 const MIN_VARIANCE_TERM_MICROS: u64 = 50_000;
@@ -13,7 +12,7 @@ const MAX_RETAINED_TIMEOUT: Duration = Duration::from_millis(3200);
 const MAX_BACKOFF_COUNT: u8 = 9;
 const MAX_REORDERING_STEPS: u8 = 16;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct RttEstimator {
     /// Zero until the first sample.
     smoothed_micros: u32,
@@ -22,9 +21,21 @@ pub(crate) struct RttEstimator {
     backoff_count: u8,
     /// How often the path has reordered segments. It widens the reordering window.
     reordering_steps: u8,
+    min_timeout_millis: u16,
 }
 
 impl RttEstimator {
+    pub fn new(min_timeout: Duration) -> Self {
+        Self {
+            smoothed_micros: 0,
+            variance_micros: 0,
+            min_micros: 0,
+            backoff_count: 0,
+            reordering_steps: 0,
+            min_timeout_millis: u16::try_from(min_timeout.as_millis()).unwrap_or(u16::MAX),
+        }
+    }
+
     /// Adds the round-trip time of a segment that was transmitted once, and ends the backoff.
     pub fn add_sample(&mut self, rtt: Duration) {
         let sample = rtt.as_micros().clamp(1, MAX_TIMEOUT_MICROS.into()) as u32;
@@ -60,8 +71,9 @@ impl RttEstimator {
             INITIAL_TIMEOUT_MICROS
         } else {
             let variance_term = (4 * u64::from(self.variance_micros)).max(MIN_VARIANCE_TERM_MICROS);
-            (u64::from(self.smoothed_micros) + variance_term).max(MIN_TIMEOUT_MICROS)
+            u64::from(self.smoothed_micros) + variance_term
         };
+        let base = base.max(1000 * u64::from(self.min_timeout_millis));
         let micros = base << backoff_count.min(MAX_BACKOFF_COUNT);
         Duration::from_micros(micros.min(MAX_TIMEOUT_MICROS))
     }

@@ -32,11 +32,11 @@ pub(crate) struct Path {
 }
 
 impl Path {
-    pub fn new(segment_size: u16) -> Self {
+    pub fn new(config: &crate::Config) -> Self {
         Self {
-            rtt: RttEstimator::default(),
+            rtt: RttEstimator::new(config.min_retransmission_timeout),
             window: INITIAL_WINDOW as u16,
-            segment_size,
+            segment_size: config.get_segment_size(),
         }
     }
 

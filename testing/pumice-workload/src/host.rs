@@ -5,12 +5,14 @@ mod catch_up;
 use std::time::Duration;
 
 use pumice_agent::{Stack, Trace};
-use pumice_check::{IdentityRecord, Micros, NEVER, Outcome, Record, Role, UnknownSessionRecord};
+use pumice_check::{
+    DEFAULT_MIN_RTO, IdentityRecord, Micros, NEVER, Outcome, Record, Role, UnknownSessionRecord,
+};
 use pumice_wire::{Credential, Datagram, EndpointId, Frame, Instant, SessionId, Transmit};
 use serde::{Deserialize, Serialize};
 
 use self::catch_up::CatchUp;
-use crate::network::{iter_frames, iter_sessions};
+use crate::network::{SegmentKey, iter_frames, iter_sessions};
 use crate::{
     Application, EmulatedLink, HostId, IncomingDatagram, OutgoingDatagram, Plan, Progress,
     StrayDetector, Tally,
@@ -104,9 +106,14 @@ impl<'a> Host<'a> {
             .find_lifetime(id.endpoint)
             .map_or(0, |lifetime| lifetime.start);
         let mut config = plan.get_agent_config(credential, start);
-        config.is_plain_peer = plan.get_link(id).is_plain;
+        let link = plan.get_link(id);
+        config.is_plain_peer = link.is_plain;
         config.assume_nat = plan.has_nat(plan.get_socket(id));
-        let tcp_config = pumice_tcp::Config::default();
+        let tcp_config = pumice_tcp::Config {
+            min_retransmission_timeout: link.min_rto,
+            use_timestamps: link.min_rto == DEFAULT_MIN_RTO,
+            ..Default::default()
+        };
         let stack = Stack::new(config, tcp_config, random_seed, wall_clock_millis, now);
         Self::with_stack((plan, tally), id, stack, now)
     }
@@ -439,18 +446,17 @@ fn deliver_datagram(
     } else {
         bytes
     };
-    let unknown_sessions: Vec<_> = iter_frames(inspected)
-        .filter(|frame| matches!(frame, Frame::Packet { .. }))
-        .filter_map(|frame| frame.peek_session_id())
-        .filter(|&session_id| stack.find_flow(session_id).is_none())
+    let unknown_keys: Vec<_> = iter_frames(inspected)
+        .filter_map(|frame| SegmentKey::from_frame(&frame))
+        .filter(|key| !key.has_flow(stack))
         .collect();
     stack.handle_datagram(now, source, bytes);
     let has_session = |session_id| stack.find_flow(session_id).is_some();
     let at = application.get_time(now);
-    for SessionId(session) in unknown_sessions.into_iter().filter(|&id| !has_session(id)) {
+    for key in unknown_keys.into_iter().filter(|key| !key.has_flow(stack)) {
         (application.records).push(Record::UnknownSession(UnknownSessionRecord {
             receiver,
-            session,
+            session: key.get_session_id().0,
             at,
         }));
     }

@@ -26,6 +26,11 @@ impl Agent {
         Some(self.flows[index].get_id(index))
     }
 
+    /// Whether a flow with a plain peer exists whose packets that peer receives with `outer_tuple`.
+    pub fn has_plain_flow(&self, outer_tuple: &Tuple) -> bool {
+        self.plain.find(outer_tuple).is_some()
+    }
+
     /// The addresses and identifiers of a flow.
     pub fn get_flow_info(&self, id: FlowId) -> Option<FlowInfo> {
         let flow = self.flows.get_by_id(id)?;

@@ -15,13 +15,12 @@ const DEFAULT_SEGMENT_SIZE: u16 = 536;
 impl Connection {
     /// Starts an active open. The first poll yields the SYN.
     pub fn connect(config: &Config, initial_sequence: SequenceNumber) -> Self {
+        let mut flags = Flags::SYN_PENDING | Flags::SACK_PERMITTED | Flags::WINDOW_SCALING;
+        flags.set(Flags::TIMESTAMPS, config.use_timestamps);
         Self {
             state: State::SynSent,
-            flags: Flags::SYN_PENDING
-                | Flags::SACK_PERMITTED
-                | Flags::WINDOW_SCALING
-                | Flags::TIMESTAMPS,
-            path: Path::new(config.get_segment_size()),
+            flags,
+            path: Path::new(config),
             send_unacknowledged: initial_sequence,
             send_next: initial_sequence + 1,
             send_window: 0,
@@ -139,8 +138,9 @@ impl Connection {
     fn apply_peer_syn(&mut self, config: &Config, syn: &SegmentHeader) {
         let peer_segment_size = syn.max_segment_size.unwrap_or(DEFAULT_SEGMENT_SIZE);
         let mut segment_size = peer_segment_size.clamp(MIN_SEGMENT_SIZE, config.get_segment_size());
-        self.flags.set(Flags::TIMESTAMPS, syn.timestamps.is_some());
-        if let Some(timestamps) = syn.timestamps {
+        let timestamps = syn.timestamps.filter(|_| config.use_timestamps);
+        self.flags.set(Flags::TIMESTAMPS, timestamps.is_some());
+        if let Some(timestamps) = timestamps {
             self.timestamps.echo = timestamps.value;
             segment_size -= TIMESTAMPS_OPTION_LENGTH as u16;
         }

@@ -4,7 +4,7 @@ use super::faults::Transition;
 use super::{Checker, RECOVERY_BOUND};
 use crate::{
     Action, Direction, EndRecord, Endpoint, FlowId, Micros, NEVER, Operation, Outcome, Peer, Role,
-    SECOND, Side, Target, Unanswered,
+    SECOND, Side, Target, Unanswered, to_micros,
 };
 
 /// An end with what the schedule and the fault log say about it.
@@ -284,15 +284,15 @@ impl Checker<'_> {
     fn get_denial_deadline(&self, end: &ClassifiedEnd, loss: Loss) -> Option<Micros> {
         let unanswered = end.record.unanswered?;
         let ended_at = end.record.ended_at;
-        let short_deadline = self
-            .find_answerable_packet(loss, unanswered)
-            .filter(|&sent_at| {
-                // `sent_at` is an estimate that assumes no loss since the first transmission.
-                let window = sent_at..ended_at.min(sent_at + RECOVERY_BOUND);
-                self.find_drop(end, &(unanswered.first_sent_at..sent_at))
-                    .is_none()
-                    && self.find_waiver(end, &window).is_none()
-            });
+        let short_deadline =
+            self.find_answerable_packet(end, loss, unanswered)
+                .filter(|&sent_at| {
+                    // `sent_at` is an estimate that assumes no loss since the first transmission.
+                    let window = sent_at..ended_at.min(sent_at + RECOVERY_BOUND);
+                    self.find_drop(end, &(unanswered.first_sent_at..sent_at))
+                        .is_none()
+                        && self.find_waiver(end, &window).is_none()
+                });
         // A paused end cannot run its own timer.
         let own_target = end.record.endpoint.target;
         let is_suspended = self
@@ -315,9 +315,17 @@ impl Checker<'_> {
     }
 
     /// Returns when the end first sent a packet that some holder could deny.
-    fn find_answerable_packet(&self, loss: Loss, unanswered: Unanswered) -> Option<Micros> {
+    fn find_answerable_packet(
+        &self,
+        end: &ClassifiedEnd,
+        loss: Loss,
+        unanswered: Unanswered,
+    ) -> Option<Micros> {
+        let is_outside = matches!(end.record.endpoint.target.role, Role::Device | Role::Server);
+        let min_rto = (self.schedule.get_class(end.flow).min_rto).filter(|_| is_outside);
+        let first_timeout = min_rto.map_or(0, to_micros).max(SECOND);
         let LossKind::PeerStopped(peer, _) = loss.kind else {
-            return find_next_packet(unanswered, loss.finished_at);
+            return find_next_packet(unanswered, first_timeout, loss.finished_at);
         };
         if !loss.is_certain {
             return None;
@@ -336,7 +344,8 @@ impl Checker<'_> {
         successors
             .take_while(|lifetime| is_reachable(lifetime.start.action))
             .find_map(|lifetime| {
-                let sent_at = find_next_packet(unanswered, lifetime.start.finished_at)?;
+                let sent_at =
+                    find_next_packet(unanswered, first_timeout, lifetime.start.finished_at)?;
                 let has_time = lifetime
                     .stop
                     .is_none_or(|stop| stop.started_at > sent_at + RECOVERY_BOUND);
@@ -346,8 +355,12 @@ impl Checker<'_> {
 }
 
 /// Returns the latest possible time of the first transmission at or after `after`. Only the first
-/// and the last are recorded; between them, a doubling timeout of at most 1 s bounds the gap.
-fn find_next_packet(unanswered: Unanswered, after: Micros) -> Option<Micros> {
+/// and the last are recorded; between them, a timeout that doubles from `first_timeout` bounds the gap.
+fn find_next_packet(
+    unanswered: Unanswered,
+    first_timeout: Micros,
+    after: Micros,
+) -> Option<Micros> {
     let Unanswered {
         first_sent_at,
         last_sent_at,
@@ -355,5 +368,6 @@ fn find_next_packet(unanswered: Unanswered, after: Micros) -> Option<Micros> {
     if first_sent_at >= after {
         return Some(first_sent_at);
     }
-    (last_sent_at >= after).then(|| last_sent_at.min(after + (after - first_sent_at) + SECOND))
+    (last_sent_at >= after)
+        .then(|| last_sent_at.min(after + (after - first_sent_at) + first_timeout))
 }

@@ -259,7 +259,8 @@ pub struct LateAcknowledgementRecord {
     pub acknowledged_at: Micros,
 }
 
-/// A segment arrived at a backend, client or server that did not have its session.
+/// A segment arrived at a backend, client or server that did not have its session. A plain peer's
+/// segment is recorded only if it has a payload.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UnknownSessionRecord {
     /// The writer.

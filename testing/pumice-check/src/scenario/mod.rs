@@ -59,6 +59,7 @@ impl Scenario {
     pub fn get_outside_link(&self, class: &FlowClass) -> LinkConditions {
         LinkConditions {
             is_plain: class.peer == PeerKind::Plain,
+            min_rto: class.min_rto.map_or(DEFAULT_MIN_RTO, Duration::from),
             ..class.network.apply_to(self.get_default_outside_link())
         }
     }
@@ -108,6 +109,8 @@ pub struct Cluster {
     pub backends: u32,
     /// Service addresses.
     pub services: u32,
+    /// Backend `i` has the weight at `i` modulo the length.
+    pub weights: Vec<u16>,
     /// Inside openers.
     pub clients: u32,
     /// Outside acceptors.
@@ -144,6 +147,7 @@ impl Default for Cluster {
             detection_delay: Duration::from_secs(1).into(),
             backends: 0,
             services: 1,
+            weights: vec![100],
             clients: 0,
             servers: 0,
             endpoints_per_process: 1,
@@ -157,6 +161,13 @@ impl Default for Cluster {
             group_credential: false,
             user_timeout: None,
         }
+    }
+}
+
+impl Cluster {
+    /// Returns the weight of the backend with `index`.
+    pub fn get_weight(&self, index: u32) -> u16 {
+        self.weights[index as usize % self.weights.len()]
     }
 }
 
@@ -184,6 +195,8 @@ pub struct FlowClass {
     /// What the outside end runs.
     #[serde(default, deserialize_with = "deserialize_ignoring_case")]
     pub peer: PeerKind,
+    /// A plain peer's shortest retransmission timeout. It has timestamps only with the default.
+    pub min_rto: Option<ConfigDuration>,
     /// Long flows, opened evenly. Excludes `rate`.
     pub count: Option<u64>,
     /// Short flows a second. Excludes `count`.
@@ -229,6 +242,7 @@ impl FlowClass {
     pub fn new(name: impl Into<String>, direction: Direction) -> Self {
         Self {
             peer: PeerKind::Agent,
+            min_rto: None,
             name: name.into(),
             direction,
             count: None,

@@ -5,6 +5,9 @@ use std::time::Duration;
 use pumice_config::ConfigDuration;
 use serde::{Deserialize, Serialize};
 
+/// The shortest retransmission timeout of Linux, and of an agent.
+pub const DEFAULT_MIN_RTO: Duration = Duration::from_millis(200);
+
 /// The `[network]` table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -41,7 +44,7 @@ impl Network {
             mtu: self.mtu.unwrap_or(base.mtu),
             symmetric_nat: self.symmetric_nat.unwrap_or(base.symmetric_nat),
             shared_hosts: self.shared_hosts.unwrap_or(base.shared_hosts),
-            is_plain: base.is_plain,
+            ..base
         }
     }
 }
@@ -65,6 +68,8 @@ pub struct LinkConditions {
     pub shared_hosts: bool,
     /// Whether the hosts have no agent.
     pub is_plain: bool,
+    /// The shortest retransmission timeout of the hosts.
+    pub min_rto: Duration,
     /// Whether each gateway sees a device at another address, and reaches it only there.
     pub symmetric_nat: bool,
 }
@@ -80,6 +85,7 @@ impl Default for LinkConditions {
             mtu: 1500,
             shared_hosts: false,
             is_plain: false,
+            min_rto: DEFAULT_MIN_RTO,
             symmetric_nat: false,
         }
     }

@@ -23,6 +23,8 @@ pub const MAX_FLOWS_PER_CLASS: u64 = u32::MAX as u64;
 pub const MAX_EVENTS: usize = 100_000;
 /// The largest request or response.
 pub const MAX_MESSAGE_BYTES: u64 = 1 << 36;
+/// The largest `min_rto`, which is lwIP's initial timeout.
+const MAX_MIN_RTO: Duration = Duration::from_secs(3);
 
 /// A key of a scenario whose value is out of range or inconsistent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,6 +133,9 @@ fn validate_cluster(Scenario { cluster, .. }: &Scenario) -> Validation {
     ] {
         table.require_range(key, value, range)?;
     }
+    let has_weights = !cluster.weights.is_empty() && !cluster.weights.contains(&0);
+    let cause = "expected at least one weight, each from 1 to 65535";
+    table.require(has_weights, "weights", cause)?;
     let has_service = cluster.services > 0 || cluster.backends == 0;
     table.require(has_service, "services", "backends need at least 1 service")?;
     table.require_range("cache_capacity", cluster.cache_capacity, 1..=1_u64 << 32)?;
@@ -194,6 +199,10 @@ fn validate_endpoints(table: &Table, class: &FlowClass, scenario: &Scenario) -> 
         "peer",
         "plain peers need an inbound or outbound class, ECMP steering and IPv4",
     )?;
+    let is_applicable = class.min_rto.is_none() || class.peer == super::PeerKind::Plain;
+    table.require(is_applicable, "min_rto", "needs `peer = \"plain\"`")?;
+    let min_rto_range = ConfigDuration::from(super::DEFAULT_MIN_RTO)..=MAX_MIN_RTO.into();
+    table.require_range("min_rto", class.min_rto, min_rto_range)?;
     let has_opener = class.direction == Direction::Inbound || cluster.clients > 0;
     table.require(
         has_opener,

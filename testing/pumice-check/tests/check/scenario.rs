@@ -126,6 +126,18 @@ fn bad_values_name_the_file_the_key_and_the_cause() {
             "network.inside.shared_hosts",
             "outside",
         ),
+        (
+            "backends = 2",
+            "backends = 2, weights = []",
+            "cluster.weights",
+            "at least one",
+        ),
+        (
+            "\"4s\"",
+            "'4s'\nmin_rto = '1s'",
+            "flows[0].min_rto",
+            "plain",
+        ),
         ("\"4s\"", "4", "flows[0].interval", "unit"),
         ("\"4s\"", "'0s'", "flows[0].interval", "found 0s"),
         ("\"1s\"", "'11s'", "flows[0].stop", "to 10s"),

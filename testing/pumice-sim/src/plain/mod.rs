@@ -2,6 +2,7 @@
 
 mod checks;
 mod faults;
+mod payloads;
 mod router;
 mod updates;
 
@@ -16,9 +17,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::payloads::PayloadAudit;
 use self::router::Router;
 use self::updates::Operator;
-use crate::{End, Marks, ProcessId, SERVICE, SERVICE_V6, SeedResult, TestCluster};
+use crate::{End, FilterAction, Marks, ProcessId, SERVICE, SERVICE_V6, SeedResult, TestCluster};
 
 /// The seeds from this one on have plain peers.
 pub const FIRST_PLAIN_SEED: u64 = 9_000_000_000_000_000_000;
@@ -51,6 +53,7 @@ struct PlainRun {
     random: ChaCha8Rng,
     operator: Operator,
     router: Rc<RefCell<Router>>,
+    audit: Rc<RefCell<PayloadAudit>>,
     gateways: Vec<ProcessId>,
     /// The running inside endpoints, with their identifiers. Each is a backend and a client.
     hosts: Vec<(ProcessId, u32)>,
@@ -64,42 +67,51 @@ struct PlainRun {
 
 /// Runs `seed`. If `is_tracing`, it prints every fault and datagram.
 pub(crate) fn execute_plain_seed(seed: u64, is_tracing: bool) -> SeedResult {
-    let mut run = PlainRun::new(seed, is_tracing);
-    let end = run.cluster.now() + FAULT_PERIOD;
-    while run.cluster.now() < end {
-        match run.random.random_range(0..10) {
-            0..3 => run.open_stream(),
-            3..7 => run.use_stream(),
-            _ => run.inject_fault(),
-        }
-        run.draw_update();
-        // Short gaps put faults inside handshakes, and long ones outlast leases.
-        let max_gap = *[1000, 30_000, SECOND / 2, SECOND]
-            .choose(&mut run.random)
-            .unwrap_or(&1);
-        let gap = run.random.random_range(0..max_gap);
-        run.cluster.run_for(gap);
-    }
-    run.heal_cluster();
-    run.check_streams();
-    run.check_convergence();
-    for gateway in run.gateways.clone() {
-        run.kill_gateway(gateway);
-    }
-    SeedResult {
-        failures: run.failures,
-        marks: run.marks,
-        ..SeedResult::default()
-    }
+    let mut cluster = TestCluster::with_seed(seed);
+    cluster.is_tracing = is_tracing;
+    PlainRun::new(seed, cluster).run_to_end()
 }
 
 impl PlainRun {
-    fn new(seed: u64, is_tracing: bool) -> Self {
-        let (mut random, mut cluster) = (
-            ChaCha8Rng::seed_from_u64(seed),
-            TestCluster::with_seed(seed),
+    fn run_to_end(mut self) -> SeedResult {
+        let end = self.cluster.now() + FAULT_PERIOD;
+        while self.cluster.now() < end {
+            match self.random.random_range(0..10) {
+                0..3 => self.open_stream(),
+                3..7 => self.use_stream(),
+                _ => self.inject_fault(),
+            }
+            self.draw_update();
+            // Short gaps put faults inside handshakes, and long ones outlast leases.
+            let max_gap = *[1000, 30_000, SECOND / 2, SECOND]
+                .choose(&mut self.random)
+                .unwrap_or(&1);
+            let gap = self.random.random_range(0..max_gap);
+            self.cluster.run_for(gap);
+        }
+        self.heal_cluster();
+        self.check_streams();
+        self.check_convergence();
+        for gateway in self.gateways.clone() {
+            self.kill_gateway(gateway);
+        }
+        let audit = self.audit.take();
+        self.failures.extend(audit.failures);
+        self.marks
+            .insert(("plain", "audited payload"), audit.payload_count);
+        self.marks.insert(
+            ("plain", "payload after a stale offer"),
+            audit.stale_offer_count,
         );
-        cluster.is_tracing = is_tracing;
+        SeedResult {
+            failures: self.failures,
+            marks: self.marks,
+            ..SeedResult::default()
+        }
+    }
+
+    fn new(seed: u64, mut cluster: TestCluster) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
         cluster.gateway_config.holder_timeout = Some(Duration::from_micros(HOLDER_TIMEOUT));
         cluster.gateway_config.cache_capacity = if random.random_ratio(1, 4) { 8 } else { 1024 };
         cluster.gateway_config.worker_count = random.random_range(1..=2);
@@ -131,12 +143,19 @@ impl PlainRun {
                 is_draining: false,
             }),
         );
+        let audit = Rc::<RefCell<PayloadAudit>>::default();
+        let observer = audit.clone();
+        cluster.network.add_rule(move |datagram| {
+            observer.borrow_mut().inspect_datagram(datagram);
+            FilterAction::Pass
+        });
         let router = Router::install(&mut cluster, random.random());
         let mut run = Self {
             operator: Operator::new(seed, cluster.settings.shared.clone()),
             cluster,
             random,
             router,
+            audit,
             gateways: Vec::new(),
             hosts: Vec::new(),
             host_count: 0,

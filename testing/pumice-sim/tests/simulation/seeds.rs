@@ -73,6 +73,7 @@ fn seeds_with_plain_peers_keep_every_promise() {
     for mark in [
         ("plain", "live stream"),
         ("plain", "lost stream"),
+        ("plain", "audited payload"),
         ("plain", "apply"),
         ("plain", "rollback"),
         ("plain", "conflict"),
@@ -82,6 +83,14 @@ fn seeds_with_plain_peers_keep_every_promise() {
         let count = result.marks[&mark];
         assert!(count > 200, "{mark:?}: {count}");
     }
+}
+
+#[test]
+#[should_panic(expected = "followed a stale offer")]
+fn known_issue_payload_does_not_follow_a_syn_that_its_backend_never_accepted() {
+    let result = run_seeds(FIRST_PLAIN_SEED..FIRST_PLAIN_SEED + 200, |_, _| {});
+    let count = result.marks[&("plain", "payload after a stale offer")];
+    assert_eq!(count, 0, "payloads followed a stale offer");
 }
 
 #[test]

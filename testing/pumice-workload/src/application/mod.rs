@@ -135,7 +135,7 @@ impl<'a> Application<'a> {
             let listener = Listener {
                 address,
                 service,
-                weight: 100,
+                weight: (plan.schedule.scenario().cluster).get_weight(endpoint.target.index),
             };
             (stack.listen(now, listener)).expect("the credential has the plan's claims");
         }

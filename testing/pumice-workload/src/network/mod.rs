@@ -5,6 +5,7 @@ mod link;
 mod offload;
 mod plain;
 mod routes;
+mod segment_key;
 mod stray;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ pub use link::{Departure, EmulatedLink, IncomingDatagram, OutgoingDatagram};
 pub(crate) use plain::compute_plain_session_id;
 pub use plain::{is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet};
 pub use routes::Routes;
+pub(crate) use segment_key::SegmentKey;
 pub use stray::StrayDetector;
 
 /// Yields the session of each segment, query, backup, denial or reset in `datagram`. A driver with

@@ -9,13 +9,13 @@ use pumice_check::{
     UnknownSessionRecord,
 };
 use pumice_wire::{
-    Credential, DatagramHeader, EndpointId, Frame, Instant, MacKey, Outbox, PacketBuilder, Route,
-    SegmentHeader, SessionId, SessionOption, Transmit, Tuple,
+    Credential, DatagramHeader, EndpointId, Frame, Instant, MacKey, Outbox, Packet, PacketBuilder,
+    Route, SegmentHeader, SessionId, SessionOption, Transmit, Tuple,
 };
 
 use crate::{
     EmulatedLink, GatewayAddresses, Host, HostId, IncomingDatagram, MemoryTally, Plan, PlanOptions,
-    StrayDetector,
+    StrayDetector, unwrap_plain_packets, wrap_plain_packet,
 };
 
 const SESSION_ID: SessionId = SessionId(7);
@@ -51,6 +51,25 @@ fn create_sharded_plan(steering: &str, rest: &str, device_shard_count: u32) -> P
         sweep_rate: 1000,
     };
     Plan::new(schedule.unwrap(), options)
+}
+
+fn create_backend<'a>(plan: &'a Plan, tally: &'a MemoryTally, endpoint_id: EndpointId) -> Host<'a> {
+    let mut claims = plan.get_claims(BACKEND.endpoint).unwrap();
+    claims.endpoint_id = endpoint_id;
+    let credential = Credential {
+        member: None,
+        claims,
+        endpoint_key: MacKey([1; 16]),
+        gateway_key: MacKey([2; 16]),
+    };
+    Host::new(
+        (plan, tally),
+        BACKEND,
+        Some(credential),
+        [0; 32],
+        0,
+        Instant::ZERO,
+    )
 }
 
 fn format_events(events: &[(u64, &str, &str)]) -> String {
@@ -215,16 +234,8 @@ fn traffic_is_stray_only_while_its_identity_is_gone_from_the_address() {
 #[test]
 fn host_records_the_identifier_that_it_signs_with_and_each_segment_of_an_unknown_session() {
     let (plan, tally) = (create_plan("endpoint", ""), MemoryTally::default());
-    let mut claims = plan.get_claims(BACKEND.endpoint).unwrap();
-    claims.endpoint_id = EndpointId(99);
-    let credential = Credential {
-        member: None,
-        claims,
-        endpoint_key: MacKey([1; 16]),
-        gateway_key: MacKey([2; 16]),
-    };
     let now = Instant::ZERO;
-    let mut host = Host::new((&plan, &tally), BACKEND, Some(credential), [0; 32], 0, now);
+    let mut host = create_backend(&plan, &tally, EndpointId(99));
     host.handle_datagram(
         now,
         IncomingDatagram::new(get_address(100), &build_datagram(&plan)),
@@ -277,4 +288,62 @@ fn plain_devices_of_a_large_run_have_distinct_sources() {
     let sources =
         (flows.as_flattened().iter()).map(|&flow| SocketAddr::from(plan.get_source(shard, flow)));
     assert_eq!(BTreeSet::from_iter(sources).len(), 6);
+}
+
+#[test]
+fn backend_records_a_plain_segment_of_an_unknown_flow_only_if_it_has_a_payload() {
+    let (plan, tally) = (create_plan("ecmp", ""), MemoryTally::default());
+    let tuple = Tuple {
+        source: get_address(5000).into(),
+        destination: plan.iter_services().next().unwrap().1,
+    };
+    let expected = Record::UnknownSession(UnknownSessionRecord {
+        receiver: BACKEND.endpoint.target,
+        session: super::compute_plain_session_id(tuple).0,
+        at: 0,
+    });
+    for (payload, expected) in [(&b"4111"[..], &[expected][..]), (b"", &[])] {
+        let header = SegmentHeader::default();
+        let builder = PacketBuilder {
+            payload: [payload, &[]],
+            ..PacketBuilder::for_plain_header(tuple, &header)
+        };
+        let mut bytes = Vec::new();
+        wrap_plain_packet(&Packet::parse(&builder.to_vec()).unwrap(), &mut bytes);
+        let mut host = create_backend(&plan, &tally, EndpointId(1));
+        host.handle_datagram(
+            Instant::ZERO,
+            IncomingDatagram::new(get_address(100), &bytes),
+        );
+        assert_eq!(Vec::from_iter(host.drain_records()), expected);
+    }
+}
+
+#[test]
+fn plain_peer_repeats_its_syn_no_sooner_than_min_rto_and_has_timestamps_only_by_default() {
+    for (key, expected_millis, has_timestamps) in
+        [("", 1000, true), ("min_rto = '3s'", 3000, false)]
+    {
+        let class = "name = 'a'\ndirection = 'inbound'\npeer = 'plain'\ncount = 1";
+        let plan = create_plan("ecmp", &format!("[[flows]]\n{class}\n{key}"));
+        let (tally, mut id) = (MemoryTally::default(), BACKEND);
+        id.endpoint.target.role = Role::Device;
+        let mut host = Host::new((&plan, &tally), id, None, [0; 32], 0, Instant::ZERO);
+        host.start_load(Instant::ZERO);
+        let mut syns = Vec::new();
+        for millis in 0..=expected_millis {
+            let now = Instant::from_micros(millis * 1000);
+            host.handle_timeout(now);
+            host.flush(now, |datagrams| {
+                for packet in datagrams.flat_map(|datagram| unwrap_plain_packets(datagram.bytes)) {
+                    let header = Packet::parse(&packet).unwrap().parse_header().unwrap();
+                    syns.push((millis, header.timestamps.is_some()));
+                }
+            });
+        }
+        assert_eq!(
+            syns,
+            [(0, has_timestamps), (expected_millis, has_timestamps)]
+        );
+    }
 }
