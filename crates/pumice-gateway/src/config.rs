@@ -15,9 +15,10 @@ mod sync;
 mod types;
 mod underlay;
 
-pub(crate) use entries::list_changes;
+pub(crate) use entries::{iter_addresses, list_changes};
 pub(crate) use holders::Holder;
 pub(crate) use release::{Completeness, Evidence, PeerLosses};
+pub(crate) use reservation::{AddressSet, get_address_range};
 pub(crate) use retired::{Owner, RetiredIndex};
 pub(crate) use signature::CopyError;
 pub(crate) use store::{ConfigStore, UpdateContext};

@@ -54,7 +54,10 @@ pub use keys::{
 };
 pub use limits::Limits;
 pub use offload::{FinSource, Lease};
-pub use plain::{EgressError, EgressRule, HolderCache, HolderSlots, PortBlock};
+pub use plain::{
+    BlockAllocation, BlockRange, BlockSize, Destination, EgressError, EgressRule, HolderCache,
+    HolderSlots, PortBlock,
+};
 pub use pool_use::OfferCounts;
 pub use pumice_wire::ConfigVersion;
 pub use record::{Locator, Session};

@@ -9,8 +9,12 @@ mod holder_index;
 mod lookups;
 
 pub(crate) use accepted_draws::AcceptedDraws;
-pub use egress::{EgressError, EgressRule, PortBlock};
-pub(crate) use egress::{is_routable, validate_egress_rules};
+pub use egress::{
+    BlockAllocation, BlockRange, BlockSize, Destination, EgressError, EgressRule, PortBlock,
+};
+pub(crate) use egress::{
+    EgressTable, intersect_ports, is_routable, validate_egress, validate_egress_rules,
+};
 pub use holder_cache::{HolderCache, HolderSlots};
 pub(crate) use holder_index::{FlowHashes, HolderIndex};
 pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Step};

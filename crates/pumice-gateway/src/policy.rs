@@ -11,14 +11,16 @@ use pumice_wire::{
 use crate::config::{ConfigStore, Owner, RetiredIndex};
 use crate::keys::KeyedHasher;
 use crate::limits::Limiter;
+use crate::plain::EgressTable;
 use crate::prefix_map::PrefixMap;
 use crate::sealer::Sealer;
-use crate::{Access, EgressRule, Secret, Service, Settings};
+use crate::{Access, Secret, Service, Settings};
 
 /// Validated settings, with their lookup tables and expanded keys.
 pub(crate) struct Policy {
     pub settings: Settings,
     pub retired: RetiredIndex,
+    pub egress: EgressTable,
     /// That of the store when the policy was built.
     pub revision: u64,
     pub sealer: Sealer,
@@ -35,7 +37,6 @@ pub(crate) struct Policy {
     outbound_limiter: Limiter,
     services: HashMap<InnerAddress, ServicePolicy>,
     routes: PrefixMap<SocketAddr>,
-    egress_rules: PrefixMap<EgressRule>,
     /// Sorted, so IPv4 addresses come first.
     public_addresses: Vec<IpAddr>,
 }
@@ -114,9 +115,7 @@ impl Policy {
                 .map(|service| (service.address, ServicePolicy::new(service, source_hasher)))
                 .collect(),
             routes: routes.map(|route| (route.prefix, route.underlay)).collect(),
-            egress_rules: (settings.egress_rules.iter())
-                .map(|rule| (rule.public, rule.clone()))
-                .collect(),
+            egress: EgressTable::new(&settings),
             public_addresses,
             settings,
         }
@@ -163,20 +162,18 @@ impl Policy {
         self.services.get(&address)
     }
 
-    /// Who may hold a plain flow between `address` and `peer_ip`, by the current entry first and then by the retired ones.
+    /// Who may hold a plain flow between `address` and `peer`, by the current entry first and then by the retired ones.
     pub fn iter_owners(
         &self,
         address: InnerAddress,
-        peer_ip: IpAddr,
+        peer: InnerAddress,
     ) -> impl Iterator<Item = Owner> {
         let current = match self.find_service(address) {
             Some(service) => Some(Owner::Service(service.service_id)),
-            None => (self.find_egress_rule(address.ip))
-                .filter(|rule| rule.allows_destination(peer_ip))
-                .and_then(|rule| rule.find_owner(address).map(Owner::Host)),
+            None => self.egress.find_owner(address, peer).map(Owner::Host),
         };
         // Packets that the current entry accounts for do not search the retired ones.
-        let retired = std::iter::once_with(move || self.retired.iter_owners(address, peer_ip));
+        let retired = std::iter::once_with(move || self.retired.iter_owners(address, peer));
         (current.into_iter()).chain(
             retired
                 .flatten()
@@ -184,13 +181,13 @@ impl Policy {
         )
     }
 
-    /// The services whose backends may hold a plain flow between `address` and `peer_ip`.
+    /// The services whose backends may hold a plain flow between `address` and `peer`.
     pub fn iter_service_ids(
         &self,
         address: InnerAddress,
-        peer_ip: IpAddr,
+        peer: InnerAddress,
     ) -> impl Iterator<Item = ServiceId> {
-        (self.iter_owners(address, peer_ip)).filter_map(Owner::get_service_id)
+        (self.iter_owners(address, peer)).filter_map(Owner::get_service_id)
     }
 
     /// The endpoints of `claims` that may hold plain flows under this policy which they may not under `new`.
@@ -203,18 +200,19 @@ impl Policy {
             let current = (policy.services.iter()).map(|(&address, own)| (address, own.service_id));
             HashSet::<_>::from_iter(current.chain(policy.retired.iter_services()))
         });
-        let [old_rules, new_rules] = [self, new].map(|policy| {
-            let retired = (policy.retired.iter_rules())
-                .filter_map(|(rule, is_reset)| (!is_reset).then_some(rule));
-            Vec::from_iter(policy.settings.egress_rules.iter().chain(retired))
+        let [old_ranges, new_ranges] = [self, new].map(|policy| {
+            let current = (policy.egress.iter_ranges()).map(|(rule, range)| (range, Some(rule)));
+            let retired = (policy.retired.iter_ranges())
+                .filter_map(|(range, is_reset)| (!is_reset).then_some((range, None)));
+            Vec::from_iter(current.chain(retired))
         });
         let service_ids =
             HashSet::<_>::from_iter(old_services.difference(&new_services).map(|&(_, id)| id));
-        let lost_rules = Vec::from_iter(old_rules.iter().filter(|old| !new_rules.contains(old)));
+        let lost_ranges = old_ranges.iter().filter(|old| !new_ranges.contains(old));
+        let hosts = PrefixMap::from_iter(lost_ranges.map(|(range, _)| (range.inner, ())));
         let claims = claims.filter(|claims| {
             claims.services.iter().any(|id| service_ids.contains(id))
-                || (claims.iter_addresses())
-                    .any(|ip| lost_rules.iter().any(|old| old.inner.contains(&ip)))
+                || (claims.iter_addresses()).any(|ip| hosts.find_longest_match(ip).is_some())
         });
         claims.map(|claims| claims.endpoint_id).collect()
     }
@@ -239,11 +237,6 @@ impl Policy {
     /// The underlay address of the longest prefix that contains `ip`.
     pub fn find_route(&self, ip: IpAddr) -> Option<SocketAddr> {
         self.routes.find_longest_match(ip).copied()
-    }
-
-    /// The egress rule whose public prefix contains `ip`.
-    pub fn find_egress_rule(&self, ip: IpAddr) -> Option<&EgressRule> {
-        self.egress_rules.find_longest_match(ip)
     }
 
     /// The public addresses with the IP version of `ip`, sorted.

@@ -14,8 +14,13 @@ pub(crate) struct PrefixMap<T> {
 
 impl<T> PrefixMap<T> {
     pub fn find_longest_match(&self, ip: IpAddr) -> Option<&T> {
+        self.iter_matches(ip).next()
+    }
+
+    /// The values of the prefixes that contain `ip`, longest first.
+    pub fn iter_matches(&self, ip: IpAddr) -> impl Iterator<Item = &T> {
         (self.prefix_lengths.iter().rev())
-            .find_map(|&length| self.values.get(&IpNet::new(ip, length).ok()?.trunc()))
+            .filter_map(move |&length| self.values.get(&IpNet::new(ip, length).ok()?.trunc()))
     }
 }
 

@@ -10,8 +10,10 @@ use pumice_wire::{
     ConfigVersion, DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, Instant, ServiceId,
 };
 
-use crate::plain::validate_egress_rules;
-use crate::{ClusterKeys, ConfigChange, EgressError, EgressRule, Limits};
+use crate::plain::validate_egress;
+use crate::{
+    BlockAllocation, BlockRange, ClusterKeys, ConfigChange, EgressError, EgressRule, Limits,
+};
 
 pub(crate) const DEFAULT_HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// The [`GatewayConfig::discovery_timeout`] in which every running endpoint has sent two heartbeats.
@@ -54,6 +56,9 @@ pub struct SharedConfig {
     pub routes: Vec<OutsideRoute>,
     /// The public ports of flows to plain servers, which no route matches.
     pub egress_rules: Vec<EgressRule>,
+    /// The blocks of their hosts, unless they are those of new rules. Only the cluster sets it: that of a file
+    /// or an update is ignored.
+    pub egress_blocks: Option<BlockAllocation>,
     /// The limits on each host's flows to outside servers. `connections` must be unset.
     pub outbound_limits: Limits,
     /// The identifiers whose credentials are no longer valid.
@@ -210,6 +215,7 @@ impl Default for SharedConfig {
             public_ports: 1024..=u16::MAX,
             routes: Vec::new(),
             egress_rules: Vec::new(),
+            egress_blocks: None,
             outbound_limits: Limits::default(),
             revoked_endpoints: BTreeSet::new(),
             drained_endpoints: BTreeSet::new(),
@@ -231,7 +237,17 @@ impl SharedConfig {
             .services
             .iter()
             .map(|service| service.address.ip.into());
-        services.chain(self.egress_rules.iter().map(|rule| rule.public))
+        services.chain(
+            self.egress_rules
+                .iter()
+                .flat_map(|rule| rule.public.iter().copied()),
+        )
+    }
+
+    /// The blocks of each of `egress_rules`, sorted by host. The rules must be valid.
+    pub fn list_block_ranges(&self) -> Vec<Vec<BlockRange>> {
+        let allocate = || BlockAllocation::new(&self.egress_rules, &[]).unwrap_or_default();
+        self.egress_blocks.clone().unwrap_or_else(allocate).ranges
     }
 
     /// The entries in which `new` differs.
@@ -247,7 +263,7 @@ impl SharedConfig {
         if self.outbound_limits.connections.is_some() {
             return Err(SettingsError::OutboundConnectionLimit);
         }
-        validate_egress_rules(self)?;
+        validate_egress(self)?;
         let services = self.services.iter().map(|service| service.address);
         let prefixes = self.routes.iter().map(|route| route.prefix.trunc());
         let public_addresses = self.public_addresses.iter().copied();

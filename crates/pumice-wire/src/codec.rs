@@ -186,7 +186,7 @@ impl<'a, T: Field<'a>, const N: usize> Field<'a> for ArrayVec<T, N> {
 
 /// The item count in four bytes, then the items. No item may have an empty encoding.
 #[cfg(feature = "std")]
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct List<T>(pub Vec<T>);
 
 #[cfg(feature = "std")]

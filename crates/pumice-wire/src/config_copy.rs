@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use crate::codec::{Field, List, read_bytes};
+use crate::codec::{Field, List, Suffix, read_bytes};
 use crate::{ConfigVersion, Frame, Instant, PageHeader, ParseError, ServiceId};
 use crate::{wire_enum, wire_struct};
 
@@ -52,6 +52,8 @@ wire_struct! {
         pub exempt_destinations: List<(IpAddr, IpAddr)>,
         /// Whether gateways still refuse every other entry that has these tuples.
         pub is_reserved: bool,
+        /// The peers' ports, as inclusive ranges. An empty list stands for all.
+        pub peer_ports: Suffix<List<(u16, u16)>>,
     }
 }
 

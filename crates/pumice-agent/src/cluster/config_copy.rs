@@ -3,7 +3,7 @@
 //! Gateways that have lost their disks fetch the copy back. The endpoint reads only its header.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -234,12 +234,14 @@ fn select_flows<'a>(
 
 fn is_match(selector: &FlowSelector, flow: &FlowAddresses) -> bool {
     let (source, (first_port, last_port)) = (flow.tuple.source, selector.ports);
+    let List(peer_ports) = &selector.peer_ports.0;
     (selector.kind, selector.service_id) == (flow.kind, flow.service_id)
         && (flow.kind == FlowKind::Routed
-            || has_address(&selector.sources, source.ip)
+            || has_item(&selector.sources.0, source.ip)
                 && (first_port..=last_port).contains(&source.port))
         && (flow.kind == FlowKind::Inbound
-            || has_address(&selector.destinations, flow.tuple.destination.ip))
+            || has_item(&selector.destinations.0, flow.tuple.destination.ip))
+        && (peer_ports.is_empty() || has_item(peer_ports, flow.tuple.destination.port))
 }
 
 /// After a reset order, gateways answer the final ACK of a cookie with an RST.
@@ -255,12 +257,13 @@ fn is_awaiting_cookie(now: Instant, selector: &FlowSelector, flows: &impl FlowSo
 
 fn is_exempt(selector: &FlowSelector, flows: &impl FlowSource, id: FlowId) -> bool {
     (flows.find_addresses(id))
-        .is_some_and(|flow| has_address(&selector.exempt_destinations, flow.tuple.destination.ip))
+        .is_some_and(|flow| has_item(&selector.exempt_destinations.0, flow.tuple.destination.ip))
 }
 
-fn has_address(List(ranges): &List<(IpAddr, IpAddr)>, ip: IpAddr) -> bool {
-    let index = ranges.partition_point(|&(_, last)| last < ip);
-    ranges.get(index).is_some_and(|&(first, _)| first <= ip)
+/// Whether one of the sorted, disjoint and inclusive `ranges` contains `item`.
+fn has_item<T: Ord + Copy>(ranges: &[(T, T)], item: T) -> bool {
+    let index = ranges.partition_point(|&(_, last)| last < item);
+    ranges.get(index).is_some_and(|&(first, _)| first <= item)
 }
 
 #[cfg(test)]
@@ -318,6 +321,7 @@ mod tests {
                 reset_generation,
                 exempt_destinations: List(vec![create_range(3, 3)]),
                 is_reserved: true,
+                peer_ports: Default::default(),
             }],
         })
     }

@@ -150,7 +150,7 @@ impl ClusterConfig {
             old_coverage.into_entries(self.get_head().get_version().digest, generation);
         let entries = self.retired.iter().cloned().chain(old_entries);
         let mut retired =
-            Vec::from_iter(entries.filter_map(|entry| coverage.subtract_from(entry, generation)));
+            Vec::from_iter(entries.flat_map(|entry| coverage.subtract_from(entry, generation)));
         for entry in &mut retired {
             if origin == ConfigOrigin::ResetRetiredFlows && entry.is_reserved {
                 entry.order_reset(generation, &coverage);
@@ -207,7 +207,7 @@ impl ClusterConfig {
         }
         let coverage = Coverage::new(&heads[0].entries.to_shared()?);
         let mut retired = Vec::from_iter(
-            (entries.into_iter()).filter_map(|entry| coverage.subtract_from(entry, generation)),
+            (entries.into_iter()).flat_map(|entry| coverage.subtract_from(entry, generation)),
         );
         retired.sort_by_key(|entry| (entry.id, entry.reset.is_none(), !entry.is_reserved));
         retired.dedup_by_key(|entry| entry.id);

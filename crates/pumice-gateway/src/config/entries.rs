@@ -12,9 +12,14 @@ use pumice_wire::{EndpointId, ServiceId};
 use serde::{Deserialize, Serialize};
 
 use super::{ConfigChange, encode_json};
+use crate::plain::validate_egress_rules;
 use crate::{
-    Access, Algorithm, Balancing, Limits, OutsideRoute, Service, SettingsError, SharedConfig,
+    Access, Algorithm, Balancing, BlockAllocation, Limits, OutsideRoute, Service, SettingsError,
+    SharedConfig,
 };
+
+/// No file has this entry. It follows from `egress` and from its own former value.
+const BLOCKS_KEY: &str = "egress_blocks";
 
 /// The new value of each entry that differs, or `None` for one that is removed.
 pub(super) type Patch = BTreeMap<String, Option<String>>;
@@ -105,6 +110,19 @@ impl Entries {
         Ok(shared)
     }
 
+    /// Records the blocks of the egress rules. A host keeps its block of the first of `previous` that has one.
+    pub fn allocate_blocks(&mut self, previous: &[&SharedConfig]) -> Result<(), SettingsError> {
+        let rules = self.get("egress").map(|value| serde_json::from_str(value));
+        let rules: Vec<_> = rules.and_then(Result::ok).unwrap_or_default();
+        validate_egress_rules(&rules)?;
+        let blocks = BlockAllocation::new(&rules, previous)?;
+        match BlockAllocation::new(&rules, &[]).as_ref() == Ok(&blocks) {
+            true => self.0.remove(BLOCKS_KEY),
+            false => self.0.insert(BLOCKS_KEY.into(), encode_json(&blocks)),
+        };
+        Ok(())
+    }
+
     /// A file without any shared key leaves them all to the other gateways and to the API.
     pub fn is_default(&self) -> bool {
         *self == Self::from_shared(&SharedConfig::default())
@@ -169,6 +187,7 @@ fn decode_entry(
         }
         ("public.ports", "") => shared.public_ports = serde_json::from_str(value)?,
         ("egress", "") => shared.egress_rules = serde_json::from_str(value)?,
+        (BLOCKS_KEY, "") => shared.egress_blocks = Some(serde_json::from_str(value)?),
         ("outbound_limits", "") => shared.outbound_limits = serde_json::from_str(value)?,
         ("services", address) => {
             add_service(shared, address.parse()?, serde_json::from_str(value)?)
@@ -207,7 +226,7 @@ fn add_service(shared: &mut SharedConfig, address: SocketAddr, entry: ServiceEnt
 }
 
 /// Every address of `prefix`, unlike [`IpNet::hosts`].
-fn iter_addresses(prefix: &IpNet) -> impl Iterator<Item = IpAddr> + use<> {
+pub(crate) fn iter_addresses(prefix: &IpNet) -> impl Iterator<Item = IpAddr> + use<> {
     let hosts = prefix.subnets(prefix.max_prefix_len()).into_iter();
     hosts.flatten().map(|host| host.addr())
 }

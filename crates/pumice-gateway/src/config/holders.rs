@@ -82,16 +82,16 @@ impl<'a> HolderSet<'a> {
         &self,
         entry: &RetiredEntry,
     ) -> impl Iterator<Item = (&Holder<'a>, Option<u32>)> {
-        let (backend_indexes, other_count, rule) = match &entry.resource {
+        let (backend_indexes, other_count, blocks) = match &entry.resource {
             Resource::Service { service_id, .. } => (self.backend_indexes.get(service_id), 0, None),
-            Resource::Outbound(reservation) => (None, self.holders.len(), reservation.get_rule()),
+            Resource::Outbound(reservation) => (None, self.holders.len(), reservation.get_blocks()),
         };
         let indexes = (backend_indexes.into_iter().flatten().copied()).chain(0..other_count);
         (indexes.map(|index| (&self.holders[index], self.generations[index])))
             .filter(move |(holder, _)| {
                 (holder.is_leased || entry.reset.is_none())
-                    && rule.is_none_or(|rule| {
-                        (holder.claims.iter_addresses()).any(|ip| rule.inner.contains(&ip))
+                    && blocks.is_none_or(|blocks| {
+                        (holder.claims.iter_addresses()).any(|ip| blocks.inner.contains(&ip))
                     })
             })
             .map(|(holder, generation)| {

@@ -10,11 +10,12 @@ use ipnet::IpNet;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet, StepLite};
 use serde::{Deserialize, Serialize};
 
-use crate::{EgressRule, SharedConfig};
+use crate::plain::intersect_ports;
+use crate::{BlockRange, Destination, SharedConfig};
 
 /// All IPv6 addresses follow all IPv4 addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Address(pub IpAddr);
+pub(crate) struct Address(pub IpAddr);
 
 impl StepLite for Address {
     fn add_one(&self) -> Self {
@@ -34,62 +35,136 @@ impl StepLite for Address {
     }
 }
 
-pub(super) type AddressSet = RangeInclusiveSet<Address>;
+pub(crate) type AddressSet = RangeInclusiveSet<Address>;
 
-fn get_range(prefix: IpNet) -> RangeInclusive<Address> {
+pub(crate) fn get_address_range(prefix: IpNet) -> RangeInclusive<Address> {
     Address(prefix.network())..=Address(prefix.broadcast())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Arbiter {
-    /// The host that owns the source port in this rule, which has no `destinations` and does not drain.
-    Egress(EgressRule),
+    /// The host that owns the source port in this range.
+    Egress(BlockRange),
     /// The outside agent at this address.
     Via(SocketAddr),
 }
 
-/// The tuples from `sources` and `ports` to the keys of `arbiters`. It is of one egress rule, or of the
-/// routes of one IP version.
+/// The tuples from `sources` and `ports` to the keys of `arbiters` and `peer_ports`. It is of one range of an
+/// egress rule's blocks, or of the routes of one IP version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Reservation {
     pub sources: AddressSet,
     pub ports: RangeInclusive<u16>,
     pub arbiters: RangeInclusiveMap<Address, Arbiter>,
+    #[serde(default = "list_all_ports", skip_serializing_if = "has_all_ports")]
+    pub peer_ports: PortSet,
+}
+
+type PortSet = RangeInclusiveSet<u16>;
+
+fn list_all_ports() -> PortSet {
+    PortSet::from([Destination::ALL_PORTS])
+}
+
+pub(super) fn has_all_ports(ports: &PortSet) -> bool {
+    ports.first() == Some(&Destination::ALL_PORTS)
 }
 
 impl Reservation {
-    /// The layout of its egress rule, unless it is of routes.
-    pub fn get_rule(&self) -> Option<&EgressRule> {
+    fn for_blocks(
+        blocks: BlockRange,
+        destinations: impl Iterator<Item = RangeInclusive<Address>>,
+        peer_ports: PortSet,
+    ) -> Self {
+        let arbiter = Arbiter::Egress(blocks.clone());
+        Self {
+            sources: AddressSet::from([get_address_range(blocks.public)]),
+            ports: blocks.ports,
+            arbiters: destinations.map(|range| (range, arbiter.clone())).collect(),
+            peer_ports,
+        }
+    }
+
+    /// Its blocks, unless it is of routes.
+    pub fn get_blocks(&self) -> Option<&BlockRange> {
         match self.arbiters.first_range_value()? {
-            (_, Arbiter::Egress(rule)) => Some(rule),
+            (_, Arbiter::Egress(blocks)) => Some(blocks),
             (_, Arbiter::Via(_)) => None,
         }
     }
 
-    /// Removes the destinations for which `other` has the same arbiter and all the sources.
-    pub fn subtract(&mut self, other: &Self) {
-        let is_covered = other.ports.contains(self.ports.start())
-            && other.ports.contains(self.ports.end())
-            && (self.sources.iter()).all(|range| other.sources.gaps(range).next().is_none());
-        if is_covered {
-            let ranges = self.iter_intersections(other);
-            for (range, _) in Vec::from_iter(ranges.filter(|&(_, is_same)| is_same)) {
-                self.arbiters.remove(range);
-            }
+    pub fn iter_destinations(&self) -> impl Iterator<Item = RangeInclusive<Address>> {
+        self.arbiters.iter().map(|(range, _)| range.clone())
+    }
+
+    /// What remains without the tuples that have the same arbiter in `other`, unless that is all of it.
+    pub fn subtract(&self, other: &Self) -> Option<Vec<Self>> {
+        if !self.may_share_tuple(other) {
+            return None;
         }
+        let (Some(blocks), Some(other_blocks)) = (self.get_blocks(), other.get_blocks()) else {
+            return self.subtract_routes(other);
+        };
+        let (same_blocks, rest_blocks) = blocks.partition(other_blocks);
+        if same_blocks.is_empty() || self.iter_intersections(other).next().is_none() {
+            return None;
+        }
+        let destinations = AddressSet::from_iter(self.iter_destinations());
+        let (mut rest_destinations, mut rest_ports) =
+            (destinations.clone(), self.peer_ports.clone());
+        (self.iter_intersections(other)).for_each(|(range, _)| rest_destinations.remove(range));
+        (other.peer_ports.iter()).for_each(|range| rest_ports.remove(range.clone()));
+        let same_ports = PortSet::from_iter(self.peer_ports.intersection(&other.peer_ports));
+        let parts = [
+            (&rest_blocks, &destinations, &self.peer_ports),
+            (&same_blocks, &destinations, &rest_ports),
+            (&same_blocks, &rest_destinations, &same_ports),
+        ];
+        let parts = (parts.into_iter())
+            .filter(|(_, destinations, ports)| !destinations.is_empty() && !ports.is_empty());
+        Some(Vec::from_iter(parts.flat_map(
+            |(ranges, destinations, ports)| {
+                (ranges.iter()).map(|blocks| {
+                    Self::for_blocks(blocks.clone(), destinations.iter().cloned(), ports.clone())
+                })
+            },
+        )))
+    }
+
+    /// Removes the destinations for which `other` has the same `via` and all the sources.
+    fn subtract_routes(&self, other: &Self) -> Option<Vec<Self>> {
+        let is_covered = intersect_ports(&self.ports, &other.ports) == self.ports
+            && (self.sources.iter()).all(|range| other.sources.gaps(range).next().is_none());
+        let ranges = self.iter_intersections(other);
+        let mut ranges = ranges
+            .filter(|&(_, is_same)| is_covered && is_same)
+            .peekable();
+        ranges.peek()?;
+        let mut rest = self.clone();
+        ranges.for_each(|(range, _)| rest.arbiters.remove(range));
+        Some(Vec::from_iter((!rest.arbiters.is_empty()).then_some(rest)))
     }
 
     /// The destinations for which a flow of `other` could have the tuple of a flow of this reservation.
     pub fn find_shared_destinations(&self, other: &Self) -> AddressSet {
-        let has_shared_source = self.ports.start().max(other.ports.start())
-            <= self.ports.end().min(other.ports.end())
-            && (self.sources.iter()).any(|range| other.sources.overlaps(range));
-        let ranges = has_shared_source.then(|| self.iter_intersections(other));
+        let has_other_owner = |(own, other): (&BlockRange, &BlockRange)| {
+            (own.partition(other).1.iter()).any(|rest| rest.shares_port(other))
+        };
+        let may_conflict = self.may_share_tuple(other)
+            && (self.get_blocks().zip(other.get_blocks())).is_none_or(has_other_owner);
+        let ranges = may_conflict.then(|| self.iter_intersections(other));
         (ranges.into_iter().flatten())
             .filter_map(|(range, is_same)| (!is_same).then_some(range))
             .collect()
+    }
+
+    /// Whether both have a source and a peer port in common.
+    fn may_share_tuple(&self, other: &Self) -> bool {
+        !intersect_ports(&self.ports, &other.ports).is_empty()
+            && (self.sources.iter()).any(|range| other.sources.overlaps(range))
+            && (self.peer_ports.iter()).any(|range| other.peer_ports.overlaps(range))
     }
 
     /// The destinations of both, and whether their arbiter is the same.
@@ -118,22 +193,27 @@ pub(super) fn list_reservations(shared: &SharedConfig) -> Vec<Reservation> {
             ports: shared.public_ports.clone(),
             // A longer prefix is inserted later, and so wins.
             arbiters: routes
-                .map(|route| (get_range(route.prefix), Arbiter::Via(route.underlay)))
+                .map(|route| {
+                    (
+                        get_address_range(route.prefix),
+                        Arbiter::Via(route.underlay),
+                    )
+                })
                 .collect(),
+            peer_ports: list_all_ports(),
         }
     }));
-    let routed = AddressSet::from_iter(routes.iter().map(|route| get_range(route.prefix)));
-    reservations.extend(shared.egress_rules.iter().map(|rule| {
-        let arbiter = Arbiter::Egress(rule.get_normalized_layout());
-        let destinations = Vec::from_iter(rule.list_destinations().into_iter().map(get_range));
-        // Routes take precedence over egress rules.
-        let unrouted = destinations.iter().flat_map(|range| routed.gaps(range));
-        Reservation {
-            sources: AddressSet::from([get_range(rule.public)]),
-            ports: rule.ports.clone(),
-            arbiters: unrouted.map(|range| (range, arbiter.clone())).collect(),
+    let routed = AddressSet::from_iter(routes.iter().map(|route| get_address_range(route.prefix)));
+    for (rule, ranges) in shared.egress_rules.iter().zip(shared.list_block_ranges()) {
+        for (ports, prefixes) in rule.list_destinations() {
+            let destinations = Vec::from_iter(prefixes.into_iter().map(get_address_range));
+            reservations.extend(ranges.iter().map(|blocks| {
+                // Routes take precedence over egress rules.
+                let unrouted = destinations.iter().flat_map(|range| routed.gaps(range));
+                Reservation::for_blocks(blocks.clone(), unrouted, PortSet::from([ports.clone()]))
+            }));
         }
-    }));
+    }
     reservations.retain(|reservation| !reservation.arbiters.is_empty());
     reservations
 }

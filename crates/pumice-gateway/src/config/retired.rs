@@ -6,13 +6,15 @@ use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::{HashMap, HashSet};
 use ipnet::IpNet;
-use pumice_wire::codec::List;
+use pumice_wire::codec::{List, Suffix};
 use pumice_wire::{Claims, FlowKind, FlowSelector, InnerAddress, ServiceId};
 use serde::{Deserialize, Serialize};
 
 use super::compute_digest;
-use super::reservation::{Address, AddressSet, Arbiter, Reservation, list_reservations};
-use crate::{SettingsError, SharedConfig};
+use super::reservation::{
+    Address, AddressSet, Arbiter, Reservation, has_all_ports, list_reservations,
+};
+use crate::{BlockRange, SettingsError, SharedConfig};
 
 /// The part of a configuration on which flows depend, or whose tuples they occupy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,21 +29,40 @@ pub(super) enum Resource {
 
 impl fmt::Display for Resource {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let arbiters = match self {
+        let Reservation {
+            arbiters,
+            peer_ports,
+            ..
+        } = match self {
             Self::Service { address, .. } => return write!(formatter, "service address {address}"),
-            Self::Outbound(reservation) => &reservation.arbiters,
+            Self::Outbound(reservation) => reservation,
         };
         if let Some((range, arbiter)) = arbiters.first_range_value() {
             match arbiter {
-                Arbiter::Egress(rule) => write!(formatter, "egress rule for {}", rule.public)?,
+                Arbiter::Egress(BlockRange {
+                    inner,
+                    public,
+                    ports,
+                }) => {
+                    let (first, last) = (ports.start(), ports.end());
+                    write!(
+                        formatter,
+                        "egress rule for {public}, ports {first}-{last} of {inner},"
+                    )?
+                }
                 Arbiter::Via(via) => write!(formatter, "route via {via}")?,
             }
             write!(formatter, " to {}-{}", range.start().0, range.end().0)?;
         }
-        match arbiters.len() {
-            ..=1 => Ok(()),
-            range_count => write!(formatter, " and {} more ranges", range_count - 1),
+        if let range_count @ 2.. = arbiters.len() {
+            write!(formatter, " and {} more ranges", range_count - 1)?;
         }
+        if !has_all_ports(peer_ports) {
+            formatter.write_str(" on ports")?;
+            (peer_ports.iter())
+                .try_for_each(|own| write!(formatter, " {}-{}", own.start(), own.end()))?;
+        }
+        Ok(())
     }
 }
 
@@ -73,15 +94,16 @@ pub(super) struct RetiredEntry {
 impl RetiredEntry {
     /// Whether gateways forward its flows only while they have it. A routed flow needs only its record.
     pub fn has_plain_flows(&self) -> bool {
-        !matches!(&self.resource, Resource::Outbound(own) if own.get_rule().is_none())
+        !matches!(&self.resource, Resource::Outbound(own) if own.get_blocks().is_none())
     }
 
     pub fn order_reset(&mut self, generation: u64, coverage: &Coverage) {
         let mut exempt_destinations = AddressSet::new();
         if let Resource::Outbound(own) = &self.resource
-            && own.get_rule().is_none()
+            && own.get_blocks().is_none()
         {
-            for routes in (coverage.reservations.iter()).filter(|other| other.get_rule().is_none())
+            for routes in
+                (coverage.reservations.iter()).filter(|other| other.get_blocks().is_none())
             {
                 exempt_destinations.extend(own.iter_intersections(routes).map(|(range, _)| range));
             }
@@ -108,6 +130,7 @@ impl RetiredEntry {
             reset_generation: 0,
             exempt_destinations: List(Vec::new()),
             is_reserved: self.is_reserved,
+            peer_ports: Suffix::default(),
         };
         match &self.resource {
             Resource::Service {
@@ -119,12 +142,15 @@ impl RetiredEntry {
                 selector.ports = (address.port(), address.port());
             }
             Resource::Outbound(reservation) => {
-                let rule = reservation.get_rule();
-                let destinations = reservation.arbiters.iter().map(|(range, _)| range.clone());
-                selector.kind = rule.map_or(FlowKind::Routed, |_| FlowKind::Egress);
+                selector.kind =
+                    (reservation.get_blocks()).map_or(FlowKind::Routed, |_| FlowKind::Egress);
                 selector.sources = list_ranges(&reservation.sources);
                 selector.ports = reservation.ports.clone().into_inner();
-                selector.destinations = list_ranges(&destinations.collect());
+                selector.destinations = list_ranges(&reservation.iter_destinations().collect());
+                if !has_all_ports(&reservation.peer_ports) {
+                    let ranges = reservation.peer_ports.iter().cloned();
+                    selector.peer_ports.0 = List(ranges.map(|own| own.into_inner()).collect());
+                }
             }
         }
         if let Some(order) = &self.reset {
@@ -145,7 +171,7 @@ pub(super) struct Coverage {
 #[derive(Default)]
 pub(super) struct Overlap {
     service_addresses: Vec<InnerAddress>,
-    egress_prefixes: Vec<IpNet>,
+    block_ranges: Vec<BlockRange>,
     routed_destinations: AddressSet,
 }
 
@@ -154,7 +180,7 @@ impl Overlap {
     fn find_key(&self) -> Option<&'static str> {
         [
             ("services", self.service_addresses.is_empty()),
-            ("egress", self.egress_prefixes.is_empty()),
+            ("egress", self.block_ranges.is_empty()),
             ("routes", self.routed_destinations.is_empty()),
         ]
         .into_iter()
@@ -192,24 +218,40 @@ impl Coverage {
     }
 
     /// What remains of `entry` in `generation`, without the flows that a current entry accounts for.
-    pub fn subtract_from(&self, mut entry: RetiredEntry, generation: u64) -> Option<RetiredEntry> {
-        let reservation = match &mut entry.resource {
+    pub fn subtract_from(&self, entry: RetiredEntry, generation: u64) -> Vec<RetiredEntry> {
+        let reservation = match &entry.resource {
             Resource::Service {
                 address,
                 service_id,
-            } => return (self.services.get(address) != Some(service_id)).then_some(entry),
+            } => {
+                let is_retired = self.services.get(address) != Some(service_id);
+                return Vec::from_iter(is_retired.then_some(entry));
+            }
             Resource::Outbound(reservation) => reservation,
         };
-        let old_arbiters = reservation.arbiters.clone();
-        (self.reservations.iter()).for_each(|current| reservation.subtract(current));
-        if reservation.arbiters.is_empty() {
-            return None;
+        let mut parts = vec![reservation.clone()];
+        for current in &self.reservations {
+            for index in (0..parts.len()).rev() {
+                if let Some(rest) = parts[index].subtract(current) {
+                    parts.splice(index..=index, rest);
+                }
+            }
         }
-        if reservation.arbiters != old_arbiters {
-            entry.id = compute_digest(&(entry.id, &entry.resource));
-            entry.generation = generation;
+        if parts == std::slice::from_ref(reservation) {
+            return vec![entry];
         }
-        Some(entry)
+        Vec::from_iter(
+            parts
+                .into_iter()
+                .map(Resource::Outbound)
+                .map(|resource| RetiredEntry {
+                    id: compute_digest(&(entry.id, &resource)),
+                    generation,
+                    resource,
+                    reset: entry.reset.clone(),
+                    ..entry
+                }),
+        )
     }
 
     /// The clients of one service address choose its tuples, so two names of it never share one.
@@ -218,23 +260,23 @@ impl Coverage {
         match &entry.resource {
             _ if !entry.is_reserved => {}
             &Resource::Service { address, .. } => {
-                let rules = self.reservations.iter().filter_map(Reservation::get_rule);
-                let rules = rules.filter(|rule| rule.find_owner(address.into()).is_some());
-                (overlap.egress_prefixes).extend(rules.map(|rule| rule.public));
+                let ranges = self.reservations.iter().filter_map(Reservation::get_blocks);
+                let ranges = ranges.filter(|range| range.find_owner(address.into()).is_some());
+                overlap.block_ranges.extend(ranges.cloned());
             }
             Resource::Outbound(retired) => {
                 for current in &self.reservations {
                     let destinations = retired.find_shared_destinations(current);
-                    match current.get_rule() {
+                    match current.get_blocks() {
                         _ if destinations.is_empty() => {}
-                        Some(rule) => overlap.egress_prefixes.push(rule.public),
+                        Some(blocks) => overlap.block_ranges.push(blocks.clone()),
                         None => overlap.routed_destinations.extend(destinations),
                     }
                 }
-                if let Some(rule) = retired.get_rule() {
+                if let Some(blocks) = retired.get_blocks() {
                     let addresses = self.services.keys().map(|&address| address.into());
                     (overlap.service_addresses)
-                        .extend(addresses.filter(|&address| rule.find_owner(address).is_some()));
+                        .extend(addresses.filter(|&address| blocks.find_owner(address).is_some()));
                 }
             }
         }
@@ -287,7 +329,7 @@ pub(crate) struct RetiredIndex {
     egress: Vec<(Reservation, bool)>,
     /// The current entries that open no flow. An update that would cause any is refused, so only a fork does.
     blocked_addresses: HashSet<InnerAddress>,
-    blocked_prefixes: HashSet<IpNet>,
+    blocked_ranges: HashSet<BlockRange>,
     blocked_destinations: AddressSet,
 }
 
@@ -305,11 +347,11 @@ impl RetiredIndex {
                     (index.services.entry(address.into()).or_default()).push((service_id, is_reset))
                 }
                 Resource::Outbound(reservation) => (index.egress)
-                    .extend((reservation.get_rule()).map(|_| (reservation.clone(), is_reset))),
+                    .extend((reservation.get_blocks()).map(|_| (reservation.clone(), is_reset))),
             }
             let overlap = coverage.find_overlap(entry);
             index.blocked_addresses.extend(overlap.service_addresses);
-            index.blocked_prefixes.extend(overlap.egress_prefixes);
+            index.blocked_ranges.extend(overlap.block_ranges);
             (index.blocked_destinations).extend(overlap.routed_destinations);
         }
         index
@@ -321,20 +363,23 @@ impl RetiredIndex {
         self.services.is_empty() && self.egress.is_empty()
     }
 
-    /// The owners of the plain flows between `address` and `peer_ip`, each with whether they are reset.
+    /// The owners of the plain flows between `address` and `peer`, each with whether they are reset.
     pub fn iter_owners(
         &self,
         address: InnerAddress,
-        peer_ip: IpAddr,
+        peer: InnerAddress,
     ) -> impl Iterator<Item = (Owner, bool)> {
         let services = self.services.get(&address).into_iter().flatten();
         let hosts = self
             .egress
             .iter()
             .filter_map(move |(reservation, is_reset)| {
-                let inner_ip = reservation.get_rule()?.find_owner(address)?;
-                (reservation.arbiters.contains_key(&Address(peer_ip)))
-                    .then_some((Owner::Host(inner_ip), *is_reset))
+                let reservation =
+                    Some(reservation).filter(|own| own.ports.contains(&address.port))?;
+                let inner_ip = reservation.get_blocks()?.find_owner(address)?;
+                (reservation.arbiters.contains_key(&Address(peer.ip))
+                    && reservation.peer_ports.contains(&peer.port))
+                .then_some((Owner::Host(inner_ip), *is_reset))
             });
         (services.map(|&(id, is_reset)| (Owner::Service(id), is_reset))).chain(hosts)
     }
@@ -347,23 +392,23 @@ impl RetiredIndex {
         })
     }
 
-    /// The layouts of the egress rules, each with whether it is reset.
-    pub fn iter_rules(&self) -> impl Iterator<Item = (&crate::EgressRule, bool)> + Clone {
-        (self.egress.iter()).filter_map(|(own, is_reset)| Some((own.get_rule()?, *is_reset)))
+    /// The blocks of the egress rules, each with whether it is reset.
+    pub fn iter_ranges(&self) -> impl Iterator<Item = (&BlockRange, bool)> + Clone {
+        (self.egress.iter()).filter_map(|(own, is_reset)| Some((own.get_blocks()?, *is_reset)))
     }
 
     /// The addresses that plain peers still send to. Some may repeat.
     pub fn iter_plain_prefixes(&self) -> impl Iterator<Item = IpNet> + Clone {
         let services = self.services.keys().map(|address| address.ip.into());
-        services.chain(self.iter_rules().map(|(rule, _)| rule.public))
+        services.chain(self.iter_ranges().map(|(range, _)| range.public))
     }
 
     pub fn is_service_blocked(&self, address: InnerAddress) -> bool {
         self.blocked_addresses.contains(&address)
     }
 
-    pub fn is_rule_blocked(&self, public: IpNet) -> bool {
-        self.blocked_prefixes.contains(&public.trunc())
+    pub fn is_range_blocked(&self, range: &BlockRange) -> bool {
+        self.blocked_ranges.contains(range)
     }
 
     pub fn is_route_blocked(&self, destination: IpAddr) -> bool {

@@ -216,10 +216,11 @@ impl ConfigStore {
             true => file.clone(),
             false => self.get_base_file(),
         };
-        if let Some(revision) = self.config.merge_file(&base, &file)? {
+        if let Some(mut revision) = self.config.merge_file(&base, &file)? {
             if context.is_catching_up {
                 return Err(SettingsError::CatchingUp);
             }
+            revision.entries.allocate_blocks(&[&self.settings])?;
             let transition = self.prepare_transition(revision, context)?;
             self.commit_transition(transition)?;
         }
@@ -326,11 +327,14 @@ impl ConfigStore {
         let (origin, entries) = match &update.action {
             ConfigAction::Apply(shared) => {
                 shared.validate()?;
-                (ConfigOrigin::Apply, Entries::from_shared(shared))
+                let mut entries = Entries::from_shared(shared);
+                entries.allocate_blocks(&[&self.settings])?;
+                (ConfigOrigin::Apply, entries)
             }
             &ConfigAction::Rollback(generation) => {
                 let entries = self.config.get_head().find_entries(generation);
                 let mut entries = entries.ok_or(SettingsError::UnknownGeneration(generation))?;
+                entries.allocate_blocks(&[&self.settings, &entries.to_shared()?])?;
                 // Only an operator who names the version in force has seen its revocations.
                 if update.expected_version.is_none() {
                     entries.add_revocations(&self.config.get_entries());

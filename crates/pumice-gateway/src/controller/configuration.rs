@@ -18,7 +18,7 @@ use super::{Controller, LEASE_PERIOD_COUNT};
 use crate::config::{Completeness, ConfigStore, Evidence, Holder, Source, Underlay, UpdateContext};
 use crate::policy::Policy;
 use crate::{
-    ConfigStatus, ConfigUpdate, DropReason, EgressRule, GenerationSummary, Settings, SettingsError,
+    BlockRange, ConfigStatus, ConfigUpdate, DropReason, GenerationSummary, Settings, SettingsError,
     StandbySecret, UpdatePreview,
 };
 
@@ -130,10 +130,10 @@ impl Controller {
         self.policy.settings.iter_plain_prefixes().chain(retired)
     }
 
-    /// The current egress rules, and then the layouts of the retired ones.
-    pub fn iter_egress_rules(&self) -> impl Iterator<Item = &EgressRule> {
-        let retired = self.policy.retired.iter_rules().map(|(rule, _)| rule);
-        self.policy.settings.egress_rules.iter().chain(retired)
+    /// The blocks of the current egress rules, and then the retired ones.
+    pub fn iter_block_ranges(&self) -> impl Iterator<Item = &BlockRange> {
+        let current = self.policy.egress.iter_ranges().map(|(_, range)| range);
+        current.chain(self.policy.retired.iter_ranges().map(|(range, _)| range))
     }
 
     /// Rises whenever [`Self::get_settings`] or [`Self::iter_plain_prefixes`] may have changed.

@@ -1,55 +1,181 @@
 //! Deterministic source NAT toward plain servers (RFC 7422): a public port names its inside host.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+mod allocation;
+mod block_range;
+mod table;
+
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 use pumice_wire::InnerAddress;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+pub use allocation::BlockAllocation;
+pub(crate) use block_range::intersect_ports;
+pub use block_range::{BlockRange, PortBlock};
+pub(crate) use table::EgressTable;
 
 use crate::SharedConfig;
+use crate::prefix_map::PrefixMap;
 
 /// A SYN scans the rules.
 const MAX_RULE_COUNT: usize = 256;
-/// A host with fewer ports would reuse each while the server is still in TIME-WAIT.
-const MIN_PORTS_PER_HOST: usize = 16;
+/// A block bounds a host's simultaneous connections to one server.
+const MIN_PORTS_PER_HOST: u16 = 16;
+/// A change compares each pair of ranges.
+const MAX_RANGE_COUNT: usize = 4096;
+/// The allocation of a rule with lists visits each of its public addresses.
+const MAX_LISTED_ADDRESS_COUNT: usize = 1 << 16;
+/// A change copies a rule's destinations for each of its ranges.
+const MAX_RANGE_DESTINATION_COUNT: usize = 1 << 20;
+/// A change compares each pair of a rule's port ranges.
+const MAX_DESTINATION_PORT_RANGE_COUNT: usize = 64;
 
 /// Gives each address of `inner` its own block of `ports` on one address of `public`.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EgressRule {
     /// The inner addresses of the hosts.
-    pub inner: IpNet,
-    /// The public addresses, which the hosts share equally and in order.
-    pub public: IpNet,
+    #[serde(with = "prefix_list")]
+    pub inner: Vec<IpNet>,
+    /// The public addresses.
+    #[serde(with = "prefix_list")]
+    pub public: Vec<IpNet>,
     /// The ports of each public address.
     pub ports: RangeInclusive<u16>,
-    /// If present, the rule carries flows only to these prefixes.
-    pub destinations: Option<Vec<IpNet>>,
+    /// If present, the rule carries flows only to these servers.
+    pub destinations: Option<Vec<Destination>>,
     /// Whether the rule only carries its existing flows.
     pub is_draining: bool,
+    /// Whether it refuses its flows while it drains, instead of leaving them to later rules.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_exclusive: bool,
+    /// The number of ports in a block.
+    #[serde(default, skip_serializing_if = "BlockSize::is_equal_share")]
+    pub block_size: BlockSize,
 }
 
-/// The public ports of one host. It has all of them for each destination.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PortBlock {
-    /// The public address.
-    pub ip: IpAddr,
-    /// The host's ports on it.
+/// How many ports an [`EgressRule`] gives a host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BlockSize {
+    /// The hosts of one prefix divide all ports of one public prefix.
+    #[default]
+    EqualShare,
+    /// A new host gets at most 1,024 ports, and leaves ports free for later hosts.
+    Automatic,
+    /// Every host has this many.
+    Fixed(u16),
+}
+
+impl BlockSize {
+    fn is_equal_share(&self) -> bool {
+        *self == Self::EqualShare
+    }
+}
+
+/// Servers that an [`EgressRule`] reaches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredDestination", into = "StoredDestination")]
+pub struct Destination {
+    /// Their addresses.
+    pub prefix: IpNet,
+    /// Their ports.
     pub ports: RangeInclusive<u16>,
 }
 
-/// Why egress rules cannot be used.
+impl Destination {
+    /// The `ports` of a destination that names none.
+    pub const ALL_PORTS: RangeInclusive<u16> = 0..=u16::MAX;
+}
+
+impl From<IpNet> for Destination {
+    fn from(prefix: IpNet) -> Self {
+        StoredDestination::Prefix(prefix).into()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum StoredDestination {
+    Prefix(IpNet),
+    WithPorts(IpNet, u16, u16),
+}
+
+impl From<StoredDestination> for Destination {
+    fn from(stored: StoredDestination) -> Self {
+        let (prefix, ports) = match stored {
+            StoredDestination::Prefix(prefix) => (prefix, Self::ALL_PORTS),
+            StoredDestination::WithPorts(prefix, first, last) => (prefix, first..=last),
+        };
+        Self { prefix, ports }
+    }
+}
+
+impl From<Destination> for StoredDestination {
+    fn from(Destination { prefix, ports }: Destination) -> Self {
+        match ports == Destination::ALL_PORTS {
+            true => Self::Prefix(prefix),
+            false => Self::WithPorts(prefix, *ports.start(), *ports.end()),
+        }
+    }
+}
+
+/// Stores a list of one prefix as that prefix, which keeps the digests of such rules.
+mod prefix_list {
+    use super::*;
+
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Stored {
+        One(IpNet),
+        List(Vec<IpNet>),
+    }
+
+    pub fn serialize<S: Serializer>(prefixes: &[IpNet], serializer: S) -> Result<S::Ok, S::Error> {
+        match prefixes {
+            [prefix] => prefix.serialize(serializer),
+            _ => prefixes.serialize(serializer),
+        }
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
+        Ok(match Stored::deserialize(deserializer)? {
+            Stored::One(prefix) => vec![prefix],
+            Stored::List(prefixes) => prefixes,
+        })
+    }
+}
+
+/// Why egress rules cannot be used. A prefix names the rule whose first public prefix it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum EgressError {
     #[error("expected at most {MAX_RULE_COUNT} rules")]
     TooManyRules,
+    #[error("`inner` and `public` each need at least one prefix")]
+    EmptyList,
     #[error(
         "public prefix {0} must have the IP version of its inner prefix, and no more addresses"
     )]
     MismatchedPrefixes(IpNet),
+    #[error("the rule for {0} has prefixes of both IP versions in `inner` and `public`")]
+    MixedVersions(IpNet),
     #[error("public prefix {0} gives each host fewer than {MIN_PORTS_PER_HOST} ports")]
     TooFewPorts(IpNet),
+    #[error(
+        "the rule for {0} has no free block for each new host; add a public address or ports, or first apply a lower `ports_per_host` to the present hosts"
+    )]
+    NoFreeBlock(IpNet),
+    #[error(
+        "the rule for {0} is too large for lists: expected at most {MAX_LISTED_ADDRESS_COUNT} public addresses, and {MAX_RANGE_COUNT} ranges of blocks in all rules; give a large subnet a rule of one prefix each"
+    )]
+    TooManyRanges(IpNet),
+    #[error(
+        "the rule for {0} has too many destinations: expected at most {MAX_DESTINATION_PORT_RANGE_COUNT} different port ranges, and {MAX_RANGE_DESTINATION_COUNT} pairs of a destination and a range of blocks"
+    )]
+    TooManyDestinations(IpNet),
     #[error("public prefixes {0} and {1} overlap")]
     OverlappingRules(IpNet, IpNet),
     #[error("service address {0} is in a rule's public prefix and ports")]
@@ -57,92 +183,101 @@ pub enum EgressError {
 }
 
 impl EgressRule {
-    /// The block of the host with `inner_ip`, if the rule covers it.
-    pub fn find_block(&self, inner_ip: IpAddr) -> Option<PortBlock> {
-        let offset = find_offset(self.inner, inner_ip)?;
-        let (share_bits, port_count) = self.get_layout()?;
-        let block_index = (offset % (1 << share_bits)) as u16;
-        let first_port = self.ports.start() + block_index * port_count;
-        Some(PortBlock {
-            ip: add_offset(self.public, offset >> share_bits),
-            ports: first_port..=first_port + (port_count - 1),
-        })
-    }
-
-    /// The inner address of the host whose block contains `address`.
-    pub fn find_owner(&self, address: InnerAddress) -> Option<IpAddr> {
-        let offset = find_offset(self.public, address.ip)?;
-        let (share_bits, port_count) = self.get_layout()?;
-        let block_index = u128::from(address.port.checked_sub(*self.ports.start())? / port_count);
-        (block_index < 1 << share_bits)
-            .then(|| add_offset(self.inner, offset << share_bits | block_index))
-    }
-
-    /// Whether the rule carries flows to `destination`.
-    pub fn allows_destination(&self, destination: IpAddr) -> bool {
-        is_routable(destination)
-            && (self.destinations.as_ref())
-                .is_none_or(|prefixes| prefixes.iter().any(|prefix| prefix.contains(&destination)))
-    }
-
-    /// The rule with only what decides who owns a port.
-    pub(crate) fn get_normalized_layout(&self) -> Self {
+    /// A rule for every destination, whose hosts divide `ports` of `public` equally.
+    pub fn new(inner: IpNet, public: IpNet, ports: RangeInclusive<u16>) -> Self {
         Self {
-            inner: self.inner.trunc(),
-            public: self.public.trunc(),
-            ports: self.ports.clone(),
+            inner: vec![inner],
+            public: vec![public],
+            ports,
             destinations: None,
             is_draining: false,
+            is_exclusive: false,
+            block_size: BlockSize::EqualShare,
         }
     }
 
-    /// The destinations, sorted and with adjacent prefixes merged. Only those of the rule's IP version count.
-    pub(crate) fn list_destinations(&self) -> Vec<IpNet> {
-        let any_prefix = IpNet::new_assert(self.public.addr(), 0).trunc();
-        let mut prefixes = (self.destinations.as_ref()).map_or(vec![any_prefix], IpNet::aggregate);
-        prefixes.retain(|prefix| any_prefix.contains(prefix));
-        prefixes
+    /// Whether a new flow that it matches goes no further, to a later rule.
+    pub fn takes_new_flows(&self) -> bool {
+        !self.is_draining || self.is_exclusive
     }
 
-    /// The base-2 logarithm of the hosts on each public address, and the ports of each host.
-    fn get_layout(&self) -> Option<(u32, u16)> {
-        let share_bits = self
-            .public
-            .prefix_len()
-            .checked_sub(self.inner.prefix_len())?
-            .into();
-        let port_count = self.ports.len().checked_shr(share_bits)?;
-        (port_count >= MIN_PORTS_PER_HOST).then_some((share_bits, port_count.try_into().ok()?))
+    /// Its destinations by port range, each list sorted and merged. Only those of the rule's IP version count.
+    pub fn list_destinations(&self) -> Vec<(RangeInclusive<u16>, Vec<IpNet>)> {
+        let Some(public) = self.public.first() else {
+            return Vec::new();
+        };
+        let any_prefix = IpNet::new_assert(public.addr(), 0).trunc();
+        let mut destinations = (self.destinations.clone()).unwrap_or(vec![any_prefix.into()]);
+        destinations.retain(|destination| any_prefix.contains(&destination.prefix));
+        destinations.sort_by_key(|destination| destination.ports.clone().into_inner());
+        let groups = destinations.chunk_by(|left, right| left.ports == right.ports);
+        Vec::from_iter(groups.map(|group| {
+            let prefixes = Vec::from_iter(group.iter().map(|destination| destination.prefix));
+            (group[0].ports.clone(), IpNet::aggregate(&prefixes))
+        }))
+    }
+
+    fn validate_prefixes(&self) -> Result<(), EgressError> {
+        let ([inner, ..], &[public, ..]) = (&self.inner[..], &self.public[..]) else {
+            return Err(EgressError::EmptyList);
+        };
+        let mut prefixes = self.inner.iter().chain(&self.public);
+        let is_mixed = prefixes.any(|prefix| prefix.addr().is_ipv4() != public.addr().is_ipv4());
+        let is_pair = self.inner.len() + self.public.len() == 2;
+        match self.block_size {
+            BlockSize::EqualShare
+                if is_mixed || !is_pair || public.prefix_len() < inner.prefix_len() =>
+            {
+                Err(EgressError::MismatchedPrefixes(public))
+            }
+            _ if is_mixed => Err(EgressError::MixedVersions(public)),
+            BlockSize::Fixed(..MIN_PORTS_PER_HOST) => Err(EgressError::TooFewPorts(public)),
+            _ => Ok(()),
+        }
     }
 }
 
-pub(crate) fn validate_egress_rules(settings: &SharedConfig) -> Result<(), EgressError> {
-    let (rules, services) = (&settings.egress_rules, &settings.services);
+/// Checks what does not depend on the blocks.
+pub(crate) fn validate_egress_rules(rules: &[EgressRule]) -> Result<(), EgressError> {
     if rules.len() > MAX_RULE_COUNT {
         return Err(EgressError::TooManyRules);
     }
-    for (index, rule) in rules.iter().enumerate() {
-        let (inner, public) = (rule.inner, rule.public);
-        if inner.addr().is_ipv4() != public.addr().is_ipv4()
-            || public.prefix_len() < inner.prefix_len()
+    rules.iter().try_for_each(EgressRule::validate_prefixes)?;
+    let mut prefixes = Vec::from_iter(rules.iter().flat_map(|rule| rule.public.iter().copied()));
+    prefixes.sort_by_key(|prefix| (prefix.network(), prefix.prefix_len()));
+    match prefixes.windows(2).find(|pair| pair[0].contains(&pair[1])) {
+        Some(pair) => Err(EgressError::OverlappingRules(pair[0], pair[1])),
+        None => Ok(()),
+    }
+}
+
+/// Checks the rules of `shared` with their blocks.
+pub(crate) fn validate_egress(shared: &SharedConfig) -> Result<(), EgressError> {
+    validate_egress_rules(&shared.egress_rules)?;
+    if shared.egress_blocks.is_none() {
+        BlockAllocation::new(&shared.egress_rules, &[])?;
+    }
+    let table = EgressTable::new(shared);
+    for (rule, ranges) in shared.egress_rules.iter().zip(shared.list_block_ranges()) {
+        if rule.destinations.as_ref().map_or(0, Vec::len) * ranges.len()
+            > MAX_RANGE_DESTINATION_COUNT
+            || rule.list_destinations().len() > MAX_DESTINATION_PORT_RANGE_COUNT
         {
-            return Err(EgressError::MismatchedPrefixes(public));
-        }
-        rule.get_layout().ok_or(EgressError::TooFewPorts(public))?;
-        if let Some(other) = rules[..index]
-            .iter()
-            .find(|other| has_overlap(other.public, public))
-        {
-            return Err(EgressError::OverlappingRules(other.public, public));
-        }
-        if let Some(service) = services
-            .iter()
-            .find(|service| rule.find_owner(service.address).is_some())
-        {
-            return Err(EgressError::OverlappingService(service.address));
+            return Err(EgressError::TooManyDestinations(rule.public[0]));
         }
     }
-    Ok(())
+    // A rule with lists may later give any of its ports to a host.
+    let list_rules = (shared.egress_rules.iter()).filter(|rule| !rule.block_size.is_equal_share());
+    let list_ports = PrefixMap::from_iter(
+        list_rules.flat_map(|rule| rule.public.iter().map(|&prefix| (prefix, &rule.ports))),
+    );
+    let mut addresses = shared.services.iter().map(|service| service.address);
+    let overlapping_address = addresses.find(|&address| {
+        table.find_port_owner(address).is_some()
+            || (list_ports.find_longest_match(address.ip))
+                .is_some_and(|ports| ports.contains(&address.port))
+    });
+    overlapping_address.map_or(Ok(()), |own| Err(EgressError::OverlappingService(own)))
 }
 
 /// Whether `ip` can be a remote peer's. A link-local address would reach the gateway's own link.
@@ -159,70 +294,14 @@ fn has_overlap(left: IpNet, right: IpNet) -> bool {
     left.contains(&right) || right.contains(&left)
 }
 
-fn get_bits(ip: IpAddr) -> u128 {
-    match ip {
-        IpAddr::V4(ip) => ip.to_bits().into(),
-        IpAddr::V6(ip) => ip.to_bits(),
-    }
+/// The two halves of `prefix`, unless it is one address.
+fn split_prefix(prefix: IpNet) -> Option<[IpNet; 2]> {
+    let mut halves = prefix.subnets(prefix.prefix_len() + 1).ok()?;
+    Some([halves.next()?, halves.next()?])
 }
 
-fn find_offset(prefix: IpNet, ip: IpAddr) -> Option<u128> {
-    prefix
-        .contains(&ip)
-        .then(|| get_bits(ip) - get_bits(prefix.network()))
-}
-
-fn add_offset(prefix: IpNet, offset: u128) -> IpAddr {
-    let bits = get_bits(prefix.network()) + offset;
-    match prefix {
-        IpNet::V4(_) => Ipv4Addr::from_bits(bits as u32).into(),
-        IpNet::V6(_) => Ipv6Addr::from_bits(bits).into(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use super::*;
-
-    fn create_rule(inner: &str, public: &str, ports: RangeInclusive<u16>) -> EgressRule {
-        EgressRule {
-            inner: inner.parse().unwrap(),
-            public: public.parse().unwrap(),
-            ports,
-            destinations: None,
-            is_draining: false,
-        }
-    }
-
-    #[test]
-    fn every_port_of_a_block_and_no_other_maps_back_to_its_host() {
-        for rule in [
-            create_rule("10.0.0.0/26", "198.51.100.4/30", 1024..=65535),
-            create_rule("10.0.0.7/32", "198.51.100.9/32", 1..=65535),
-            create_rule("fd00::/123", "2001:db8::/127", 1000..=1999),
-        ] {
-            let host_count = 1 << (rule.inner.max_prefix_len() - rule.inner.prefix_len());
-            let mut expected_owners = BTreeMap::new();
-            for inner_ip in (0..host_count).map(|offset| add_offset(rule.inner, offset)) {
-                let PortBlock { ip, ports } = rule.find_block(inner_ip).unwrap();
-                for port in ports {
-                    assert!(rule.public.contains(&ip) && rule.ports.contains(&port));
-                    assert_eq!(
-                        expected_owners.insert(InnerAddress { ip, port }, inner_ip),
-                        None
-                    );
-                }
-            }
-            for ip in (0..5).map(|offset| add_offset(rule.public, offset)) {
-                for address in (0..=u16::MAX).map(|port| InnerAddress { ip, port }) {
-                    assert_eq!(
-                        rule.find_owner(address),
-                        expected_owners.get(&address).copied()
-                    );
-                }
-            }
-        }
-    }
+/// The number of addresses in `prefix`, or `u64::MAX` if that is lower.
+fn count_addresses(prefix: IpNet) -> u64 {
+    let host_bits = prefix.max_prefix_len() - prefix.prefix_len();
+    1u64.checked_shl(host_bits.into()).unwrap_or(u64::MAX)
 }

@@ -185,14 +185,9 @@ impl<'a> Turn<'a> {
     /// Whether only entries whose flows an operator has ended account for a peer's `tuple`.
     #[cold]
     fn is_reset_ordered(&self, tuple: &Tuple) -> bool {
-        let (policy, address, peer_ip) =
-            (&self.snapshot.policy, tuple.destination, tuple.source.ip);
-        policy.iter_owners(address, peer_ip).next().is_none()
-            && policy
-                .retired
-                .iter_owners(address, peer_ip)
-                .next()
-                .is_some()
+        let (policy, address, peer) = (&self.snapshot.policy, tuple.destination, tuple.source);
+        policy.iter_owners(address, peer).next().is_none()
+            && policy.retired.iter_owners(address, peer).next().is_some()
             && self.snapshot.has_current_config(self.now)
     }
 
@@ -208,11 +203,9 @@ impl<'a> Turn<'a> {
     #[inline]
     fn find_likely_holder(&self, tuple: &Tuple) -> Result<Option<EndpointId>, DropReason> {
         let (policy, address) = (&self.snapshot.policy, tuple.destination);
-        let mut owners = policy.iter_owners(address, tuple.source.ip);
+        let mut owners = policy.iter_owners(address, tuple.source);
         match owners.next() {
-            None if policy.find_egress_rule(address.ip).is_none() => {
-                Err(DropReason::UnknownDestination)
-            }
+            None if !policy.egress.has_public_ip(address.ip) => Err(DropReason::UnknownDestination),
             // A new gateway may have only its file's rule so far, which may name another host.
             Some(owner @ Owner::Host(inner_ip))
                 if self.now >= self.snapshot.first_lease_end
@@ -229,7 +222,7 @@ impl<'a> Turn<'a> {
     /// stale, or has the fingerprint of another tuple.
     #[inline]
     pub(super) fn find_cached_holder(&self, tuple: &Tuple) -> Option<EndpointId> {
-        let mut owners = (self.snapshot.policy).iter_owners(tuple.destination, tuple.source.ip);
+        let mut owners = (self.snapshot.policy).iter_owners(tuple.destination, tuple.source);
         (self.state.plain.holders.find_holder(tuple)).filter(|&id| {
             (self.snapshot.directory.get(id)).is_none_or(|holder| {
                 owners.any(|owner| owner.is_claimed(&holder.credential.claims))
@@ -243,7 +236,7 @@ impl<'a> Turn<'a> {
         tuple: &Tuple,
     ) -> impl Iterator<Item = &'a Endpoint> + use<'a> {
         let snapshot = self.snapshot;
-        let owners = (snapshot.policy).iter_owners(tuple.destination, tuple.source.ip);
+        let owners = (snapshot.policy).iter_owners(tuple.destination, tuple.source);
         owners.filter_map(|owner| match owner {
             Owner::Host(inner_ip) => snapshot.directory.find_by_inner_address(inner_ip),
             Owner::Service(_) => None,
@@ -385,19 +378,19 @@ impl<'a> Turn<'a> {
             return Err(DropReason::Unauthenticated);
         };
         let claims = &endpoint.credential.claims;
-        let (address, peer_ip) = (tuple.source, tuple.destination.ip);
-        let owner = (policy.iter_owners(address, peer_ip))
+        let (address, peer) = (tuple.source, tuple.destination);
+        let owner = (policy.iter_owners(address, peer))
             .find(|owner| owner.is_claimed(claims))
             .or_else(|| {
                 let mut owners = policy
                     .retired
-                    .iter_owners(address, peer_ip)
+                    .iter_owners(address, peer)
                     .map(|(own, _)| own);
                 owners.find(|owner| is_reset && owner.is_claimed(claims))
             });
         match owner.filter(|_| self.state.config.holder_timeout.is_some()) {
             Some(Owner::Service(_)) => Ok((endpoint, Side::Acceptor)),
-            Some(Owner::Host(_)) if is_routable(peer_ip) => Ok((endpoint, Side::Opener)),
+            Some(Owner::Host(_)) if is_routable(peer.ip) => Ok((endpoint, Side::Opener)),
             _ => Err(DropReason::ForbiddenSource),
         }
     }

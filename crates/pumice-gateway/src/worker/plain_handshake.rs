@@ -120,7 +120,7 @@ impl<'a> Turn<'a> {
         let tuple = packet.tuple;
         let (policy, address) = (&self.snapshot.policy, tuple.destination);
         let service = policy.find_service(address);
-        let mut retired_owners = policy.retired.iter_owners(address, tuple.source.ip);
+        let mut retired_owners = policy.retired.iter_owners(address, tuple.source);
         if service.is_none() && !retired_owners.any(|(owner, _)| matches!(owner, Owner::Service(_)))
         {
             return Err(DropReason::UnknownDestination);
@@ -321,13 +321,12 @@ impl<'a> Turn<'a> {
         {
             return Ok(None);
         }
-        let mut rules = (policy.settings.egress_rules.iter())
-            .filter(|rule| !rule.is_draining && rule.allows_destination(destination.ip));
-        match rules.find_map(|rule| Some((rule, rule.find_block(tuple.source.ip)?))) {
-            Some((rule, _)) if policy.retired.is_rule_blocked(rule.public) => {
+        match policy.egress.find_rule(tuple.source.ip, destination) {
+            Some((rule, _)) if rule.is_draining => Err(Failure::Refused(RefuseReason::NoRoute)),
+            Some((_, range)) if policy.retired.is_range_blocked(range) => {
                 Err(Failure::Refused(RefuseReason::EgressConflict))
             }
-            result => Ok(result.map(|(_, block)| block)),
+            result => Ok(result.and_then(|(_, range)| range.find_block(tuple.source.ip))),
         }
     }
 }

@@ -283,7 +283,7 @@ impl<'a> Turn<'a> {
 
     fn iter_candidates(&self, tuple: &Tuple) -> impl Iterator<Item = (u32, EndpointId)> + use<'a> {
         let (snapshot, hashes) = (self.snapshot, self.compute_flow_hashes(tuple));
-        let service_ids = (snapshot.policy).iter_service_ids(tuple.destination, tuple.source.ip);
+        let service_ids = (snapshot.policy).iter_service_ids(tuple.destination, tuple.source);
         service_ids.flat_map(move |id| snapshot.plain.holders.iter_candidates(id, hashes))
     }
 
@@ -325,18 +325,18 @@ impl<'a> Turn<'a> {
         }) else {
             return Evidence::Unavailable;
         };
-        let (address, peer_ip) = (
+        let (address, peer) = (
             lookup.segment.tuple.destination,
-            lookup.segment.tuple.source.ip,
+            lookup.segment.tuple.source,
         );
         let policy = &snapshot.policy;
         let has_holder_ended = lookup.is_closed
             || (state.holders.identify_sender(&lookup.segment))
                 .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
         let is_reset_ordered =
-            (policy.retired.iter_owners(address, peer_ip)).any(|(_, is_reset)| is_reset);
+            (policy.retired.iter_owners(address, peer)).any(|(_, is_reset)| is_reset);
         // A peer with a later generation may have an entry for a tuple that has no owner here.
-        if policy.iter_owners(address, peer_ip).next().is_none()
+        if policy.iter_owners(address, peer).next().is_none()
             || !snapshot.has_current_config(lookup.arrived_at)
         {
             Evidence::Unavailable
@@ -344,7 +344,7 @@ impl<'a> Turn<'a> {
             Evidence::Conclusive
         } else if !(index.has_full_history || is_reset_ordered && snapshot.knows_all_holders) {
             Evidence::Unavailable
-        } else if (policy.iter_owners(address, peer_ip))
+        } else if (policy.iter_owners(address, peer))
             .all(|owner| index.is_complete(owner.get_service_id(), lookup.arrived_at))
         {
             Evidence::Complete

@@ -7,14 +7,19 @@ use crate::fixture::*;
 /// An address of the fixture's pool.
 const POOL_ADDRESS: &str = "198.51.100.1/32";
 
+fn parse_prefix(text: &str) -> ipnet::IpNet {
+    text.parse().unwrap()
+}
+
 fn create_rule(public: &str, destinations: Option<&[&str]>) -> EgressRule {
     EgressRule {
-        inner: "10.0.0.7/32".parse().unwrap(),
-        public: public.parse().unwrap(),
-        ports: 1024..=2047,
         destinations: destinations
-            .map(|prefixes| Vec::from_iter(prefixes.iter().map(|text| text.parse().unwrap()))),
-        is_draining: false,
+            .map(|prefixes| Vec::from_iter(prefixes.iter().map(|text| parse_prefix(text).into()))),
+        ..EgressRule::new(
+            "10.0.0.7/32".parse().unwrap(),
+            public.parse().unwrap(),
+            1024..=2047,
+        )
     }
 }
 
@@ -109,7 +114,7 @@ fn reload_finds_the_one_change_among_300_000_prefixes() {
     let mut settings = create_settings();
     let prefixes = Vec::from_iter((0..300_000).map(create_prefix));
     settings.egress_rules = vec![create_rule(POOL_ADDRESS, None)];
-    settings.egress_rules[0].destinations = Some(prefixes.clone());
+    settings.egress_rules[0].destinations = Some(prefixes.iter().map(|&own| own.into()).collect());
     let route = settings.routes[0];
     settings.routes = Vec::from_iter(
         (prefixes.into_iter()).map(|prefix| pumice_gateway::OutsideRoute { prefix, ..route }),

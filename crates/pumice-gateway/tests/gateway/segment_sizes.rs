@@ -78,13 +78,11 @@ fn syn_ack_of_a_plain_server_is_limited_to_the_path_mtu_of_the_gateway() {
     gateway.register(&mut client);
     let inner_ip = client.credential.as_ref().unwrap().claims.ipv4.unwrap();
     gateway.replace_settings(|settings| {
-        settings.egress_rules = vec![EgressRule {
-            inner: std::net::IpAddr::from(inner_ip).into(),
-            public: "198.51.100.2/32".parse().unwrap(),
-            ports: 1024..=2047,
-            destinations: None,
-            is_draining: false,
-        }];
+        settings.egress_rules = vec![EgressRule::new(
+            std::net::IpAddr::from(inner_ip).into(),
+            "198.51.100.2/32".parse().unwrap(),
+            1024..=2047,
+        )];
     });
     let tuple = Tuple {
         source: parse_inner("100.64.0.1:443"),

@@ -41,21 +41,21 @@ pub(super) async fn get_port_owner(
     Query(query): Query<OwnerQuery>,
 ) -> Result<Json<Option<PortOwner>>, ApiError> {
     // Retired rules still have flows.
-    let get_rules =
-        |control: &mut ControlLoop| Vec::from_iter(control.controller.iter_egress_rules().cloned());
-    let (cluster, rules) = (
+    let get_ranges =
+        |control: &mut ControlLoop| Vec::from_iter(control.controller.iter_block_ranges().cloned());
+    let (cluster, ranges) = (
         collect_cluster(&node).await?,
-        node.control.call(get_rules).await?,
+        node.control.call(get_ranges).await?,
     );
-    Ok(Json(rules.iter().find_map(|rule| {
-        let inner_address = rule.find_owner(query.public.into())?;
+    Ok(Json(ranges.iter().find_map(|range| {
+        let inner_address = range.find_owner(query.public.into())?;
         let entries = cluster
             .endpoints
             .iter()
             .filter(|entry| entry.inner_addresses.contains(&inner_address));
         Some(PortOwner {
             inner_address,
-            ports: rule.find_block(inner_address)?.ports.into_inner(),
+            ports: range.find_block(inner_address)?.ports.into_inner(),
             endpoint_id: entries
                 .max_by_key(|entry| entry.state == "leased")
                 .map(|entry| entry.endpoint_id),

@@ -1,6 +1,8 @@
 //! Finds the egress rules that can never match, because earlier ones take all of their flows.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use ipnet::IpNet;
@@ -26,7 +28,7 @@ impl fmt::Display for ShadowedRule<'_> {
         write!(
             formatter,
             "the rule for {} can never match, because earlier rules cover all of its hosts and destinations; move it before them, or remove it",
-            self.rule.public.0
+            self.rule.public
         )
     }
 }
@@ -39,9 +41,8 @@ pub(crate) fn iter_shadowed_rules(
         let scope = scopes[index].as_ref()?;
         let earlier_scopes = Vec::from_iter(scopes[..index].iter().flatten());
         // An empty list of destinations is a deliberate way to match nothing.
-        (!scope.destinations.is_empty()
-            && is_covered(scope.hosts, &scope.destinations, &earlier_scopes))
-        .then_some(ShadowedRule { index, rule })
+        (!scope.destinations.is_empty() && scope.is_covered(&earlier_scopes))
+            .then_some(ShadowedRule { index, rule })
     })
 }
 
@@ -51,8 +52,8 @@ pub(crate) fn check_new_shadowing(
     new_rules: &[EgressConfig],
     path: &Path,
 ) -> Result<(), ConfigError> {
-    let known_prefixes = Vec::from_iter(iter_shadowed_rules(old_rules).map(|old| old.rule.public));
-    match iter_shadowed_rules(new_rules).find(|new| !known_prefixes.contains(&new.rule.public)) {
+    let known_prefixes = Vec::from_iter(iter_shadowed_rules(old_rules).map(|old| &old.rule.public));
+    match iter_shadowed_rules(new_rules).find(|new| !known_prefixes.contains(&&new.rule.public)) {
         Some(rule) => Err(ConfigError::for_key(path, rule.format_key(), rule)),
         None => Ok(()),
     }
@@ -60,42 +61,58 @@ pub(crate) fn check_new_shadowing(
 
 /// The flows that a rule matches.
 struct Scope {
-    hosts: IpNet,
-    destinations: Vec<IpNet>,
+    hosts: Vec<IpNet>,
+    destinations: Vec<(RangeInclusive<u16>, Vec<IpNet>)>,
 }
 
 impl Scope {
-    /// `None` for a draining rule, which is skipped.
+    /// `None` for a rule that new flows skip.
     fn new(config: &EgressConfig) -> Option<Self> {
         let rule = config.build_rule();
-        let any_prefix = IpNet::new_assert(rule.inner.addr(), 0).trunc();
-        let mut destinations = rule.destinations.unwrap_or(vec![any_prefix]);
-        destinations.retain(|prefix| any_prefix.contains(prefix));
-        (!rule.is_draining).then_some(Self {
-            hosts: rule.inner,
-            destinations,
+        rule.takes_new_flows().then(|| Self {
+            hosts: IpNet::aggregate(&rule.inner),
+            destinations: rule.list_destinations(),
+        })
+    }
+
+    /// Whether `scopes` together match every flow of this one.
+    fn is_covered(&self, scopes: &[&Self]) -> bool {
+        // Coverage can end only after the last port of a range.
+        let ranges = scopes.iter().flat_map(|scope| &scope.destinations);
+        let next_ports = ranges.filter_map(|(ports, _)| ports.end().checked_add(1));
+        let next_ports = BTreeSet::from_iter(next_ports);
+        self.destinations.iter().all(|(ports, prefixes)| {
+            let mut ports = [ports.start()]
+                .into_iter()
+                .chain(next_ports.range(ports.clone()));
+            ports.all(|&port| {
+                (self.hosts.iter()).all(|&own| is_covered(own, port, prefixes, scopes))
+            })
         })
     }
 }
 
-/// Whether `scopes` together match every flow from `hosts` to `destinations`.
-fn is_covered(hosts: IpNet, destinations: &[IpNet], scopes: &[&Scope]) -> bool {
-    let wider_scopes = scopes.iter().filter(|scope| scope.hosts.contains(&hosts));
-    let covered = IpNet::aggregate(&Vec::from_iter(
-        wider_scopes.flat_map(|scope| scope.destinations.iter().copied()),
-    ));
-    let is_destination_covered = |destination: &IpNet| {
-        let index = covered.partition_point(|prefix| prefix.broadcast() < destination.network());
-        (covered.get(index)).is_some_and(|prefix| prefix.contains(destination))
+/// The first of the sorted and disjoint `prefixes` that overlaps `prefix`.
+fn find_overlap(prefixes: &[IpNet], prefix: IpNet) -> Option<&IpNet> {
+    let index = prefixes.partition_point(|own| own.broadcast() < prefix.network());
+    (prefixes.get(index)).filter(|own| own.network() <= prefix.broadcast())
+}
+
+/// Whether `scopes` together match every flow from `hosts` to `port` of `destinations`.
+fn is_covered(hosts: IpNet, port: u16, destinations: &[IpNet], scopes: &[&Scope]) -> bool {
+    let has_prefix = |prefixes: &[IpNet], prefix| {
+        find_overlap(prefixes, prefix).is_some_and(|own| own.contains(&prefix))
     };
-    if destinations.iter().all(is_destination_covered) {
-        return true;
-    }
-    let has_narrower_scope =
-        (scopes.iter()).any(|scope| scope.hosts != hosts && hosts.contains(&scope.hosts));
-    has_narrower_scope
-        && (hosts.subnets(hosts.prefix_len() + 1).into_iter().flatten())
-            .all(|half| is_covered(half, destinations, scopes))
+    let (wider_scopes, narrower_scopes): (Vec<&Scope>, Vec<_>) = (scopes.iter().copied())
+        .filter(|scope| find_overlap(&scope.hosts, hosts).is_some())
+        .partition(|scope| has_prefix(&scope.hosts, hosts));
+    let groups = wider_scopes.iter().flat_map(|scope| &scope.destinations);
+    let groups = groups.filter(|(ports, _)| ports.contains(&port));
+    let covered = IpNet::aggregate(&groups.flat_map(|(_, own)| own.iter().copied()).collect());
+    destinations.iter().all(|&own| has_prefix(&covered, own))
+        || !narrower_scopes.is_empty()
+            && (hosts.subnets(hosts.prefix_len() + 1).into_iter().flatten())
+                .all(|half| is_covered(half, port, destinations, scopes))
 }
 
 #[cfg(test)]
@@ -103,12 +120,22 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::config::Prefix;
+    use crate::config::{DestinationConfig, Prefix, PrefixList};
 
     /// A prefix within `first_octet`.0.0.0/29.
     fn draw_prefix(random: &mut impl Rng, first_octet: u8) -> Prefix {
         let ip = [first_octet, 0, 0, random.random_range(0..8)].into();
         Prefix(IpNet::new_assert(ip, random.random_range(29..=32)).trunc())
+    }
+
+    /// Its ports are all, or within 1 to 3.
+    fn draw_destination(random: &mut impl Rng) -> DestinationConfig {
+        let first_port = random.random_range(1..=3);
+        let ports = pumice_config::PortRange(first_port..=random.random_range(first_port..=3));
+        DestinationConfig {
+            prefix: draw_prefix(random, 198),
+            ports: random.random_bool(0.6).then_some(ports),
+        }
     }
 
     #[test]
@@ -117,19 +144,27 @@ mod tests {
         for seed in 0..2000 {
             let random = &mut rand::rngs::StdRng::seed_from_u64(seed);
             let configs = [(); 6].map(|()| EgressConfig {
+                inner: PrefixList::List([(); 2].map(|()| draw_prefix(random, 10)).into()),
                 destinations: (random.random_bool(0.7))
-                    .then(|| [(); 2].map(|()| draw_prefix(random, 198)).into()),
+                    .then(|| [(); 2].map(|()| draw_destination(random)).into()),
+                exclusive: random.random_bool(0.3),
                 draining: random.random_bool(0.1),
                 ..EgressConfig::new(draw_prefix(random, 10), draw_prefix(random, 203))
             });
             let rules = configs.each_ref().map(EgressConfig::build_rule);
-            let mut expected = Vec::from_iter((0..6).filter(|&index| !rules[index].is_draining));
-            // The ninth destination is in no list.
-            for (host, server) in (0..8).flat_map(|host| (0..9).map(move |server| (host, server))) {
+            let mut expected =
+                Vec::from_iter((0..6).filter(|&index| rules[index].takes_new_flows()));
+            // The ninth destination and the fourth port are in no list.
+            for index in 0..8 * 9 * 4u16 {
+                let host = std::net::IpAddr::from([10, 0, 0, (index % 8) as u8]);
+                let server = std::net::IpAddr::from([198, 0, 0, (index / 8 % 9) as u8]);
+                let is_match = |own: &pumice_gateway::Destination| {
+                    own.prefix.contains(&server) && own.ports.contains(&(index / 72 + 1))
+                };
                 let matched_index = rules.iter().position(|rule| {
-                    (rule.inner).contains(&std::net::IpAddr::from([10, 0, 0, host]))
-                        && rule.allows_destination([198, 0, 0, server].into())
-                        && !rule.is_draining
+                    rule.inner.iter().any(|prefix| prefix.contains(&host))
+                        && (rule.destinations.as_ref()).is_none_or(|own| own.iter().any(is_match))
+                        && rule.takes_new_flows()
                 });
                 expected.retain(|&index| Some(index) != matched_index);
             }

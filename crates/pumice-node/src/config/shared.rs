@@ -131,6 +131,7 @@ impl SharedKeys {
             public_ports: self.public.ports.0.clone(),
             routes: routes.collect(),
             egress_rules: self.egress.iter().map(EgressConfig::build_rule).collect(),
+            egress_blocks: None,
             outbound_limits: self.outbound_limits,
             revoked_endpoints: convert_ids(&self.revoked_endpoints),
             drained_endpoints: convert_ids(&self.drained_endpoints),
@@ -230,13 +231,6 @@ impl From<&SharedConfig> for SharedKeys {
             via: route.underlay,
         }));
         routes.sort_by_key(|route| route.prefix.0);
-        let egress = config.egress_rules.iter().map(|rule| EgressConfig {
-            inner: Prefix(rule.inner),
-            public: Prefix(rule.public),
-            ports: PortRange(rule.ports.clone()),
-            destinations: rule.destinations.as_ref().map(convert_prefixes),
-            draining: rule.is_draining,
-        });
         let addresses = Vec::from_iter(config.public_addresses.iter().map(|&ip| IpNet::from(ip)));
         let convert_ids = |ids: &BTreeSet<EndpointId>| ids.iter().map(|id| id.0).collect();
         Self {
@@ -249,7 +243,7 @@ impl From<&SharedConfig> for SharedKeys {
             outbound_limits: config.outbound_limits,
             services,
             routes,
-            egress: egress.collect(),
+            egress: config.egress_rules.iter().map(EgressConfig::from).collect(),
         }
     }
 }
@@ -282,6 +276,8 @@ mod tests {
             egress = [
                 {inner = '10.0.0.9', public = '198.51.100.9', ports = '2000-2999', destinations = ['100.64.0.0/10']},
                 {inner = '10.0.0.1', public = '198.51.100.1', draining = true},
+                {inner = ['10.0.1.1', '10.0.2.0/28'], public = ['198.51.100.2'], destinations = ['100.64.0.1:443', '[2001:db8::/32]:80-90'], exclusive = true},
+                {inner = ['10.0.3.1'], public = ['198.51.100.3', '198.51.100.5'], ports_per_host = 256},
             ]";
         let keys = normalize_keys(text);
         assert_eq!(keys, toml::from_str(text).unwrap());

@@ -135,12 +135,12 @@ impl PlainRun {
                 ("172.16.0.0/25", "192.0.2.128/31"),
                 ("fd00::/121", "2001:db8:3::/127"),
             ]
-            .map(|(inner, public)| EgressRule {
-                inner: inner.parse().expect("a valid prefix"),
-                public: public.parse().expect("a valid prefix"),
-                ports: 1024..=2047,
-                destinations: None,
-                is_draining: false,
+            .map(|(inner, public)| {
+                EgressRule::new(
+                    inner.parse().expect("a valid prefix"),
+                    public.parse().expect("a valid prefix"),
+                    1024..=2047,
+                )
             }),
         );
         let audit = Rc::<RefCell<PayloadAudit>>::default();

@@ -116,7 +116,7 @@ impl PlainRun {
             match (self.operator.original.services.iter()).any(|own| own.address == address) {
                 true => !(controller.iter_plain_prefixes()).any(|own| own.contains(&address.ip)),
                 false => {
-                    !(controller.iter_egress_rules()).any(|own| own.find_owner(address).is_some())
+                    !(controller.iter_block_ranges()).any(|own| own.find_owner(address).is_some())
                 }
             }
         })

@@ -1,6 +1,7 @@
 //! Changes of the cluster configuration, through the API and through the gateways' files.
 
 mod conflicts;
+mod egress_edits;
 mod releases;
 mod removals;
 mod restarts;

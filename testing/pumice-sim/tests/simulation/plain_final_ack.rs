@@ -138,7 +138,7 @@ fn repeated_syn_ack_is_answered_with_the_final_ack() {
 fn emulated_server_completes_more_handshakes_than_a_backend_keeps() {
     let mut site = Site::with_config(|cluster| {
         let rule = &mut cluster.settings.egress_rules[0];
-        (rule.inner, rule.ports) = ("172.16.0.0/31".parse().unwrap(), 1024..=4095);
+        (rule.inner[0], rule.ports) = ("172.16.0.0/31".parse().unwrap(), 1024..=4095);
     });
     let host = site.cluster.add_backend(1);
     site.cluster.run_for(5 * SECOND);

@@ -26,13 +26,11 @@ impl Site {
     pub fn with_config(configure: impl FnOnce(&mut TestCluster)) -> Self {
         let mut cluster = TestCluster::new();
         cluster.gateway_config.holder_timeout = Some(Duration::from_secs(60));
-        cluster.settings.egress_rules = vec![EgressRule {
-            inner: "172.16.0.0/25".parse().unwrap(),
-            public: "192.0.2.128/31".parse().unwrap(),
-            ports: 1024..=2047,
-            destinations: None,
-            is_draining: false,
-        }];
+        cluster.settings.egress_rules = vec![EgressRule::new(
+            "172.16.0.0/25".parse().unwrap(),
+            "192.0.2.128/31".parse().unwrap(),
+            1024..=2047,
+        )];
         configure(&mut cluster);
         let gateways = cluster.add_gateways();
         let router = Router::install(&mut cluster, gateways[0]);

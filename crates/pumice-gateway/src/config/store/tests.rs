@@ -60,11 +60,15 @@ fn create_full_file() -> Settings {
         underlay: "10.3.0.1:7000".parse().unwrap(),
     });
     settings.egress_rules.push(EgressRule {
-        inner: "172.16.0.0/25".parse().unwrap(),
-        public: "192.0.2.128/31".parse().unwrap(),
-        ports: 1024..=2047,
-        destinations: Some(vec!["100.64.0.0/10".parse().unwrap()]),
+        destinations: Some(vec![
+            ipnet::IpNet::new_assert([100, 64, 0, 0].into(), 10).into(),
+        ]),
         is_draining: true,
+        ..EgressRule::new(
+            "172.16.0.0/25".parse().unwrap(),
+            "192.0.2.128/31".parse().unwrap(),
+            1024..=2047,
+        )
     });
     settings.revoked_endpoints.insert(EndpointId(5));
     settings.drained_endpoints.insert(EndpointId(6));
@@ -471,7 +475,7 @@ proptest! {
             prop_assert_eq!(store.get_settings(), stores[0].get_settings());
             let (retired, (_, ports)) = (store.build_retired_index(), get_state(store));
             for port in served_ports.iter().filter(|port| !ports.contains(port)) {
-                let mut owners = retired.iter_owners(get_address(*port), [10, 0, 0, 1].into());
+                let mut owners = retired.iter_owners(get_address(*port), get_address(1));
                 prop_assert_eq!(owners.next(), Some((Owner::Service(ServiceId::from_name("web")), false)));
             }
         }

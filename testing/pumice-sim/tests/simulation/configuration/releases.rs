@@ -21,7 +21,9 @@ fn removed_entry_serves_its_flow_opens_none_and_is_released_after_it() {
         (create_inbound_site, |own| _ = own.services.remove(0)),
         (create_outbound_site, |own| own.egress_rules.clear()),
         (create_outbound_site, |own| {
-            own.egress_rules[0].destinations = Some(vec!["100.64.0.0/10".parse().unwrap()])
+            own.egress_rules[0].destinations = Some(vec![
+                "100.64.0.0/10".parse::<ipnet::IpNet>().unwrap().into(),
+            ])
         }),
         (
             || create_routed_site(0),

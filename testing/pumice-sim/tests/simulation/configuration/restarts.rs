@@ -36,7 +36,7 @@ fn plain_flows_outlast_repeated_restarts_with_a_changed_file() {
             create_inbound_site,
             |own| {
                 own.services.clear();
-                own.egress_rules[0].public = SERVICE.ip.into();
+                own.egress_rules[0].public = vec![SERVICE.ip.into()];
                 own.egress_rules[0].ports = 1..=u16::MAX;
             },
             false,
@@ -54,12 +54,16 @@ fn plain_flows_outlast_repeated_restarts_with_a_changed_file() {
         ),
         (
             create_outbound_site,
-            |own| own.egress_rules[0].destinations = Some(vec!["100.64.0.0/10".parse().unwrap()]),
+            |own| {
+                own.egress_rules[0].destinations = Some(vec![
+                    "100.64.0.0/10".parse::<ipnet::IpNet>().unwrap().into(),
+                ])
+            },
             true,
         ),
         (
             create_outbound_site,
-            |own| own.egress_rules[0].public = "192.0.2.128/30".parse().unwrap(),
+            |own| own.egress_rules[0].public[0] = "192.0.2.128/30".parse().unwrap(),
             false,
         ),
         (
