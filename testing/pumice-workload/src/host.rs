@@ -435,6 +435,9 @@ fn deliver_datagram(
         },
     ): (Instant, IncomingDatagram<'_>),
 ) {
+    if application.is_for_vanished_device(bytes) {
+        return;
+    }
     if device != 0 {
         addressed_devices.extend(iter_sessions(bytes).map(|session_id| (session_id, device)));
     }

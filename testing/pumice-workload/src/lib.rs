@@ -5,7 +5,7 @@
 //! [`Application`] above it and the emulated [`EmulatedLink`] below it. The lab drives hosts on real
 //! sockets, and the simulator on a virtual clock.
 //!
-//! A host applies `burst`, `forget`, `damage_backups`, `isolate`, `heal` and the emulated routers
+//! A host applies `burst`, `forget`, `vanish`, `damage_backups`, `isolate`, `heal` and the emulated routers
 //! by itself. Its driver starts, stops and pauses it as the [`Timeline`] says.
 
 mod application;

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Stdio};
 
+use pumice_check::{History, Outcome};
 use pumice_io::{Signal, send_signal};
 use pumice_testbed::{CoreReservation, wait_until};
 use serde_json::Value;
@@ -97,6 +98,27 @@ events = [
     { at = "2100ms", action = "restart", targets = ["backend:0"] },
 ]"#;
     run_lab(create_directory(scenario).path(), "run scenario.toml", 0);
+}
+
+#[test]
+fn vanished_devices_answer_nothing_so_their_backends_time_out() {
+    let _cores = CoreReservation::acquire();
+    let scenario = r#"
+duration = "6s"
+cluster = { gateways = 2, backends = 2, weights = [1, 3], user_timeout = "3s" }
+flows = [{ name = "device", direction = "inbound", count = 40, stop = "200ms" }]
+events = [
+    { at = "1500ms", action = "vanish", flows = "device", count = 10 },
+    { at = "2s", action = "burst", flows = "device", initiator = "acceptor" },
+]"#;
+    let directory = create_directory(scenario);
+    let report = run_lab(directory.path(), "run scenario.toml --history history", 0);
+    assert_eq!(report["flows"]["swept"], 30);
+    let ends = History::load(&directory.path().join("history"))
+        .unwrap()
+        .ends;
+    let timeouts = ends.iter().filter(|end| end.outcome == Outcome::TimedOut);
+    assert_eq!(timeouts.count(), 10);
 }
 
 #[test]

@@ -33,10 +33,12 @@ impl Checker<'_> {
                     "an end has no final record, but no fault stopped its endpoint",
                 );
             }
-            (Outcome::Forgotten, _) if self.is_forget_logged(end) => {}
-            (Outcome::Forgotten, _) => {
-                self.report_end(Promise::P1, end, "was aborted without a `forget`")
-            }
+            (Outcome::Forgotten | Outcome::Vanished, _) if self.is_removal_logged(end) => {}
+            (Outcome::Forgotten | Outcome::Vanished, _) => self.report_end(
+                Promise::P1,
+                end,
+                "was aborted without a `forget` or a `vanish`",
+            ),
             (_, Some(loss)) => self.check_end_after_loss(end, loss),
             (_, None) => self.check_intact_end(end),
         }
@@ -123,10 +125,16 @@ impl Checker<'_> {
             && end.record.sweep != Sweep::Completed
     }
 
-    fn is_forget_logged(&self, end: &ClassifiedEnd) -> bool {
-        self.faults.flow_faults.iter().any(|fault| {
-            matches!(&fault.operation, Operation::Forget { flows, sides, .. }
-                if flows.contains(end.flow) && sides.contains(end.record.side))
+    fn is_removal_logged(&self, end: &ClassifiedEnd) -> bool {
+        let EndRecord { side, outcome, .. } = *end.record;
+        (self.faults.flow_faults.iter()).any(|fault| match (&fault.operation, outcome) {
+            (Operation::Forget { flows, sides, .. }, Outcome::Forgotten) => {
+                flows.contains(end.flow) && sides.contains(side)
+            }
+            (Operation::Vanish(flows), Outcome::Vanished) => {
+                flows.contains(end.flow) && side == Side::Opener
+            }
+            _ => false,
         })
     }
 

@@ -113,7 +113,7 @@ pub(crate) fn join_spans(mut spans: Vec<Span>, gap: Micros) -> Vec<Span> {
 pub(crate) struct FaultIndex {
     /// Only targets that some fault names.
     targets: BTreeMap<Target, TargetFaults>,
-    /// `forget` and `damage_backups`, in time order.
+    /// The faults that select flows, in time order.
     pub flow_faults: Vec<Fault>,
     /// Spans in which no gateway was running and reachable.
     cluster_outages: Vec<Span>,
@@ -168,12 +168,7 @@ impl FaultIndex {
                 finished_at,
             });
         }
-        faults.retain(|fault| {
-            matches!(
-                fault.operation,
-                Operation::Forget { .. } | Operation::DamageBackups { .. }
-            )
-        });
+        faults.retain(|fault| fault.operation.is_flow_fault());
         let cluster_outages = find_cluster_outages(&targets, cluster.gateways, None);
         let survivor_outages = find_cluster_outages(&targets, cluster.gateways, foreign_gateway);
         Self {

@@ -31,7 +31,7 @@ impl ClassifiedEnd<'_> {
     pub(super) fn is_abandoned(&self) -> bool {
         matches!(
             self.record.outcome,
-            Outcome::Forgotten | Outcome::Provisional | Outcome::Died
+            Outcome::Forgotten | Outcome::Vanished | Outcome::Provisional | Outcome::Died
         )
     }
 
@@ -73,6 +73,8 @@ pub(super) enum LossKind {
     PeerForgot,
     /// Like `PeerForgot`, but the peer sent an RST.
     PeerAborted,
+    /// Nothing holds the peer's address, so nothing can deny the flow.
+    PeerVanished,
     Damage,
 }
 
@@ -212,9 +214,8 @@ impl Checker<'_> {
         record: &EndRecord,
         other: Option<&EndRecord>,
     ) -> Option<Loss> {
-        let forgot_at = other
-            .filter(|other| other.outcome == Outcome::Forgotten)
-            .map(|other| other.ended_at);
+        let [forgot_at, vanished_at] = [Outcome::Forgotten, Outcome::Vanished]
+            .map(|outcome| Some(other.filter(|other| other.outcome == outcome)?.ended_at));
         let may_have_forgotten = other.is_none_or(|other| other.outcome == Outcome::Provisional);
         let mut found: Option<Loss> = None;
         for fault in &self.faults.flow_faults {
@@ -241,6 +242,16 @@ impl Checker<'_> {
                         forgot_at.unwrap_or(0).max(fault.finished_at),
                     )
                 }
+                Operation::Vanish(flows)
+                    if flows.contains(flow)
+                        && record.side == Side::Acceptor
+                        && (vanished_at.is_some() || may_have_forgotten) =>
+                {
+                    (
+                        LossKind::PeerVanished,
+                        vanished_at.unwrap_or(0).max(fault.finished_at),
+                    )
+                }
                 Operation::DamageBackups { flows, .. } if flows.contains(flow) => {
                     (LossKind::Damage, fault.finished_at)
                 }
@@ -253,7 +264,7 @@ impl Checker<'_> {
                     kind,
                     started_at: found.map_or(fault.started_at, |loss| loss.started_at),
                     finished_at,
-                    is_certain: kind != LossKind::Damage && forgot_at.is_some(),
+                    is_certain: kind != LossKind::Damage && forgot_at.or(vanished_at).is_some(),
                 });
             }
         }
@@ -324,8 +335,10 @@ impl Checker<'_> {
         let is_outside = matches!(end.record.endpoint.target.role, Role::Device | Role::Server);
         let min_rto = (self.schedule.get_class(end.flow).min_rto).filter(|_| is_outside);
         let first_timeout = min_rto.map_or(0, to_micros).max(SECOND);
-        let LossKind::PeerStopped(peer, _) = loss.kind else {
-            return find_next_packet(unanswered, first_timeout, loss.finished_at);
+        let peer = match loss.kind {
+            LossKind::PeerStopped(peer, _) => peer,
+            LossKind::PeerVanished => return None,
+            _ => return find_next_packet(unanswered, first_timeout, loss.finished_at),
         };
         if !loss.is_certain {
             return None;

@@ -1,7 +1,7 @@
 //! P4: the waits that it bounds, and the waivers that excuse them.
 
 use super::faults::Span;
-use super::losses::{ClassifiedEnd, LossKind};
+use super::losses::{ClassifiedEnd, Loss, LossKind};
 use super::{Checker, RECOVERY_BOUND};
 use crate::histogram::to_millis;
 use crate::{ExchangeRecord, GatewayPath, Micros, Promise, Role, Target, Waiver};
@@ -104,7 +104,9 @@ impl Checker<'_> {
             return;
         }
         let deadline = wait.start + self.get_round_trip(end) + RECOVERY_BOUND;
-        if wait.end <= deadline {
+        let has_vanished =
+            |loss: Loss| loss.kind == LossKind::PeerVanished && loss.started_at <= deadline;
+        if wait.end <= deadline || end.loss.is_some_and(has_vanished) {
             return;
         }
         // What happens after the deadline cannot be the reason why it was missed.

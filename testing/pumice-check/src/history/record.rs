@@ -175,6 +175,8 @@ pub enum Outcome {
     Forgotten,
     /// The endpoint was stopped by a fault, in a process that could still write.
     Died,
+    /// The device lost power, by a `vanish` event.
+    Vanished,
 }
 
 /// One end's part in the sweep.

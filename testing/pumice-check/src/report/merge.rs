@@ -217,6 +217,7 @@ fn describe_operation(scenario: &Scenario, operation: &Operation) -> String {
             ..
         } => ("abort", flows),
         Operation::Forget { flows, .. } => ("forget", flows),
+        Operation::Vanish(flows) => ("vanish", flows),
     };
     let name = scenario
         .flows

@@ -98,6 +98,8 @@ pub enum Action {
     Forget,
     /// Abort flows at one end, with an RST.
     Abort,
+    /// Cut the power of the devices of flows.
+    Vanish,
 }
 
 impl Action {
@@ -105,7 +107,7 @@ impl Action {
     pub fn is_flow_action(self) -> bool {
         matches!(
             self,
-            Self::Burst | Self::DamageBackups | Self::Forget | Self::Abort
+            Self::Burst | Self::DamageBackups | Self::Forget | Self::Abort | Self::Vanish
         )
     }
 }

@@ -255,7 +255,11 @@ fn validate_event(table: &Table, event: &Event, scenario: &Scenario) -> Validati
         ("over", event.over.is_some(), is_burst),
         ("initiator", event.initiator.is_some(), is_burst),
         ("via", !event.via.is_empty(), is_burst),
-        ("side", event.side.is_some(), selects_flows && !is_burst),
+        (
+            "side",
+            event.side.is_some(),
+            selects_flows && !is_burst && action != Action::Vanish,
+        ),
         (
             "mode",
             event.mode.is_some(),
@@ -281,6 +285,12 @@ fn validate_event(table: &Table, event: &Event, scenario: &Scenario) -> Validati
         "flows",
         format_args!("no class is named {name:?}"),
     )?;
+    let has_own_devices = class.is_some_and(|class| {
+        let link = scenario.get_outside_link(class);
+        class.direction == Direction::Inbound && (link.is_plain || !link.shared_hosts)
+    });
+    let cause = "`vanish` needs an inbound class without `shared_hosts`";
+    table.require(action != Action::Vanish || has_own_devices, "flows", cause)?;
     let flow_count = class.and_then(|class| class.count);
     let flow_count = flow_count.unwrap_or(MAX_FLOWS_PER_CLASS);
     table.require_range("offset", event.offset, 0..=flow_count)?;

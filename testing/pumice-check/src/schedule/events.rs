@@ -55,16 +55,24 @@ pub enum Operation {
         /// Whether the action is `abort`, rather than the silent `forget`.
         sends_reset: bool,
     },
+    /// The devices of the flows that are live at that time never send or answer again.
+    Vanish(FlowRange),
 }
 
 impl Operation {
+    /// Whether this is a fault that endpoints apply to some of their flows.
+    pub fn is_flow_fault(&self) -> bool {
+        !matches!(self, Self::Process { .. } | Self::Burst(_))
+    }
+
     /// Returns the flows that a flow action selects from.
     pub fn get_flows(&self) -> Option<&FlowRange> {
         match self {
             Self::Process { .. } => None,
             Self::Burst(Burst { flows, .. })
             | Self::DamageBackups { flows, .. }
-            | Self::Forget { flows, .. } => Some(flows),
+            | Self::Forget { flows, .. }
+            | Self::Vanish(flows) => Some(flows),
         }
     }
 }
@@ -351,6 +359,7 @@ fn build_flow_operation(
             sides,
             sends_reset: event.action == Action::Abort,
         },
+        Action::Vanish => Operation::Vanish(flows),
         _ => Operation::DamageBackups {
             flows,
             sides,

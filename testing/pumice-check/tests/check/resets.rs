@@ -296,3 +296,30 @@ fn only_a_superseded_process_answers_after_its_move_and_only_on_a_later_flow() {
         );
     }
 }
+
+#[test]
+fn vanish_excuses_only_the_flows_whose_devices_lost_power() {
+    for (indices, ended_millis, expected) in [
+        (0..1, 17_000, &[][..]),
+        (0..1, 17_001, &[P5]),
+        (1..2, 17_000, &[P1]),
+    ] {
+        let mut run = Run::new();
+        run.0.log.faults.push(Fault {
+            operation: Operation::Vanish(FlowRange { class: 0, indices }),
+            started_at: 3 * SECOND,
+            finished_at: 3100 * MILLISECOND,
+        });
+        run.end_flow(Opener, Outcome::Vanished, 3 * SECOND);
+        let end = run.end_flow(Acceptor, Outcome::TimedOut, ended_millis * MILLISECOND);
+        end.unanswered = Some(Unanswered {
+            first_sent_at: 5 * SECOND,
+            last_sent_at: end.ended_at,
+        });
+        assert_eq!(
+            list_violated(&run.check_alone()),
+            expected,
+            "ended at {ended_millis} ms"
+        );
+    }
+}

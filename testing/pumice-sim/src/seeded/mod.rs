@@ -12,6 +12,7 @@ mod script;
 mod stale_nodes;
 mod storm;
 mod superseded;
+mod vanish;
 mod verdict;
 mod windows;
 
@@ -24,7 +25,7 @@ use rayon::prelude::*;
 
 use run::{Run, create_plan};
 use script::Script;
-pub use script::{NAT_OFFSET, OTHER_SIZE_OFFSET};
+pub use script::{NAT_OFFSET, OTHER_SIZE_OFFSET, VANISH_OFFSET};
 pub use storm::STORM_SEEDS;
 
 use crate::plain::{FIRST_PLAIN_SEED, execute_plain_seed};

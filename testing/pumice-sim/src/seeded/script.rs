@@ -16,6 +16,7 @@ use super::faults::add_faults;
 use super::network::{Disturbance, Effect};
 use super::stale_nodes::{StaleNode, WrongKeyFile};
 use super::storm::{STORM_SEEDS, add_storm};
+use super::vanish::add_vanished_devices;
 use crate::NatKind;
 
 pub const MILLISECOND: Micros = 1000;
@@ -58,6 +59,8 @@ pub enum Step {
 pub const OTHER_SIZE_OFFSET: u64 = 1_000_000_000;
 /// Adding this to any seed below it repeats its script with the devices behind NATs.
 pub const NAT_OFFSET: u64 = 4 * OTHER_SIZE_OFFSET;
+/// Adding this to any seed below it repeats its script with further devices, which lose power.
+pub const VANISH_OFFSET: u64 = 1000 * OTHER_SIZE_OFFSET;
 
 /// Settings that scenario files cannot express.
 #[derive(Clone, Debug, PartialEq)]
@@ -149,6 +152,10 @@ pub fn to_duration(micros: Micros) -> ConfigDuration {
 impl Script {
     /// Derives the script of `seed`.
     pub fn generate(seed: u64) -> Self {
+        let (has_vanished_devices, seed) = (
+            seed >= VANISH_OFFSET,
+            seed.checked_sub(VANISH_OFFSET).unwrap_or(seed),
+        );
         let (has_nats, seed) = (
             seed >= NAT_OFFSET,
             seed.checked_sub(NAT_OFFSET).unwrap_or(seed),
@@ -182,6 +189,9 @@ impl Script {
         script.tuning.is_cluster_large = is_cluster_large;
         if is_storm {
             add_storm(&mut script, generator);
+            if has_vanished_devices {
+                add_vanished_devices(&mut script, generator);
+            }
             script.nat_kind = has_nats.then_some(NatKind::Symmetric);
             return script;
         }
@@ -213,6 +223,9 @@ impl Script {
             }
         }
         script.add_stale_node(generator, &windows[0]);
+        if has_vanished_devices {
+            add_vanished_devices(&mut script, generator);
+        }
         script.steps.sort_by_key(|step| step.0);
         script
     }

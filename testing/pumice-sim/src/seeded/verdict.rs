@@ -287,12 +287,15 @@ impl Run<'_> {
         result.failures.extend(self.list_needless_refusals());
         result.waivers = report.waivers;
         let flows = report.total.flows;
+        let vanished_ends =
+            (self.history.ends.iter()).filter(|end| end.outcome == Outcome::Vanished);
         result.marks.extend([
             (("flow", "recoveries"), report.total.recovery_ms.count),
             (("flow", "established"), flows.established),
             (("flow", "swept"), flows.swept),
             (("flow", "reset"), flows.reset),
             (("flow", "refused"), flows.refused),
+            (("flow", "vanished"), vanished_ends.count() as u64),
         ]);
         if self.cluster.is_tracing {
             self.history.ends.iter().for_each(|end| println!("{end:?}"));

@@ -2,7 +2,8 @@
 
 use pumice_gateway::Event;
 use pumice_sim::{
-    FIRST_PLAIN_SEED, NAT_OFFSET, OTHER_SIZE_OFFSET, STORM_SEEDS, run_seed, run_seeds,
+    FIRST_PLAIN_SEED, NAT_OFFSET, OTHER_SIZE_OFFSET, STORM_SEEDS, VANISH_OFFSET, run_seed,
+    run_seeds,
 };
 
 const QUICK_SEED_COUNT: u64 = 2000;
@@ -42,6 +43,17 @@ fn seeds_with_storms_keep_every_promise_behind_nats() {
     let result = run_seeds(first_seed..first_seed + 100, |_, _| {});
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
     assert!(result.marks[&("event", Event::SessionMigrated.get_name())] > 1000);
+}
+
+#[test]
+fn seeds_with_vanished_devices_keep_every_promise() {
+    let seeds = (0..300).chain(STORM_SEEDS.start..STORM_SEEDS.start + 50);
+    let result = run_seeds(
+        Vec::from_iter(seeds.map(|seed| seed + VANISH_OFFSET)),
+        |_, _| {},
+    );
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    assert!(result.marks[&("flow", "vanished")] > 1000);
 }
 
 #[test]

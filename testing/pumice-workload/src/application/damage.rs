@@ -1,14 +1,21 @@
-//! The `forget`, `abort` and `damage_backups` actions.
+//! The `forget`, `abort`, `vanish` and `damage_backups` actions.
 
 use pumice_agent::Stack;
-use pumice_check::{DamageMode, FlowRange, Operation, Outcome};
+use pumice_check::{DamageMode, FlowRange, Operation, Outcome, Side};
 use pumice_wire::{Backup, BackupContents, MAX_BACKUP_LENGTH};
 use rand::Rng;
 
-use super::{Application, is_damage};
-use crate::Notice;
+use super::Application;
+use crate::{Notice, iter_sessions};
 
 impl Application<'_> {
+    /// Whether `datagram` is addressed to a device that has lost power. Its shard must not answer for it.
+    #[inline]
+    pub fn is_for_vanished_device(&self, datagram: &[u8]) -> bool {
+        !self.vanished_sessions.is_empty()
+            && iter_sessions(datagram).any(|id| self.vanished_sessions.contains(&id.0))
+    }
+
     pub(super) fn apply_due_damage(&mut self, stack: &mut Stack) {
         while let Some(event) = self.plan.schedule.events().get(self.next_damage_event)
             && event.at <= self.time
@@ -34,13 +41,24 @@ impl Application<'_> {
                     self.damage_backups(stack, &indices, *mode);
                     indices.len()
                 }
+                Operation::Vanish(flows) if self.side == Side::Opener => {
+                    let indices = self.find_flows(flows);
+                    for &index in &indices {
+                        self.vanished_sessions
+                            .insert(self.flows[index].identity.session);
+                        let handle = self.remove_flow(stack, index, Outcome::Vanished);
+                        stack.forget(handle);
+                    }
+                    indices.len()
+                }
                 _ => 0,
             };
             if changed_count > 0 {
                 let (event, at) = (self.next_damage_event, self.time);
                 self.notices.push(Notice { event, at });
             }
-            self.next_damage_event = self.find_event(self.next_damage_event + 1, is_damage);
+            self.next_damage_event =
+                self.find_event(self.next_damage_event + 1, Operation::is_flow_fault);
         }
     }
 

@@ -59,7 +59,7 @@ pub(super) struct Exchange {
 /// The identity of a connection, which must not change after establishment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Identity {
-    session: u64,
+    pub session: u64,
     pub peer_id: EndpointId,
     local: (Ipv4Addr, u16),
     remote: (Ipv4Addr, u16),

@@ -3,7 +3,7 @@
 use pumice_agent::{Event, EventKind, FlowError, Stack};
 use pumice_check::{
     Direction, EndRecord, Endpoint, ExchangeKind, FlowId, Operation, Outcome, Peer, Record, Role,
-    SECOND, Side, Target,
+    SECOND, ScheduledEvent, Side, Target,
 };
 use pumice_wire::{Instant, Tuple};
 
@@ -194,9 +194,16 @@ impl Application<'_> {
         };
         let is_awaiting_peer =
             flow.count_pending_exchanges() > 0 || self.plan.schedule.get_class(id).is_short();
-        flow.established_at.is_some()
+        let is_idle = flow.established_at.is_some()
             && flow.acknowledged_bytes == flow.writer.offset
-            && (!is_awaiting_peer || (!flow.is_shut_down && self.has_peer_departed(flow, id)))
+            && (!is_awaiting_peer || (!flow.is_shut_down && self.has_peer_departed(flow, id)));
+        is_idle || self.has_device_vanished(flow, id)
+    }
+
+    /// Whether `flow` was accepted before its device lost power. A run does not wait for its timeout.
+    fn has_device_vanished(&self, flow: &Flow, id: FlowId) -> bool {
+        let is_cause = |event: &ScheduledEvent| matches!(&event.operation, Operation::Vanish(flows) if flows.contains(id) && event.at >= flow.opened_at);
+        self.side == Side::Acceptor && self.plan.schedule.events().iter().any(is_cause)
     }
 
     /// Whether the schedule has removed the other end of `flow`, which then sends nothing more.
@@ -213,7 +220,7 @@ impl Application<'_> {
             .iter()
             .any(|lifetime| span.contains(&lifetime.end))
             || schedule.events().iter().any(|event| {
-                matches!(&event.operation, Operation::Forget { flows, .. } if flows.contains(id))
+                matches!(&event.operation, Operation::Forget { flows, .. } | Operation::Vanish(flows) if flows.contains(id))
                     && span.contains(&event.at)
             })
     }

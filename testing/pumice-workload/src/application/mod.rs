@@ -13,6 +13,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use pumice_agent::{Listener, Stack, Trace};
 use pumice_check::{
     ExchangeKind, FlowId, LateAcknowledgementRecord, Micros, NEVER, Operation, RECOVERY_BOUND,
@@ -100,8 +101,10 @@ pub struct Application<'a> {
     selections: Vec<Selection<'a>>,
     /// The first event that has not been considered for `selections`; past the last, the sweep.
     next_selection_event: usize,
-    /// The first `forget` or `damage_backups` that has not been applied.
+    /// The first fault of flows that has not been applied.
     next_damage_event: usize,
+    /// The sessions whose devices have lost power.
+    vanished_sessions: HashSet<u64>,
     /// Every flow with a lower index is settled.
     settled_index: usize,
     is_reading_paused: bool,
@@ -167,6 +170,7 @@ impl<'a> Application<'a> {
             selections: Vec::new(),
             next_selection_event: 0,
             next_damage_event: 0,
+            vanished_sessions: HashSet::default(),
             settled_index: 0,
             is_reading_paused: false,
             random: SmallRng::seed_from_u64(plan.hash_with_seed(("application", host))),
@@ -177,7 +181,8 @@ impl<'a> Application<'a> {
             notices: Vec::new(),
         };
         application.next_selection_event = application.find_event(first_event, is_burst);
-        application.next_damage_event = application.find_event(first_event, is_damage);
+        application.next_damage_event =
+            application.find_event(first_event, Operation::is_flow_fault);
         application
     }
 
@@ -453,11 +458,4 @@ fn encode_token(index: usize, serial: u32) -> u64 {
 
 fn is_burst(operation: &Operation) -> bool {
     matches!(operation, Operation::Burst(_))
-}
-
-fn is_damage(operation: &Operation) -> bool {
-    matches!(
-        operation,
-        Operation::Forget { .. } | Operation::DamageBackups { .. }
-    )
 }
