@@ -6,8 +6,8 @@ use std::ops::{Index, IndexMut, RangeInclusive};
 
 use arrayvec::ArrayVec;
 use foldhash::quality::FixedState;
-use hashbrown::HashTable;
-use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
+use pumice_memory::hash_index::HashIndex;
+use pumice_memory::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, SessionId, Tuple};
 use rand::Rng;
 use slab::Slab;
@@ -15,18 +15,21 @@ use slab::Slab;
 use crate::flow::{Flow, FlowId, Phase};
 use crate::port_finder::{PortFinder, Suggestion};
 
+/// An index grows one shard at a time, so that a host with a million flows pauses for about a millisecond.
+pub(crate) const INDEX_SHARD_COUNT: usize = 16;
+
 /// The indexes of flows, by the key that `get_key` takes from a flow.
 #[derive(Debug)]
-struct HashIndex<K> {
-    indexes: HashTable<u32>,
+struct FlowIndex<K> {
+    indexes: HashIndex,
     hasher: FixedState,
     get_key: fn(&Flow) -> &K,
 }
 
-impl<K: Hash + Eq> HashIndex<K> {
+impl<K: Hash + Eq> FlowIndex<K> {
     fn new(hash_seed: u64, get_key: fn(&Flow) -> &K) -> Self {
         Self {
-            indexes: HashTable::new(),
+            indexes: HashIndex::new(INDEX_SHARD_COUNT),
             hasher: FixedState::with_seed(hash_seed),
             get_key,
         }
@@ -34,33 +37,28 @@ impl<K: Hash + Eq> HashIndex<K> {
 
     #[inline]
     fn find(&self, flows: &Slab<Flow>, key: &K) -> Option<u32> {
-        let is_match = |index: &u32| (self.get_key)(&flows[*index as usize]) == key;
-        self.indexes
-            .find(self.hasher.hash_one(key), is_match)
-            .copied()
+        (self.indexes.iter_values(self.hasher.hash_one(key)))
+            .find(|&index| (self.get_key)(&flows[index as usize]) == key)
     }
 
     fn guess_indexes(&self, keys: &[K]) -> ArrayVec<u32, BATCH_LENGTH> {
-        let entries: ArrayVec<_, BATCH_LENGTH> = (keys.iter().take(BATCH_LENGTH))
-            .filter_map(|key| self.indexes.iter_hash(self.hasher.hash_one(key)).next())
-            .inspect(|index| prefetch_value(*index))
+        let hashes: ArrayVec<_, BATCH_LENGTH> = (keys.iter().take(BATCH_LENGTH))
+            .map(|key| self.hasher.hash_one(key))
             .collect();
-        entries.into_iter().copied().collect()
+        self.indexes.guess_values(&hashes).collect()
     }
 
     fn insert(&mut self, flows: &Slab<Flow>, index: u32) {
-        let hash = |index: &u32| {
-            self.hasher
-                .hash_one((self.get_key)(&flows[*index as usize]))
-        };
-        self.indexes.insert_unique(hash(&index), index, hash);
+        self.indexes.insert(self.hash_flow(flows, index), index);
     }
 
     /// Returns whether `index` was present.
     fn remove(&mut self, flows: &Slab<Flow>, index: u32) -> bool {
-        let hash = self.hasher.hash_one((self.get_key)(&flows[index as usize]));
-        let entry = self.indexes.find_entry(hash, |other| *other == index);
-        entry.map(|entry| entry.remove()).is_ok()
+        self.indexes.remove(self.hash_flow(flows, index), index)
+    }
+
+    fn hash_flow(&self, flows: &Slab<Flow>, index: u32) -> u64 {
+        self.hasher.hash_one((self.get_key)(&flows[index as usize]))
     }
 }
 
@@ -68,8 +66,8 @@ impl<K: Hash + Eq> HashIndex<K> {
 #[derive(Debug)]
 pub(crate) struct FlowTable {
     flows: Slab<Flow>,
-    by_session: HashIndex<SessionId>,
-    by_tuple: HashIndex<Tuple>,
+    by_session: FlowIndex<SessionId>,
+    by_tuple: FlowIndex<Tuple>,
     next_serial: u32,
     /// One more than the highest index ever used.
     pub index_limit: u32,
@@ -91,8 +89,8 @@ impl FlowTable {
     pub fn new(hash_seed: u64) -> Self {
         Self {
             flows: Slab::new(),
-            by_session: HashIndex::new(hash_seed, |flow| &flow.session_id),
-            by_tuple: HashIndex::new(hash_seed, |flow| &flow.tuple),
+            by_session: FlowIndex::new(hash_seed, |flow| &flow.session_id),
+            by_tuple: FlowIndex::new(hash_seed, |flow| &flow.tuple),
             next_serial: 0,
             index_limit: 0,
             active_count: 0,

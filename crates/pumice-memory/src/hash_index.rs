@@ -64,6 +64,13 @@ impl HashIndex {
             .filter_map(move |(_, slot)| (slot.tag == tag).then_some(slot.value))
     }
 
+    /// The first value that may have each of `hashes`. Their slots are loaded together.
+    #[inline]
+    pub fn guess_values(&self, hashes: &[u64]) -> impl Iterator<Item = u32> {
+        hashes.iter().for_each(|&hash| self.prefetch(hash));
+        (hashes.iter()).filter_map(|&hash| self.iter_values(hash).next())
+    }
+
     /// Adds `value`, even if it is present.
     #[inline]
     pub fn insert(&mut self, hash: u64, value: u32) {
@@ -88,12 +95,12 @@ impl HashIndex {
         }
     }
 
-    /// Removes one `value` of `hash`, if there is one.
-    pub fn remove(&mut self, hash: u64, value: u32) {
+    /// Removes one `value` of `hash`, and returns whether there was one.
+    pub fn remove(&mut self, hash: u64, value: u32) -> bool {
         let (shard_index, tag) = self.locate(hash);
         let shard = &mut self.shards[shard_index];
         let Some(mut vacancy) = shard.find_slot(Slot { tag, value }) else {
-            return;
+            return false;
         };
         // Each later slot of the cluster moves into the vacancy, unless that is before its first index.
         let mask = shard.slots.len() - 1;
@@ -111,6 +118,7 @@ impl HashIndex {
         } else if 4 * shard.length < shard.slots.len() && shard.slots.len() > MIN_SLOT_COUNT {
             shard.resize(shard.slots.len() / 2);
         }
+        true
     }
 
     #[inline]

@@ -4,9 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
 
-use arrayvec::ArrayVec;
-use hashbrown::HashTable;
-use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
+use pumice_memory::hash_index::HashIndex;
+use pumice_memory::prefetch::prefetch_value;
 use pumice_wire::{
     InnerAddress, Instant, LinkToken, MacKey, PlainOffer, SessionId, SourceQuota, Tuple,
     hash_tuple, mix_bits,
@@ -18,6 +17,7 @@ use super::path_mtu_cache::PathMtuCache;
 use super::thresholds::Thresholds;
 use super::{CookieJar, PlainFlow};
 use crate::FlowId;
+use crate::flow_table::INDEX_SHARD_COUNT;
 use crate::tombstones::Tombstones;
 
 /// Destinations share this many port cursors (RFC 6056, algorithm 4).
@@ -41,7 +41,7 @@ pub(crate) struct PlainTable {
     pub refresh_times: BinaryHeap<Reverse<(Instant, FlowId)>>,
     /// Parallel to the agent's flows. It is empty until the first plain flow.
     flows: Vec<Option<PlainFlow>>,
-    by_tuple: HashTable<u32>,
+    by_tuple: HashIndex,
     hash_seed: u64,
     /// When to resend each SYN-ACK. An entry outlives its handshake by up to one interval.
     resend_times: BinaryHeap<Reverse<(Instant, FlowId)>>,
@@ -64,7 +64,7 @@ impl PlainTable {
             refusing_ports: BTreeSet::new(),
             refresh_times: BinaryHeap::new(),
             flows: Vec::new(),
-            by_tuple: HashTable::new(),
+            by_tuple: HashIndex::new(INDEX_SHARD_COUNT),
             hash_seed: key.compute_hash(&[]),
             resend_times: BinaryHeap::new(),
             port_cursors: Vec::new(),
@@ -85,8 +85,8 @@ impl PlainTable {
     /// The flow that sends packets with `outer_tuple`, and its index.
     #[inline]
     pub fn find(&self, outer_tuple: &Tuple) -> Option<(u32, &PlainFlow)> {
-        (self.by_tuple.iter_hash(self.hash_tuple(outer_tuple)))
-            .filter_map(|&index| Some((index, self.get(index)?)))
+        (self.by_tuple.iter_values(self.hash_tuple(outer_tuple)))
+            .filter_map(|index| Some((index, self.get(index)?)))
             .find(|(_, flow)| flow.record.outer_tuple == *outer_tuple)
     }
 
@@ -96,13 +96,9 @@ impl PlainTable {
         hash_tuple(self.hash_seed, outer_tuple)
     }
 
-    /// The likely indexes of the flows with at most [`BATCH_LENGTH`] `hashes`, found without reading a flow.
+    /// The likely indexes of the flows with `hashes`, found without reading a flow.
     pub fn guess_indexes(&self, hashes: &[u64]) -> impl Iterator<Item = u32> {
-        let entries: ArrayVec<_, BATCH_LENGTH> = (hashes.iter())
-            .filter_map(|&hash| self.by_tuple.iter_hash(hash).next())
-            .inspect(|index| prefetch_value(*index))
-            .collect();
-        entries.into_iter().copied()
+        self.by_tuple.guess_values(hashes)
     }
 
     /// Starts to load the flows at `indexes`.
@@ -124,25 +120,16 @@ impl PlainTable {
         self.handshake_count += usize::from(flow.handshake.is_some());
         let length = self.flows.len().max(index as usize + 1);
         self.flows.resize_with(length, || None);
-        self.flows[index as usize] = Some(flow);
-        let hash_flow = |&index: &u32| {
-            let flow = self.flows[index as usize].as_ref();
-            flow.map_or(0, |flow| {
-                hash_tuple(self.hash_seed, &flow.record.outer_tuple)
-            })
-        };
         self.by_tuple
-            .insert_unique(hash_flow(&index), index, hash_flow);
+            .insert(self.hash_tuple(&flow.record.outer_tuple), index);
+        self.flows[index as usize] = Some(flow);
     }
 
     pub fn remove(&mut self, index: u32) -> Option<PlainFlow> {
         self.finish_handshake(index);
         let flow = self.flows.get_mut(index as usize)?.take()?;
-        let hash = hash_tuple(self.hash_seed, &flow.record.outer_tuple);
         self.by_tuple
-            .find_entry(hash, |&other| other == index)
-            .ok()?
-            .remove();
+            .remove(self.hash_tuple(&flow.record.outer_tuple), index);
         if let Some(threshold) = flow.record.threshold {
             self.thresholds.remove_flow(threshold);
         }
