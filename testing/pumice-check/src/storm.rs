@@ -30,7 +30,7 @@ pub struct StormReport {
     /// The flows of the burst, or 0 if the run has none.
     pub flows: u64,
     /// CPU time of the surviving gateways above their rate before the fault. `None` if the other
-    /// traffic did not keep that rate, so that the storm's share is unknown.
+    /// traffic did not keep that rate, so that the storm's share is unknown, or if nothing was measured.
     pub gateway_cpu_us_per_flow: Option<f64>,
     /// Segments and probes that endpoints sent above their rate before the fault, or `None` likewise.
     pub packets_per_flow: Option<f64>,
@@ -166,7 +166,7 @@ pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> Stor
             });
         let background = baseline_total * length / baseline_length.max(1.0);
         let excess = total - background;
-        (background * unadmitted_fraction <= excess * MAX_RELATIVE_COST_ERROR)
+        (total > 0.0 && background * unadmitted_fraction <= excess * MAX_RELATIVE_COST_ERROR)
             .then(|| excess / storm.flow_count as f64)
     };
     let faults = FaultIndex::new(&summary.log);

@@ -134,7 +134,10 @@ impl GatewaySlot {
 
     /// Starts to measure the CPU time of the process, which has become ready.
     pub fn start_cpu_meter(&mut self) {
-        if let Some(running) = &mut self.running {
+        // Without its receive threads, an XDP gateway would seem to use almost no CPU.
+        let is_measurable =
+            (self.network.as_ref()).is_none_or(|network| !network.napi_threads.is_empty());
+        if let Some(running) = self.running.as_mut().filter(|_| is_measurable) {
             let napi_threads = self
                 .network
                 .iter()

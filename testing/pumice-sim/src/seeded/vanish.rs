@@ -19,13 +19,7 @@ pub fn add_vanished_devices(script: &mut Script, generator: &mut Generator) {
     let vanish_time = fault_time - lead_time;
 
     let mut class = FlowClass::new("vanished", Direction::Inbound);
-    // A storm's gateways have the capacity for its own flows only.
-    let max_count = if script.tuning.datagram_time.is_some() {
-        400
-    } else {
-        3000
-    };
-    class.count = Some(generator.draw_scale(1..=max_count));
+    class.count = Some(generator.draw_scale(1..=400));
     (class.start, class.stop) = (
         to_duration(100 * MILLISECOND),
         Some(to_duration(vanish_time)),
