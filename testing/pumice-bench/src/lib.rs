@@ -9,6 +9,7 @@
 mod comparison;
 pub mod connections;
 mod contenders;
+pub mod control_plane;
 mod cpu;
 pub mod forwarding;
 pub mod linux_hosts;

@@ -140,6 +140,12 @@ impl ScriptedBackend {
     /// A backend of `service_name`. Of two with one `number`, the later needs the higher `incarnation`.
     pub fn new(keys: &ClusterKeys, service_name: &str, number: u16, incarnation: u32) -> Self {
         let credential = create_credential(keys, ServiceId::from_name(service_name), number);
+        Self::with_claims(keys, credential.claims, incarnation)
+    }
+
+    /// Like [`Self::new`], for any identifier and inner addresses.
+    pub fn with_claims(keys: &ClusterKeys, claims: Claims, incarnation: u32) -> Self {
+        let credential = issue_credential(&keys.cluster_secret, claims);
         Self {
             signer: create_signer(&credential, Incarnation(incarnation)),
             link_token: credential.compute_link_token(Incarnation(incarnation)),
@@ -151,6 +157,11 @@ impl ScriptedBackend {
 
     /// A heartbeat. With the default `nonce`, it asks for a challenge.
     pub fn encode_heartbeat(&self, nonce: LeaseNonce, is_goodbye: bool) -> Vec<u8> {
+        self.sign_heartbeat(&self.build_heartbeat(nonce, is_goodbye))
+    }
+
+    /// The contents of [`Self::encode_heartbeat`].
+    pub fn build_heartbeat(&self, nonce: LeaseNonce, is_goodbye: bool) -> Heartbeat {
         let claims = &self.credential.claims;
         let create_offer = |&service_id| ServiceOffer {
             service_id,
@@ -163,7 +174,7 @@ impl ScriptedBackend {
         };
         // A gateway echoes 0 only in a challenge that no heartbeat asked for.
         let uptime_millis = self.start.elapsed().as_millis().max(1) as u64;
-        let mut body = encode(&Heartbeat {
+        Heartbeat {
             nonce,
             is_goodbye,
             // Without one, a gateway takes it for version 0.3, and tells it to raise its epoch.
@@ -174,7 +185,12 @@ impl ScriptedBackend {
                 self.signer.incarnation.0.into(),
                 uptime_millis,
             )
-        });
+        }
+    }
+
+    /// The datagram of `heartbeat`.
+    pub fn sign_heartbeat(&self, heartbeat: &Heartbeat) -> Vec<u8> {
+        let mut body = encode(heartbeat);
         body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
         self.encode_signed(0, Frame::Heartbeat { body: &body })
     }
