@@ -1,5 +1,6 @@
 //! Comparisons whose clients and backends use Linux's own TCP, each in a network namespace.
 
+pub mod agent_restart;
 mod balancer;
 mod exchanges;
 pub mod failover;
