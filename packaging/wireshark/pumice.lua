@@ -444,6 +444,7 @@ local frames = {
         read_token, define_hex("copy_id", 8), read_page_index, define_integer("page_count", 2),
         define_rest("page", "bytes"),
     } },
+    [121] = { "ServiceDigests", { define_hex("process_id", 8), define_rest("service_digests", "bytes") } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -32,7 +32,7 @@ use self::key_coordinator::{KeyCoordinator, check_keys_in_use};
 use self::membership::{Membership, StatusChange, send_secret_mismatch};
 pub use self::membership::{PeerSummaries, UnreadyCause};
 pub(crate) use self::membership::{RedirectTargets, RelayGroups};
-use self::placement::{Placement, publish_connection_counts};
+use self::placement::Placement;
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::timers::{Timer, Timers};
 use crate::config::{Completeness, ConfigStore, ConfigSync, PeerLosses};
@@ -47,6 +47,8 @@ use crate::{
 };
 
 pub(crate) const LEASE_PERIOD_COUNT: u32 = 3;
+/// The heartbeats a second that the period allows, which is about 4% of a core.
+pub(crate) const MAX_HEARTBEAT_RATE: u32 = 2000;
 /// The passes over the directory in each configured heartbeat period.
 const LEASE_CHECKS_PER_PERIOD: u32 = 4;
 /// A peer, or this gateway's own timer, that is absent for this many periods is out of contact.
@@ -297,9 +299,12 @@ impl Controller {
                 data_address,
                 summary,
             } => self.membership.store_summary(now, data_address, summary),
-            Frame::DirectoryDigest { .. } | Frame::SilentBackends { .. } => self
-                .placement
-                .handle_report(context, self.membership.get_peers(), source, frame),
+            Frame::DirectoryDigest { .. }
+            | Frame::ServiceDigests { .. }
+            | Frame::SilentBackends { .. } => {
+                self.placement
+                    .handle_report(context, self.membership.get_peers(), source, frame)
+            }
             Frame::ConfigSummary { .. }
             | Frame::ConfigRequest { .. }
             | Frame::ConfigPage { .. } => {
@@ -350,12 +355,8 @@ impl Controller {
                 Timer::Status => {
                     let (context, peers) =
                         (borrow_context!(self, now), self.membership.get_peers());
-                    self.placement.send_reports(
-                        context,
-                        &self.directory.registry,
-                        peers,
-                        &mut self.outbox,
-                    );
+                    self.placement
+                        .send_reports(context, peers, &mut self.outbox);
                     self.membership.send_relay_hints(
                         context,
                         &self.directory.registry,
@@ -391,7 +392,8 @@ impl Controller {
             .update_relay_groups(context, &self.directory.registry, &mut self.outbox);
         self.directory.check_silent_sockets();
         let (context, visibility) = (borrow_context!(self, now), self.membership.get_visibility());
-        publish_connection_counts(context, &self.directory.registry);
+        self.placement
+            .publish_connection_counts(context, &self.directory.registry);
         self.is_snapshot_stale |= self.key_coordinator.expire_reports(
             context,
             visibility,
@@ -419,6 +421,7 @@ impl Controller {
     /// is accepted. The caller finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
         self.advance_config(now);
+        (self.placement).apply_entry_changes(borrow_context!(self, now), &self.directory.registry);
         let flags = self.get_datagram_flags();
         if self
             .placement
@@ -436,13 +439,10 @@ impl Controller {
                 self.broadcast_status(now);
             }
             let (context, peers) = (borrow_context!(self, now), self.membership.get_peers());
-            self.placement.report_digest_change(
-                context,
-                &self.directory.registry,
-                peers,
-                &mut self.outbox,
-            );
-            publish_connection_counts(context, &self.directory.registry);
+            let is_draining = self.get_state() == GatewayState::Draining;
+            (self.placement).report_digest_change(context, peers, is_draining, &mut self.outbox);
+            self.placement
+                .publish_connection_counts(context, &self.directory.registry);
             let (visibility, relay_hints) = (
                 self.membership.get_visibility(),
                 self.membership.get_relay_hints(),

@@ -14,6 +14,8 @@ use crate::plain::AcceptedDraws;
 
 /// A change copies 1/128 of a map and its 128 pointers. A snapshot shares the unchanged maps.
 const SHARD_COUNT: usize = 128;
+/// A [`LargeMap`] has this many times as many shards.
+const PART_COUNT: usize = 32;
 
 /// An [`Instant`] that the controller and the workers share.
 #[derive(Default)]
@@ -167,15 +169,19 @@ pub(crate) fn create_signer(credential: &Credential, incarnation: Incarnation) -
 #[derive(Clone, Default)]
 pub(crate) struct Directory {
     endpoints: ShardedMap<EndpointId, Arc<Endpoint>>,
+    /// The entries with `is_departed`, which `endpoints` lacks.
+    departed: LargeMap<EndpointId, Arc<Endpoint>>,
     addresses: ShardedMap<SocketAddr, EndpointId>,
     inner_addresses: ShardedMap<IpAddr, EndpointId>,
-    former_incarnations: ShardedMap<EndpointId, Arc<[Incarnation]>>,
+    former_incarnations: LargeMap<EndpointId, Arc<[Incarnation]>>,
 }
 
 impl Directory {
     #[inline]
     pub fn get(&self, endpoint_id: EndpointId) -> Option<&Endpoint> {
-        self.endpoints.get(&endpoint_id).map(Arc::as_ref)
+        (self.endpoints.get(&endpoint_id))
+            .or_else(|| self.departed.get(&endpoint_id))
+            .map(Arc::as_ref)
     }
 
     pub fn get_leased(&self, now: Instant, endpoint_id: EndpointId) -> Option<&Endpoint> {
@@ -242,9 +248,20 @@ impl Directory {
         if (self.get(endpoint_id)).is_some_and(|old| old.address != endpoint.address) {
             self.remove(endpoint_id);
         }
-        self.endpoints
-            .get_shard_mut(&endpoint_id)
-            .insert(endpoint_id, endpoint);
+        self.take_entry(endpoint_id);
+        let shard = match endpoint.is_departed {
+            true => self.departed.get_shard_mut(&endpoint_id),
+            false => self.endpoints.get_shard_mut(&endpoint_id),
+        };
+        shard.insert(endpoint_id, endpoint);
+    }
+
+    fn take_entry(&mut self, endpoint_id: EndpointId) -> Option<Arc<Endpoint>> {
+        let shard = match self.get(endpoint_id)?.is_departed {
+            true => self.departed.get_shard_mut(&endpoint_id),
+            false => self.endpoints.get_shard_mut(&endpoint_id),
+        };
+        shard.remove(&endpoint_id)
     }
 
     /// Makes `endpoint_id` the holder of the address in its entry. Returns whether it was not already.
@@ -258,10 +275,7 @@ impl Directory {
     }
 
     pub fn remove(&mut self, endpoint_id: EndpointId) {
-        if let Some(endpoint) = self
-            .endpoints
-            .get_shard_mut(&endpoint_id)
-            .remove(&endpoint_id)
+        if let Some(endpoint) = self.take_entry(endpoint_id)
             && self.addresses.get(&endpoint.address) == Some(&endpoint_id)
         {
             self.addresses
@@ -296,5 +310,31 @@ impl<K: Clone + Eq + Hash, V: Clone> ShardedMap<K, V> {
 
     fn get_shard_mut(&mut self, key: &K) -> &mut HashMap<K, V, FixedState> {
         Arc::make_mut(&mut Arc::make_mut(&mut self.0)[Self::get_shard_index(key)])
+    }
+}
+
+/// A [`ShardedMap`] with one more level, for the identifiers that accumulate. Copying a shard touches the
+/// reference count of each of its values.
+#[derive(Clone)]
+struct LargeMap<K, V>(Arc<[ShardedMap<K, V>; PART_COUNT]>);
+
+impl<K: Clone, V: Clone> Default for LargeMap<K, V> {
+    fn default() -> Self {
+        let empty_part = ShardedMap::default();
+        Self(Arc::new(std::array::from_fn(|_| empty_part.clone())))
+    }
+}
+
+impl<K: Clone + Eq + Hash, V: Clone> LargeMap<K, V> {
+    fn get_part_index(key: &K) -> usize {
+        (FixedState::default().hash_one(key) >> 32) as usize / SHARD_COUNT % PART_COUNT
+    }
+
+    fn get(&self, key: &K) -> Option<&V> {
+        self.0[Self::get_part_index(key)].get(key)
+    }
+
+    fn get_shard_mut(&mut self, key: &K) -> &mut HashMap<K, V, FixedState> {
+        Arc::make_mut(&mut self.0)[Self::get_part_index(key)].get_shard_mut(key)
     }
 }

@@ -8,7 +8,7 @@ mod holder_cache;
 mod holder_index;
 mod lookups;
 
-pub(crate) use accepted_draws::AcceptedDraws;
+pub(crate) use accepted_draws::{AcceptedDraws, DrawBound, ServiceDraws};
 pub use egress::{
     BlockAllocation, BlockRange, BlockSize, Destination, EgressError, EgressRule, PortBlock,
 };
@@ -23,4 +23,5 @@ pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Step};
 #[derive(Default)]
 pub(crate) struct PlainSnapshot {
     pub holders: HolderIndex,
+    pub service_draws: ServiceDraws,
 }

@@ -316,6 +316,8 @@ pub struct GatewayConfig {
     /// The most directory entries. At it, departed and lapsed entries make room, and if there are
     /// none, heartbeats of new identifiers are dropped.
     pub max_endpoint_count: usize,
+    /// The routine heartbeats a second. With more endpoints, the period exceeds `heartbeat_period`.
+    pub max_heartbeat_rate: u32,
     /// The gateway advertises at least this horizon. A scaled-down model of a cluster raises it.
     pub min_horizon: Horizon,
     /// The queries and SYNs that a worker may have unanswered before it has measured any delay.
@@ -354,6 +356,7 @@ impl GatewayConfig {
             max_recovery_count: 1 << 20,
             max_held_bytes: 256 << 20,
             max_endpoint_count: 100_000,
+            max_heartbeat_rate: crate::controller::MAX_HEARTBEAT_RATE,
             min_horizon: Horizon::MIN,
             initial_query_window: 1024,
             shedding_syn_count: 8192,
@@ -385,6 +388,7 @@ impl GatewayConfig {
             ("cache_capacity", self.cache_capacity, 1),
             ("max_recovery_count", self.max_recovery_count, 1),
             ("max_endpoint_count", self.max_endpoint_count, 1),
+            ("max_heartbeat_rate", self.max_heartbeat_rate as usize, 1),
         ]
         .into_iter()
         .find(|(_, value, minimum)| value < minimum)

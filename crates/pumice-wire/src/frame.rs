@@ -350,6 +350,9 @@ frames! {
     SilentSockets = 64 { token: u64, sockets: &'a [u8] }
     /// Gateway to endpoint, ahead of an `Unreachable`: the peer at `gateway` reaches the session's holder.
     Redirect = 70 { session_id: SessionId, gateway: SocketAddr }
+    /// Behind a [`Frame::DirectoryDigest`]: the same for the backends of each service, with the highest draws
+    /// that the sender has recently seen them accept.
+    ServiceDigests = 121 { process_id: u64, services: &'a [u8] }
     /// Between control addresses: the sender's [`ConfigSummary`](crate::ConfigSummary).
     ConfigSummary = 105 { body: &'a [u8] }
     /// Gateway to inside endpoint: if your copy still has `replaced_version`, fetch that of `gateway`.

@@ -110,7 +110,12 @@ impl Controller {
                 .map(|(address, own)| (address, own.map(|own| own.version))))
             .collect(),
             conflict: store.find_conflict(),
-            retired: store.list_retired(&list_holders(now, &self.directory.registry, &self.policy)),
+            retired: match store.has_retired_entries() {
+                true => {
+                    store.list_retired(&list_holders(now, &self.directory.registry, &self.policy))
+                }
+                false => Vec::new(),
+            },
         }
     }
 
@@ -245,9 +250,9 @@ impl Controller {
             }
             if (self.config_store.get_copy()).is_some_and(|copy| copy.len() <= MAX_BROADCAST_LENGTH)
             {
-                let entries = self.directory.registry.entries.iter();
-                let leased = entries.filter(|(_, entry)| entry.endpoint.is_leased(now));
-                for endpoint_id in Vec::from_iter(leased.map(|(&id, _)| id)) {
+                let entries = self.directory.registry.entries.iter_present();
+                let leased = entries.filter(|entry| entry.endpoint.is_leased(now));
+                for endpoint_id in Vec::from_iter(leased.map(|entry| entry.endpoint.get_id())) {
                     self.offer_config(endpoint_id);
                 }
             }
@@ -364,7 +369,9 @@ impl Controller {
         let has_copy = version != ConfigVersion::default();
         self.is_first_gateway &= !has_copy
             || Duration::from_millis(heartbeat.uptime_millis) < now - self.started_at
-            || (self.directory.registry.entries).contains_key(&heartbeat.claims.endpoint_id);
+            || (self.directory.registry.entries)
+                .get(&heartbeat.claims.endpoint_id)
+                .is_some();
         let source = Source::Endpoint(sender.address, sender.signer);
         let is_known = match has_copy {
             true => (self.config_sync).check_version(now, source, version, &self.config_store),
@@ -467,9 +474,8 @@ impl Controller {
 }
 
 fn list_holders<'a>(now: Instant, registry: &'a Registry, policy: &Policy) -> Vec<Holder<'a>> {
-    let entries = registry.entries.values().filter(|entry| {
-        !entry.endpoint.is_departed && !policy.is_credential_revoked(&entry.endpoint.credential)
-    });
+    let entries = (registry.entries.iter_present())
+        .filter(|entry| !policy.is_credential_revoked(&entry.endpoint.credential));
     Vec::from_iter(entries.map(
         |Entry {
              endpoint, report, ..

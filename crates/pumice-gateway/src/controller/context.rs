@@ -3,11 +3,15 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use pumice_wire::codec::{Field, encode};
 use pumice_wire::{DatagramHeader, Frame, Instant, Outbox, Route};
 
 use super::LEASE_PERIOD_COUNT;
 use crate::GatewayConfig;
 use crate::policy::Policy;
+
+/// A frame with this many bytes of entries fits the smallest datagram.
+const MAX_PAGE_LENGTH: usize = 1024;
 
 /// The results of the latest pass over the directory.
 #[derive(Clone, Copy)]
@@ -69,4 +73,16 @@ pub(super) fn send_to_peer(
         signer: Some(&policy.peer_signer),
     };
     outbox.push_frame(&route, frame);
+}
+
+/// Encodes `entries` for as many frames as they need.
+pub(super) fn encode_pages<'a>(entries: impl Iterator<Item = impl Field<'a>>) -> Vec<Vec<u8>> {
+    let mut pages = Vec::<Vec<u8>>::new();
+    for bytes in entries.map(|entry| encode(&entry)) {
+        match pages.last_mut() {
+            Some(page) if page.len() + bytes.len() <= MAX_PAGE_LENGTH => page.extend(bytes),
+            _ => pages.push(bytes),
+        }
+    }
+    pages
 }

@@ -2,6 +2,7 @@
 
 mod acks;
 mod cluster_clock;
+mod entry_table;
 mod events;
 mod heartbeat;
 mod leases;
@@ -37,7 +38,7 @@ use self::service_bytes::ServiceBytes;
 use self::silent_sockets::SilentSockets;
 use super::context::Context;
 use super::placement::is_drained;
-use super::{ControllerStatus, EndpointState, EndpointStatus};
+use super::{ControllerStatus, EndpointStatus};
 use crate::keys::KeyedHasher;
 use crate::{Counters, DropReason, Lease, Settings};
 
@@ -261,21 +262,19 @@ impl EndpointDirectory {
         gateway_count: usize,
     ) -> ControllerStatus {
         let now = context.now;
-        let entries = self.registry.entries.values();
-        let count_state = |state| {
-            entries
-                .clone()
-                .filter(|entry| entry.get_state(now) == state)
-                .count()
-        };
+        let entries = &self.registry.entries;
+        let (mut leased_endpoint_count, mut shedding_endpoint_count) = (0, 0);
+        for Entry { endpoint, .. } in entries.iter_present() {
+            leased_endpoint_count += usize::from(endpoint.is_leased(now));
+            shedding_endpoint_count +=
+                usize::from(endpoint.is_leased(now) && endpoint.is_saturated(now));
+        }
         ControllerStatus {
             state,
             endpoint_count: entries.len(),
-            leased_endpoint_count: count_state(EndpointState::Leased),
-            departed_endpoint_count: count_state(EndpointState::Departed),
-            shedding_endpoint_count: (entries.clone())
-                .filter(|entry| entry.endpoint.is_leased(now) && entry.endpoint.is_saturated(now))
-                .count(),
+            leased_endpoint_count,
+            departed_endpoint_count: entries.get_departed_count(),
+            shedding_endpoint_count,
             gateway_count,
             heartbeat_period: context.leases.heartbeat_period,
         }

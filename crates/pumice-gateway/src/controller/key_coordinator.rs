@@ -176,10 +176,7 @@ impl KeyCoordinator {
         let count_old_copy = |fingerprint| u64::from(Some(fingerprint) == previous_fingerprint);
         report.old_backup_count = count_old_copy(saved_fingerprint);
         let mut silences = Vec::from_iter((report.old_backup_count > 0).then_some(0));
-        for (&endpoint_id, entry) in &registry.entries {
-            if entry.endpoint.is_departed {
-                continue;
-            }
+        for entry in registry.entries.iter_present() {
             let old_backup_count = entry.report.backup_counts.count_outdated(
                 current_key,
                 keys.get_oldest_current_id(),
@@ -198,7 +195,7 @@ impl KeyCoordinator {
                 (has_old_credential, &mut report.old_credential_ids),
             ] {
                 if is_listed && !ids.is_full() {
-                    ids.push(endpoint_id);
+                    ids.push(entry.endpoint.get_id());
                 }
             }
             if !has_reported || has_old_credential || old_backup_count > 0 {
@@ -220,7 +217,7 @@ impl KeyCoordinator {
         self.encoded_report = encode(report);
         let standby_secret = &context.policy.settings.keys.standby_secret;
         self.has_missed_activation = matches!(standby_secret, Some(StandbySecret::Next(_)))
-            && (registry.entries.values())
+            && (registry.entries.iter_present())
                 .filter(|entry| entry.endpoint.is_leased(context.now))
                 .all(|entry| entry.report.secret_fingerprint != report.secrets[0]);
     }
@@ -315,9 +312,9 @@ pub(super) fn check_keys_in_use(
     if new_keys.hash_secret != old_keys.hash_secret {
         return Ok(());
     }
-    let live_entries = registry.entries.values().filter(|entry| {
+    let live_entries = registry.entries.iter_present().filter(|entry| {
         let max_silence = new_keys.dead_endpoint_silence.unwrap_or(Duration::MAX);
-        !entry.endpoint.is_departed && entry.get_silence(context.now) < max_silence
+        entry.get_silence(context.now) < max_silence
     });
     let dropped_secrets =
         (old_keys.iter_secrets()).filter(|&old| new_keys.iter_secrets().all(|new| new != old));

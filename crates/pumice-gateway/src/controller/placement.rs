@@ -2,27 +2,33 @@
 
 mod backend_pools;
 mod directory_digest;
+mod holder_list;
+mod peer_agreement;
+mod recent_draws;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashbrown::HashMap;
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Frame, Instant, Outbox};
+use pumice_wire::{EndpointId, Frame, Instant, Outbox};
 
 use self::backend_pools::BackendPools;
 pub(super) use self::backend_pools::is_drained;
-use self::directory_digest::{DigestMember, DirectoryDigest};
-use super::context::{Context, send_to_peer};
-use super::endpoint_directory::Registry;
+use self::directory_digest::DirectoryDigest;
+use self::holder_list::Member;
+use super::context::{Context, encode_pages, send_to_peer};
+use super::endpoint_directory::{Entry, Registry};
 use super::membership::{Peers, Visibility};
+use super::{LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
 use crate::balancer::Balancer;
 use crate::plain::PlainSnapshot;
 use crate::snapshot::BalancerKey;
 
-/// The bytes of 85 entries, which fit the smallest datagram.
-const MAX_BOUNDS_LENGTH: usize = 85 * 12;
+/// Keeps the counting of connections under 1% of a core.
+const COUNT_INTERVAL_PER_1000_ENDPOINTS: Duration = Duration::from_millis(20);
 
 /// Builds the balancers and the index of plain flows' holders, and compares the index's inputs with the peers'.
 pub(super) struct Placement {
@@ -30,6 +36,12 @@ pub(super) struct Placement {
     pools: BackendPools,
     /// Present if the gateway serves plain peers.
     digest: Option<DirectoryDigest>,
+    /// The revision of the policy from which `digest` has its members' timeouts.
+    policy_revision: u64,
+    /// The digest that the peers were last told of as a change, and when.
+    reported_change: (u64, Instant),
+    /// When connections may next be counted, and the revision of the policy that has the last counts.
+    next_count: (Instant, u64),
     pub plain_snapshot: Arc<PlainSnapshot>,
 }
 
@@ -40,6 +52,9 @@ impl Placement {
             pools: BackendPools::default(),
             digest: (context.config.holder_timeout)
                 .map(|timeout| DirectoryDigest::new(context.now, timeout)),
+            policy_revision: context.policy.revision,
+            reported_change: (0, Instant::ZERO),
+            next_count: (Instant::ZERO, 0),
             plain_snapshot: Arc::default(),
         }
     }
@@ -109,72 +124,112 @@ impl Placement {
         peers: &Peers,
         visibility: &Visibility,
     ) -> bool {
+        self.apply_entry_changes(context, registry);
         let Some(digest) = &mut self.digest else {
             return false;
         };
+        let (now, period) = (context.now, context.config.heartbeat_period);
+        digest.holders.advance_to(now, 1 + peers.iter().count());
+        digest.match_digests();
+        // The last report of a backend in lease is usually younger than this.
+        let window = context.leases.heartbeat_period * (LEASE_PERIOD_COUNT + 1);
+        let service_ids = (context.policy.settings.services.iter()).map(|own| own.service_id);
+        let service_draws =
+            (digest.recent_draws).update_services((now, period), window, service_ids);
         let is_partitioned = visibility.is_partitioned(context)
             || registry.entries.is_empty()
             || peers.configured.has_hidden_endpoints(context.now);
-        let holders = digest.build_index(
-            context.now,
-            context.config.heartbeat_period,
-            is_partitioned,
-            visibility.all_heard_at,
-            iter_members(registry, peers),
-        );
-        self.plain_snapshot = Arc::new(PlainSnapshot { holders });
+        let holders = digest.build_index(now, period, is_partitioned, visibility.all_heard_at);
+        self.plain_snapshot = Arc::new(PlainSnapshot {
+            holders,
+            service_draws,
+        });
         true
     }
 
-    /// Reports a changed list before workers can use it, so that no peer resets the flows of an
-    /// endpoint that only this gateway has heard, even if this gateway dies at once.
+    /// Call it before `registry` forgets its changed identifiers. It takes time only for those.
+    pub fn apply_entry_changes(&mut self, context: &Context<'_>, registry: &Registry) {
+        let Some(digest) = &mut self.digest else {
+            return;
+        };
+        let revision = context.policy.revision;
+        let has_new_policy = std::mem::replace(&mut self.policy_revision, revision) != revision;
+        let other_ids = registry.known_ids.iter().take_while(|_| has_new_policy);
+        for &endpoint_id in registry.changed_ids.iter().chain(other_ids) {
+            (digest.holders).replace_members(
+                (context.now, context.config.heartbeat_period),
+                endpoint_id,
+                iter_members(context, registry, endpoint_id),
+            );
+        }
+        digest.match_digests();
+    }
+
+    /// Reports a changed list before workers can use it, or under churn a few times a period.
+    ///
+    /// A peer resets no flow of an endpoint that only this gateway has heard, even if this gateway dies before
+    /// the report, because the loss unsettles it. That holds neither for a drain nor for version 0.3.
     pub fn report_digest_change(
         &mut self,
         context: &Context<'_>,
-        registry: &Registry,
         peers: &Peers,
+        is_draining: bool,
         outbox: &mut Outbox,
     ) {
-        let (period, members) = (
-            context.config.heartbeat_period,
-            iter_members(registry, peers),
-        );
-        if (self.digest.as_mut())
-            .is_some_and(|digest| digest.update_digest(context.now, period, members))
+        let (reported_digest, reported_at) = self.reported_change;
+        let min_interval = context.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD;
+        if let Some(digest) = &self.digest
+            && digest.get_digest() != reported_digest
+            && (context.now - reported_at >= min_interval
+                || is_draining
+                || digest.has_outdated_peer())
         {
-            self.send_reports(context, registry, peers, outbox);
+            self.reported_change = (digest.get_digest(), context.now);
+            self.send_digest(context, peers, outbox, &[]);
         }
     }
 
-    /// Sends the members this gateway's digest, and its bounds for the silent backends.
-    pub fn send_reports(
-        &self,
-        context: &Context<'_>,
-        registry: &Registry,
-        peers: &Peers,
-        outbox: &mut Outbox,
-    ) {
+    /// Sends the members this gateway's digests, and its bounds for the silent backends.
+    pub fn send_reports(&self, context: &Context<'_>, peers: &Peers, outbox: &mut Outbox) {
         let Some(digest) = &self.digest else {
             return;
         };
         let (now, process_id) = (context.now, self.process_id);
-        let partial_hashes =
-            Vec::from_iter(digest.iter_partial_hashes().flat_map(|hash| encode(&hash)));
-        let wait_millis = digest.get_history_wait(now).as_millis();
-        let mut frames = vec![Frame::DirectoryDigest {
+        let bound_pages = encode_pages(digest.iter_silent_bounds(now));
+        let mut service_pages = encode_pages(digest.iter_service_reports(now));
+        // Even without services, the frame shows this gateway's version.
+        service_pages.resize(service_pages.len().max(1), Vec::new());
+        let bound_frames =
+            (bound_pages.iter()).map(|bounds| Frame::SilentBackends { process_id, bounds });
+        let service_frames = (service_pages.iter()).map(|services| Frame::ServiceDigests {
             process_id,
+            services,
+        });
+        let frames = Vec::from_iter(bound_frames.chain(service_frames));
+        self.send_digest(context, peers, outbox, &frames);
+    }
+
+    /// Sends the members the digest of all endpoints, and then `frames`.
+    fn send_digest(
+        &self,
+        context: &Context<'_>,
+        peers: &Peers,
+        outbox: &mut Outbox,
+        frames: &[Frame<'_>],
+    ) {
+        let Some(digest) = &self.digest else {
+            return;
+        };
+        let hashes = digest.iter_partial_hashes(None);
+        let wait_millis = digest.get_history_wait(context.now).as_millis();
+        let digest_frame = Frame::DirectoryDigest {
+            process_id: self.process_id,
             digest: digest.get_digest(),
             history_wait_millis: wait_millis.try_into().unwrap_or(u32::MAX),
-            partial_hashes: &partial_hashes,
-        }];
-        let bounds = digest.iter_silent_bounds(now, iter_members(registry, peers));
-        let bounds = Vec::from_iter(bounds.flat_map(|bound| encode(&bound)));
-        frames.extend(
-            (bounds.chunks(MAX_BOUNDS_LENGTH))
-                .map(|bounds| Frame::SilentBackends { process_id, bounds }),
-        );
+            partial_hashes: &Vec::from_iter(hashes.flat_map(|hash| encode(&hash))),
+        };
         for peer in peers.iter() {
-            for frame in &frames {
+            for frame in std::iter::once(&digest_frame).chain(frames) {
                 send_to_peer(outbox, context.policy, peer.control_address, frame);
             }
         }
@@ -221,7 +276,30 @@ impl Placement {
                 let bounds = std::iter::from_fn(|| Field::read(&mut bounds).ok());
                 own_digest.handle_silent_bounds(now, config.heartbeat_period, process_id, bounds);
             }
+            Frame::ServiceDigests {
+                process_id,
+                mut services,
+            } => {
+                let reports = std::iter::from_fn(|| Field::read(&mut services).ok());
+                own_digest.handle_service_reports(
+                    now,
+                    config.heartbeat_period,
+                    process_id,
+                    reports,
+                );
+            }
             _ => {}
+        }
+    }
+
+    /// Tells the services with a limit on connections how many their leased backends report. That takes a pass
+    /// over the directory, so a large one is skipped if the last was recent.
+    pub fn publish_connection_counts(&mut self, context: &Context<'_>, registry: &Registry) {
+        let (next_count_at, revision) = self.next_count;
+        if context.now >= next_count_at || context.policy.revision != revision {
+            let interval = COUNT_INTERVAL_PER_1000_ENDPOINTS * (context.leases.leased_count / 1000);
+            self.next_count = (context.now + interval, context.policy.revision);
+            store_connection_counts(context, registry);
         }
     }
 
@@ -233,56 +311,57 @@ impl Placement {
     }
 }
 
-/// Tells the services with a limit on connections how many their leased backends report.
-pub(super) fn publish_connection_counts(context: &Context<'_>, registry: &Registry) {
-    for service in context
-        .policy
-        .settings
-        .services
-        .iter()
-        .filter(|service| service.limits.connections.is_some())
-    {
-        let entries = registry
-            .entries
-            .values()
-            .filter(|entry| entry.endpoint.is_leased(context.now));
-        let counts = entries
-            .flat_map(|entry| &entry.report.offers)
-            .filter(|offer| offer.service_id == service.service_id);
+fn store_connection_counts(context: &Context<'_>, registry: &Registry) {
+    let services = context.policy.settings.services.iter();
+    let limited = services.filter(|service| service.limits.connections.is_some());
+    let mut counts = HashMap::<_, u64>::from_iter(limited.clone().map(|own| (own.service_id, 0)));
+    if counts.is_empty() {
+        return;
+    }
+    let entries = registry.entries.iter_present();
+    let leased = entries.filter(|entry| entry.endpoint.is_leased(context.now));
+    for offer in leased.flat_map(|entry| &entry.report.offers) {
+        if let Some(count) = counts.get_mut(&offer.service_id) {
+            *count += u64::from(offer.flow_count);
+        }
+    }
+    for service in limited {
         if let Some(policy) = context.policy.find_service(service.address) {
-            policy.limiter.connection_count.store(
-                counts.map(|offer| u64::from(offer.flow_count)).sum(),
-                std::sync::atomic::Ordering::Relaxed,
-            );
+            (policy.limiter.connection_count).store(counts[&service.service_id], Relaxed);
         }
     }
 }
 
+/// The incarnations of `endpoint_id` that may still run.
 fn iter_members<'a>(
+    context: &'a Context<'_>,
     registry: &'a Registry,
-    peers: &Peers,
-) -> impl Iterator<Item = DigestMember<'a>> + use<'a> {
-    let gateway_count = 1 + peers.iter().count();
-    let entries = registry
-        .entries
-        .values()
+    endpoint_id: EndpointId,
+) -> impl Iterator<Item = Member> + use<'a> {
+    let holder_timeout = context.config.holder_timeout.unwrap_or_default();
+    let entries = (registry.entries.get(&endpoint_id).into_iter())
         .flat_map(|entry| entry.silent_successors.iter().chain([entry]))
         .filter(|entry| !entry.endpoint.is_departed);
-    entries.map(move |entry| DigestMember {
-        endpoint_id: entry.endpoint.get_id(),
-        incarnation: entry.endpoint.get_incarnation(),
-        services: &entry.endpoint.credential.claims.services,
-        lease_end: entry.endpoint.lease_end.load(),
-        lacks_gateway: usize::from(entry.report.answering_gateway_count) < gateway_count,
-        reported_at: entry.report.proven_at,
-        thresholds: &entry.report.thresholds,
-        accepted_draws: &entry.endpoint.accepted_draws,
-    })
+    entries.map(
+        move |Entry {
+                  endpoint, report, ..
+              }| Member {
+            endpoint_id,
+            incarnation: endpoint.get_incarnation(),
+            services: endpoint.credential.claims.services[..].into(),
+            lease_end: endpoint.lease_end.load(),
+            expires_at: endpoint.lease_end.load() + holder_timeout,
+            answering_gateway_count: report.answering_gateway_count,
+            reported_at: report.proven_at,
+            thresholds: report.thresholds[..].into(),
+            accepted_draws: Arc::clone(&endpoint.accepted_draws),
+        },
+    )
 }
 
 #[cfg(test)]
 mod tests {
-    use pumice_wire::{EndpointId, GatewayState, ServiceId, ServiceOffer};
+    use pumice_wire::{GatewayState, ServiceId, ServiceOffer};
 
     use super::*;
     use crate::controller::fixture::{
@@ -367,22 +446,14 @@ mod tests {
             );
             let mut peer_placement = Placement::new(&peer.create_context(0), 2);
             let peer_registry = peer.create_registry(&[peer_endpoint_id], 20_000);
-            peer_placement.report_digest_change(
-                &peer.create_context(20_000),
-                &peer_registry,
-                &create_peers(&peer, 1),
-                &mut outbox,
-            );
+            let peer_context = peer.create_context(20_000);
+            peer_placement.apply_entry_changes(&peer_context, &peer_registry);
+            peer_placement.send_reports(&peer_context, &create_peers(&peer, 1), &mut outbox);
             let datagrams = take_datagrams(&mut outbox);
 
             let (context, peers) = (own.create_context(20_000), create_peers(&own, 2));
             let mut placement = Placement::new(&context, 1);
-            placement.report_digest_change(
-                &context,
-                &own.create_registry(&[7], 20_000),
-                &peers,
-                &mut outbox,
-            );
+            placement.apply_entry_changes(&context, &own.create_registry(&[7], 20_000));
             placement.handle_report(
                 &context,
                 &peers,

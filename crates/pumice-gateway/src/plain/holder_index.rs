@@ -28,8 +28,7 @@ pub(crate) struct HolderIndex {
     /// The index covers every flow that existed at this time at an endpoint that some gateway in
     /// contact has heard.
     pub complete_at: Instant,
-    /// An earlier time for each service of an endpoint that has no lease, and whose flows since its last
-    /// report have no known bound.
+    /// Replaces `complete_at` for the flows of each service that is configured or has a backend.
     service_complete_at: HashMap<ServiceId, Instant>,
     /// Whether gateways in contact have listened for `holder_timeout` and lost no peer in that time, so that
     /// an endpoint that none has heard counts as gone.
@@ -59,16 +58,14 @@ impl HolderIndex {
         (self.silent_incarnations.get(&endpoint_id)).map_or(&[], Vec::as_slice)
     }
 
-    /// Records that the index may lack a flow of `service_id` that was opened after `time`.
-    pub fn limit_service(&mut self, service_id: ServiceId, time: Instant) {
-        let complete_at = self.service_complete_at.entry(service_id).or_insert(time);
-        *complete_at = time.min(*complete_at);
+    pub fn set_complete_at(&mut self, service_id: ServiceId, time: Instant) {
+        self.service_complete_at.insert(service_id, time);
     }
 
     /// Whether the index covers every flow that existed at `time`. Outbound flows have no `service_id`.
     pub fn is_complete(&self, service_id: Option<ServiceId>, time: Instant) -> bool {
         let limit = service_id.and_then(|id| self.service_complete_at.get(&id));
-        time <= self.complete_at && limit.is_none_or(|&limit| time <= limit)
+        time <= *limit.unwrap_or(&self.complete_at)
     }
 
     /// The candidates with their draws. The one with the lowest draw is the most likely holder.

@@ -88,6 +88,8 @@ impl<'a> Turn<'a> {
         };
         if let Some((backend, offer)) = placement.filter(|(backend, _)| backend.supports_handover) {
             self.state.plain.holders.insert(&tuple, backend.get_id());
+            // The new holder sends no SYN-ACK.
+            self.record_accepted_flow(backend, &tuple);
             let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
             self.send_frame(
                 &self.get_inside_route(backend),
@@ -305,7 +307,12 @@ impl<'a> Turn<'a> {
             self.compute_flow_hashes(tuple)[kind as usize],
             backend.get_id(),
         );
-        backend.accepted_draws[kind as usize].record_draw(draw);
+        let (policy, plain) = (&self.snapshot.policy, &self.snapshot.plain);
+        let service_draws = (policy.iter_service_ids(tuple.destination, tuple.source))
+            .filter_map(|service_id| plain.service_draws.get(&service_id));
+        for draws in service_draws.chain([&backend.accepted_draws]) {
+            draws[kind as usize].record_draw(draw);
+        }
     }
 
     pub(super) fn compute_flow_hashes(&self, tuple: &Tuple) -> FlowHashes {

@@ -269,6 +269,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::AddressChallenge { session_id, segment_counter: AddressCounter(1), record_counter: address_counter, cookie: token, needs_signature: pumice_wire::codec::Suffix(true) },
         Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: None, backup, signature: &encode_body(signature) },
         Frame::Repair { backup, evidence: &encode_body((binding.network, (claim, signature))) },
+        Frame::ServiceDigests { process_id: 9, services: &encode_body(((threshold.service_id, token), (0u8, ((1u32 << 16, 0u32), 60_000u32)))) },
         Frame::FormerGateways { addresses: &encode_body((address, ipv6_address)) },
     ];
     let mut text = String::new();

@@ -1,7 +1,8 @@
 //! When a gateway may send a plain peer an RST: one backend, the deciding gateway and one peer.
+//! The backends of other services only make the gateways' lists differ.
 //!
 //! Time is reduced to "before or after the segment arrived". The guards of [`Action::CompleteHistory`]
-//! and [`Action::KillPeer`] are the assumptions of `docs/plain-peers.md`.
+//! and [`Action::DrainPeer`] are the assumptions of `docs/plain-peers.md`.
 
 use stateright::{Model, Property};
 
@@ -15,8 +16,15 @@ const PEER: usize = 1;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Rule {
     ThresholdsAreNewer,
+    /// The next three let the gateways' recent draws replace a newer threshold.
+    RecentBoundIsNewer,
+    WindowsCoverReport,
+    NoPeerLostSinceStaleReport,
     PeersAgree,
+    /// An agreement on another service's backends does not count.
+    DigestIsOfOwnService,
     GatewayHasFullHistory,
+    ClusterIsSettled,
     /// The next three bound the flows of a silent backend.
     SynAcksAreRecorded,
     PeerBoundIsNewer,
@@ -51,12 +59,23 @@ enum Backend {
     LostFlow,
 }
 
+/// One gateway's record of the service's recent flows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct RecentDraws {
+    does_cover_flow: bool,
+    /// Whether its window starts after the backend's last report to the deciding gateway.
+    is_too_short: bool,
+}
+
 /// What the deciding gateway loses at a restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Knowledge {
     /// The connection of the tuple's cache entry.
     cached_connection: Option<Connection>,
+    /// Whether the backend's last threshold covers the flow.
     is_candidate: bool,
+    /// Whether this gateway's own bound for the backend does.
+    is_candidate_if_silent: bool,
     has_full_history: bool,
     is_peer_disagreeing: bool,
     has_segment: bool,
@@ -66,6 +85,9 @@ struct Knowledge {
     is_candidate_at_peer: bool,
     has_later_bound: bool,
     has_report_since_peer_loss: bool,
+    /// The peer's `RecentDraws`, as last reported.
+    peer_draws: RecentDraws,
+    has_later_peer_draws: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -73,6 +95,9 @@ struct State {
     backend: Backend,
     leases: [Lease; 2],
     own: Knowledge,
+    recent_draws: [RecentDraws; 2],
+    /// Whether the gateways have different leases for the backends of other services.
+    do_other_services_differ: bool,
     /// Whether the peer's own bound covers the flow.
     does_peer_cover_flow: bool,
     has_peer_full_history: bool,
@@ -91,6 +116,10 @@ enum Action {
     CompleteHistory(usize),
     ReceiveDigest,
     ReceiveBound,
+    ReceiveRecentDraws,
+    AdvanceWindow(usize),
+    ToggleOtherServices,
+    DrainPeer,
     KillPeer,
     RestartGateway,
     ForwardReply(Connection),
@@ -105,6 +134,7 @@ impl Knowledge {
             self.has_later_heartbeat,
             self.has_later_agreement,
             self.has_later_bound,
+            self.has_later_peer_draws,
         ) = Default::default();
     }
 }
@@ -116,14 +146,36 @@ struct PlainResets {
 impl PlainResets {
     fn may_reset(&self, state: &State) -> bool {
         let (own, lease) = (&state.own, state.leases[OWN]);
+        let is_met = |rules: &[(Rule, bool)]| {
+            (rules.iter()).all(|&(rule, holds)| holds || Some(rule) == self.omitted_rule)
+        };
+        let draws = [state.recent_draws[OWN], own.peer_draws];
+        let uses_recent_draws = !own.has_later_heartbeat
+            && is_met(&[
+                (
+                    Rule::RecentBoundIsNewer,
+                    state.is_peer_dead || own.has_later_peer_draws,
+                ),
+                (
+                    Rule::WindowsCoverReport,
+                    draws.iter().all(|draws| !draws.is_too_short),
+                ),
+                (
+                    Rule::NoPeerLostSinceStaleReport,
+                    own.has_report_since_peer_loss,
+                ),
+            ]);
+        let is_candidate = own.is_candidate
+            || uses_recent_draws && draws.iter().any(|draws| draws.does_cover_flow);
         let is_claimed =
-            own.is_candidate && lease == Lease::Valid && state.backend == Backend::HoldsFlow;
+            is_candidate && lease == Lease::Valid && state.backend == Backend::HoldsFlow;
         let is_silent = lease == Lease::Lapsed;
-        let has_silent_candidate = is_silent && (own.is_candidate || own.is_candidate_at_peer);
+        let has_silent_candidate =
+            is_silent && (own.is_candidate_if_silent || own.is_candidate_at_peer);
         let rules = [
             (
                 Rule::ThresholdsAreNewer,
-                lease != Lease::Valid || own.has_later_heartbeat,
+                lease != Lease::Valid || own.has_later_heartbeat || uses_recent_draws,
             ),
             (
                 Rule::PeersAgree,
@@ -148,8 +200,7 @@ impl PlainResets {
             Some(Connection::Earlier) => self.omitted_rule == Some(Rule::SequenceTagMatches),
             None => false,
         };
-        let is_directory_complete = !has_silent_candidate
-            && (rules.iter()).all(|&(rule, holds)| holds || Some(rule) == self.omitted_rule);
+        let is_directory_complete = !has_silent_candidate && is_met(&rules);
         own.has_segment && !is_claimed && (has_holder_ended || is_directory_complete)
     }
 }
@@ -187,6 +238,7 @@ impl Model for PlainResets {
                 Action::AcceptFlow(gateway),
                 backend == Backend::Idle && leases[gateway] != Lease::Unknown,
             );
+            add_action(Action::AdvanceWindow(gateway), true);
             add_action(Action::LapseLease(gateway), leases[gateway] == Lease::Valid);
             add_action(
                 Action::CompleteHistory(gateway),
@@ -195,8 +247,11 @@ impl Model for PlainResets {
         }
         add_action(Action::ReceiveDigest, !state.is_peer_dead);
         add_action(Action::ReceiveBound, leases[PEER] == Lease::Lapsed);
+        add_action(Action::ReceiveRecentDraws, !state.is_peer_dead);
+        add_action(Action::ToggleOtherServices, true);
+        add_action(Action::KillPeer, !state.is_peer_dead);
         add_action(
-            Action::KillPeer,
+            Action::DrainPeer,
             leases[OWN] == leases[PEER] || own.is_peer_disagreeing || !own.has_full_history,
         );
         add_action(Action::RestartGateway, true);
@@ -220,13 +275,21 @@ impl Model for PlainResets {
             Action::AdvanceBackend(backend) => state.backend = backend,
             Action::AcceptFlow(gateway) => {
                 state.backend = Backend::HoldsFlow;
-                *[&mut own.is_candidate, &mut state.does_peer_cover_flow][gateway] =
-                    self.omitted_rule != Some(Rule::SynAcksAreRecorded);
+                let is_recorded = self.omitted_rule != Some(Rule::SynAcksAreRecorded);
+                *[
+                    &mut own.is_candidate_if_silent,
+                    &mut state.does_peer_cover_flow,
+                ][gateway] = is_recorded;
+                state.recent_draws[gateway].does_cover_flow = is_recorded;
             }
             Action::ReceiveHeartbeat(gateway) => {
                 state.leases[gateway] = Lease::Valid;
                 if gateway == OWN {
                     own.is_candidate = state.backend == Backend::HoldsFlow;
+                    own.is_candidate_if_silent = own.is_candidate;
+                    for draws in state.recent_draws.iter_mut().chain([&mut own.peer_draws]) {
+                        draws.is_too_short = false;
+                    }
                     own.has_later_heartbeat = own.has_segment;
                     own.has_report_since_peer_loss = true;
                 } else {
@@ -241,22 +304,41 @@ impl Model for PlainResets {
             }
             Action::CompleteHistory(_) => state.has_peer_full_history = true,
             Action::ReceiveDigest => {
-                own.is_peer_disagreeing = state.leases[OWN] != state.leases[PEER];
+                let is_service_equal = state.leases[OWN] == state.leases[PEER];
+                own.is_peer_disagreeing = !is_service_equal || state.do_other_services_differ;
                 own.has_full_history |= !own.is_peer_disagreeing && state.has_peer_full_history;
-                own.has_later_agreement |= !own.is_peer_disagreeing && own.has_segment;
+                let is_agreed = match self.omitted_rule {
+                    Some(Rule::DigestIsOfOwnService) => !state.do_other_services_differ,
+                    _ => is_service_equal,
+                };
+                own.has_later_agreement |= is_agreed && own.has_segment;
             }
+            Action::ReceiveRecentDraws => {
+                own.peer_draws = state.recent_draws[PEER];
+                own.has_later_peer_draws = own.has_segment;
+            }
+            Action::AdvanceWindow(gateway) => {
+                state.recent_draws[gateway] = RecentDraws {
+                    does_cover_flow: false,
+                    is_too_short: true,
+                };
+            }
+            Action::ToggleOtherServices => state.do_other_services_differ ^= true,
             Action::ReceiveBound => {
                 own.is_candidate_at_peer = state.does_peer_cover_flow;
                 own.has_later_bound = own.has_segment;
             }
-            Action::KillPeer => {
+            Action::DrainPeer | Action::KillPeer => {
+                own.has_full_history &= action == Action::DrainPeer
+                    || self.omitted_rule == Some(Rule::ClusterIsSettled);
+                (own.peer_draws, state.recent_draws[PEER]) = Default::default();
                 (state.is_peer_dead, state.leases[PEER]) = (true, Lease::Unknown);
                 (own.is_candidate_at_peer, own.has_report_since_peer_loss) = (false, false);
             }
             Action::RestartGateway => {
                 // The peer remembers a disagreement with the old process in the same way.
                 state.has_peer_full_history &= state.leases[OWN] == state.leases[PEER];
-                (*own, state.leases[OWN]) = Default::default();
+                (*own, state.leases[OWN], state.recent_draws[OWN]) = Default::default();
             }
             Action::ForwardReply(connection) => own.cached_connection = Some(connection),
             Action::ReceiveSegment => own.has_segment = true,
@@ -282,6 +364,16 @@ impl Model for PlainResets {
                 },
             ),
             Property::sometimes(
+                "an RST needs neither a heartbeat nor an agreement on other services",
+                |model: &Self, state: &State| {
+                    let State { own, leases, .. } = state;
+                    (leases[OWN], own.cached_connection) == (Lease::Valid, None)
+                        && own.is_peer_disagreeing
+                        && !own.has_later_heartbeat
+                        && model.may_reset(state)
+                },
+            ),
+            Property::sometimes(
                 "a cold gateway resets a lost flow",
                 |model: &Self, state: &State| !state.own.has_full_history && model.may_reset(state),
             ),
@@ -299,8 +391,13 @@ fn each_rule_for_a_plain_reset_is_needed() {
     use Rule::*;
     for rule in [
         ThresholdsAreNewer,
+        RecentBoundIsNewer,
+        WindowsCoverReport,
+        NoPeerLostSinceStaleReport,
         PeersAgree,
+        DigestIsOfOwnService,
         GatewayHasFullHistory,
+        ClusterIsSettled,
         SynAcksAreRecorded,
         PeerBoundIsNewer,
         NoPeerLostSinceReport,

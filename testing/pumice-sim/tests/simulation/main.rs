@@ -26,6 +26,7 @@ mod plain_reassignment;
 mod plain_relays;
 mod plain_replays;
 mod plain_resets;
+mod plain_service_evidence;
 mod plain_services;
 mod plain_silent_flows;
 mod plain_site;

@@ -13,7 +13,7 @@ use pumice_wire::{
 use super::acks::{NonceIssuer, Receiver};
 use super::cluster_clock::ClusterClock;
 use super::pages::record_revoked_host;
-use super::registry::{Registry, Report};
+use super::registry::{Entry, Registry, Report};
 use super::service_bytes::ServiceBytes;
 use super::succession::ProcessOrder;
 use crate::backup_counts::BackupCounts;
@@ -327,7 +327,8 @@ impl HeartbeatRules<'_> {
         // prefers other backends.
         let uncredited_end = issued_at + period * LEASE_PERIOD_COUNT;
         (endpoint.overdue_at).advance(uncredited_end.min(now + period * 3 / 2));
-        let verdict = match self.registry.entries[&endpoint_id].must_raise_takeover_count() {
+        let entry = self.registry.entries.get(&endpoint_id);
+        let verdict = match entry.is_some_and(Entry::must_raise_takeover_count) {
             true => Verdict::RaiseCounter,
             false => Verdict::Accepted,
         };

@@ -7,10 +7,10 @@ use pumice_wire::Verdict;
 use super::acks::Receiver;
 use super::registry::Registry;
 use crate::controller::context::{Context, LeaseSummary};
-use crate::controller::{DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT};
+use crate::controller::{
+    DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT, MAX_HEARTBEAT_RATE,
+};
 
-/// The heartbeats a second that the period allows, which is about 4% of a core.
-const MAX_HEARTBEAT_RATE: u32 = 2000;
 /// The most challenges to an endpoint that does not answer, one for each lease check. After them it
 /// gets at most one in each lease.
 const MAX_CHALLENGE_COUNT: u8 = 8;
@@ -22,11 +22,11 @@ const MAX_LATE_CHALLENGE_RATE: u32 = 100;
 /// The shortest lease that a gateway with `endpoint_count` leased endpoints grants, whatever its
 /// configured heartbeat period.
 pub fn compute_min_lease(endpoint_count: u32) -> Duration {
-    compute_period(endpoint_count) * LEASE_PERIOD_COUNT
+    compute_period(endpoint_count, MAX_HEARTBEAT_RATE) * LEASE_PERIOD_COUNT
 }
 
-fn compute_period(endpoint_count: u32) -> Duration {
-    Duration::from_millis(u64::from(endpoint_count) * 1000 / u64::from(MAX_HEARTBEAT_RATE))
+fn compute_period(endpoint_count: u32, max_rate: u32) -> Duration {
+    Duration::from_millis(u64::from(endpoint_count) * 1000 / u64::from(max_rate))
 }
 
 /// The results of one pass over the directory.
@@ -42,14 +42,14 @@ pub(crate) struct LeaseCheck {
 
 pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> LeaseCheck {
     let now = context.now;
-    let (mut leased_count, mut lapsed_count) = (0, 0);
+    let (mut leased_count, mut lapsed_count, mut returning_count) = (0, 0, 0);
     let late_challenge_interval = (context.leases.get_lease_duration()).max(Duration::from_secs(
         (context.leases.lapsed_count / MAX_LATE_CHALLENGE_RATE).into(),
     ));
     let (mut reminders, mut withdrawn_ids) = (Vec::new(), Vec::new());
     let (mut flow_count, mut has_new_lapse) = (0, false);
     let last_check_at = context.leases.checked_at;
-    for (&endpoint_id, entry) in &mut registry.entries {
+    for entry in registry.entries.iter_present_mut() {
         let (period, lease_end) = (entry.report.period, entry.endpoint.lease_end.load());
         let is_recent = now - lease_end < period * LEASE_PERIOD_COUNT * LOST_LEASE_COUNT;
         match entry.get_state(now) {
@@ -57,11 +57,16 @@ pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> Le
             EndpointState::Leased => leased_count += 1,
             EndpointState::Lapsed => {
                 lapsed_count += 1;
+                // An overload or a pause lets leases lapse, and a shorter period would add to the overload.
+                returning_count += u32::from(
+                    entry.challenge_count < MAX_CHALLENGE_COUNT
+                        || entry.has_stale_heartbeat && is_recent,
+                );
                 has_new_lapse |= lease_end >= last_check_at;
                 // `challenge_count` is used instead of a deadline, because it does not advance while
                 // this gateway is paused.
                 if entry.challenge_count == MAX_CHALLENGE_COUNT && entry.has_offers() {
-                    withdrawn_ids.push(endpoint_id);
+                    withdrawn_ids.push(entry.endpoint.get_id());
                 }
                 // After a long partition the endpoint has forgotten this gateway, and may know no
                 // other that runs.
@@ -103,7 +108,11 @@ pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> Le
         checked_at: now,
         leased_count,
         lapsed_count,
-        heartbeat_period: compute_period(leased_count).max(context.config.heartbeat_period),
+        heartbeat_period: compute_period(
+            leased_count + returning_count,
+            context.config.max_heartbeat_rate,
+        )
+        .max(context.config.heartbeat_period),
     };
     LeaseCheck {
         summary,

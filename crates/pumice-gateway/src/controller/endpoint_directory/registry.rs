@@ -1,6 +1,6 @@
 //! The controller's side of the directory: entries and their offers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use pumice_wire::{
     Threshold,
 };
 
+use super::entry_table::EntryTable;
 use super::events::DirectoryEvents;
 use super::succession::ProcessOrder;
 use crate::backup_counts::BackupCounts;
@@ -188,7 +189,7 @@ pub(crate) struct OfferChange {
 pub(crate) struct Registry {
     /// Departed and lapsed entries stay until room is needed: they are the evidence for resetting
     /// a flow that has been silent for hours.
-    pub entries: BTreeMap<EndpointId, Entry>,
+    pub entries: EntryTable,
     /// The identifiers that have an entry or a former incarnation.
     pub known_ids: BTreeSet<EndpointId>,
     pub directory: Directory,
@@ -243,7 +244,7 @@ impl Registry {
             offers: Vec::new(),
             has_offer_history: false,
         };
-        self.entries.insert(endpoint_id, entry);
+        self.entries.insert(entry);
         self.known_ids.insert(endpoint_id);
         self.is_directory_changed = true;
         self.changed_ids.push(endpoint_id);
@@ -255,18 +256,15 @@ impl Registry {
 
     /// Stops serving the credentials that `policy` has revoked, or whose secret it lacks.
     pub fn remove_invalid_credentials(&mut self, policy: &Policy) {
-        for endpoint_id in Vec::from_iter(self.entries.keys().copied()) {
-            let entry = &self.entries[&endpoint_id];
+        for endpoint in Vec::from_iter(self.entries.values().map(|entry| entry.endpoint.clone())) {
+            let endpoint_id = endpoint.get_id();
             if policy.is_revoked(endpoint_id) {
                 self.remove(endpoint_id);
-            } else if policy.is_credential_revoked(&entry.endpoint.credential) {
+            } else if policy.is_credential_revoked(&endpoint.credential) {
                 // Only the entry links `endpoint_id` to the revoked group, so it is kept as evidence for
                 // resets.
                 self.mark_departed(endpoint_id);
-            } else if policy
-                .find_secret(entry.report.secret_fingerprint)
-                .is_none()
-            {
+            } else if policy.find_secret(endpoint.secret_fingerprint).is_none() {
                 self.end_lease(endpoint_id, Instant::ZERO);
             }
         }
@@ -422,13 +420,18 @@ impl Registry {
             .extend(old_keys.into_iter().map(|key| create_change(key, None)));
     }
 
-    /// Returns whether there is room for another identifier, after removing the entries out of
-    /// lease that were heard from least recently.
+    /// Returns whether there is room for another identifier, after removing the departed entry, or else
+    /// the lapsed ones, that were heard from least recently.
     pub fn reserve_entry(&mut self, now: Instant, max_count: usize) -> bool {
+        if self.entries.len() >= max_count
+            && let Some(endpoint_id) = self.entries.find_oldest_departed()
+        {
+            self.remove(endpoint_id);
+        }
         if self.entries.len() >= max_count {
-            let mut candidates: Vec<_> = (self.entries.iter())
-                .filter(|(_, entry)| !entry.endpoint.is_leased(now))
-                .map(|(&endpoint_id, entry)| (entry.report.proven_at, endpoint_id))
+            let mut candidates: Vec<_> = (self.entries.iter_present())
+                .filter(|entry| !entry.endpoint.is_leased(now))
+                .map(|entry| (entry.report.proven_at, entry.endpoint.get_id()))
                 .collect();
             candidates.sort_unstable();
             for &(_, endpoint_id) in candidates.iter().take(max_count.div_ceil(EVICTION_DIVISOR)) {

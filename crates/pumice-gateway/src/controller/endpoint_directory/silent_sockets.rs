@@ -41,10 +41,10 @@ impl SilentSockets {
         requester: SocketAddr,
     ) {
         let directory = &registry.directory;
-        let own_sockets = registry.entries.values().filter_map(|entry| {
+        let own_sockets = registry.entries.iter_present().filter_map(|entry| {
             let endpoint = &entry.endpoint;
             let holder = directory.find_by_address(endpoint.address)?;
-            let is_silent = !endpoint.is_departed && endpoint.overdue_at.load() <= context.now;
+            let is_silent = endpoint.overdue_at.load() <= context.now;
             let socket = SilentSocket {
                 address: endpoint.address,
                 endpoint_id: endpoint.get_id(),

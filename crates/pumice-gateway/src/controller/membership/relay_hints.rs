@@ -8,7 +8,6 @@ use pumice_wire::codec::{Field, encode};
 use pumice_wire::{EndpointId, Frame, GatewayState, Instant, Outbox};
 
 use super::peers::Peers;
-use crate::EndpointState;
 use crate::controller::LEASE_PERIOD_COUNT;
 use crate::controller::context::{Context, send_to_peer};
 use crate::controller::endpoint_directory::Registry;
@@ -135,10 +134,10 @@ impl RelayHints {
             ids_by_peers.entry(peer_addresses).or_default().insert(id);
         }
         // A plain segment names no holder, and may be for a lapsed endpoint that most peers reach.
-        let is_named = |id| ids_by_peers.values().any(|ids| ids.contains(id));
+        let is_named = |id| ids_by_peers.values().any(|ids| ids.contains(&id));
         if !ids_by_peers.is_empty()
-            && (registry.entries.iter())
-                .any(|(id, entry)| entry.get_state(now) == EndpointState::Lapsed && !is_named(id))
+            && (registry.entries.iter_present())
+                .any(|entry| !entry.endpoint.is_leased(now) && !is_named(entry.endpoint.get_id()))
         {
             let other_addresses = Vec::from_iter(
                 (peers.iter())
@@ -164,10 +163,10 @@ impl RelayHints {
 fn list_partially_reachable(now: Instant, peers: &Peers, registry: &Registry) -> Vec<EndpointId> {
     let low_counts = 1..=peers.iter().count().div_ceil(2);
     let mut leases = Vec::from_iter(
-        (registry.entries.iter())
-            .filter(|(_, entry)| entry.endpoint.is_leased(now))
-            .map(|(&id, entry)| (usize::from(entry.report.answering_gateway_count), id))
-            .filter(|(count, _)| low_counts.contains(count)),
+        (registry.entries.iter_present())
+            .map(|entry| (usize::from(entry.report.answering_gateway_count), entry))
+            .filter(|(count, entry)| low_counts.contains(count) && entry.endpoint.is_leased(now))
+            .map(|(count, entry)| (count, entry.endpoint.get_id())),
     );
     leases.sort_unstable();
     leases.truncate(MAX_ENDPOINT_COUNT);

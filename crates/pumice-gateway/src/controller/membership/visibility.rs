@@ -163,7 +163,7 @@ impl Visibility {
         let mut relayed_counts = Vec::new();
         self.lapse_deadlines.clear();
         self.lapsed_answering_count = 0;
-        for entry in registry.entries.values_mut() {
+        for entry in registry.entries.iter_present_mut() {
             let (endpoint, report) = (&entry.endpoint, &entry.report);
             match entry.get_state(now) {
                 EndpointState::Departed => continue,

@@ -1,0 +1,277 @@
+//! The incarnations that may hold plain flows, with running digests that gateways compare.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use pumice_wire::{EndpointId, Incarnation, Instant, ServiceId, Threshold, mix_bits};
+use smallvec::SmallVec;
+
+use crate::plain::{AcceptedDraws, DrawBound};
+
+/// A report with this many hashes fits the smallest datagram. More partial endpoints are not listed.
+pub(super) const MAX_PARTIAL_COUNT: usize = 120;
+
+/// An incarnation that has neither departed nor had a successor. An identifier may have several.
+pub(crate) struct Member {
+    pub endpoint_id: EndpointId,
+    pub incarnation: Incarnation,
+    pub services: SmallVec<[ServiceId; 2]>,
+    pub lease_end: Instant,
+    /// From then on it counts as gone.
+    pub expires_at: Instant,
+    /// The gateways whose answers it has last reported.
+    pub answering_gateway_count: u8,
+    /// `thresholds` were computed after this time.
+    pub reported_at: Instant,
+    pub thresholds: SmallVec<[Threshold; 2]>,
+    pub accepted_draws: Arc<[AcceptedDraws; 2]>,
+}
+
+impl Member {
+    /// Covers each flow that this gateway has heard of or has seen accepted.
+    pub fn compute_own_bound(&self) -> DrawBound {
+        let reported = self.thresholds.iter().map(DrawBound::from_threshold);
+        reported.fold(
+            DrawBound::from_records(&self.accepted_draws),
+            DrawBound::merge,
+        )
+    }
+
+    fn compute_term(&self, state: MemberState) -> Term {
+        let identity = u64::from(self.endpoint_id.0) << 32 | u64::from(self.incarnation.0);
+        let compute_hash = |is_leased| mix_bits(mix_bits(identity) ^ u64::from(is_leased));
+        Term {
+            hash: compute_hash(state != MemberState::Silent),
+            silent_hash: (state != MemberState::Leased).then(|| compute_hash(false)),
+        }
+    }
+
+    /// It is `None` once the member has expired.
+    fn get_state(&self, now: Instant, gateway_count: usize) -> Option<MemberState> {
+        let lacks_gateway = usize::from(self.answering_gateway_count) < gateway_count;
+        match (now < self.lease_end, lacks_gateway) {
+            (true, false) => Some(MemberState::Leased),
+            (true, true) => Some(MemberState::PartlyLeased),
+            (false, _) => (now < self.expires_at).then_some(MemberState::Silent),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MemberState {
+    Leased,
+    /// It has a lease here, but some gateway does not answer it.
+    PartlyLeased,
+    Silent,
+}
+
+/// A member's part of a [`Listing`].
+#[derive(Clone, Copy)]
+struct Term {
+    hash: u64,
+    /// The `hash` that it has without a lease. It is present if some gateway does not have it in lease.
+    silent_hash: Option<u64>,
+}
+
+/// A summary of some members and their leases, in any order.
+#[derive(Default)]
+pub(super) struct Listing {
+    pub digest: u64,
+    /// The members that some gateway does not have in lease: the term of each in `digest`, by its term
+    /// without a lease.
+    partial_hashes: BTreeMap<u64, u64>,
+    /// The sum of the other members' terms.
+    common_digest: u64,
+}
+
+impl Listing {
+    /// The terms of the members that some gateway does not have in lease, unless they exceed a report.
+    pub fn iter_partial_hashes(&self) -> impl Iterator<Item = u64> {
+        let count = Some(self.partial_hashes.len()).filter(|&count| count <= MAX_PARTIAL_COUNT);
+        (self.partial_hashes.values().copied()).take(count.unwrap_or(0))
+    }
+
+    /// Whether this listing has every member and every lease of one with `digest` and `partial_hashes`.
+    ///
+    /// A lease that only the peer has must remain a disagreement: this gateway would otherwise take that
+    /// endpoint for gone after `holder_timeout`.
+    pub fn is_superset(&self, digest: u64, partial_hashes: &[u64]) -> bool {
+        let is_known = |hash: &u64| {
+            self.partial_hashes.contains_key(hash)
+                || self.partial_hashes.values().any(|own| own == hash)
+        };
+        self.common_digest == (partial_hashes.iter().copied()).fold(digest, u64::wrapping_sub)
+            && partial_hashes.iter().all(is_known)
+    }
+
+    fn add_term(&mut self, term: Term) {
+        self.digest = self.digest.wrapping_add(term.hash);
+        match term.silent_hash {
+            Some(key) => drop(self.partial_hashes.insert(key, term.hash)),
+            None => self.common_digest = self.common_digest.wrapping_add(term.hash),
+        }
+    }
+
+    fn remove_term(&mut self, term: Term) {
+        self.digest = self.digest.wrapping_sub(term.hash);
+        match term.silent_hash {
+            Some(key) => drop(self.partial_hashes.remove(&key)),
+            None => self.common_digest = self.common_digest.wrapping_sub(term.hash),
+        }
+    }
+}
+
+/// The listings of all members, and of each service's.
+#[derive(Default)]
+struct Listings {
+    all: Listing,
+    services: HashMap<ServiceId, Listing>,
+    /// The services whose listing may have changed since [`HolderList::take_changed_services`].
+    changed_services: BTreeSet<ServiceId>,
+}
+
+impl Listings {
+    fn apply(&mut self, member: &Member, state: MemberState, change: fn(&mut Listing, Term)) {
+        let term = member.compute_term(state);
+        change(&mut self.all, term);
+        for &service_id in &member.services {
+            change(self.services.entry(service_id).or_default(), term);
+            self.changed_services.insert(service_id);
+        }
+    }
+}
+
+/// A copy of what the registry has of the possible holders. It is small enough for frequent passes.
+#[derive(Default)]
+pub(super) struct HolderList {
+    /// Each has the state with which it is in `listings`.
+    members: BTreeMap<(EndpointId, Incarnation), (Member, MemberState)>,
+    listings: Listings,
+    gateway_count: usize,
+}
+
+impl HolderList {
+    pub fn iter(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().map(|(member, _)| member)
+    }
+
+    /// The listing of the members that may offer `service_id`, or of all members.
+    pub fn get_listing(&self, service_id: Option<ServiceId>) -> &Listing {
+        static EMPTY: Listing = Listing {
+            digest: 0,
+            partial_hashes: BTreeMap::new(),
+            common_digest: 0,
+        };
+        match service_id {
+            Some(service_id) => self.listings.services.get(&service_id).unwrap_or(&EMPTY),
+            None => &self.listings.all,
+        }
+    }
+
+    pub fn take_changed_services(&mut self) -> BTreeSet<ServiceId> {
+        std::mem::take(&mut self.listings.changed_services)
+    }
+
+    /// Replaces the members with the identifier `endpoint_id`. `period` is the configured heartbeat period.
+    pub fn replace_members(
+        &mut self,
+        (now, period): (Instant, Duration),
+        endpoint_id: EndpointId,
+        members: impl Iterator<Item = Member>,
+    ) {
+        let range = (endpoint_id, Incarnation(0))..=(endpoint_id, Incarnation(u32::MAX));
+        for (_, (member, state)) in self.members.extract_if(range, |_, _| true) {
+            self.listings.apply(&member, state, Listing::remove_term);
+        }
+        for member in members {
+            let Some(state) = member.get_state(now, self.gateway_count) else {
+                continue;
+            };
+            for draws in member.accepted_draws.iter() {
+                draws.rotate_generations(now, period, member.reported_at);
+            }
+            self.listings.apply(&member, state, Listing::add_term);
+            (self.members).insert((endpoint_id, member.incarnation), (member, state));
+        }
+    }
+
+    /// Applies the ends of leases and of `holder_timeout`, and the size of the cluster.
+    pub fn advance_to(&mut self, now: Instant, gateway_count: usize) {
+        self.gateway_count = gateway_count;
+        self.members.retain(|_, (member, state)| {
+            let new_state = member.get_state(now, gateway_count);
+            if new_state != Some(*state) {
+                self.listings.apply(member, *state, Listing::remove_term);
+                if let Some(new_state) = new_state {
+                    self.listings.apply(member, new_state, Listing::add_term);
+                    *state = new_state;
+                }
+            }
+            new_state.is_some()
+        });
+        (self.listings.services).retain(|_, own| own.digest != 0 || !own.partial_hashes.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controller::fixture::{PERIOD, create_instant};
+
+    /// Gives the backend `id` of the service `id % 2` a lease that ends at `lease_end_millis`.
+    fn insert_backend(list: &mut HolderList, id: u32, lease_end_millis: u64) {
+        let member = Member {
+            endpoint_id: EndpointId(id),
+            incarnation: Incarnation(1),
+            services: [ServiceId((id % 2).into())].into_iter().collect(),
+            lease_end: create_instant(lease_end_millis),
+            expires_at: create_instant(lease_end_millis + 10_000),
+            answering_gateway_count: 2,
+            reported_at: Instant::ZERO,
+            thresholds: SmallVec::new(),
+            accepted_draws: Arc::default(),
+        };
+        list.replace_members(
+            (Instant::ZERO, PERIOD),
+            EndpointId(id),
+            [member].into_iter(),
+        );
+    }
+
+    fn create_list(leases: &[(u32, u64)]) -> HolderList {
+        let mut list = HolderList::default();
+        for &(id, lease_end_millis) in leases {
+            insert_backend(&mut list, id, lease_end_millis);
+        }
+        list
+    }
+
+    fn list_digests(list: &HolderList) -> [u64; 3] {
+        [None, Some(ServiceId(0)), Some(ServiceId(1))].map(|id| list.get_listing(id).digest)
+    }
+
+    #[test]
+    fn digests_depend_only_on_the_present_members() {
+        let mut list = create_list(&[(1, 1000), (2, 1000), (3, 1000), (4, 1000)]);
+        insert_backend(&mut list, 2, 50_000);
+        insert_backend(&mut list, 3, 50_000);
+        list.replace_members((Instant::ZERO, PERIOD), EndpointId(4), [].into_iter());
+        for (millis, gateway_count) in [(500, 3), (2000, 2), (11_000, 2)] {
+            list.advance_to(create_instant(millis), gateway_count);
+        }
+        let expected = create_list(&[(3, 50_000), (2, 50_000)]);
+        assert_eq!(list_digests(&list), list_digests(&expected));
+        assert_eq!(list.get_listing(None).iter_partial_hashes().count(), 0);
+    }
+
+    #[test]
+    fn lapse_changes_only_the_listings_of_its_backend() {
+        let [mut lapsed, leased] = [1000, 5000].map(|end| create_list(&[(1, end), (2, 5000)]));
+        lapsed.advance_to(create_instant(2000), 2);
+        let [left, right] = [&lapsed, &leased].map(list_digests);
+        assert_eq!([0, 1, 2].map(|i| left[i] == right[i]), [false, true, false]);
+        assert!(!lapsed.get_listing(None).is_superset(right[0], &[]));
+    }
+}
