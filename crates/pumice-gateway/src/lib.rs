@@ -69,4 +69,4 @@ pub use settings::{
 };
 pub use statistics::{BackendCounts, CONNECTED, FlowSample, ResultName, TrafficStatistics};
 pub use wake::WakeDatagram;
-pub use worker::{Prediction, Worker, WorkerGauges};
+pub use worker::{Prediction, QueriedMiss, RecoveredSession, Worker, WorkerGauges};

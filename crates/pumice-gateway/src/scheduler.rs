@@ -82,6 +82,8 @@ pub(crate) struct Scheduler<T> {
     /// [`SYN_TIMEOUT`] after the latest refusal. A SYN that arrives before it waits at most [`QUEUED_NOTICE_DELAY`].
     overloaded_until: Instant,
     run_length: u16,
+    /// Bounds the shared window for queries.
+    max_query_count: u32,
     max_holder_count: usize,
 }
 
@@ -98,8 +100,13 @@ impl<T> Scheduler<T> {
             last_activity_at: Instant::ZERO,
             overloaded_until: Instant::ZERO,
             run_length: initial_window.div_ceil(HOLDER_WINDOWS_PER_SHARED_WINDOW),
+            max_query_count: u32::MAX,
             max_holder_count,
         }
+    }
+
+    pub fn set_max_query_count(&mut self, max_count: u32) {
+        self.max_query_count = max_count;
     }
 
     /// Whether a new request may go to `holder_id` at once, without overtaking a queued one.
@@ -382,7 +389,8 @@ impl<T> Scheduler<T> {
         let size = match class {
             Class::Idle => u32::MAX,
             Class::Syn => self.shared_window.get_size(),
-            _ => self.shared_window.get_size().max(self.run_length.into()),
+            _ => (self.shared_window.get_size().min(self.max_query_count))
+                .max(self.run_length.into()),
         };
         size.saturating_sub(self.send_times.len() as u32)
     }

@@ -30,6 +30,8 @@ use pumice_memory::prefetch::visit_sessions;
 use pumice_wire::{DEFAULT_PATH_MTU, DatagramFlags, Instant, Outbox, get_datagram_limit};
 
 pub use self::inspection::Prediction;
+use self::offload::MissCopies;
+pub use self::offload::{QueriedMiss, RecoveredSession};
 use self::plain_forwarding::PlainState;
 use self::scheduling::Request;
 use crate::admission::AdmissionController;
@@ -93,6 +95,8 @@ struct WorkerState {
     rate_meter: RateMeter,
     admission: AdmissionController,
     recoveries: RecoveryTable,
+    /// `None` without a forwarder outside the worker.
+    miss_copies: Option<MissCopies>,
     plain: PlainState,
     list_watches: ListWatches,
     outbox: Outbox,
@@ -147,6 +151,7 @@ impl Worker {
                 config.get_worker_share(config.max_held_bytes),
                 seed,
             ),
+            miss_copies: None,
             plain: PlainState::new(
                 holders,
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
@@ -231,9 +236,7 @@ impl Worker {
     /// Ends a turn: adds the queued queries and SYNs that now fit their windows. The caller
     /// finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
-        self.start_turn(now).start_queued_requests();
-        self.state.recoveries.discard_stale_timers();
-        &mut self.state.outbox
+        self.flush_with_copies(now, |_, _| {})
     }
 
     /// The datagrams that [`GatewayConfig::wakes_from_peer_address`] allows. The caller takes them in every turn.

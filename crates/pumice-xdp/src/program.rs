@@ -91,8 +91,7 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
     maps::count_outcome(outcome);
     if !matches!(outcome, Outcome::Forwarded | Outcome::Queried)
         && (get_parameters().is_generic == 0 || rings::has_one_frame::<IS_IPV4>(context).is_some())
-        && let Some(ring_outcome) =
-            rings::push_datagram::<IS_IPV4>(context, dispatch.is_recoverable)
+        && let Some(ring_outcome) = rings::push_datagram::<IS_IPV4>(context)
     {
         maps::count_outcome(ring_outcome);
         return xdp_action::XDP_DROP;

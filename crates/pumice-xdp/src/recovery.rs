@@ -60,8 +60,6 @@ pub struct ParkedDatagram {
     pub holder_id: u32,
     /// Its length.
     pub length: u32,
-    /// How long it was in the worker's queue of misses.
-    pub queue_micros: u32,
     /// The datagram, and then stale bytes.
     pub bytes: [u8; MAX_PARKED_LENGTH],
 }
@@ -73,6 +71,8 @@ pub struct RecoverySlot {
     pub ipv4_entry: Slot<Ipv4FlowEntry>,
     /// While parked, the time of the query. Once recovered, the time since the miss. In nanoseconds.
     pub time_nanos: AtomicU64,
+    /// 1 while the slot has a copy of a packet that the worker holds, or its entry. Only the worker uses it.
+    pub is_copy: AtomicU64,
     datagram: UnsafeCell<ParkedDatagram>,
     /// The entry of any other flow.
     pub wide_entry: Slot<WideFlowEntry>,

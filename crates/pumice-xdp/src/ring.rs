@@ -46,8 +46,8 @@ pub struct RingHeader {
     pub ip: [u32; IPV6_WORD_COUNT],
     /// Its port, or 0 if the record holds a plain peer's IP packet.
     pub port: u16,
-    /// 1 if the datagram is one packet whose session id is plausible and has no entry, and otherwise 0.
-    pub is_miss: u16,
+    /// 0.
+    pub padding: u16,
 }
 
 impl RingHeader {
@@ -64,7 +64,7 @@ impl From<UnderlayAddress> for RingHeader {
         Self {
             ip: source.ip.0,
             port: source.port,
-            is_miss: 0,
+            padding: 0,
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    AddressCounter, EndpointId, Incarnation, Instant, ResetCause, SequenceNumber, SessionFlags,
-    SessionId,
+    AddressCounter, DatagramFlags, DatagramHeader, EndpointId, Incarnation, Instant, ResetCause,
+    SequenceNumber, SessionFlags, SessionId,
 };
 
 use super::held_packets::PacketQueue;
@@ -26,6 +26,29 @@ pub(crate) struct Source {
     pub is_relayable: bool,
     /// Whether the sender says that it is inside, and so ignores a `Reset` without a tag.
     pub requires_tag: bool,
+}
+
+impl Source {
+    #[inline]
+    pub fn new(address: SocketAddr, header: DatagramHeader, is_relayed: bool) -> Self {
+        let is_anycast = header.flags.contains(DatagramFlags::ANYCAST);
+        let requires_tag = header.flags.contains(DatagramFlags::PRIORITY);
+        let mut flags = SessionFlags::empty();
+        flags.set(
+            SessionFlags::UNBUNDLED,
+            header.flags.contains(DatagramFlags::UNBUNDLED),
+        );
+        // An inside endpoint tells gateways apart by their data addresses, so it is never answered from the anycast address.
+        flags.set(SessionFlags::ANYCAST, is_anycast && !requires_tag);
+        Self {
+            address,
+            lane: header.lane,
+            flags,
+            is_relayed,
+            is_relayable: is_anycast && !is_relayed,
+            requires_tag,
+        }
+    }
 }
 
 /// Why a record is needed.
@@ -109,6 +132,8 @@ pub(crate) struct Recovery {
     pub holder_answer: Option<HolderAnswer>,
     pub sender_copy: Option<SenderCopy>,
     pub is_key_unknown: bool,
+    /// Whether a forwarder outside the worker was given a copy of its first packet.
+    pub is_copied: bool,
     /// False while the source has sent only RSTs, which are never answered.
     pub expects_answer: bool,
     /// When the source was last sent `Queued`.

@@ -2,10 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{
-    Datagram, DatagramFlags, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, SessionFlags,
-    is_heartbeat_datagram,
-};
+use pumice_wire::{Datagram, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, is_heartbeat_datagram};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -25,16 +22,8 @@ impl<'a> Turn<'a> {
             }
             return;
         }
-        let flags = datagram.header.flags;
         let mut input = Input {
-            source: Source {
-                address,
-                lane: datagram.header.lane,
-                flags: get_session_flags(flags),
-                is_relayed,
-                is_relayable: flags.contains(DatagramFlags::ANYCAST) && !is_relayed,
-                requires_tag: flags.contains(DatagramFlags::PRIORITY),
-            },
+            source: Source::new(address, datagram.header, is_relayed),
             sender: self.authenticate(address, &datagram),
             token: datagram.header.token,
             reply_budget: 0,
@@ -83,7 +72,7 @@ impl<'a> Turn<'a> {
     }
 
     #[inline]
-    fn authenticate(&self, address: SocketAddr, datagram: &Datagram<'_>) -> Sender<'a> {
+    pub(super) fn authenticate(&self, address: SocketAddr, datagram: &Datagram<'_>) -> Sender<'a> {
         let Some(trailer) = datagram.trailer else {
             return Sender::Anonymous;
         };
@@ -211,19 +200,4 @@ impl<'a> Turn<'a> {
             _ => Err(DropReason::UnexpectedFrame),
         }
     }
-}
-
-/// An inside endpoint tells gateways apart by their data addresses, so it is never answered from the anycast address.
-#[inline]
-pub(super) fn get_session_flags(flags: DatagramFlags) -> SessionFlags {
-    let mut session_flags = SessionFlags::empty();
-    session_flags.set(
-        SessionFlags::UNBUNDLED,
-        flags.contains(DatagramFlags::UNBUNDLED),
-    );
-    session_flags.set(
-        SessionFlags::ANYCAST,
-        flags.contains(DatagramFlags::ANYCAST) && !flags.contains(DatagramFlags::PRIORITY),
-    );
-    session_flags
 }

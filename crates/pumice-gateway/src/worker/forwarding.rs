@@ -202,7 +202,7 @@ impl<'a> Turn<'a> {
 }
 
 #[inline(always)]
-fn parse_packet(bytes: &[u8]) -> Result<(Packet<'_>, PacketKey), DropReason> {
+pub(super) fn parse_packet(bytes: &[u8]) -> Result<(Packet<'_>, PacketKey), DropReason> {
     let packet = Packet::parse(bytes)?;
     let option = packet.get_session_option()?;
     if packet.get_flags().contains(TcpFlags::SYN) {

@@ -1,78 +1,75 @@
-//! The steps of the recoveries whose packets wait outside the worker, such as in the XDP program's table.
+//! Lets a forwarder outside the worker, such as the XDP program, handle the answers to queries.
+//!
+//! The scheduler starts each recovery, and the worker keeps its timer and its packets. The forwarder gets
+//! only a copy of the first packet, and may discard that at any time: the answer then reaches the worker.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use pumice_memory::prefetch::BATCH_LENGTH;
-use pumice_wire::{Datagram, EndpointId, Frame, Instant, Packet, SessionId, SessionOption};
+use pumice_wire::{EndpointId, Instant, Outbox, Packet, SessionId, TcpFlags};
 
-use super::dispatch::get_session_flags;
+use super::outcomes::{PACKET_OFFSET, write_packet_headers};
 use super::{Turn, Worker};
+use crate::recovery::{Phase, RecoveryId};
+use crate::scheduler::Class;
 use crate::{Event, FlowEventKind, Session};
 
+/// A miss whose first query is in the outbox.
+#[derive(Clone, Copy, Debug)]
+pub struct QueriedMiss {
+    /// Its session.
+    pub session_id: SessionId,
+    /// The receiver of the query.
+    pub holder_id: EndpointId,
+    /// The underlay source of its packet.
+    pub source: SocketAddr,
+}
+
+/// A session whose backup the forwarder has opened.
+#[derive(Clone, Copy, Debug)]
+pub struct RecoveredSession {
+    /// The session.
+    pub session: Session,
+    /// From the miss to the answer, or `None` if the forwarded packet was the copy of a [`QueriedMiss`].
+    pub latency: Option<Duration>,
+}
+
+/// The copies of the current turn.
+#[derive(Default)]
+pub(super) struct MissCopies {
+    /// Each with the length of its datagram in `bytes`.
+    misses: Vec<(QueriedMiss, usize)>,
+    bytes: Vec<u8>,
+}
+
 impl Worker {
-    /// The session and the holder of `datagram`, which is one packet, if one query is likely to
-    /// recover it. Otherwise the datagram is for [`Self::handle_datagram`].
-    pub fn find_holder(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        datagram: &[u8],
-    ) -> Option<(SessionId, EndpointId)> {
-        let Turn {
-            snapshot, state, ..
-        } = self.start_turn(now);
-        let option = parse_session_option(&Datagram::parse(datagram).ok()?)?;
-        let holder_id = match option.endpoint_id {
-            EndpointId::OUTSIDE => snapshot.directory.find_leased_by_address(now, source),
-            peer_id => snapshot.directory.get_leased(now, peer_id),
-        }?
-        .get_id();
-        let session_id = option.session_id;
-        let needs_worker = state.cache.find(session_id, |_| Some(())).is_some()
-            || !state.recoveries.find(session_id).is_empty()
-            || state.recoveries.was_denied(holder_id, session_id)
-            || state.scheduler.is_holder_congested(holder_id);
-        (!needs_worker).then_some((session_id, holder_id))
+    /// Enables [`Self::flush_with_copies`] for a forwarder that can hold `capacity` copies. The scheduler keeps
+    /// at most that many queries unanswered.
+    pub fn enable_offload(&mut self, capacity: u32) {
+        self.state.miss_copies = Some(MissCopies::default());
+        self.state.scheduler.set_max_query_count(capacity);
     }
 
-    /// Sends one query for `session_id`, outside the scheduler's windows.
-    pub fn send_query(&mut self, now: Instant, session_id: SessionId, holder_id: EndpointId) {
-        let mut turn = self.start_turn(now);
-        if let Some(holder) = turn.snapshot.directory.get_leased(now, holder_id) {
-            turn.send_frame(&turn.get_inside_route(holder), &Frame::Query { session_id });
-            turn.count_event(Event::QuerySent);
-        }
-    }
-
-    /// Tells `source` that `datagram`, which is one packet, will be handled in about `wait`.
-    pub fn send_queued(
+    /// Like [`Self::flush`]. It passes each miss that this turn has queried to `handle_copy`, with a datagram
+    /// of its packet.
+    pub fn flush_with_copies(
         &mut self,
         now: Instant,
-        source: SocketAddr,
-        datagram: &[u8],
-        wait: Duration,
-    ) {
-        let mut turn = self.start_turn(now);
-        let Ok(datagram) = Datagram::parse(datagram) else {
-            return;
-        };
-        let route = match turn.snapshot.directory.find_leased_by_address(now, source) {
-            Some(endpoint) => turn.get_inside_route(endpoint),
-            None => turn.get_outside_route(source, get_session_flags(datagram.header.flags)),
-        };
-        if let Some(SessionOption { session_id, .. }) = parse_session_option(&datagram) {
-            let wait_millis = wait.as_millis().try_into().unwrap_or(u16::MAX);
-            turn.send_frame(
-                &route,
-                &Frame::Queued {
-                    session_id,
-                    wait_millis,
-                },
-            );
-            turn.count_event(Event::QueuedNoticeSent);
+        mut handle_copy: impl FnMut(QueriedMiss, &[u8]),
+    ) -> &mut Outbox {
+        self.start_turn(now).start_queued_requests();
+        self.state.recoveries.discard_stale_timers();
+        if let Some(MissCopies { misses, bytes }) = &mut self.state.miss_copies {
+            let mut start = 0;
+            for (miss, length) in misses.drain(..) {
+                handle_copy(miss, &bytes[start..start + length]);
+                start += length;
+            }
+            bytes.clear();
         }
+        &mut self.state.outbox
     }
 
     /// Like [`Self::handle_datagram`], for a packet whose backup has just arrived after `latency`.
@@ -91,20 +88,30 @@ impl Worker {
         }
     }
 
-    /// Caches `sessions`, which a forwarder outside the worker has recovered, each in its duration.
-    pub fn adopt_sessions(&mut self, now: Instant, sessions: &[(Session, Duration)]) {
+    /// Caches `sessions`, and ends the recoveries whose copies the forwarder has sent.
+    pub fn adopt_sessions(&mut self, now: Instant, sessions: &[RecoveredSession]) {
         let mut turn = self.start_turn(now);
         for batch in sessions.chunks(BATCH_LENGTH) {
-            let session_ids: ArrayVec<_, BATCH_LENGTH> = batch
-                .iter()
-                .map(|(session, _)| session.session_id)
-                .collect();
+            let session_ids: ArrayVec<_, BATCH_LENGTH> =
+                batch.iter().map(|item| item.session.session_id).collect();
             turn.state.cache.prefetch_entries(&session_ids);
-            for (session, latency) in batch {
+            turn.state.recoveries.prefetch_recoveries(&session_ids);
+            for RecoveredSession { session, latency } in batch {
                 turn.cache_session(session, FlowEventKind::Recovered);
-                turn.count_recovery(*latency);
+                match latency {
+                    Some(latency) => turn.count_recovery(*latency),
+                    None => turn.finish_copied_recovery(session.session_id),
+                }
             }
         }
+    }
+
+    /// The packets of established flows in the scheduler's queues. While there are any, the forwarder must
+    /// start no recovery of its own, since that would overtake them.
+    pub fn get_queued_packet_count(&self) -> usize {
+        (Class::ALL.into_iter().filter(|&class| class != Class::Syn))
+            .map(|class| self.state.scheduler.get_queued_count(class))
+            .sum()
     }
 
     /// The recoveries that are queued or in progress.
@@ -114,17 +121,43 @@ impl Worker {
 }
 
 impl Turn<'_> {
+    /// Copies `packet`, with which the recovery `id` has just started, if a backup is likely to let it pass.
+    pub(super) fn copy_miss(&mut self, id: RecoveryId, packet: &Packet<'_>) {
+        let Some(copies) = &mut self.state.miss_copies else {
+            return;
+        };
+        if let Some(recovery) = self.state.recoveries.get_mut(id)
+            && let Phase::AskingHolder(holder_id) = recovery.phase
+            && !recovery.source.is_relayed
+            && !packet.get_flags().intersects(TcpFlags::FIN | TcpFlags::RST)
+        {
+            recovery.is_copied = true;
+            let start = copies.bytes.len();
+            copies.bytes.extend_from_slice(&[0; PACKET_OFFSET]);
+            copies.bytes.extend_from_slice(packet.as_bytes());
+            write_packet_headers(&recovery.source, &mut copies.bytes[start..]);
+            let miss = QueriedMiss {
+                session_id: recovery.purpose.get_session_id(),
+                holder_id,
+                source: recovery.source.address,
+            };
+            copies.misses.push((miss, copies.bytes.len() - start));
+        }
+    }
+
+    /// Takes the forwarding of a copy as the holder's answer, and releases the packets that have followed it.
+    fn finish_copied_recovery(&mut self, session_id: SessionId) {
+        for id in self.state.recoveries.find(session_id) {
+            self.record_holder_answer(id);
+            match self.state.recoveries.discard_copied_packet(id) {
+                true => self.complete_recovery(id),
+                false => self.advance_recovery(id),
+            }
+        }
+    }
+
     fn count_recovery(&mut self, latency: Duration) {
         self.count_event(Event::CacheMiss);
-        self.count_event(Event::SessionRecovered);
-        (self.state.recovery_latency).saturating_record(latency.as_micros() as u64);
+        self.record_recovery(latency);
     }
-}
-
-/// The option of the first frame of `datagram`, if that is a packet.
-fn parse_session_option(datagram: &Datagram<'_>) -> Option<SessionOption> {
-    let Frame::Packet { packet } = datagram.iter_frames().next()?.ok()? else {
-        return None;
-    };
-    Packet::parse(packet).ok()?.get_session_option().ok()
 }

@@ -1,5 +1,7 @@
 //! The recovery outcome table: what follows from the cache, the directory and the answers so far.
 
+use std::time::Duration;
+
 use pumice_wire::codec::Field;
 use pumice_wire::{
     DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, PACKET_FRAME_TYPE,
@@ -16,6 +18,24 @@ use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
 /// Where the packet begins in a datagram that has no other frame.
 pub(super) const PACKET_OFFSET: usize = HEADER_LENGTH + FRAME_HEADER_LENGTH;
+
+/// Writes the headers with which `source` has sent the packet at [`PACKET_OFFSET`] of `datagram`.
+pub(super) fn write_packet_headers(source: &Source, datagram: &mut [u8]) {
+    let mut flags = DatagramFlags::empty();
+    flags.set(DatagramFlags::ANYCAST, source.is_relayable);
+    flags.set(
+        DatagramFlags::UNBUNDLED,
+        source.flags.contains(SessionFlags::UNBUNDLED),
+    );
+    flags.set(DatagramFlags::PRIORITY, source.requires_tag);
+    let header = DatagramHeader {
+        flags,
+        lane: source.lane,
+        ..DatagramHeader::default()
+    };
+    let frame_header = (PACKET_FRAME_TYPE, (datagram.len() - PACKET_OFFSET) as u16);
+    (header.to_bytes(), frame_header).write(&mut &mut *datagram);
+}
 
 impl<'a> Turn<'a> {
     /// Takes the next step of a recovery, which then has ended or has a timer. It runs when the
@@ -248,12 +268,20 @@ impl<'a> Turn<'a> {
             }
         });
         if let Some(recovery) = recovery {
-            self.count_event(Event::SessionRecovered);
-            let latency = self.now - recovery.started_at;
-            self.state
-                .recovery_latency
-                .saturating_record(latency.as_micros() as u64);
+            self.record_recovery(self.now - recovery.started_at);
         }
+    }
+
+    /// Ends a recovery that has succeeded, and holds no packet.
+    pub(super) fn complete_recovery(&mut self, id: RecoveryId) {
+        if let Some(recovery) = self.finish_recovery(id, 0, |_, _, _| {}) {
+            self.record_recovery(self.now - recovery.started_at);
+        }
+    }
+
+    pub(super) fn record_recovery(&mut self, latency: Duration) {
+        self.count_event(Event::SessionRecovered);
+        (self.state.recovery_latency).saturating_record(latency.as_micros() as u64);
     }
 
     fn drop_packets(&mut self, id: RecoveryId, reason: DropReason) -> Option<Recovery> {
@@ -293,19 +321,7 @@ impl<'a> Turn<'a> {
     /// Writes the headers before the packet at [`PACKET_OFFSET`] of `datagram`, and passes it to a peer.
     /// Returns whether there is one.
     pub(super) fn relay_packet(&mut self, source: &Source, datagram: &mut [u8]) -> bool {
-        let mut flags = DatagramFlags::ANYCAST;
-        flags.set(
-            DatagramFlags::UNBUNDLED,
-            source.flags.contains(SessionFlags::UNBUNDLED),
-        );
-        flags.set(DatagramFlags::PRIORITY, source.requires_tag);
-        let header = DatagramHeader {
-            flags,
-            lane: source.lane,
-            ..DatagramHeader::default()
-        };
-        let frame_header = (PACKET_FRAME_TYPE, (datagram.len() - PACKET_OFFSET) as u16);
-        (header.to_bytes(), frame_header).write(&mut &mut *datagram);
+        write_packet_headers(source, datagram);
         self.relay_datagram(source, datagram)
     }
 

@@ -46,7 +46,8 @@ impl<'a> Turn<'a> {
             (self.find_holder(&purpose, source)).map_or(EndpointId::OUTSIDE, Endpoint::get_id);
         let recoveries = &mut self.state.recoveries;
         let (mut existing_id, mut is_query_pending) = (None, false);
-        for id in recoveries.find(purpose.get_session_id()) {
+        let other_ids = recoveries.find(purpose.get_session_id());
+        for &id in &other_ids {
             let Some(other) = recoveries.get_mut(id) else {
                 continue;
             };
@@ -92,7 +93,13 @@ impl<'a> Turn<'a> {
                 .state
                 .recoveries
                 .set_timer(id, self.now + POLL_INTERVAL),
-            None => self.advance_recovery(id),
+            None => {
+                self.advance_recovery(id);
+                if let Some((packet, _)) = packet.filter(|_| other_ids.is_empty() && result.is_ok())
+                {
+                    self.copy_miss(id, packet);
+                }
+            }
         }
         result
     }

@@ -1,7 +1,6 @@
 //! A ring in which the program passes datagrams to one worker.
 
 use std::io;
-use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use aya::maps::{Map, MapData, RingBuf};
@@ -13,8 +12,6 @@ use super::map_commands::{create_map, update_map_of_maps};
 use crate::ReceiveBatch;
 
 const MAP_TYPE_RINGBUF: u32 = 27;
-/// The most misses of one call: a full ring, or about 2 ms of work.
-const MAX_MISS_COUNT: usize = 16_384;
 
 /// It is readable while it has a datagram. When it is full, the sockets get the datagrams.
 pub struct ReceiveRing {
@@ -60,27 +57,14 @@ impl ReceiveRing {
         (0..max_count).find(|_| self.ring.next().is_none());
     }
 
-    /// Like [`ReceiveBatch::receive`], without a system call. Each miss is first offered to
-    /// `take_miss` with its source, and joins `batch` only if that returns false.
+    /// Like [`ReceiveBatch::receive`], without a system call.
     #[inline]
-    pub fn receive(
-        &mut self,
-        batch: &mut ReceiveBatch,
-        mut take_miss: impl FnMut(SocketAddr, &[u8]) -> bool,
-    ) -> usize {
-        let mut miss_count = 0;
+    pub fn receive(&mut self, batch: &mut ReceiveBatch) -> usize {
         batch.fill_with(|buffer| {
-            while miss_count < MAX_MISS_COUNT {
-                let record = self.ring.next()?;
-                let (header, datagram) = RingHeader::ref_from_prefix(&record).ok()?;
-                let source = header.get_source(self.is_ipv4);
-                if header.is_miss == 0 || !take_miss(source, datagram) {
-                    buffer.get_mut(..datagram.len())?.copy_from_slice(datagram);
-                    return Some((source, datagram.len()));
-                }
-                miss_count += 1;
-            }
-            None
+            let record = self.ring.next()?;
+            let (header, datagram) = RingHeader::ref_from_prefix(&record).ok()?;
+            buffer.get_mut(..datagram.len())?.copy_from_slice(datagram);
+            Some((header.get_source(self.is_ipv4), datagram.len()))
         })
     }
 }

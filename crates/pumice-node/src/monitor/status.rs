@@ -206,11 +206,7 @@ fn sample_worker(state: &WorkerLoop) -> Samples {
         gauges: vec![
             ("cache", "flows", gauges.cached_flow_count as u64),
             ("cache", "bytes", gauges.cache_bytes as u64),
-            (
-                "recovery",
-                "sessions",
-                (gauges.recovery_count + state.get_queued_miss_count()) as u64,
-            ),
+            ("recovery", "sessions", gauges.recovery_count as u64),
             ("recovery", "held_packets", gauges.held_packet_count as u64),
             ("recovery", "held_bytes", gauges.held_bytes as u64),
             ("data_socket", "queued_bytes", sockets.queued_bytes),

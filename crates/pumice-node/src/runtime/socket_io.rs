@@ -17,9 +17,9 @@ const RECEIVE_BATCH_SIZE: usize = 32;
 /// A datagram takes one unit of a work budget, and one more for each this many bytes, which is
 /// about one small inner packet.
 const BYTES_PER_WORK_UNIT: usize = 128;
-/// A ring's packets of plain peers are mostly misses, which must move to the worker's queue before the
-/// ring overflows. The worker paces their lookups itself.
-const PLAIN_PACKETS_PER_WORK_UNIT: usize = 32;
+/// A storm arrives several times faster than it is recovered, and its misses must move to the scheduler before
+/// a ring overflows. So a datagram of a ring that was only queued takes this fraction of its units.
+const QUEUED_WORK_DIVISOR: usize = 32;
 const SEND_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The datagrams of one thread.
@@ -76,26 +76,37 @@ impl SocketIo {
     /// returns whether more may be queued.
     pub(super) fn receive(
         &mut self,
+        source: impl DatagramSource,
+        work_budget: usize,
+        mut handle_batch: impl FnMut(Instant, &ReceiveBatch),
+    ) -> io::Result<bool> {
+        self.receive_and_queue(source, work_budget, |now, batch| {
+            handle_batch(now, batch);
+            0
+        })
+    }
+
+    /// Like [`Self::receive`]. `handle_batch` returns how many packets it has only queued.
+    pub(super) fn receive_and_queue(
+        &mut self,
         mut source: impl DatagramSource,
         mut work_budget: usize,
-        mut handle_batch: impl FnMut(Instant, &ReceiveBatch),
+        mut handle_batch: impl FnMut(Instant, &ReceiveBatch) -> usize,
     ) -> io::Result<bool> {
         while work_budget > 0 {
             let message_count = source.fill_batch(&mut self.receive_batch)?;
             // Read after the call, so that a pause of the process cannot leave a lease looking valid.
             let now = read_clock();
-            handle_batch(now, &self.receive_batch);
-            let (mut work, mut plain_count) = (0, 0);
-            for (source, payload) in self.receive_batch.iter() {
+            let queued_count = handle_batch(now, &self.receive_batch).min(message_count);
+            let mut work = 0;
+            for (_, payload) in self.receive_batch.iter() {
                 self.counters.received_count += 1;
-                match source.port() {
-                    0 => plain_count += 1,
-                    _ => work += 1 + payload.len() / BYTES_PER_WORK_UNIT,
-                }
+                work += 1 + payload.len() / BYTES_PER_WORK_UNIT;
             }
             // Messages count too, or a flood of empty ones would never end the turn.
-            work = work.max(message_count.saturating_sub(plain_count))
-                + plain_count.div_ceil(PLAIN_PACKETS_PER_WORK_UNIT);
+            work = work.max(message_count);
+            let queued_work = work * queued_count / message_count.max(1);
+            work -= queued_work - queued_work.div_ceil(QUEUED_WORK_DIVISOR);
             work_budget = work_budget.saturating_sub(work);
             if !self.receive_batch.is_full() {
                 return Ok(false);

@@ -133,15 +133,6 @@ impl WorkerLoop {
         self.io.get_counters(self.sockets.iter())
     }
 
-    /// The misses that the XDP program has passed on, and whose recoveries have not started.
-    pub(crate) fn get_queued_miss_count(&self) -> usize {
-        self.rings
-            .iter()
-            .flatten()
-            .map(ReceiveRing::get_miss_count)
-            .sum()
-    }
-
     pub(crate) fn is_overloaded(&self) -> bool {
         self.worker.is_overloaded(read_clock())
     }
@@ -218,13 +209,10 @@ impl WorkerLoop {
         let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
         let has_plain_peers = self.plain_queue.is_some();
         let mut handle = |has_plain_packets, now, batch: &ReceiveBatch| {
-            handle_batch(
-                &mut self.worker,
-                &mut self.recoveries,
-                has_plain_packets,
-                now,
-                batch,
-            )
+            let (worker, recoveries) = (&mut self.worker, &mut self.recoveries);
+            let old_count = worker.get_queued_packet_count();
+            handle_batch(worker, recoveries, has_plain_packets, now, batch);
+            worker.get_queued_packet_count().saturating_sub(old_count)
         };
         for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
             if class == OPENING_CLASS && should_drain_syns {
@@ -238,16 +226,16 @@ impl WorkerLoop {
                 if class != OPENING_CLASS {
                     work_budget /= RING_BUDGET_DIVISOR;
                 }
-                has_input |= self
-                    .io
-                    .receive(&mut rings[class], work_budget, |now, batch| {
-                        handle(has_plain_peers, now, batch)
-                    })?;
+                has_input |=
+                    self.io
+                        .receive_and_queue(&mut rings[class], work_budget, |now, batch| {
+                            handle(has_plain_peers, now, batch)
+                        })?;
             }
             for socket in indexes.filter_map(|index| sockets[index].filter(|_| readable[index])) {
-                has_input |= self
-                    .io
-                    .receive(socket, work_budget, |now, batch| handle(false, now, batch))?;
+                has_input |= self.io.receive(socket, work_budget, |now, batch| {
+                    _ = handle(false, now, batch)
+                })?;
             }
         }
         // Unread probes are no reason to admit fewer connections. Their socket stays readable.
@@ -255,7 +243,9 @@ impl WorkerLoop {
         let work_budget = if is_shedding { 1 } else { PROBING_WORK_BUDGET };
         for socket in PROBING_SOCKETS.filter_map(|index| sockets[index].filter(|_| readable[index]))
         {
-            (self.io).receive(socket, work_budget, |now, batch| handle(false, now, batch))?;
+            (self.io).receive(socket, work_budget, |now, batch| {
+                _ = handle(false, now, batch)
+            })?;
         }
         Ok(has_input)
     }
@@ -296,10 +286,9 @@ impl EventLoop for WorkerLoop {
             has_input |= queue.receive_packets(&mut self.worker)?;
         }
         let now = read_clock();
-        let is_behind = self.rings.iter().flatten().any(|ring| ring.is_behind(now));
-        self.worker.set_unread_input(has_input || is_behind);
-        if let (Some(recoveries), Some(rings)) = (&mut self.recoveries, &mut self.rings) {
-            recoveries.poll_table(&mut self.worker, rings, now);
+        self.worker.set_unread_input(has_input);
+        if let Some(recoveries) = &mut self.recoveries {
+            recoveries.poll_table(&mut self.worker, now);
         }
         // With rings, exchanges bypass the worker, and polling would only take the receive threads' time.
         if readable.contains(&true) && self.moderator.has_few_peers() && self.rings.is_none() {
@@ -332,7 +321,11 @@ impl EventLoop for WorkerLoop {
                 }
             }
         }
-        let outbox = self.worker.flush(now);
+        let outbox = self.worker.flush_with_copies(now, |miss, datagram| {
+            if let Some(recoveries) = &mut self.recoveries {
+                recoveries.park_copy(now, miss, datagram);
+            }
+        });
         let anycast_socket = self.sockets.anycast.as_ref().map(|group| &group.priority);
         self.io.send(
             (&self.sockets.data.priority, anycast_socket),
@@ -341,7 +334,7 @@ impl EventLoop for WorkerLoop {
             |destination| self.moderator.record_bundle(destination),
         );
         let mut min_turn_time = self.moderator.finish_turn(now);
-        if self.get_queued_miss_count() > 0 {
+        if self.rings.is_some() && self.worker.has_backlog() {
             min_turn_time = min_turn_time.max(QUEUEING_TURN_TIME);
         }
         let has_backlog = has_input || self.worker.get_deadline() == Some(Instant::ZERO);

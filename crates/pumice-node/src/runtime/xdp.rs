@@ -2,9 +2,7 @@
 
 mod flow_store;
 mod link_loop;
-mod miss_queue;
 mod recoveries;
-mod slot_window;
 
 use std::io;
 use std::net::SocketAddr;
@@ -17,7 +15,7 @@ use pumice_io::xdp::{
     EndpointTable, FlowTableRoot, NextHopReader, PlainPrefixTable, SealingKeyTable, XdpOptions,
     XdpProgram, load_program,
 };
-pub(super) use pumice_io::xdp::{RawSender, detach_programs};
+pub(super) use pumice_io::xdp::{RawSender, ReceiveRing, detach_programs};
 use pumice_io::{Waker, wait_readable};
 use pumice_wire::{DatagramFlags, Instant};
 use pumice_xdp::{EndpointEntry, EndpointKeys, Outcome, PackedIp};
@@ -25,7 +23,6 @@ use tokio::sync::watch;
 
 use self::flow_store::{FlowStore, LaneFinReports};
 use self::link_loop::LinkLoop;
-pub(super) use self::miss_queue::ReceiveRing;
 pub(super) use self::recoveries::ProgramRecoveries;
 use super::event_loop::{EventLoop, LoopHandle};
 use super::{ExitSender, RawPaths, XdpSamples};
@@ -34,8 +31,6 @@ use crate::config::NodeConfig;
 
 /// The flows of an endpoint that finds no slot go to the workers. At this load, under 0.01% do.
 const SLOTS_PER_ENDPOINT: u32 = 4;
-/// For the rings of one class together: 500,000 short requests. Further misses go to the workers' own queues.
-const MAX_MISS_QUEUE_BYTES: usize = 128 << 20;
 
 /// The attached program, which the control thread owns.
 pub(crate) struct XdpPath {
@@ -130,11 +125,11 @@ impl XdpPath {
         }
         let recovery_tables = Arc::new(maps.recoveries);
         let recoveries: Vec<_> = (0..maps.rings.len() as u8)
-            .map(|lane| ProgramRecoveries::new(recovery_tables.clone(), lane, is_underlay_ipv4))
+            .zip(workers)
+            .map(|(lane, worker)| {
+                ProgramRecoveries::new(worker, recovery_tables.clone(), lane, is_underlay_ipv4)
+            })
             .collect();
-        let rings = (maps.rings.into_iter()).map(|rings| {
-            rings.map(|ring| ReceiveRing::new(ring, MAX_MISS_QUEUE_BYTES / config.workers))
-        });
         let chunk_loop = ChunkLoop(maps.flow_roots.clone());
         Ok(Self {
             program,
@@ -147,7 +142,7 @@ impl XdpPath {
             flags: None,
             next_hops,
             raw_senders: raw_senders.unwrap_or_default(),
-            rings: Vec::from_iter(rings).into_iter(),
+            rings: maps.rings.into_iter(),
             recoveries: recoveries.into_iter(),
             raw_sent_count,
             failure: link_loop.failure.subscribe(),

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use pumice_gateway::{Controller, Worker};
+use pumice_gateway::{Controller, QueriedMiss, Worker};
 use pumice_io::{ReceiveBatch, SendBatch, SendReport, Transmit, UdpSocket};
 use pumice_wire::Instant;
 
@@ -67,14 +67,6 @@ impl ReceiveRing {
         match *self {}
     }
 
-    pub(super) fn get_miss_count(&self) -> usize {
-        match *self {}
-    }
-
-    pub(super) fn is_behind(&self, _: Instant) -> bool {
-        match *self {}
-    }
-
     pub(super) fn receive(&mut self, _: &mut ReceiveBatch) -> usize {
         match *self {}
     }
@@ -97,7 +89,11 @@ impl ProgramRecoveries {
         match *self {}
     }
 
-    pub(super) fn poll_table(&mut self, _: &mut Worker, _: &mut [ReceiveRing], _: Instant) {
+    pub(super) fn poll_table(&mut self, _: &mut Worker, _: Instant) {
+        match *self {}
+    }
+
+    pub(super) fn park_copy(&mut self, _: Instant, _: QueriedMiss, _: &[u8]) {
         match *self {}
     }
 }

@@ -125,8 +125,7 @@ fn handle_answer<const IS_IPV4: bool>(
     if let Some(table) = maps::get_recovery_table(dispatch.lane) {
         (table.get_query_count(parked.holder_id)).fetch_add(u64::MAX, Relaxed);
     }
-    let latency_nanos = (dispatch.now_nanos).saturating_sub(slot.time_nanos.load(Relaxed))
-        + 1000 * u64::from(parked.queue_micros);
+    let latency_nanos = (dispatch.now_nanos).saturating_sub(slot.time_nanos.load(Relaxed));
     finish_recovery(dispatch, lock, latency_nanos);
     Some(())
 }

@@ -66,7 +66,6 @@ pub(super) fn query_holder<const IS_IPV4: bool>(
     };
     (parked.source, parked.holder_id, parked.length) =
         (RingHeader::from(source), holder_id, length as u32);
-    parked.queue_micros = 0;
     lock.slot.time_nanos.store(now_nanos, Relaxed);
     query_count.fetch_add(1, Relaxed);
     lock.unlock(Phase::Parked);

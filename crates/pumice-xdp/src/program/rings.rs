@@ -35,10 +35,7 @@ pub(super) fn has_one_frame<const IS_IPV4: bool>(context: &XdpContext) -> Option
 
 /// `None` if the datagram must take a socket.
 #[inline(never)]
-pub(super) fn push_datagram<const IS_IPV4: bool>(
-    context: &XdpContext,
-    is_miss: bool,
-) -> Option<Outcome> {
+pub(super) fn push_datagram<const IS_IPV4: bool>(context: &XdpContext) -> Option<Outcome> {
     let mut underlay = Underlay::<IS_IPV4>::load(context)?;
     let mut datagram: &[u8] = underlay.get_payload(PACKET_OFFSET)?;
     if get_parameters().has_rings == 0 || is_heartbeat_datagram(datagram) {
@@ -55,7 +52,6 @@ pub(super) fn push_datagram<const IS_IPV4: bool>(
     };
     let record = get_record_buffer()?;
     record.header = underlay.read_source().into();
-    record.header.is_miss = is_miss.into();
     if record.header.port == 0 {
         return None;
     }
@@ -72,7 +68,7 @@ pub(super) fn push_plain_packet(
     length: usize,
 ) -> Option<Outcome> {
     let record = get_record_buffer().filter(|_| get_parameters().has_rings != 0)?;
-    (record.header.port, record.header.is_miss) = (0, 0);
+    record.header.port = 0;
     let length = copy_frame_bytes(
         context,
         ETHERNET_HEADER_LENGTH,

@@ -9,6 +9,7 @@ use pumice_wire::{Incarnation, Instant, Outbox, Packet, SessionId, is_heartbeat_
 use pumice_workload::{unwrap_plain_packets, wrap_plain_packet};
 
 use super::PLAIN_PEER_PORT;
+use super::forwarder::Forwarder;
 use crate::{Backlog, Datagram, Process};
 
 /// The real controller and workers of one gateway. Membership comes from
@@ -24,6 +25,8 @@ pub struct Gateway {
     /// process. The controller hears one only while it serves that incarnation at another address.
     pub superseded_addresses: Vec<(SocketAddr, Incarnation)>,
     has_plain_peers: bool,
+    /// One for each worker, or none.
+    forwarders: Vec<Forwarder>,
     /// The source of datagrams with the flag ANYCAST.
     pub anycast_address: SocketAddr,
     data_address: SocketAddr,
@@ -31,7 +34,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Starts a gateway with empty state.
+    /// Starts a gateway with empty state. With `requests_unbundled`, each worker has a model of the XDP program.
     pub fn new(
         config: GatewayConfig,
         settings: Settings,
@@ -41,12 +44,16 @@ impl Gateway {
         let (data_address, control_address) = (config.data_address, config.control_address);
         let (worker_count, has_plain_peers) =
             (config.worker_count, config.holder_timeout.is_some());
+        let has_forwarders = config.requests_unbundled;
         let controller = Controller::new(config, settings, random_seed, now)?;
-        let workers = (0..worker_count)
+        let mut workers: Vec<_> = (0..worker_count)
             .map(|index| controller.create_worker(index, now))
             .collect();
         Ok(Self {
             controller,
+            forwarders: (workers.iter_mut().filter(|_| has_forwarders))
+                .map(Forwarder::new)
+                .collect(),
             workers,
             overflows: Vec::new(),
             superseded_addresses: Vec::new(),
@@ -55,6 +62,15 @@ impl Gateway {
             data_address,
             control_address,
         })
+    }
+
+    /// Counts the misses that the models of the XDP program have forwarded.
+    pub fn count_forwarded_copies(&self) -> usize {
+        (self
+            .forwarders
+            .iter()
+            .map(|forwarder| forwarder.forwarded_count))
+        .sum()
     }
 
     /// The data address and the control address.
@@ -117,6 +133,13 @@ impl Process for Gateway {
             let mut is_due = worker
                 .get_deadline()
                 .is_some_and(|deadline| deadline <= now);
+            let mut forwarder = self.forwarders.get_mut(index);
+            if let Some(forwarder) = &mut forwarder
+                && forwarder.poll_at.is_some_and(|time| time <= now)
+            {
+                forwarder.report_sessions(worker, now);
+                is_due = true;
+            }
             for datagram in iter_inbox(self.data_address) {
                 let lane = datagram.bytes.get(2).copied().unwrap_or(0);
                 if usize::from(lane) % worker_count == index
@@ -127,6 +150,9 @@ impl Process for Gateway {
                         PLAIN_PEER_PORT if self.has_plain_peers => {
                             unwrap_plain_packets(&datagram.bytes)
                                 .for_each(|packet| worker.handle_plain_packet(now, &packet))
+                        }
+                        _ if let Some(forwarder) = &mut forwarder => {
+                            forwarder.handle_datagram(worker, now, datagram)
                         }
                         _ => worker.handle_datagram(now, datagram.source, &datagram.bytes),
                     }
@@ -141,7 +167,12 @@ impl Process for Gateway {
             if is_due {
                 worker.handle_timeout(now);
                 let first_index = outbox.len();
-                drain_outbox(worker.flush(now), self.data_address, outbox);
+                let pending = worker.flush_with_copies(now, |miss, datagram| {
+                    if let Some(forwarder) = &mut forwarder {
+                        forwarder.park_copy(now, miss, datagram);
+                    }
+                });
+                drain_outbox(pending, self.data_address, outbox);
                 for datagram in &mut outbox[first_index..] {
                     if datagram.has_flags(pumice_wire::DatagramFlags::ANYCAST) {
                         datagram.source = self.anycast_address;
@@ -170,7 +201,14 @@ impl Process for Gateway {
 
     fn get_deadline(&self) -> Option<Instant> {
         let deadlines = self.workers.iter().filter_map(Worker::get_deadline);
-        deadlines.chain([self.controller.get_deadline()]).min()
+        let poll_times = self
+            .forwarders
+            .iter()
+            .filter_map(|forwarder| forwarder.poll_at);
+        deadlines
+            .chain(poll_times)
+            .chain([self.controller.get_deadline()])
+            .min()
     }
 
     fn has_backlog(&self) -> bool {

@@ -44,6 +44,7 @@ impl Run<'_> {
             min_horizon: Horizon::from_duration(Duration::from_secs(
                 2 * u64::from(tuning.is_cluster_large),
             )),
+            requests_unbundled: self.script.has_offload,
             expects_peers: self.plan.options.gateways.len() > 1,
             ..defaults
         };

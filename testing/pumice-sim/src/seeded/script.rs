@@ -61,6 +61,8 @@ pub const OTHER_SIZE_OFFSET: u64 = 1_000_000_000;
 pub const NAT_OFFSET: u64 = 4 * OTHER_SIZE_OFFSET;
 /// Adding this to any seed below it repeats its script with further devices, which lose power.
 pub const VANISH_OFFSET: u64 = 1000 * OTHER_SIZE_OFFSET;
+/// Adding this to any seed below it repeats its script with a model of the XDP program in each gateway.
+pub const OFFLOAD_OFFSET: u64 = 2 * VANISH_OFFSET;
 
 /// Settings that scenario files cannot express.
 #[derive(Clone, Debug, PartialEq)]
@@ -100,6 +102,8 @@ pub struct Script {
     pub steps: Vec<(Micros, Step)>,
     /// What stands in front of each device socket.
     pub nat_kind: Option<NatKind>,
+    /// Whether each gateway has a model of the XDP program.
+    pub has_offload: bool,
 }
 
 /// The source of a seed's choices.
@@ -152,6 +156,12 @@ pub fn to_duration(micros: Micros) -> ConfigDuration {
 impl Script {
     /// Derives the script of `seed`.
     pub fn generate(seed: u64) -> Self {
+        if let Some(seed) = seed.checked_sub(OFFLOAD_OFFSET) {
+            return Self {
+                has_offload: true,
+                ..Self::generate(seed % OFFLOAD_OFFSET)
+            };
+        }
         let (has_vanished_devices, seed) = (
             seed >= VANISH_OFFSET,
             seed.checked_sub(VANISH_OFFSET).unwrap_or(seed),
@@ -184,6 +194,7 @@ impl Script {
             tuning: draw_tuning(generator, has_silence),
             disturbances: Vec::new(),
             steps: Vec::new(),
+            has_offload: false,
             nat_kind: None,
         };
         script.tuning.is_cluster_large = is_cluster_large;

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use pumice_gateway::Event;
 use pumice_sim::{Connection, FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::Frame;
 
@@ -11,7 +12,13 @@ use crate::fixtures::*;
 fn create_cluster<const COUNT: usize>(
     flow_count: usize,
 ) -> (TestCluster, ProcessId, Vec<Connection>) {
-    let mut cluster = TestCluster::new();
+    fill_cluster::<COUNT>(TestCluster::new(), flow_count)
+}
+
+fn fill_cluster<const COUNT: usize>(
+    mut cluster: TestCluster,
+    flow_count: usize,
+) -> (TestCluster, ProcessId, Vec<Connection>) {
     cluster.gateway_config.min_horizon = get_full_size_horizon();
     let gateway = cluster.add_gateways::<COUNT>()[0];
     Router::install(&mut cluster, gateway);
@@ -41,6 +48,27 @@ fn lost_queries_of_other_flows_do_not_delay_a_recovery() {
     }
     let delay = transfer_all(&mut cluster, vec![(last.opener, last.acceptor)]);
     assert!(delay < SECOND / 2, "delay = {delay} µs");
+}
+
+#[test]
+fn forwarder_sends_each_queued_miss_once_and_frees_its_slot() {
+    let [socket_count, offloaded_count] = [false, true].map(|is_offloaded| {
+        let mut cluster = TestCluster::new();
+        cluster.gateway_config.requests_unbundled = is_offloaded;
+        let (mut cluster, gateway, connections) = fill_cluster::<1>(cluster, 400);
+        let delay = exchange_all(&mut cluster, &connections);
+        assert!(delay < SECOND / 10, "delay = {delay} µs");
+        let state = cluster.get_gateway(gateway).unwrap();
+        assert_eq!(state.count_forwarded_copies() > 300, is_offloaded);
+        assert!(
+            state
+                .workers
+                .iter()
+                .all(|worker| worker.get_gauges().held_bytes == 0)
+        );
+        cluster.sum_counters().get_event(Event::PacketForwarded)
+    });
+    assert_eq!(socket_count, offloaded_count);
 }
 
 #[test]

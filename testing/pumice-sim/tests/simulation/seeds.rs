@@ -2,8 +2,8 @@
 
 use pumice_gateway::Event;
 use pumice_sim::{
-    FIRST_PLAIN_SEED, NAT_OFFSET, OTHER_SIZE_OFFSET, STORM_SEEDS, VANISH_OFFSET, run_seed,
-    run_seeds,
+    FIRST_PLAIN_SEED, NAT_OFFSET, OFFLOAD_OFFSET, OTHER_SIZE_OFFSET, STORM_SEEDS, VANISH_OFFSET,
+    run_seed, run_seeds,
 };
 
 const QUICK_SEED_COUNT: u64 = 2000;
@@ -54,6 +54,18 @@ fn seeds_with_vanished_devices_keep_every_promise() {
     );
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
     assert!(result.marks[&("flow", "vanished")] > 1000);
+}
+
+#[test]
+fn seeds_keep_every_promise_if_a_forwarder_handles_the_answers() {
+    let seeds = (0..500)
+        .chain(NAT_OFFSET..NAT_OFFSET + 200)
+        .chain(STORM_SEEDS.take(100));
+    let result = run_seeds(
+        Vec::from_iter(seeds.map(|seed| seed + OFFLOAD_OFFSET)),
+        |_, _| {},
+    );
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
 }
 
 #[test]
