@@ -144,6 +144,9 @@ end
 
 local read_cluster_time = define_integer("cluster_time_millis", 8)
 local read_endpoint_id = define_integer("endpoint_id", 4)
+local read_zone = define_hex("zone", 4)
+local read_min_epoch = define_integer("min_epoch", 8)
+local read_log_position = { define_hex("process_id", 8), define_integer("log_sequence", 8) }
 local read_incarnation = define_hex("incarnation", 4)
 local read_session_id = define_hex("session_id", 8)
 local read_service_id = define_hex("service_id", 8)
@@ -258,6 +261,14 @@ local function read_relayed_datagram(cursor, tree)
     read_datagram(take_bytes(cursor, count_remaining(cursor)), cursor.info, tree, true)
 end
 
+local read_target_kind = define_enum("target_kind", { "endpoint", "gateway", "zone" })
+local target_readers = { [0] = read_endpoint_id, define_address("gateway address"), read_zone }
+
+local function read_eviction_target(cursor, tree)
+    local read_target = target_readers[read_target_kind(cursor, tree):uint()] or error("unknown target kind", 0)
+    read_target(cursor, tree)
+end
+
 local frames = {
     [1] = { "Packet", { read_packet } },
     [2] = { "Open", { define_integer("retransmission_count", 1), read_cookie, read_padding, read_packet } },
@@ -323,7 +334,7 @@ local frames = {
         define_suffix(1, { define_list(define_hex("filter_word", 8)) }),
         define_extensions({
             [1] = read_cluster_time, [2] = define_integer("takeover_count", 8), [4] = read_config_report,
-            [8] = read_key_counts,
+            [8] = read_key_counts, [10] = read_zone,
         }),
         define_rest("padding", "bytes"),
     } },
@@ -334,7 +345,10 @@ local frames = {
         define_hex("unknown_service_mask", 2), read_list_version, read_gateway,
         define_suffix(2, { define_integer("is_order_unknown", 1), define_integer("is_original", 1) }),
         define_suffix(4, { define_integer("leased_count", 4) }),
-        define_extensions({ [15] = define_integer("host_failure_count", 2), [1] = read_cluster_time }),
+        define_extensions({
+            [15] = define_integer("host_failure_count", 2), [1] = read_cluster_time, [10] = read_zone,
+            [11] = read_min_epoch,
+        }),
     } },
     [21] = { "Gossip", { define_rest("gossip", "bytes") } },
     [22] = { "Relay", { define_address("source"), read_relayed_datagram } },
@@ -362,6 +376,14 @@ local frames = {
     [32] = { "AddressProof", {
         read_session_id, read_endpoint_id, read_address_counter, read_cookie, define_hex("address_tag", 8),
         define_list(define_address("device address")), read_backup, define_suffix(112, { read_signature }),
+    } },
+    [130] = { "Evictions", {
+        define_address("sender"), read_zone, read_cluster_time, define_hex("digest", 8),
+        define_group("log end", read_log_position), define_group("received", read_log_position),
+        define_integer("page_end", 8),
+        define_repetition(define_group("eviction", {
+            read_eviction_target, define_integer("ordered_at_millis", 8), read_min_epoch,
+        })),
     } },
     [171] = { "FormerGateways", { define_repetition(define_address("former gateway")) } },
     [170] = { "Binding", { read_session_id, define_fixed("key_commitment", 16, "bytes"), read_network } },

@@ -268,6 +268,8 @@ impl Agent {
             gateway_count,
             has_heard_gateway: host.horizon.is_some() || accepted_gateway_count > 0,
             accepted_gateway_count,
+            is_evicted_from_start: (self.cluster.registration.as_ref())
+                .is_some_and(|state| state.is_evicted_from_start()),
             counters: self.counters,
         }
     }

@@ -14,7 +14,9 @@ pub enum FlowError {
     ResetByPeer,
     #[error("connection timed out: the peer did not answer within user_timeout")]
     TimedOut,
-    #[error("endpoint fenced: another process holds its identifier or its inner address")]
+    #[error(
+        "endpoint fenced: another process holds its identifier or its inner address, or it is evicted"
+    )]
     Fenced,
     #[error("the endpoint's credential is revoked")]
     Revoked,

@@ -9,7 +9,7 @@ pub enum AgentState {
     Joining,
     /// The agent can carry flows.
     Ready,
-    /// Another process holds the identifier or an inner address. This is final.
+    /// Another process holds the identifier or an inner address, or the incarnation is evicted. This is final.
     Fenced,
     /// The credential is revoked. This is final.
     Revoked,
@@ -81,6 +81,8 @@ pub struct Status {
     pub has_heard_gateway: bool,
     /// Gateways that have accepted this inside endpoint within a lease.
     pub accepted_gateway_count: usize,
+    /// Whether it is fenced because it has resumed an evicted incarnation. A new one can start.
+    pub is_evicted_from_start: bool,
     /// The totals.
     pub counters: Counters,
 }

@@ -3,6 +3,7 @@
 mod configuration;
 mod context;
 mod endpoint_directory;
+mod eviction;
 #[cfg(test)]
 mod fixture;
 mod key_coordinator;
@@ -28,6 +29,8 @@ pub use self::endpoint_directory::{DirectoryEvent, DirectoryEventKind, compute_m
 use self::endpoint_directory::{
     EndpointDirectory, FIRST_ID, Receiver, Verification, push_ack, send_directory_pages,
 };
+use self::eviction::EvictionExchange;
+pub use self::eviction::{EvictedEndpoint, EvictedGateway, EvictionPreview};
 use self::key_coordinator::{KeyCoordinator, check_keys_in_use};
 use self::membership::{Membership, StatusChange, send_secret_mismatch};
 pub use self::membership::{PeerSummaries, UnreadyCause};
@@ -85,6 +88,8 @@ pub struct Controller {
     /// Present until an endpoint has shown its copy, one has been fetched, or [`GatewayConfig::discovery_timeout`] has passed.
     discovery_deadline: Option<Instant>,
     started_at: Instant,
+    eviction_exchange: EvictionExchange,
+    is_evicted: bool,
     key_coordinator: KeyCoordinator,
     placement: Placement,
     holder_cache: HolderCache,
@@ -160,6 +165,8 @@ impl Controller {
             completeness: Completeness::Partial,
             discovery_deadline: Some(now + config.discovery_timeout),
             started_at: now,
+            eviction_exchange: EvictionExchange::new(process_id),
+            is_evicted: false,
             key_coordinator: KeyCoordinator::new(now, process_id),
             policy,
             directory,
@@ -282,6 +289,7 @@ impl Controller {
                 advertised_address,
                 unserved_services,
             } => {
+                self.eviction_exchange.record_status(now, gateway);
                 if gateway.state == GatewayState::Draining {
                     self.placement.record_drain(source);
                 }
@@ -310,6 +318,7 @@ impl Controller {
             | Frame::ConfigPage { .. } => {
                 return self.handle_config_frame(now, frame, None);
             }
+            Frame::Evictions { header, entries } => self.handle_evictions(now, header, entries),
             Frame::PartiallyReachableEndpoints {
                 data_address,
                 endpoint_ids,
@@ -559,14 +568,8 @@ impl Controller {
 
     /// The keys of a registered endpoint, for a forwarder outside the workers.
     pub fn find_credential(&self, endpoint_id: EndpointId) -> Option<&Credential> {
-        Some(
-            &self
-                .directory
-                .registry
-                .directory
-                .get(endpoint_id)?
-                .credential,
-        )
+        let directory = &self.directory.registry.directory;
+        Some(&directory.get(endpoint_id)?.credential)
     }
 
     /// The reports of this gateway and of the other members.
@@ -672,15 +675,12 @@ impl Controller {
 
     /// Sends `summary`, which must fit a datagram, to every member. It is opaque here.
     pub fn broadcast_summary(&mut self, summary: &[u8]) {
-        let data_address = self.config.data_address;
-        for peer in Vec::from_iter(self.membership.get_peers().iter()) {
-            self.send_to_peer(
-                peer.control_address,
-                &Frame::PeerSummary {
-                    data_address,
-                    summary,
-                },
-            );
+        let frame = Frame::PeerSummary {
+            data_address: self.config.data_address,
+            summary,
+        };
+        for peer in self.membership.get_peers().iter() {
+            send_to_peer(&mut self.outbox, &self.policy, peer.control_address, &frame);
         }
     }
 
@@ -880,13 +880,10 @@ impl Controller {
 
     fn send_status(&mut self, now: Instant, address: SocketAddr) {
         let body = &self.key_coordinator.encoded_report;
-        send_to_peer(
-            &mut self.outbox,
-            &self.policy,
-            address,
-            &Frame::KeyReport { body },
-        );
+        let frame = Frame::KeyReport { body };
+        send_to_peer(&mut self.outbox, &self.policy, address, &frame);
         self.send_config_summary(address);
+        self.send_evictions(now, address);
         let (context, own_entry) = (borrow_context!(self, now), self.get_info());
         self.membership
             .get_peers()

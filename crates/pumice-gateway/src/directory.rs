@@ -3,11 +3,13 @@
 use std::hash::{BuildHasher, Hash};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use pumice_wire::{Credential, EndpointId, Incarnation, Instant, LinkToken, ServiceId, Signer};
+use pumice_wire::{
+    Credential, EndpointId, Incarnation, Instant, LinkToken, ServiceId, Signer, ZoneId,
+};
 
 use crate::Locator;
 use crate::plain::AcceptedDraws;
@@ -55,6 +57,9 @@ pub(crate) struct Endpoint {
     /// When the heartbeat arrived that gave it this entry. The registry sets it.
     pub registered_at: Instant,
     pub is_departed: bool,
+    /// Whether it has departed by an eviction. It may still run, and none of its packets is forwarded.
+    pub is_evicted: AtomicBool,
+    pub zone: ZoneId,
     /// Whether it knows `CookieSyn`, which version 0.3.0 skips.
     pub supports_handover: bool,
     /// Zero once departed.
@@ -96,6 +101,8 @@ impl Endpoint {
             address,
             registered_at: Instant::ZERO,
             is_departed: false,
+            is_evicted: AtomicBool::new(false),
+            zone: ZoneId::NONE,
             supports_handover: false,
             lease_end: AtomicInstant::default(),
             overdue_at: AtomicInstant::default(),

@@ -44,7 +44,8 @@ pub use config::{
 };
 pub use controller::{
     Controller, ControllerStatus, DirectoryEvent, DirectoryEventKind, EndpointState,
-    EndpointStatus, PeerSummaries, UnreadyCause, compute_min_lease,
+    EndpointStatus, EvictedEndpoint, EvictedGateway, EvictionPreview, PeerSummaries, UnreadyCause,
+    compute_min_lease,
 };
 pub use counters::{Counters, DropReason, Event, get_refusal_label, get_reset_label};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use pumice_wire::{
-    ConfigVersion, DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, Instant, ServiceId,
+    ConfigVersion, DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, Instant, ServiceId, ZoneId,
 };
 
 use crate::plain::validate_egress;
@@ -183,6 +183,8 @@ pub enum SettingsError {
     ConfigTooLarge(usize),
     #[error("the copy of the cluster configuration cannot be used: {0}")]
     InvalidConfigCopy(String),
+    #[error("the saved evictions are damaged, or are of another cluster or a later release")]
+    InvalidEvictionFile,
     #[error(
         "{0} is the address of another gateway or a route's `via`, which a gateway with `[plain]` would no longer reach; use an address that no host has"
     )]
@@ -298,6 +300,8 @@ pub struct GatewayConfig {
     /// has died from up to 36 s to under 2 s, but need a network that lets gateways use each other's
     /// addresses (`journal/waking-devices.md`).
     pub wakes_from_peer_address: bool,
+    /// The zone whose backends the gateway prefers.
+    pub zone: ZoneId,
     /// The number of workers.
     pub worker_count: u8,
     /// The smallest MTU of any underlay path.
@@ -348,6 +352,7 @@ impl GatewayConfig {
             control_address,
             advertised_address: None,
             wakes_from_peer_address: false,
+            zone: ZoneId::NONE,
             worker_count: 1,
             path_mtu: DEFAULT_PATH_MTU,
             heartbeat_period: DEFAULT_HEARTBEAT_PERIOD,

@@ -71,13 +71,14 @@ impl Snapshot {
         })
     }
 
-    /// The entry of `endpoint_id`, unless its credential is revoked or its cluster secret retired. A
+    /// The entry of `endpoint_id`, unless it is evicted, its credential revoked or its secret retired. A
     /// sender needs no lease, but an entry with one is valid: the reload that invalidates it ends that.
     #[inline]
     pub fn find_sender(&self, now: Instant, endpoint_id: EndpointId) -> Option<&Endpoint> {
         self.directory.get(endpoint_id).filter(|endpoint| {
             endpoint.is_leased(now)
-                || !self.policy.is_credential_revoked(&endpoint.credential)
+                || !endpoint.is_evicted.load(Ordering::Relaxed)
+                    && !self.policy.is_credential_revoked(&endpoint.credential)
                     && (self.policy.find_secret(endpoint.secret_fingerprint)).is_some()
         })
     }

@@ -45,6 +45,9 @@ pub enum NodeError {
     /// the flows of that thread move to another gateway.
     #[error("thread `{0}` failed")]
     ThreadFailed(String),
+    /// An operator has declared this process dead. It has drained.
+    #[error("this gateway process is evicted; a new one can start")]
+    Evicted,
 }
 
 impl NodeError {

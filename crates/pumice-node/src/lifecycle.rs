@@ -28,6 +28,7 @@ const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the exit waits for the last writes of a slow flow log.
 const FLOW_LOG_CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the exit waits for a save or a reload, whose disk may hang.
 const FILE_OPERATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The events that show that an endpoint still uses this gateway.
@@ -43,7 +44,8 @@ const TRAFFIC_EVENTS: [Event; 5] = [
 ///
 /// SIGHUP closes the flow log's files and reloads the configuration.
 /// SIGTERM or SIGINT starts a drain. The function returns `Ok` when traffic
-/// has moved away, when `drain_timeout` has passed, or at a second signal.
+/// has moved away, when `drain_timeout` has passed, or at a second signal. An eviction starts a drain
+/// too, which ends with [`NodeError::Evicted`].
 pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
     let config = NodeConfig::load(config_path)?;
     let admin_tokens = config.load_admin_tokens()?;
@@ -71,8 +73,8 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
         tokio::select! {
             Some(thread_name) = exits.recv() => Err(NodeError::ThreadFailed(thread_name)),
             Err(error) = run_monitor(&node) => Err(NodeError::ThreadFailed(error.thread_name)),
-            result = drain_on_signal(&node, &mut stop_signals) => {
-                result.map_err(|error| NodeError::ThreadFailed(error.thread_name))
+            result = drain_on_request(&node, &mut stop_signals) => {
+                result.map_err(|error| NodeError::ThreadFailed(error.thread_name))?
             }
         }
     });
@@ -150,8 +152,22 @@ fn notify_service_manager(state: NotifyState<'_>) {
     }
 }
 
-async fn drain_on_signal(node: &Node, stop_signals: &mut StopSignals) -> Result<(), RequestError> {
-    stop_signals.wait_for_signal().await;
+async fn wait_until_evicted(node: &Node) -> Result<(), RequestError> {
+    while !(node.control.call(|control| control.controller.is_evicted())).await? {
+        sleep(EVICTION_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Drains after a signal or an eviction, and returns the result of the process.
+async fn drain_on_request(
+    node: &Node,
+    stop_signals: &mut StopSignals,
+) -> Result<Result<(), NodeError>, RequestError> {
+    let exit_result = tokio::select! {
+        () = stop_signals.wait_for_signal() => Ok(()),
+        result = wait_until_evicted(node) => result.map(|()| Err(NodeError::Evicted))?,
+    };
     notify_service_manager(NotifyState::Stopping);
     let drain_timeout = node.get_config().drain_timeout.0;
     tracing::info!(
@@ -176,7 +192,7 @@ async fn drain_on_signal(node: &Node, stop_signals: &mut StopSignals) -> Result<
     };
     node.control.call(ControlLoop::leave_cluster).await?;
     tracing::info!(reason, "gateway stopped");
-    Ok(())
+    Ok(exit_result)
 }
 
 /// Returns once no worker has records that wait for a background write.

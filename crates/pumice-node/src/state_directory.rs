@@ -1,4 +1,4 @@
-//! Saves the cluster configuration in `state_directory`. No failure here affects traffic.
+//! Saves the cluster configuration and the evictions in `state_directory`. No failure here affects traffic.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -7,16 +7,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pumice_gateway::Controller;
+use pumice_gateway::{Controller, SettingsError};
 use pumice_io::read_clock;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::runtime::{Node, RequestError};
 
-const FILE_NAME: &str = "cluster-config.bin";
-/// Where a file that cannot be restored is kept, since it may be the only copy and the key file the mistake.
-const REFUSED_FILE_NAME: &str = "cluster-config.refused";
+const CONFIG_FILE_NAME: &str = "cluster-config.bin";
+const EVICTION_FILE_NAME: &str = "evictions.bin";
+/// A file that cannot be restored is kept with this extension, since it may be the only copy and the key
+/// file the mistake.
+const REFUSED_EXTENSION: &str = "refused";
 /// A failed write is repeated at this interval, which also bounds the delay of a change that requests none.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the answer to an update waits for the disk.
@@ -38,21 +40,17 @@ struct Progress {
 }
 
 impl StateDirectory {
-    /// Gives `controller` the configuration that is saved in the directory at `path`, if it has a valid one.
+    /// Gives `controller` the valid files in the directory at `path`.
     pub(crate) fn open(path: &Path, controller: &mut Controller) -> Self {
-        let file_path = path.join(FILE_NAME);
-        let result = match fs::read(&file_path) {
-            Ok(bytes) => {
-                (controller.restore_config(read_clock(), &bytes)).map_err(io::Error::other)
-            }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            Err(error) => Err(error),
-        };
-        if let Err(error) = result {
-            let is_kept = fs::rename(&file_path, path.join(REFUSED_FILE_NAME)).is_ok();
-            let kept_as = is_kept.then_some(REFUSED_FILE_NAME);
-            tracing::error!(path = %file_path.display(), %error, kept_as, "cannot restore the cluster configuration; relying on peers, endpoints and the file");
-        }
+        restore_file(
+            path,
+            CONFIG_FILE_NAME,
+            "the cluster configuration",
+            |bytes| controller.restore_config(read_clock(), bytes),
+        );
+        restore_file(path, EVICTION_FILE_NAME, "the evictions", |bytes| {
+            controller.restore_evictions(read_clock(), bytes)
+        });
         Self {
             path: path.to_owned(),
             request: Notify::new(),
@@ -82,16 +80,19 @@ impl StateDirectory {
         }
     }
 
-    /// The only writer of the file. It runs until a thread of `node` ends.
+    /// The only writer of the files. It runs until a thread of `node` ends.
     async fn run_saver(&self, node: &Node) -> Result<(), RequestError> {
-        let mut unsaved_bytes = None;
+        let (mut unsaved_bytes, mut saved_revision) = (None, 0);
         loop {
             (self.progress).send_modify(|progress| progress.started_count += 1);
             let new_bytes = (node.control).call(|control| control.controller.poll_config_to_save());
             unsaved_bytes = new_bytes.await?.map(Arc::new).or(unsaved_bytes);
             let mut failure = None;
             if let Some(bytes) = unsaved_bytes.take() {
-                match self.write_in_background(bytes.clone()).await {
+                match self
+                    .write_in_background(CONFIG_FILE_NAME, bytes.clone())
+                    .await
+                {
                     Ok(()) => {
                         (node.control)
                             .call(move |control| control.controller.record_saved_config(&bytes))
@@ -101,6 +102,20 @@ impl StateDirectory {
                         failure = Some(format!("{}: {error}", self.path.display()));
                         unsaved_bytes = Some(bytes);
                     }
+                }
+            }
+            let evictions = node.control.call(move |control| {
+                let revision = control.controller.get_eviction_revision();
+                (revision > saved_revision)
+                    .then(|| (revision, control.controller.encode_evictions()))
+            });
+            if let Some((revision, bytes)) = evictions.await? {
+                match self
+                    .write_in_background(EVICTION_FILE_NAME, bytes.into())
+                    .await
+                {
+                    Ok(()) => saved_revision = revision,
+                    Err(error) => failure = Some(format!("{}: {error}", self.path.display())),
                 }
             }
             match (self.get_failure(), &failure) {
@@ -118,9 +133,9 @@ impl StateDirectory {
         }
     }
 
-    async fn write_in_background(&self, bytes: Arc<Vec<u8>>) -> io::Result<()> {
+    async fn write_in_background(&self, name: &'static str, bytes: Arc<Vec<u8>>) -> io::Result<()> {
         let path = self.path.clone();
-        tokio::task::spawn_blocking(move || replace_file(&path, &bytes)).await?
+        tokio::task::spawn_blocking(move || replace_file(&path, name, &bytes)).await?
     }
 }
 
@@ -132,8 +147,29 @@ pub(crate) async fn save_config_changes(node: Arc<Node>) -> Result<(), RequestEr
     }
 }
 
+/// Passes the file `name` to `restore`, if it exists. `description` names its contents in the log.
+fn restore_file(
+    directory: &Path,
+    name: &str,
+    description: &str,
+    restore: impl FnOnce(&[u8]) -> Result<(), SettingsError>,
+) {
+    let path = directory.join(name);
+    let result = match fs::read(&path) {
+        Ok(bytes) => restore(&bytes).map_err(io::Error::other),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    };
+    if let Err(error) = result {
+        let refused_name = Path::new(name).with_extension(REFUSED_EXTENSION);
+        let is_kept = fs::rename(&path, directory.join(&refused_name)).is_ok();
+        let kept_as = refused_name.to_str().filter(|_| is_kept);
+        tracing::error!(path = %path.display(), %error, kept_as, "cannot restore {description}; starting without the file");
+    }
+}
+
 /// After a failure or a power loss, the file has either `bytes` or its former contents.
-fn replace_file(directory: &Path, bytes: &[u8]) -> io::Result<()> {
+fn replace_file(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     if !directory.is_dir() {
         (DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
         File::open(directory.join(".."))?.sync_all()?;
@@ -141,6 +177,6 @@ fn replace_file(directory: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(directory).map_err(|error| error.kind())?;
     file.as_file_mut().write_all(bytes)?;
     file.as_file().sync_all()?;
-    file.persist(directory.join(FILE_NAME))?;
+    file.persist(directory.join(name))?;
     File::open(directory)?.sync_all()
 }

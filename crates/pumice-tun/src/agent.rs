@@ -175,6 +175,9 @@ impl TunAgent {
             self.run_tick().await?;
             let status = self.path.bridge.lock().agent.get_status();
             match status.state {
+                AgentState::Fenced if status.is_evicted_from_start => {
+                    break Err(TunError::EvictedState);
+                }
                 AgentState::Fenced => break Err(TunError::Fenced),
                 AgentState::Revoked => break Err(TunError::Revoked),
                 AgentState::Departed => break Err(TunError::ClaimsChanged),

@@ -29,9 +29,12 @@ pub enum TunError {
     DeviceInUse(String),
     /// Another process has the credential's identifier or one of its inner addresses.
     #[error(
-        "another process holds this credential's identifier or inner address; the gateways log which one"
+        "another process holds this credential's identifier or inner address, or this one is evicted; the gateways log the cause"
     )]
     Fenced,
+    /// The state file named an evicted incarnation, and is deleted.
+    #[error("the incarnation in the state file is evicted; start the agent again")]
+    EvictedState,
     /// The gateways refuse the credential.
     #[error("the credential is revoked")]
     Revoked,

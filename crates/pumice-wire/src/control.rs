@@ -22,7 +22,7 @@ pub const MAX_KEY_COUNTS: usize = 3;
 const MAX_RESERVED_WORDS: usize = 128;
 /// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
 /// replayed from a spoofed address is not amplified.
-pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 138;
+pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 154;
 /// The longest heartbeat that fits the smallest datagram.
 pub(crate) const MAX_HEARTBEAT_LENGTH: usize =
     get_datagram_limit(DEFAULT_PATH_MTU) - HEADER_LENGTH - FRAME_HEADER_LENGTH - TRAILER_LENGTH;
@@ -209,6 +209,8 @@ wire_message! {
         pub cluster_time_millis: u64 = 1,
         /// Orders the copies of one incarnation.
         pub takeover_count: u64 = 2,
+        /// The sender's zone.
+        pub zone: crate::ZoneId = 10,
     }
 }
 
@@ -278,6 +280,7 @@ impl Heartbeat {
             takeover_count: 0,
             reserved_words: ArrayVec::new(),
             config: None,
+            zone: crate::ZoneId::NONE,
         }
     }
 }
@@ -292,7 +295,7 @@ wire_enum! {
         /// Raise `takeover_count` above `known_counter`, and send a heartbeat now. If the gateway or the
         /// receiver is of version 0.3, raise `epoch` instead.
         RaiseCounter = 2,
-        /// Another process holds this identifier or inner address, or this incarnation has departed.
+        /// Another process holds this identifier or inner address, or this incarnation has departed or is evicted.
         Fenced = 3,
         /// The credential is revoked.
         Revoked = 4,
@@ -370,6 +373,10 @@ wire_message! {
         pub cluster_time_millis: u64 = 1,
         /// How often the gateway's host has begun to fail, and so may have lost plain peers' segments.
         pub host_failure_count: u16 = 15,
+        /// The gateway's zone.
+        pub zone: crate::ZoneId = 10,
+        /// With [`Verdict::Fenced`]: the receiver is evicted if its epoch is lower.
+        pub min_epoch: u64 = 11,
     }
 }
 

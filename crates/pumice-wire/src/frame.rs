@@ -362,6 +362,8 @@ frames! {
     ConfigRequest = 107 { token: u64, gateway: SocketAddr, first_index: u16 }
     /// An answer to [`Frame::ConfigRequest`]. An endpoint sends it behind such a heartbeat too.
     ConfigPage = 108 { header: crate::PageHeader, bytes: &'a [u8] }
+    /// Between control addresses: consecutive [`Eviction`](crate::Eviction) values that the receiver may lack.
+    Evictions = 130 { header: crate::EvictionHeader, entries: &'a [u8] }
 }
 
 impl<'a> Frame<'a> {

@@ -51,6 +51,8 @@ identifiers! {
     KeyId(u16, "{}");
     /// The hash of a service name.
     ServiceId(u64, "{:016x}");
+    /// The hash of a zone's name.
+    ZoneId(u32, "{:08x}");
 }
 
 impl EndpointId {
@@ -82,6 +84,17 @@ impl ServiceId {
     /// SipHash-2-4, under the all-zero key, of `name` in ASCII lower case.
     pub fn from_name(name: &str) -> Self {
         Self(siphasher::sip::SipHasher24::new().hash(name.to_ascii_lowercase().as_bytes()))
+    }
+}
+
+impl ZoneId {
+    /// The zone of a process that has none.
+    pub const NONE: Self = Self(0);
+
+    /// The low 32 bits of the [`ServiceId`] with `name`, or 1 if they are 0.
+    #[cfg(feature = "std")]
+    pub fn from_name(name: &str) -> Self {
+        Self((ServiceId::from_name(name).0 as u32).max(1))
     }
 }
 

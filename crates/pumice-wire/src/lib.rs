@@ -18,6 +18,7 @@ mod datagram;
 #[cfg(feature = "std")]
 mod device_key;
 mod error;
+mod eviction;
 pub mod extensions;
 mod frame;
 #[cfg(feature = "std")]
@@ -69,6 +70,7 @@ pub use datagram::{
 #[cfg(feature = "std")]
 pub use device_key::DeviceKey;
 pub use error::ParseError;
+pub use eviction::{Eviction, EvictionHeader, EvictionTarget, LogPosition};
 pub use frame::{
     BACKUP_FRAME_TYPE, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_FRAME_TYPE, LIST_REQUEST_PADDING,
     MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, PROBE_FRAME_TYPE,
@@ -82,7 +84,7 @@ pub use group::{
 pub use horizon::Horizon;
 pub use icmp::IcmpError;
 pub use identifiers::{
-    EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple,
+    EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple, ZoneId,
 };
 pub use key_report::{
     BackupKey, DERIVED_KEY_ID, KeyFingerprint, KeyReport, KeySummary, MAX_REPORTED_KEYS,

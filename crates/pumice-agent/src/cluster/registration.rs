@@ -69,6 +69,7 @@ pub(crate) struct Registration {
     /// Whether a gateway has restarted, or has reported a failure of its host. The caller clears it.
     pub has_new_failure: bool,
     is_leaving: bool,
+    is_evicted: bool,
     contested_until: Instant,
     first_accepted_at: Option<Instant>,
     /// Whether it was first accepted at least a lease ago, or has been resumed.
@@ -94,6 +95,7 @@ impl Registration {
             is_list_stale: false,
             has_new_failure: false,
             is_leaving: false,
+            is_evicted: false,
             contested_until: Instant::ZERO,
             first_accepted_at: None,
             is_settled: false,
@@ -173,6 +175,11 @@ impl Registration {
     /// then not outrank it, deny its sessions or accept flows.
     pub fn is_contested(&self, now: Instant) -> bool {
         now < self.contested_until
+    }
+
+    /// Whether the incarnation is evicted, and no gateway has accepted this process.
+    pub fn is_evicted_from_start(&self) -> bool {
+        self.is_evicted && self.first_accepted_at.is_none()
     }
 
     pub fn get_gateway_count(&self) -> usize {
@@ -391,6 +398,10 @@ impl Registration {
                 if now >= self.contested_until && !ack.is_order_unknown {
                     lease.expedite_heartbeat(now);
                 }
+            }
+            Verdict::Fenced if self.epoch.get_millis() < ack.min_epoch => {
+                self.is_evicted = true;
+                return Some(AgentState::Fenced);
             }
             Verdict::Fenced => {
                 self.contested_until = now + lease.period * 2;

@@ -156,18 +156,32 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn run_agent(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let metrics = arguments.metrics.clone();
     let config = build_config(arguments)?;
-    run_with_stop_count(async |stop_count| {
-        // After one signal the agent still starts, to drain the flows of its state file.
-        let agent = tokio::select! {
-            agent = TunAgent::start(config) => agent?,
-            () = wait_for_signals(stop_count.clone(), 2) => {
-                anyhow::bail!("a second signal interrupted the start")
-            }
-        };
-        let _metrics_server = metrics.start_server(agent.create_status_reader()).await?;
-        notify_ready();
-        Ok(agent.run(stop_count).await?)
-    })
+    let start_and_run = |config| {
+        run_with_stop_count(async |stop_count| {
+            // After one signal the agent still starts, to drain the flows of its state file.
+            let agent = tokio::select! {
+                agent = TunAgent::start(config) => agent?,
+                () = wait_for_signals(stop_count.clone(), 2) => {
+                    anyhow::bail!("a second signal interrupted the start")
+                }
+            };
+            let _metrics_server = metrics.start_server(agent.create_status_reader()).await?;
+            notify_ready();
+            Ok(agent.run(stop_count).await?)
+        })
+    };
+    match start_and_run(config.clone()) {
+        Err(error)
+            if matches!(
+                error.downcast_ref(),
+                Some(pumice_tun::TunError::EvictedState)
+            ) =>
+        {
+            tracing::warn!("the incarnation in the state file is evicted; starting a new one");
+            start_and_run(config)
+        }
+        result => result,
+    }
 }
 
 fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {

@@ -9,6 +9,7 @@ mod credential;
 mod endpoint_arguments;
 mod endpoint_metrics;
 mod endpoint_runtime;
+mod evict;
 mod explain;
 mod flow_log;
 mod flows;
@@ -63,6 +64,8 @@ pub enum Command {
     FlowLog(flow_log::Arguments),
     /// Make a running gateway read its configuration and key file again
     Reload(reload::Arguments),
+    /// Declare an endpoint or a gateway dead, so that its flows are reset at once
+    Evict(evict::Arguments),
     /// Rotate the key that seals backups
     #[command(subcommand)]
     Key(key::Command),
@@ -101,6 +104,7 @@ impl Command {
             Self::Explain(arguments) => explain::run(arguments),
             Self::FlowLog(arguments) => flow_log::run(arguments),
             Self::Reload(arguments) => reload::run(arguments),
+            Self::Evict(arguments) => evict::run(arguments),
             Self::Key(command) => key::run(command),
             Self::Credential(command) => credential::run(command),
             Self::Config(command) => config::run(command),

@@ -344,3 +344,29 @@ fn peer_is_reset_if_a_closed_socket_has_timed_out_with_its_data() {
     agent.restart(&network.backend);
     clients.iter().for_each(assert_reset);
 }
+
+#[test]
+fn agent_starts_a_new_incarnation_if_that_of_its_state_file_is_evicted() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let [_client_agent, mut agent] = network.start_agents();
+    let (listener, incarnation) = (network.listen(), agent.get_status().incarnation);
+    let (client, _server) = network.open_pair(&listener, SERVICE_IPV4);
+    agent.process.kill();
+    let request = pumice_node::admin::EvictionRequest::Endpoint(1);
+    let admin = network.cluster.gateways()[0].create_admin_client();
+    let outcome = network
+        .gateways
+        .call(|| admin.evict(&request, false))
+        .unwrap();
+    assert_eq!(outcome.processes.endpoints.len(), 1);
+    (&client).write_all(b"request").unwrap();
+    assert_reset(&client);
+    agent.restart(&network.backend);
+    agent.process.wait_for_nth_line("the agent has started", 2);
+    agent.wait_for_gateways(&network.cluster.get_data_addresses());
+    assert_ne!(agent.get_status().incarnation, incarnation);
+    let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
+    exchange_messages(&client, &server);
+}

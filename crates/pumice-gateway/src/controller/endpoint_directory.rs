@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 
 use pumice_wire::{
     Claims, Datagram, EndpointId, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant,
-    KeySummary, Outbox, ServiceId, Verdict,
+    KeySummary, Outbox, ServiceId, Verdict, ZoneId,
 };
 
 use self::acks::NonceIssuer;
@@ -37,6 +37,7 @@ pub(super) use self::registry::{Entry, Registry, Report};
 use self::service_bytes::ServiceBytes;
 use self::silent_sockets::SilentSockets;
 use super::context::Context;
+use super::eviction::EvictionLog;
 use super::placement::is_drained;
 use super::{ControllerStatus, EndpointStatus};
 use crate::keys::KeyedHasher;
@@ -48,6 +49,7 @@ use crate::{Counters, DropReason, Lease, Settings};
 /// order, with no change to `registry` in between. [`Self::build_ack`] then makes its answer.
 pub(super) struct EndpointDirectory {
     pub registry: Registry,
+    pub evictions: EvictionLog,
     /// The services that have an address in the settings.
     service_ids: BTreeSet<ServiceId>,
     service_bytes: ServiceBytes,
@@ -63,6 +65,7 @@ impl EndpointDirectory {
         let config = context.config;
         Self {
             registry: Registry::default(),
+            evictions: EvictionLog::default(),
             service_ids: collect_service_ids(&context.policy.settings),
             service_bytes: ServiceBytes::default(),
             cluster_clock: ClusterClock::new(
@@ -133,6 +136,7 @@ impl EndpointDirectory {
             registry: &mut self.registry,
             cluster_clock: &mut self.cluster_clock,
             nonces: &self.nonces,
+            evictions: &self.evictions,
             service_ids: &self.service_ids,
             service_bytes: &mut self.service_bytes,
             counters,
@@ -182,6 +186,14 @@ impl EndpointDirectory {
             cluster_time_millis: u64::from(has_extensions)
                 * self.cluster_clock.read_millis(now).max(1),
             host_failure_count: u16::from(has_extensions) * self.host_failure_count,
+            zone: match has_extensions {
+                true => context.config.zone,
+                false => ZoneId::NONE,
+            },
+            min_epoch: (heartbeat.filter(|_| has_extensions && verdict == Verdict::Fenced))
+                .map_or(0, |own| {
+                    (self.evictions).get_min_epoch(own.claims.endpoint_id, own.zone)
+                }),
             is_order_unknown: false,
             is_original: verdict == Verdict::RaiseCounter && own_entry.is_some(),
             // The count may not include the receiver yet, which would take 0 for version 0.3.0.
@@ -209,6 +221,15 @@ impl EndpointDirectory {
         (claims.services.iter().enumerate())
             .filter(|(_, service_id)| !self.service_ids.contains(*service_id))
             .fold(0, |mask, (index, _)| mask | 1 << index)
+    }
+
+    /// The cluster time, in milliseconds.
+    pub fn read_cluster_time(&self, now: Instant) -> u64 {
+        self.cluster_clock.read_millis(now)
+    }
+
+    pub fn advance_cluster_time(&mut self, now: Instant, min_millis: u64) {
+        self.cluster_clock.advance_to(now, min_millis);
     }
 
     pub fn record_host_failure(&mut self) {

@@ -196,6 +196,13 @@ impl Membership {
         self.rebuild_gateway_list(context);
     }
 
+    /// See [`Peers::evict`].
+    pub fn evict_peer(&mut self, context: &Context<'_>, data_address: SocketAddr) {
+        self.peers.evict(data_address);
+        self.rebuild_gateway_list(context);
+        self.is_snapshot_stale = true;
+    }
+
     /// Stores the fields of a `PeerStatus`.
     pub fn handle_status(
         &mut self,

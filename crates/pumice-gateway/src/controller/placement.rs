@@ -303,6 +303,13 @@ impl Placement {
         }
     }
 
+    /// See [`DirectoryDigest::forget_peers`].
+    pub fn forget_peers(&mut self, control_address: SocketAddr, heard_before: Instant) {
+        if let Some(digest) = &mut self.digest {
+            digest.forget_peers(control_address, heard_before);
+        }
+    }
+
     /// Records that the peer at the control address `source` drains, so that its end is no loss.
     pub fn record_drain(&mut self, source: SocketAddr) {
         if let Some(digest) = &mut self.digest {

@@ -127,6 +127,8 @@ fn every_frame_type_has_its_bytes() {
         }),
         encode_body(HeartbeatAck {
             host_failure_count: 0,
+            zone: Default::default(),
+            min_epoch: 0,
             is_order_unknown: false,
             is_original: false,
             leased_count: 0,
@@ -271,6 +273,10 @@ fn every_frame_type_has_its_bytes() {
         Frame::Repair { backup, evidence: &encode_body((binding.network, (claim, signature))) },
         Frame::ServiceDigests { process_id: 9, services: &encode_body(((threshold.service_id, token), (0u8, ((1u32 << 16, 0u32), 60_000u32)))) },
         Frame::FormerGateways { addresses: &encode_body((address, ipv6_address)) },
+        Frame::Evictions {
+            header: EvictionHeader { sender: address, zone: ZoneId::from_name("A"), cluster_time_millis: 1, digest: token, log_end: LogPosition { process_id: 2, sequence: 3 }, received: LogPosition { process_id: 4, sequence: 5 }, page_end: 3 },
+            entries: &[EvictionTarget::Endpoint(endpoint_id), EvictionTarget::Gateway(address), EvictionTarget::Zone(ZoneId(6))].map(|target| encode_body(Eviction { target, ordered_at_millis: 8, min_epoch: 7 })).concat(),
+        },
     ];
     let mut text = String::new();
     for frame in &frames {

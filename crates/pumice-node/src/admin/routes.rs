@@ -27,6 +27,7 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
     Router::new()
         .route("/keys", get(get_keys))
         .route("/reload", post(post_reload))
+        .route("/evict", post(super::eviction::post_eviction))
         .route(
             "/config",
             (get(config::get_config).put(config::put_config))

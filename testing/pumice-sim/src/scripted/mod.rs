@@ -219,6 +219,14 @@ impl TestCluster {
         }
     }
 
+    /// Orders the eviction of `target` at `gateway`.
+    pub fn evict(&mut self, gateway: ProcessId, target: pumice_wire::EvictionTarget) {
+        self.update_gateway(gateway, |gateway, now| {
+            gateway.controller.evict(now, target)
+        })
+        .expect("the gateway runs");
+    }
+
     /// The running gateways.
     pub fn iter_gateways(&self) -> impl Iterator<Item = &Gateway> {
         self.gateways

@@ -10,6 +10,7 @@ mod configuration;
 mod congestion;
 mod cookie_handover;
 mod devices;
+mod evictions;
 mod failure_cases;
 mod fixtures;
 mod flow_events;

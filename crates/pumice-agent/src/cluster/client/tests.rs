@@ -158,6 +158,8 @@ fn build_ack(verdict: Verdict) -> HeartbeatAck {
         leased_count: 1,
         cluster_time_millis: 0,
         host_failure_count: 0,
+        zone: Default::default(),
+        min_epoch: 0,
     }
 }
 

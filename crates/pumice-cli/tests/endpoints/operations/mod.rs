@@ -3,6 +3,7 @@
 mod balancing;
 mod cluster_config;
 mod credentials;
+mod eviction;
 mod fleet;
 mod load;
 mod reload;

@@ -12,7 +12,7 @@ use crate::fixture::SERVICE_NAME;
 use crate::flow_log::SmallDisk;
 use crate::monitoring::{run_command, wait_for_log, wait_for_metric};
 
-fn start_saving_site() -> Site {
+pub fn start_saving_site() -> Site {
     let mut site = start_site(0, |_| {});
     for index in 0..3 {
         site.edit_file(index, |config| {
@@ -24,7 +24,7 @@ fn start_saving_site() -> Site {
 }
 
 /// Kills all gateways, and starts only the one with `index`.
-fn restart_alone(site: &mut Site, index: usize) {
+pub fn restart_alone(site: &mut Site, index: usize) {
     (0..3).for_each(|index| site.fixture.cluster.kill_gateway(index).unwrap());
     site.fixture.cluster.restart_gateway(index).unwrap();
 }

@@ -18,6 +18,7 @@ use super::service_bytes::ServiceBytes;
 use super::succession::ProcessOrder;
 use crate::backup_counts::BackupCounts;
 use crate::controller::context::Context;
+use crate::controller::eviction::EvictionLog;
 use crate::controller::{DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
 use crate::directory::{Endpoint, IncarnationOrder, create_signer};
 use crate::keys::derive_credential;
@@ -190,6 +191,7 @@ pub(super) struct HeartbeatRules<'a> {
     pub registry: &'a mut Registry,
     pub cluster_clock: &'a mut ClusterClock,
     pub nonces: &'a NonceIssuer,
+    pub evictions: &'a EvictionLog,
     pub service_ids: &'a BTreeSet<ServiceId>,
     pub service_bytes: &'a mut ServiceBytes,
     pub counters: &'a mut Counters,
@@ -293,7 +295,15 @@ impl HeartbeatRules<'_> {
         } = terms;
         let (now, heartbeat) = (self.context.now, sender.heartbeat);
         let endpoint_id = heartbeat.claims.endpoint_id;
-        let verdict = self.claim_identifier(now, sender);
+        let mut verdict = self.claim_identifier(now, sender);
+        if verdict == Some(Verdict::Accepted)
+            && heartbeat.epoch < self.evictions.get_min_epoch(endpoint_id, heartbeat.zone)
+        {
+            if self.registry.known_ids.len() < self.context.config.max_endpoint_count {
+                (self.registry).add_former_incarnations(endpoint_id, &[sender.incarnation]);
+            }
+            verdict = Some(Verdict::Fenced);
+        }
         if verdict == Some(Verdict::Fenced) {
             self.report_sender(DirectoryEventKind::Fenced, sender);
         }
@@ -549,6 +559,7 @@ impl HeartbeatRules<'_> {
         );
         // The release that added the frame also added this field, which is never 0.
         endpoint.supports_handover = heartbeat.handover_mark != 0;
+        endpoint.zone = heartbeat.zone;
         let has_unknown_service = |report: &Report| {
             (report.offers.iter()).any(|offer| !self.service_ids.contains(&offer.service_id))
         };
@@ -576,7 +587,8 @@ impl HeartbeatRules<'_> {
             report.takeover_count = report.takeover_count.max(entry.report.takeover_count);
             endpoint.epoch = endpoint.epoch.max(old.epoch);
             is_changed = (old.epoch, old.address, &old.credential)
-                != (endpoint.epoch, endpoint.address, &endpoint.credential);
+                != (endpoint.epoch, endpoint.address, &endpoint.credential)
+                || old.zone != endpoint.zone;
             is_service_reported &= !has_unknown_service(&entry.report);
         }
         match self.registry.entries.get_mut(&endpoint_id) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hashbrown::HashSet;
@@ -148,6 +149,7 @@ impl Entry {
         let credential = old.credential.clone();
         Endpoint {
             supports_handover: old.supports_handover,
+            zone: old.zone,
             ..Endpoint::new(credential, old.get_incarnation(), old.epoch, old.address)
         }
     }
@@ -379,6 +381,24 @@ impl Registry {
         self.add_former_incarnations(endpoint_id, &[endpoint.get_incarnation()]);
         self.insert(endpoint, report);
         true
+    }
+
+    /// Ends the known incarnations of `endpoint_id` whose epoch is below `min_epoch`.
+    pub fn evict_incarnations(&mut self, endpoint_id: EndpointId, min_epoch: u64) {
+        let Some(entry) =
+            (self.entries.get_mut(&endpoint_id)).filter(|entry| entry.endpoint.epoch < min_epoch)
+        else {
+            return;
+        };
+        let successors =
+            (entry.silent_successors).extract_if(.., |other| other.endpoint.epoch < min_epoch);
+        let incarnations = Vec::from_iter(successors.map(|other| other.endpoint.get_incarnation()));
+        self.add_former_incarnations(endpoint_id, &incarnations);
+        self.changed_ids.push(endpoint_id);
+        self.mark_departed(endpoint_id);
+        if let Some(endpoint) = self.directory.get(endpoint_id) {
+            endpoint.is_evicted.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Makes the balancers use those of `offers` that have a weight and that the claims allow.

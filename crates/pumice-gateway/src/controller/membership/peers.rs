@@ -62,6 +62,8 @@ pub(crate) struct Peers {
     has_had_members: bool,
     /// The former members that did not drain, and have not returned.
     lost_addresses: BTreeSet<SocketAddr>,
+    /// The members that have sent no report since their eviction. They count as drained.
+    evicted_addresses: BTreeSet<SocketAddr>,
     former: FormerGateways,
     /// The configured services without a healthy backend at this gateway.
     unserved_services: BTreeSet<BalancerKey>,
@@ -79,6 +81,7 @@ impl Peers {
             summaries: Vec::new(),
             has_had_members: false,
             lost_addresses: BTreeSet::new(),
+            evicted_addresses: BTreeSet::new(),
             former: FormerGateways::default(),
             unserved_services: BTreeSet::new(),
             remote_services: BTreeSet::new(),
@@ -91,11 +94,23 @@ impl Peers {
 
     /// The members, each as it last described itself.
     pub fn iter(&self) -> impl Iterator<Item = GatewayInfo> {
-        (self.members.iter()).map(|(address, member)| {
-            self.reports
-                .get(address)
-                .map_or(*member, |report| report.gateway)
+        (self.members.iter()).map(|(address, &member)| match self.reports.get(address) {
+            Some(report) => report.gateway,
+            None if self.evicted_addresses.contains(address) => GatewayInfo {
+                state: GatewayState::Draining,
+                ..member
+            },
+            None => member,
         })
+    }
+
+    /// Records that the process at `data_address` is dead, so that its silence is no loss.
+    pub fn evict(&mut self, data_address: SocketAddr) {
+        self.reports.remove(&data_address);
+        self.lost_addresses.remove(&data_address);
+        if self.members.contains_key(&data_address) {
+            self.evicted_addresses.insert(data_address);
+        }
     }
 
     pub fn store_summary(&mut self, now: Instant, data_address: SocketAddr, summary: &[u8]) {
@@ -123,13 +138,14 @@ impl Peers {
             .filter(|&address| !self.is_heard(address))
     }
 
-    /// Whether a peer has fallen silent without a drain, and has not returned.
+    /// Whether a peer has fallen silent without a drain or an eviction, and has not returned.
     pub fn has_lost_member(&self) -> bool {
         self.count_lost_members() > 0
     }
 
     pub fn count_lost_members(&self) -> usize {
-        self.lost_addresses.len() + self.members.len() - self.iter_reports().count()
+        let accounted_count = self.iter_reports().count() + self.evicted_addresses.len();
+        self.lost_addresses.len() + self.members.len() - accounted_count
     }
 
     /// Whether a member that does not drain has no current report.
@@ -190,6 +206,7 @@ impl Peers {
                 self.former.record_departure(*address);
             }
         }
+        (self.evicted_addresses).retain(|address| members.contains_key(address));
         self.members = members;
     }
 
@@ -225,6 +242,7 @@ impl Peers {
             expires_at: now + context.leases.get_lease_duration(),
         };
         self.reports.insert(address, report);
+        self.evicted_addresses.remove(&address);
         match old_info == Some((gateway, advertised_address)) {
             true => (StatusChange::Renewed, has_other_services),
             false => (StatusChange::NewEntry, has_other_services),

@@ -52,8 +52,9 @@ pub(crate) struct DirectoryDigest {
     pub(super) recent_draws: RecentDraws,
     holder_timeout: Duration,
     full_history_at: Instant,
-    /// `holder_timeout` after the latest loss of a peer that did not drain. No agreement advances it.
-    settled_at: Instant,
+    /// For each control address, when the latest peer that was lost without a drain or an eviction was last
+    /// heard, and `holder_timeout` after that loss. No agreement ends such a wait.
+    losses: BTreeMap<Option<SocketAddr>, (Instant, Instant)>,
     updated_at: Instant,
     /// A gateway that is out of contact is taken to forward no SYN-ACK after this time.
     contact_complete_at: Instant,
@@ -70,7 +71,7 @@ impl DirectoryDigest {
             recent_draws: RecentDraws::default(),
             holder_timeout,
             full_history_at: now + holder_timeout,
-            settled_at: now,
+            losses: BTreeMap::new(),
             updated_at: now,
             contact_complete_at: now + holder_timeout,
             unheard_at: now,
@@ -111,7 +112,24 @@ impl DirectoryDigest {
     pub fn get_history_wait(&self, now: Instant) -> Duration {
         let disagreements = (self.peers.values()).filter(|peer| !peer.agreement.is_matched());
         let times = disagreements.map(|peer| peer.heard_at + self.holder_timeout);
-        times.fold(self.full_history_at.max(self.settled_at), Instant::max) - now
+        times.fold(self.get_settled_history_time(), Instant::max) - now
+    }
+
+    /// From then on, the history is full and the cluster settled.
+    fn get_settled_history_time(&self) -> Instant {
+        let settled_times = self.losses.values().map(|&(_, settled_at)| settled_at);
+        settled_times.fold(self.full_history_at, Instant::max)
+    }
+
+    /// Records the eviction of the processes at `control_address` that were last heard before `heard_before`.
+    /// Neither their loss nor their disagreement delays a reset any longer.
+    pub fn forget_peers(&mut self, control_address: SocketAddr, heard_before: Instant) {
+        let is_kept =
+            |address, heard_at| address != Some(control_address) || heard_at >= heard_before;
+        (self.peers).retain(|_, peer| is_kept(peer.control_address, peer.heard_at));
+        (self.losses).retain(|&address, &mut (heard_at, _)| is_kept(address, heard_at));
+        self.contact_complete_at =
+            (self.contact_complete_at).max(heard_before + self.holder_timeout);
     }
 
     /// Records a peer's report on all endpoints.
@@ -237,9 +255,11 @@ impl DirectoryDigest {
         for peer in self.peers.values().filter(|peer| !peer.is_draining) {
             let lost_at = peer.heard_at + contact_timeout;
             if lost_at <= now {
-                self.settled_at = self.settled_at.max(lost_at + self.holder_timeout);
+                let loss = self.losses.entry(peer.control_address).or_default();
+                *loss = (peer.heard_at, lost_at + self.holder_timeout).max(*loss);
             }
         }
+        (self.losses).retain(|_, &mut (_, settled_at)| now < settled_at);
         let peer_count = self.peers.len();
         // A peer that left in disagreement may have been the only one to hear some endpoint.
         self.peers
@@ -272,7 +292,7 @@ impl DirectoryDigest {
             self.unheard_at = now;
         }
         let mut index = HolderIndex::default();
-        index.has_full_history = now >= self.full_history_at && now >= self.settled_at;
+        index.has_full_history = now >= self.get_settled_history_time();
         index.has_disagreeing_peer = (self.peers.values())
             .any(|peer| !peer.agreement.is_matched() && now - peer.heard_at < contact_timeout);
         let (mut services, mut reported_at) = (HashMap::<_, ServiceEvidence>::new(), now);

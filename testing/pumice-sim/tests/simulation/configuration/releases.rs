@@ -450,3 +450,34 @@ fn flow_that_opens_just_after_a_change_of_the_pool_counts_for_the_former_pool() 
         assert_eq!(site.count_retired(), [expected_count; 2]);
     }
 }
+
+#[test]
+fn eviction_of_a_crashed_gateway_ends_the_wait_for_a_release() {
+    for is_member in [true, false] {
+        let (mut site, connection) = create_inbound_site();
+        let [first, second] = site.gateways;
+        site.cluster.close(connection);
+        site.cluster.run_for(70 * SECOND);
+        site.cluster.kill(second);
+        if !is_member {
+            site.cluster.update_membership();
+        }
+        site.cluster.run_for(5 * SECOND);
+        site.apply_edit(0, |own| _ = own.services.remove(0))
+            .unwrap();
+        site.cluster.run_for(200 * SECOND);
+        assert!(site.get_status(0).retired[0].is_reserved);
+        let address = site.cluster.get_address(second);
+        (site.cluster).evict(first, pumice_wire::EvictionTarget::Gateway(address));
+        site.cluster.run_for(RELEASE_TIME);
+        assert!(
+            site.get_status(0)
+                .retired
+                .iter()
+                .all(|own| !own.is_reserved)
+        );
+        site.cluster.update_membership();
+        site.cluster.run_for(70 * SECOND);
+        assert_eq!(site.get_status(0).retired, []);
+    }
+}

@@ -1,0 +1,32 @@
+# Evictions
+
+## Problem
+
+A gateway resets a flow only on evidence, and silence is none. When a backend's host lost power, its plain clients waited 221 s for their RST, where HAProxy closes them after 11 s.
+After a gateway's crash, every lost plain flow waited `holder_timeout`, and no retired entry was released until `--reset-flows`. An orchestrator usually knows within seconds that the host is gone, and had no way to say so.
+
+## Where an eviction is stored
+
+| option | for | against |
+|---|---|---|
+| An entry of the cluster configuration | It already reaches peers, disks and endpoints | Each eviction is a generation that every endpoint fetches in full. Two orchestrators conflict, the history holds 256 generations, and a rollback revives the dead |
+| A frame that marks the endpoint departed, with no record | No storage | A gateway that was cut off never learns it, and a restarted one accepts the paused process |
+| **A set that joins by union** | No conflict and no generation | One more frame and one more file |
+
+The set keeps the latest eviction of each target, so a node that is evicted daily costs one entry. Fresh identifiers are bounded by count: the latest 16,384, and 1,024 gateways and zones apart from them.
+A bound by age was rejected, since it bounds nothing at a high rate and forgets needlessly at a low one. Keeping the latest entries is itself a join, so gateways converge in any order.
+
+Comparing digests and sending the whole set on a mismatch would cost 344 kB for each pair of gateways and each race. So each process numbers the entries as it learns them, and a peer acknowledges a number. A new eviction costs one entry and one acknowledgment for each pair.
+The first version accepted a page only if it continued the receiver's own cursor. But equal digests advance the sender's cursor without telling the receiver, which then acknowledged nothing. A unit test found that, and the page's start left the frame.
+
+## Which processes it covers
+
+Naming the incarnation is exact, but the gateway that takes the order may have restarted and know none, and a zone has thousands. So an eviction is a bound on epochs.
+The plain bound, the cluster time of the order, can cover a replacement: an epoch precedes the true start by the delay of the answer that has set it. The bound is therefore 1 s earlier, unless the gateway knows a younger incarnation of the target.
+
+The answer to an evicted process carries the bound. Without it, the process ran on for four periods, as it must when a dead predecessor may be the cause, and a restarted TUN agent could not tell that its state file was the problem.
+
+## Gateways
+
+An evicted gateway counts as drained. The directory's digest had a single time for the end of the wait after a loss, so evicting one of two lost gateways could not be expressed. It now keeps one for each address.
+A gateway that returns from a pause drains and exits. It has no state that could be wrong, but the others have stopped waiting for what only it knows.

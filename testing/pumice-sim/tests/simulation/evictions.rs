@@ -1,0 +1,269 @@
+//! An operator declares an endpoint or a gateway dead.
+
+use pumice_agent::{AgentState, FlowError};
+use pumice_gateway::{Event, EvictionPreview};
+use pumice_sim::{Connection, End, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_wire::{EndpointId, EvictionTarget, GatewayState};
+
+use crate::fixtures::{assert_no_reset, clear_caches};
+use crate::plain_site::Site;
+
+const BACKEND: EvictionTarget = EvictionTarget::Endpoint(EndpointId(1));
+
+fn get_state(cluster: &TestCluster, endpoint: ProcessId) -> AgentState {
+    let endpoint = cluster.get_endpoint(endpoint).unwrap();
+    endpoint.stack.get_agent().get_status().state
+}
+
+fn preview(cluster: &TestCluster, gateway: ProcessId, target: EvictionTarget) -> EvictionPreview {
+    let controller = &cluster.get_gateway(gateway).unwrap().controller;
+    controller.preview_eviction(cluster.read_clock(gateway), target)
+}
+
+fn is_evicted(cluster: &TestCluster, gateway: ProcessId) -> bool {
+    cluster
+        .get_gateway(gateway)
+        .unwrap()
+        .controller
+        .is_evicted()
+}
+
+/// Two gateways, the backend 1, and a device's flow to it.
+fn create_agent_flow() -> (TestCluster, [ProcessId; 2], Connection) {
+    let mut cluster = TestCluster::new();
+    let gateways = cluster.add_gateways();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let connection = cluster.connect(device, SERVICE);
+    cluster.run_for(2 * SECOND);
+    (cluster, gateways, connection)
+}
+
+/// A site with a full history, and a plain flow to the backend 1. The backend 2 has none.
+fn create_plain_flow(mut site: Site) -> (Site, Connection) {
+    let process = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(SECOND);
+    let acceptor = End { process, index: 0 };
+    site.cluster.exchange(opener, acceptor);
+    site.cluster.add_backend(2);
+    site.cluster.run_for(70 * SECOND);
+    (site, Connection { opener, acceptor })
+}
+
+/// Sends on `end`, and returns its error after 5 s.
+fn send_request(cluster: &mut TestCluster, end: End) -> Option<FlowError> {
+    cluster.send(end, b"request");
+    cluster.run_for(5 * SECOND);
+    cluster.get_flow(end).error
+}
+
+#[test]
+fn preview_counts_the_flows_and_changes_nothing() {
+    let (mut cluster, [first, second], connection) = create_agent_flow();
+    let [endpoint] = preview(&cluster, first, BACKEND).endpoints[..] else {
+        panic!("expected one endpoint");
+    };
+    assert_eq!(
+        (endpoint.id, endpoint.flow_count, endpoint.is_heard),
+        (1, 1, true)
+    );
+    let target = EvictionTarget::Gateway(cluster.get_address(second));
+    assert_eq!(preview(&cluster, first, target).gateways.len(), 1);
+    cluster.run_for(5 * SECOND);
+    cluster.exchange(connection.opener, connection.acceptor);
+    assert_no_reset(&cluster);
+}
+
+#[test]
+fn agents_flow_is_reset_through_a_gateway_that_was_cut_off_or_down() {
+    for is_restarted in [false, true] {
+        let (mut cluster, [first, second], connection) = create_agent_flow();
+        cluster.kill(connection.acceptor.process);
+        let cut = cluster.cut_link(first, second);
+        cluster.run_for(10 * SECOND);
+        cluster.evict(first, BACKEND);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(preview(&cluster, second, BACKEND).endpoints.len(), 1);
+        cluster.network.remove_rule(cut);
+        if is_restarted {
+            cluster.restart_gateway(second);
+        }
+        cluster.add_backend(2);
+        cluster.run_for(5 * SECOND);
+        cluster.kill(first);
+        assert!(send_request(&mut cluster, connection.opener).is_some());
+        assert!(cluster.sum_counters().get_event(Event::PeerDeparted) > 0);
+    }
+}
+
+#[test]
+fn gateway_that_has_never_heard_the_endpoint_can_evict_it() {
+    let (mut cluster, [first, second], connection) = create_agent_flow();
+    cluster.add_backend(2);
+    cluster.kill(connection.acceptor.process);
+    cluster.run_for(10 * SECOND);
+    let first = cluster.restart_gateway(first);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(
+        preview(&cluster, first, BACKEND),
+        EvictionPreview::default()
+    );
+    cluster.evict(first, BACKEND);
+    clear_caches(&mut cluster, second);
+    assert!(send_request(&mut cluster, connection.opener).is_some());
+}
+
+#[test]
+fn plain_flow_is_reset_only_after_the_eviction_of_its_silent_holder() {
+    for gateway_index in [0, 1] {
+        let (mut site, connection) = create_plain_flow(Site::new());
+        site.cluster.set_paused(connection.acceptor.process, true);
+        site.route_through(gateway_index);
+        site.cluster.run_for(5 * SECOND);
+        assert_eq!(send_request(&mut site.cluster, connection.opener), None);
+        site.cluster.evict(site.gateways[0], BACKEND);
+        site.cluster.run_for(5 * SECOND);
+        let error = site.cluster.get_flow(connection.opener).error;
+        assert_eq!(error, Some(FlowError::ResetByPeer));
+    }
+}
+
+#[test]
+fn paused_backend_is_fenced_at_its_return_and_reaches_no_peer() {
+    let (mut site, Connection { opener, acceptor }) = create_plain_flow(Site::new());
+    let received_length = site.cluster.get_flow(opener).received.len();
+    site.cluster.set_paused(acceptor.process, true);
+    site.cluster.evict(site.gateways[0], BACKEND);
+    site.cluster.run_for(SECOND);
+    site.cluster.set_paused(acceptor.process, false);
+    site.cluster.send(acceptor, b"late answer");
+    site.cluster.run_for(SECOND / 10);
+    assert_eq!(
+        get_state(&site.cluster, acceptor.process),
+        AgentState::Fenced
+    );
+    assert_eq!(
+        site.cluster.get_flow(opener).received.len(),
+        received_length
+    );
+}
+
+#[test]
+fn eviction_outlasts_the_replacement_of_every_gateway() {
+    let (mut cluster, gateways, connection) = create_agent_flow();
+    let backend = connection.acceptor.process;
+    cluster.set_paused(backend, true);
+    cluster.run_for(10 * SECOND);
+    let first = cluster.restart_gateway(gateways[0]);
+    cluster.run_for(3 * SECOND);
+    cluster.evict(first, BACKEND);
+    for gateway in [gateways[1], first] {
+        cluster.restart_gateway(gateway);
+        cluster.run_for(3 * SECOND);
+    }
+    cluster.set_paused(backend, false);
+    cluster.run_for(SECOND);
+    assert_eq!(get_state(&cluster, backend), AgentState::Fenced);
+    assert_eq!(
+        cluster.sum_counters().get_event(Event::EndpointRegistered),
+        0
+    );
+}
+
+/// The successor's wall clock is an hour behind, and one gateway learns of the eviction after it has registered.
+#[test]
+fn later_incarnation_keeps_its_flows_when_the_eviction_arrives_late() {
+    let (mut cluster, [first, second], old) = create_agent_flow();
+    cluster.kill(old.acceptor.process);
+    let cut = cluster.cut_link(first, second);
+    cluster.evict(first, BACKEND);
+    cluster.wall_clock_millis -= 3_600_000;
+    let successor = cluster.add_backend(1);
+    cluster.run_for(SECOND);
+    let connection = cluster.connect(old.opener.process, SERVICE);
+    cluster.network.remove_rule(cut);
+    cluster.run_for(10 * SECOND);
+    let controller = &cluster.get_gateway(second).unwrap().controller;
+    assert_eq!(controller.get_eviction_revision(), 1);
+    assert_eq!(get_state(&cluster, successor), AgentState::Ready);
+    cluster.kill(first);
+    cluster.exchange(connection.opener, connection.acceptor);
+}
+
+#[test]
+fn endpoint_that_has_just_registered_is_evicted() {
+    let (mut cluster, [first, _], _) = create_agent_flow();
+    let successor = cluster.add_backend(2);
+    cluster.wait_until(|cluster| get_state(cluster, successor) == AgentState::Ready);
+    cluster.run_for(SECOND / 100);
+    cluster.evict(first, EvictionTarget::Endpoint(EndpointId(2)));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(get_state(&cluster, successor), AgentState::Fenced);
+}
+
+#[test]
+fn eviction_of_a_crashed_gateway_ends_the_wait_for_a_plain_reset() {
+    for (is_evicted, delay) in [(false, 10), (true, 10), (true, 0)] {
+        let (mut site, connection) = create_plain_flow(Site::new());
+        let [first, second] = site.gateways;
+        site.cluster.kill(first);
+        site.cluster.kill(connection.acceptor.process);
+        site.route_through(1);
+        site.cluster.run_for(delay * SECOND);
+        site.cluster.evict(second, BACKEND);
+        if is_evicted {
+            let target = EvictionTarget::Gateway(site.cluster.get_address(first));
+            site.cluster.evict(second, target);
+        }
+        let error = send_request(&mut site.cluster, connection.opener);
+        assert_eq!(
+            error,
+            is_evicted.then_some(FlowError::ResetByPeer),
+            "{delay} s"
+        );
+    }
+}
+
+#[test]
+fn loss_of_a_later_gateway_at_an_evicted_address_delays_resets_again() {
+    let (mut site, connection) = create_plain_flow(Site::new());
+    let [first, second] = site.gateways;
+    site.cluster.kill(first);
+    let target = EvictionTarget::Gateway(site.cluster.get_address(first));
+    site.cluster.evict(second, target);
+    let successor = site.cluster.restart_gateway(first);
+    site.cluster.run_for(10 * SECOND);
+    assert!(!is_evicted(&site.cluster, successor));
+    site.cluster.kill(successor);
+    site.cluster.kill(connection.acceptor.process);
+    site.cluster.evict(second, BACKEND);
+    site.route_through(1);
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(send_request(&mut site.cluster, connection.opener), None);
+}
+
+#[test]
+fn paused_gateway_drains_at_its_return_and_breaks_no_flow() {
+    let (mut cluster, [first, second], connection) = create_agent_flow();
+    cluster.set_paused(second, true);
+    cluster.run_for(10 * SECOND);
+    cluster.evict(first, EvictionTarget::Gateway(cluster.get_address(second)));
+    cluster.run_for(10 * SECOND);
+    cluster.set_paused(second, false);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(
+        [first, second].map(|id| is_evicted(&cluster, id)),
+        [false, true]
+    );
+    let state = cluster.get_gateway(second).unwrap().controller.get_state();
+    assert_eq!(state, GatewayState::Draining);
+    cluster.gateway_wall_clock_millis -= 3_600_000;
+    let successor = cluster.restart_gateway(second);
+    cluster.wait_until_ready();
+    assert!(!is_evicted(&cluster, successor));
+    cluster.kill(first);
+    cluster.exchange(connection.opener, connection.acceptor);
+}
