@@ -1,2 +1,2 @@
 # A gateway that has just started resets a plain flow whose backend it has not heard yet.
-s/index\.has_full_history =\s+\Know >= self\.full_history_at/true/;
+s/settled_times\.fold\(\Kself\.full_history_at/Instant::ZERO/;

@@ -121,6 +121,19 @@ impl Policy {
         }
     }
 
+    /// How long an unheard endpoint may hold the flow of a plain peer's `tuple`.
+    pub fn get_flow_timeout(
+        &self,
+        tuple: &pumice_wire::Tuple,
+        config: &crate::GatewayConfig,
+    ) -> std::time::Duration {
+        let default = config.holder_timeout.unwrap_or_default();
+        (self.iter_owners(tuple.destination, tuple.source))
+            .map(|owner| (self.settings).get_holder_timeout(owner.get_service_id(), default))
+            .max()
+            .unwrap_or(default)
+    }
+
     /// Whether a gateway of this cluster has signed `datagram`.
     pub fn is_from_peer(&self, datagram: &Datagram<'_>) -> bool {
         (datagram.trailer).is_some_and(|trailer| !trailer.endpoint_id.is_inside())

@@ -71,7 +71,7 @@ pub struct SharedConfig {
     pub service_names: BTreeMap<ServiceId, String>,
 }
 
-/// How a service's new flows are spread over its backends.
+/// How a service's new flows are spread over its backends, and how long a silent one keeps its flows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Balancing {
     /// What the choice depends on, beside the weights.
@@ -80,6 +80,8 @@ pub struct Balancing {
     pub slow_start: Duration,
     /// Whether connections are refused while no backend is healthy, instead of going to any.
     pub fails_closed: bool,
+    /// Replaces [`GatewayConfig::holder_timeout`] for the service's plain flows.
+    pub holder_timeout: Option<Duration>,
 }
 
 /// What the choice of a backend depends on.
@@ -231,6 +233,15 @@ impl SharedConfig {
     /// How `service_id` picks its backends.
     pub fn get_balancing(&self, service_id: ServiceId) -> Balancing {
         self.balancing.get(&service_id).copied().unwrap_or_default()
+    }
+
+    /// How long an unheard endpoint may hold flows of `service_id`, or outbound ones. `default` is the gateway's.
+    pub(crate) fn get_holder_timeout(
+        &self,
+        service_id: Option<ServiceId>,
+        default: Duration,
+    ) -> Duration {
+        (service_id.and_then(|id| self.balancing.get(&id)?.holder_timeout)).unwrap_or(default)
     }
 
     /// The addresses that plain peers send to. Some may repeat.

@@ -49,6 +49,8 @@ struct ServiceEntry {
     slow_start_millis: u64,
     #[serde(skip_serializing_if = "is_default")]
     fails_closed: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    holder_timeout_millis: Option<u64>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -82,6 +84,7 @@ impl Entries {
                 algorithm: balancing.algorithm,
                 slow_start_millis: balancing.slow_start.as_millis() as u64,
                 fails_closed: balancing.fails_closed,
+                holder_timeout_millis: (balancing.holder_timeout).map(|own| own.as_millis() as u64),
             };
             let address = SocketAddr::from(service.address);
             entries.insert(format!("services[{address}]"), encode_json(&entry));
@@ -209,6 +212,7 @@ fn add_service(shared: &mut SharedConfig, address: SocketAddr, entry: ServiceEnt
         algorithm: entry.algorithm,
         slow_start: Duration::from_millis(entry.slow_start_millis),
         fails_closed: entry.fails_closed,
+        holder_timeout: entry.holder_timeout_millis.map(Duration::from_millis),
     };
     if !is_default(&balancing) {
         shared.balancing.insert(service_id, balancing);

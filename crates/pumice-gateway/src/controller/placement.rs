@@ -139,7 +139,13 @@ impl Placement {
         let is_partitioned = visibility.is_partitioned(context)
             || registry.entries.is_empty()
             || peers.configured.has_hidden_endpoints(context.now);
-        let holders = digest.build_index(now, period, is_partitioned, visibility.all_heard_at);
+        let holders = digest.build_index(
+            now,
+            period,
+            &context.policy.settings,
+            is_partitioned,
+            visibility.all_heard_at,
+        );
         self.plain_snapshot = Arc::new(PlainSnapshot {
             holders,
             service_draws,
@@ -345,7 +351,12 @@ fn iter_members<'a>(
     registry: &'a Registry,
     endpoint_id: EndpointId,
 ) -> impl Iterator<Item = Member> + use<'a> {
-    let holder_timeout = context.config.holder_timeout.unwrap_or_default();
+    let default_timeout = context.config.holder_timeout.unwrap_or_default();
+    let get_max_timeout = move |service_ids: &[pumice_wire::ServiceId]| {
+        let get_timeout =
+            |&id| (context.policy.settings).get_holder_timeout(Some(id), default_timeout);
+        (service_ids.iter().map(get_timeout)).fold(default_timeout, Duration::max)
+    };
     let entries = (registry.entries.get(&endpoint_id).into_iter())
         .flat_map(|entry| entry.silent_successors.iter().chain([entry]))
         .filter(|entry| !entry.endpoint.is_departed);
@@ -357,7 +368,8 @@ fn iter_members<'a>(
             incarnation: endpoint.get_incarnation(),
             services: endpoint.credential.claims.services[..].into(),
             lease_end: endpoint.lease_end.load(),
-            expires_at: endpoint.lease_end.load() + holder_timeout,
+            expires_at: endpoint.lease_end.load()
+                + get_max_timeout(&endpoint.credential.claims.services),
             answering_gateway_count: report.answering_gateway_count,
             reported_at: report.proven_at,
             thresholds: report.thresholds[..].into(),
@@ -400,7 +412,7 @@ mod tests {
             &create_peers(fixture, 2),
             &Visibility::default()
         ));
-        placement.plain_snapshot.holders.has_full_history
+        Some(placement.plain_snapshot.holders.history_length) >= fixture.config.holder_timeout
     }
 
     #[test]

@@ -30,9 +30,9 @@ pub(crate) struct HolderIndex {
     pub complete_at: Instant,
     /// Replaces `complete_at` for the flows of each service that is configured or has a backend.
     service_complete_at: HashMap<ServiceId, Instant>,
-    /// Whether gateways in contact have listened for `holder_timeout` and lost no peer in that time, so that
+    /// For how long gateways in contact have listened and lost no peer. Once that is a flow's `holder_timeout`,
     /// an endpoint that none has heard counts as gone.
-    pub has_full_history: bool,
+    pub history_length: std::time::Duration,
     /// Whether a live peer has other endpoints or leases, so that it may reach a holder that this
     /// gateway cannot.
     pub has_disagreeing_peer: bool,

@@ -245,7 +245,6 @@ impl<'a> Turn<'a> {
                 return;
             };
             lookup.has_silent_candidate |= has_silent_successor(self.snapshot, candidate_id);
-            let holder_timeout = self.state.config.holder_timeout.unwrap_or_default();
             match self
                 .snapshot
                 .directory
@@ -257,8 +256,9 @@ impl<'a> Turn<'a> {
                     count -= 1;
                 }
                 Some(silent) => {
-                    lookup.has_silent_candidate |=
-                        self.now < silent.lease_end.load() + holder_timeout
+                    let (policy, config) = (&self.snapshot.policy, &self.state.config);
+                    let timeout = policy.get_flow_timeout(&lookup.segment.tuple, config);
+                    lookup.has_silent_candidate |= self.now < silent.lease_end.load() + timeout
                 }
                 None => {}
             }
@@ -335,6 +335,8 @@ impl<'a> Turn<'a> {
                 .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
         let is_reset_ordered =
             (policy.retired.iter_owners(address, peer)).any(|(_, is_reset)| is_reset);
+        let has_full_history = index.history_length
+            >= policy.get_flow_timeout(&lookup.segment.tuple, &self.state.config);
         // A peer with a later generation may have an entry for a tuple that has no owner here.
         if policy.iter_owners(address, peer).next().is_none()
             || !snapshot.has_current_config(lookup.arrived_at)
@@ -342,7 +344,7 @@ impl<'a> Turn<'a> {
             Evidence::Unavailable
         } else if has_holder_ended {
             Evidence::Conclusive
-        } else if !(index.has_full_history || is_reset_ordered && snapshot.knows_all_holders) {
+        } else if !(has_full_history || is_reset_ordered && snapshot.knows_all_holders) {
             Evidence::Unavailable
         } else if (policy.iter_owners(address, peer))
             .all(|owner| index.is_complete(owner.get_service_id(), lookup.arrived_at))

@@ -21,6 +21,7 @@ impl Service {
         gateway.replace_settings(|settings| {
             let balancing = Balancing {
                 fails_closed: false,
+                holder_timeout: None,
                 algorithm,
                 slow_start,
             };

@@ -199,6 +199,8 @@ pub struct ServiceConfig {
     /// Whether unhealthy backends get connections while none is healthy, which is the default. It
     /// applies to every entry with this name.
     pub fail_open: Option<bool>,
+    /// Replaces `plain.holder_timeout` for this service. It applies to every entry with this name.
+    pub holder_timeout: Option<ConfigDuration>,
 }
 
 impl ServiceConfig {
@@ -213,6 +215,7 @@ impl ServiceConfig {
             algorithm: None,
             slow_start: None,
             fail_open: None,
+            holder_timeout: None,
         }
     }
 }

@@ -158,14 +158,19 @@ impl SharedKeys {
 
     /// Merges the entries of each service name, which must not contradict each other.
     fn build_balancing(&self, path: &Path) -> Result<BTreeMap<ServiceId, Balancing>, ConfigError> {
-        let mut choices = BTreeMap::<_, (_, _, _)>::new();
+        let mut choices = BTreeMap::<_, (_, _, _, _)>::new();
         for (index, service) in self.services.iter().enumerate() {
             let service_id = ServiceId::from_name(&service.name);
-            let (algorithm, slow_start, fail_open) = choices.entry(service_id).or_default();
+            let (algorithm, slow_start, fail_open, timeout) =
+                choices.entry(service_id).or_default();
             for (key, is_consistent) in [
                 ("algorithm", merge_value(algorithm, service.algorithm)),
                 ("slow_start", merge_value(slow_start, service.slow_start)),
                 ("fail_open", merge_value(fail_open, service.fail_open)),
+                (
+                    "holder_timeout",
+                    merge_value(timeout, service.holder_timeout),
+                ),
             ] {
                 if !is_consistent {
                     let key = format!("services[{index}].{key}");
@@ -174,16 +179,18 @@ impl SharedKeys {
                 }
             }
         }
-        let balancing = choices
-            .into_iter()
-            .map(|(id, (algorithm, slow_start, fail_open))| {
-                let balancing = Balancing {
-                    algorithm: algorithm.unwrap_or_default(),
-                    slow_start: slow_start.map(|duration| duration.0).unwrap_or_default(),
-                    fails_closed: fail_open == Some(false),
-                };
-                (id, balancing)
-            });
+        let balancing =
+            choices
+                .into_iter()
+                .map(|(id, (algorithm, slow_start, fail_open, timeout))| {
+                    let balancing = Balancing {
+                        algorithm: algorithm.unwrap_or_default(),
+                        slow_start: slow_start.map(|duration| duration.0).unwrap_or_default(),
+                        fails_closed: fail_open == Some(false),
+                        holder_timeout: timeout.map(|duration| duration.0),
+                    };
+                    (id, balancing)
+                });
         Ok(balancing.collect())
     }
 
@@ -223,6 +230,7 @@ impl From<&SharedConfig> for SharedKeys {
                 algorithm: Some(balancing.algorithm).filter(|value| !is_default(value)),
                 slow_start: (!balancing.slow_start.is_zero()).then(|| balancing.slow_start.into()),
                 fail_open: balancing.fails_closed.then_some(false),
+                holder_timeout: balancing.holder_timeout.map(Into::into),
             }
         }));
         services.sort_by_key(|service| service.address);
@@ -270,7 +278,7 @@ mod tests {
             outbound_limits = {rate_per_source = 5}
             routes = [{prefix = '198.18.0.0/15', via = '10.1.0.1:7400'}]
             services = [
-                {name = 'b', address = '192.0.2.1:80', access = 'inside', algorithm = 'source-affinity', slow_start = '1500ms', fail_open = false},
+                {name = 'b', address = '192.0.2.1:80', access = 'inside', algorithm = 'source-affinity', slow_start = '1500ms', holder_timeout = '10s', fail_open = false},
                 {name = 'a', address = '[2001:db8::1]:80', access = 'public', allowed_sources = ['10.0.0.0/8'], limits = {connections = 7}},
             ]
             egress = [

@@ -32,6 +32,7 @@ fn template_comments_are_valid_and_state_the_defaults() {
             algorithm: Some(Algorithm::default()),
             slow_start: Some(Duration::ZERO.into()),
             fail_open: Some(true),
+            holder_timeout: Some(PlainConfig::default().holder_timeout),
             ..template.services[0].clone()
         }],
         control: Some(template.get_control_address()),
@@ -87,6 +88,11 @@ fn each_invalid_value_names_its_key_and_cause() {
             "announce.prefixes = []",
             "announce.prefixes",
             "at least one",
+        ),
+        (
+            "services = [{name = 'a', address = '192.0.2.1:80', holder_timeout = '0s'}]",
+            "services[0].holder_timeout",
+            "1s",
         ),
         ("announce.table = 254", "announce.table", "reserves"),
         ("announce.timeout = '1ms'", "announce.timeout", "30ms"),

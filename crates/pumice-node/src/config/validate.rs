@@ -257,6 +257,10 @@ impl SharedKeys {
                 let key = format!("services[{index}].slow_start");
                 check_range(&key, slow_start, Duration::ZERO.into()..=MAX_TIMEOUT)?;
             }
+            if let Some(timeout) = service.holder_timeout {
+                let key = format!("services[{index}].holder_timeout");
+                check_range(&key, timeout, Duration::from_secs(1).into()..=MAX_TIMEOUT)?;
+            }
         }
         Ok(())
     }

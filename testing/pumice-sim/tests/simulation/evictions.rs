@@ -267,3 +267,30 @@ fn paused_gateway_drains_at_its_return_and_breaks_no_flow() {
     cluster.kill(first);
     cluster.exchange(connection.opener, connection.acceptor);
 }
+
+/// The gateways' own timeout is 60 s.
+#[test]
+fn reloaded_holder_timeout_of_a_service_sets_the_wait_for_its_silent_backend() {
+    for (timeout_seconds, is_gateway_lost) in [(10, false), (10, true), (90, false), (90, true)] {
+        let (mut site, connection) = create_plain_flow(Site::new());
+        let mut settings = site.cluster.settings.clone();
+        let service_id = settings.services[0].service_id;
+        (settings.balancing.entry(service_id).or_default()).holder_timeout =
+            Some(std::time::Duration::from_secs(timeout_seconds));
+        site.cluster
+            .update_gateway(site.gateways[0], |gateway, now| {
+                gateway.controller.replace_settings(now, settings).unwrap()
+            });
+        site.cluster.run_for(30 * SECOND);
+        site.cluster.kill(connection.acceptor.process);
+        if is_gateway_lost {
+            site.cluster.kill(site.gateways[0]);
+        }
+        site.route_through(1);
+        site.cluster.run_for((timeout_seconds - 5) * SECOND);
+        assert_eq!(send_request(&mut site.cluster, connection.opener), None);
+        site.cluster.run_for(10 * SECOND);
+        let error = site.cluster.get_flow(connection.opener).error;
+        assert_eq!(error, Some(FlowError::ResetByPeer), "{timeout_seconds} s");
+    }
+}

@@ -46,6 +46,7 @@ fn create_full_file() -> Settings {
         algorithm: Algorithm::SourceAffinity,
         slow_start: Duration::from_secs(3),
         fails_closed: true,
+        holder_timeout: None,
     };
     settings.services[0].allowed_sources = Some(vec!["10.0.0.0/8".parse().unwrap()]);
     (settings.services[0].limits, settings.outbound_limits) = (limits, limits);

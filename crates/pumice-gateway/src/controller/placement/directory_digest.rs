@@ -18,11 +18,15 @@ use pumice_wire::{EndpointId, Instant, ServiceId};
 use super::holder_list::{HolderList, Member};
 use super::peer_agreement::{PeerAgreement, ServiceReport};
 use super::recent_draws::RecentDraws;
+use crate::SharedConfig;
 use crate::controller::CONTACT_PERIOD_COUNT;
 use crate::plain::{DrawBound, HolderIndex};
 
 /// A bound of recent draws is not used if it would make more of a service's backends candidates.
 const MAX_ADDED_CANDIDATE_COUNT: u64 = 256;
+
+/// Exceeds the longest `holder_timeout` that a service may have.
+const MAX_LOSS_AGE: Duration = Duration::from_hours(25);
 
 /// The backends of one service, during [`DirectoryDigest::build_index`].
 struct ServiceEvidence {
@@ -259,7 +263,7 @@ impl DirectoryDigest {
                 *loss = (peer.heard_at, lost_at + self.holder_timeout).max(*loss);
             }
         }
-        (self.losses).retain(|_, &mut (_, settled_at)| now < settled_at);
+        (self.losses).retain(|_, &mut (heard_at, _)| now - heard_at < MAX_LOSS_AGE);
         let peer_count = self.peers.len();
         // A peer that left in disagreement may have been the only one to hear some endpoint.
         self.peers
@@ -283,6 +287,7 @@ impl DirectoryDigest {
         &mut self,
         now: Instant,
         period: Duration,
+        settings: &SharedConfig,
         is_isolated: bool,
         all_heard_at: Instant,
     ) -> HolderIndex {
@@ -292,13 +297,15 @@ impl DirectoryDigest {
             self.unheard_at = now;
         }
         let mut index = HolderIndex::default();
-        index.has_full_history = now >= self.get_settled_history_time();
+        index.history_length = (now + self.holder_timeout) - self.get_settled_history_time();
+        let get_timeout = |service_id| settings.get_holder_timeout(service_id, self.holder_timeout);
         index.has_disagreeing_peer = (self.peers.values())
             .any(|peer| !peer.agreement.is_matched() && now - peer.heard_at < contact_timeout);
         let (mut services, mut reported_at) = (HashMap::<_, ServiceEvidence>::new(), now);
         for member in self.holders.iter() {
             if now >= member.lease_end {
-                self.insert_silent_member(now, member, &mut index, &mut services);
+                let may_hold = |id| now < member.lease_end + get_timeout(Some(id));
+                self.insert_silent_member(now, member, may_hold, &mut index, &mut services);
                 continue;
             }
             reported_at = reported_at.min(member.reported_at);
@@ -311,7 +318,9 @@ impl DirectoryDigest {
         // An unheard gateway shows in heartbeats. Where they are rare, those of `contact_timeout` are thousands.
         let heard_at = all_heard_at.min(reported_at.max(now - contact_timeout));
         let find_listed_at = |service_id| {
-            let times = (self.peers.values()).map(|peer| peer.get_agreed_at(service_id));
+            let timeout = get_timeout(service_id).max(contact_timeout);
+            let peers = (self.peers.values()).filter(|peer| now - peer.heard_at < timeout);
+            let times = peers.map(|peer| peer.get_agreed_at(service_id));
             times.fold(heard_at, Instant::min)
         };
         index.complete_at = find_listed_at(None);
@@ -337,10 +346,12 @@ impl DirectoryDigest {
         index
     }
 
+    /// `may_hold` says whether the `holder_timeout` of a service still runs.
     fn insert_silent_member(
         &self,
         now: Instant,
         member: &Member,
+        may_hold: impl Fn(ServiceId) -> bool,
         index: &mut HolderIndex,
         services: &mut HashMap<ServiceId, ServiceEvidence>,
     ) {
@@ -348,7 +359,7 @@ impl DirectoryDigest {
         let merged = self.merge_silent_bounds(now, member);
         insert_thresholds(index, member, |_| Some(merged?.0));
         let covered_at = merged.map_or(member.reported_at, |(_, time)| time);
-        for &service_id in &member.services {
+        for &service_id in member.services.iter().filter(|&&id| may_hold(id)) {
             let service = services.entry(service_id).or_default();
             service.silent_complete_at = service.silent_complete_at.min(covered_at);
         }
