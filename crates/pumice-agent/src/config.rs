@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{Credential, DEFAULT_PATH_MTU};
+use pumice_wire::{Credential, DEFAULT_PATH_MTU, ZoneId};
 
 /// The settings of an [`Agent`](crate::Agent).
 #[derive(Clone, Debug)]
@@ -13,6 +13,8 @@ pub struct AgentConfig {
     /// Names the endpoint's socket, whatever a NAT makes of its address. A process that binds the same
     /// address on the same host has the same value, and no other has. It is 0 if unknown.
     pub socket_identity: u64,
+    /// The zone of an inside endpoint, whose gateways it prefers.
+    pub zone: ZoneId,
     /// Data addresses of gateways, from which the agent learns the others.
     pub seeds: Vec<SocketAddr>,
     /// If set, all flows go to this address and routers choose the gateway.
@@ -55,6 +57,7 @@ impl Default for AgentConfig {
         Self {
             credential: None,
             socket_identity: 0,
+            zone: ZoneId::NONE,
             seeds: Vec::new(),
             anycast: None,
             is_plain_peer: false,

@@ -16,4 +16,5 @@ pub use secret::{ExistingFile, load_secret_text, load_secret_toml, write_secret_
 pub use values::{
     ConfigDuration, ConfigSize, FormatVersion, PATH_MTU_RANGE, PortRange, SecretBytes, check_range,
     deserialize_ignoring_case, deserialize_long_duration, deserialize_option_ignoring_case,
+    parse_name,
 };

@@ -188,6 +188,19 @@ impl<'de, const VERSION: u32> Deserialize<'de> for FormatVersion<VERSION> {
     }
 }
 
+const MAX_NAME_BYTES: usize = 63;
+
+/// Checks the syntax of a service's or a zone's name, and returns it in lower case.
+pub fn parse_name(name: &str) -> Result<String, String> {
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_name_byte) {
+        return Ok(name.to_ascii_lowercase());
+    }
+    Err(format!(
+        "expected 1 to {MAX_NAME_BYTES} ASCII letters, digits, `-`, `_` or `.`, found {name:?}"
+    ))
+}
+
 /// Parses a string, or the digits of an integer, with [`FromStr`].
 struct TextVisitor<T>(&'static str, PhantomData<T>);
 

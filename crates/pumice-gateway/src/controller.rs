@@ -410,11 +410,9 @@ impl Controller {
         );
         // 4. Whether this gateway takes new flows, and which backends get them.
         self.update_state(now);
-        self.placement.advance_weights(
-            borrow_context!(self, now),
-            &mut self.directory.registry,
-            interval,
-        );
+        let zones = (self.eviction_exchange).iter_ready_zones(self.membership.get_peers());
+        let (context, registry) = (borrow_context!(self, now), &mut self.directory.registry);
+        (self.placement).advance_weights(context, registry, zones, interval);
     }
 
     /// When [`Self::handle_timeout`] next has work. It may be in the past.

@@ -22,6 +22,8 @@ pub struct EndpointConfig {
     /// The credential file of an inside endpoint. Without it the endpoint is outside. In a file,
     /// it is relative to that file's directory.
     pub credential: Option<PathBuf>,
+    /// The zone of an inside endpoint. It prefers that zone's gateways, and they prefer it.
+    pub zone: Option<String>,
     /// An address that routers spread over the gateways. Flows are then sent only there.
     pub anycast: Option<SocketAddr>,
     /// The UDP address to bind. The default is a free port, on loopback if the gateways are there.
@@ -70,6 +72,7 @@ impl Default for EndpointConfig {
         Self {
             gateways: Vec::new(),
             credential: None,
+            zone: None,
             anycast: None,
             bind: None,
             inner_addresses: Vec::new(),
@@ -125,6 +128,16 @@ impl EndpointConfig {
             let cause = "an inside endpoint takes its inner addresses from its credential";
             return Some(("inner_addresses", cause.into()));
         }
+        match self.zone.as_deref().map(pumice_config::parse_name) {
+            Some(Err(cause)) => return Some(("zone", cause)),
+            Some(_) if self.credential.is_none() => {
+                return Some((
+                    "zone",
+                    "only an endpoint with a credential has a zone".into(),
+                ));
+            }
+            _ => {}
+        }
         let ipv4_count = self
             .inner_addresses
             .iter()
@@ -168,6 +181,12 @@ impl EndpointBuilder {
     /// Sets [`EndpointConfig::credential`].
     pub fn credential(mut self, path: impl Into<PathBuf>) -> Self {
         self.0.credential = Some(path.into());
+        self
+    }
+
+    /// Sets [`EndpointConfig::zone`].
+    pub fn zone(mut self, name: impl Into<String>) -> Self {
+        self.0.zone = Some(name.into());
         self
     }
 

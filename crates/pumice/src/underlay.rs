@@ -92,6 +92,9 @@ impl Underlay {
             keepalive_interval: config.keepalive_interval.0,
             list_refresh_interval: config.refresh_interval.map(|interval| interval.0),
             nat_keepalive_interval: config.nat_keepalive_interval.0,
+            zone: (config.zone.as_deref())
+                .map(pumice_wire::ZoneId::from_name)
+                .unwrap_or_default(),
             assume_nat: config.assume_nat,
             attach_backup: config.attach_backup,
             path_mtu: config.path_mtu,

@@ -135,8 +135,9 @@ impl ClusterClient {
             link: Link::new(config, signer),
             hosts: Slab::from_iter([(LOCAL_HOST as usize, host)]),
             host_timers: TimerQueue::default(),
-            registration: credential
-                .map(|credential| Registration::new(credential.claims.clone(), identity)),
+            registration: credential.map(|credential| {
+                Registration::new(credential.claims.clone(), config.zone, identity)
+            }),
             config_copy: ConfigCopy::default(),
             final_state: None,
             local_address_hash: None,

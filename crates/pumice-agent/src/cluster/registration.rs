@@ -10,7 +10,7 @@ use std::time::Duration;
 use pumice_wire::codec::encode;
 use pumice_wire::{
     Claims, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, MAX_HEARTBEAT_ACK_LENGTH,
-    Precedence, ServiceId, Verdict,
+    Precedence, ServiceId, Verdict, ZoneId,
 };
 use rand::Rng;
 
@@ -53,6 +53,7 @@ enum Takeover {
 #[derive(Debug)]
 pub(crate) struct Registration {
     claims: Claims,
+    zone: ZoneId,
     epoch: Epoch,
     /// Orders the copies of this incarnation.
     takeover_count: u64,
@@ -79,9 +80,10 @@ pub(crate) struct Registration {
 }
 
 impl Registration {
-    pub fn new(claims: Claims, identity: &Identity) -> Self {
+    pub fn new(claims: Claims, zone: ZoneId, identity: &Identity) -> Self {
         Self {
             claims,
+            zone,
             epoch: Epoch::new(
                 identity.wall_clock_start_millis,
                 identity.order.map(|order| order.epoch),
@@ -240,7 +242,10 @@ impl Registration {
         self.leases
             .values()
             .filter(|lease| lease.accepted_until.is_some())
-            .map(|lease| Gateway::from_info(&lease.info))
+            .map(|lease| Gateway {
+                is_remote: ![ZoneId::NONE, lease.zone].contains(&self.zone),
+                ..Gateway::from_info(&lease.info)
+            })
             .collect()
     }
 
@@ -354,8 +359,8 @@ impl Registration {
         }
         self.has_new_failure |= ack.gateway.state == GatewayState::Starting
             && lease.info.state != GatewayState::Starting;
-        self.is_list_stale |= lease.info != ack.gateway;
-        lease.info = ack.gateway;
+        self.is_list_stale |= (lease.info, lease.zone) != (ack.gateway, ack.zone);
+        (lease.info, lease.zone) = (ack.gateway, ack.zone);
         lease.nonce = ack.nonce;
         let has_cluster_time = ack.cluster_time_millis != 0;
         lease.lacks_cluster_time = !has_cluster_time;
@@ -478,6 +483,7 @@ impl Registration {
                 is_leased: self.leases.values().any(|lease| lease.is_valid(now)),
             },
             is_goodbye: self.is_leaving,
+            zone: self.zone,
             ..Heartbeat::new(self.claims.clone(), epoch, uptime_millis)
         }
     }

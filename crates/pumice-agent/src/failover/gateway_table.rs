@@ -172,15 +172,23 @@ impl GatewayTable {
         Some(Target::for_flow(gateway.address, lane_count, flow_key))
     }
 
-    /// The gateway of the lowest class with the highest rendezvous score for `flow_key`.
+    /// The gateway of the lowest class with the highest rendezvous score for `flow_key`, in the host's zone if
+    /// that has one.
     pub fn select_best(&self, flow_key: u32) -> GatewayKey {
         (self.list.iter())
-            .min_by_key(|gateway| (self.get_class(gateway), !gateway.key.get_score(flow_key)))
+            .min_by_key(|gateway| {
+                (
+                    self.get_class(gateway),
+                    gateway.is_remote,
+                    !gateway.key.get_score(flow_key),
+                )
+            })
             .map_or(GatewayKey::NONE, |gateway| gateway.key)
     }
 
     /// The gateway of the lowest class that follows `current` in cyclic rendezvous order. One that was
     /// heard after `wait_start` comes first, except at `attempt` 0, where it would attract a whole storm.
+    /// Only that attempt prefers the host's zone, since the peer may be unable to reach it.
     pub fn select_next(
         &self,
         flow_key: u32,
@@ -196,7 +204,8 @@ impl GatewayTable {
         let ranks = others.map(|gateway| {
             let is_heard = attempt > 0 && self.is_heard_after(gateway.key, wait_start);
             let distance = current_score.wrapping_sub(gateway.key.get_score(flow_key));
-            (!is_heard, self.get_class(gateway), distance, gateway.key)
+            let order = (attempt == 0 && gateway.is_remote, distance);
+            (!is_heard, self.get_class(gateway), order, gateway.key)
         });
         // Leaving the only gateway that answers would waste a resend.
         let may_be_suspected = self.is_failed(current);

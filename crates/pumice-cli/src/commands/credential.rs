@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use clap::error::ErrorKind;
 use pumice_config::{ConfigError, CredentialFile, CredentialKind, ExistingFile};
 use pumice_gateway::{ClusterKeys, Secret, issue_credential, issue_group_credential};
-use pumice_node::config::{Prefix, parse_service_name};
+use pumice_node::config::Prefix;
 use pumice_node::keys::{is_key_file, load_keys};
 use pumice_wire::{Claims, EndpointId, GroupClaims, MAX_GROUP_HOST_BITS, MAX_SERVICES, ServiceId};
 
@@ -44,7 +44,7 @@ pub struct IssueArguments {
     #[arg(long = "address", value_name = "IP", required = true)]
     addresses: Vec<IpAddr>,
     /// A service that the endpoint may serve. Repeatable; a client needs none
-    #[arg(long = "service", value_name = "NAME", value_parser = parse_service_name)]
+    #[arg(long = "service", value_name = "NAME", value_parser = pumice_config::parse_name)]
     services: Vec<String>,
     /// Make one credential for every host whose underlay address is in this prefix
     #[arg(long, value_name = "PREFIX", value_parser = |text: &str| Prefix::try_from(text.to_owned()))]

@@ -22,6 +22,9 @@ pub struct EndpointArguments {
     /// The credential of an inside endpoint. Without one the endpoint is outside
     #[arg(long, value_name = "FILE")]
     credential: Option<PathBuf>,
+    /// The zone of an inside endpoint, as in its gateways' `zone`
+    #[arg(long, value_name = "NAME", value_parser = pumice_config::parse_name)]
+    zone: Option<String>,
     /// The UDP address to bind [default: a free port, on loopback if the gateways are there]
     #[arg(long, value_name = "IP:PORT")]
     bind: Option<SocketAddr>,
@@ -37,6 +40,7 @@ impl EndpointArguments {
             },
         };
         config.credential = self.credential.or(config.credential);
+        config.zone = self.zone.or(config.zone);
         config.bind = self.bind.or(config.bind);
         config
             .busy_poll

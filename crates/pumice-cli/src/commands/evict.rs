@@ -20,6 +20,7 @@ The exit status is 2 if the order is refused, and 1 if a running gateway has not
 
 Examples:
   pumice evict --endpoint 7 --dry-run
+  pumice evict --zone a
   pumice evict --gateway 10.1.0.6:7400 --admin 10.1.0.5:7402 --token-file admin.token")]
 pub struct Arguments {
     #[command(flatten)]
@@ -40,12 +41,20 @@ struct Target {
     /// A gateway's data address
     #[arg(long, value_name = "IP:PORT")]
     gateway: Option<SocketAddr>,
+    /// A zone, with all its gateways and inside endpoints
+    #[arg(long, value_name = "NAME", value_parser = pumice_config::parse_name)]
+    zone: Option<String>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Target { endpoint, gateway } = arguments.target;
+    let Target {
+        endpoint,
+        gateway,
+        zone,
+    } = arguments.target;
     let request = (endpoint.map(|id| EvictionRequest::Endpoint(id.get())))
         .or(gateway.map(EvictionRequest::Gateway))
+        .or(zone.map(EvictionRequest::Zone))
         .context("expected a target")?;
     let client = AdminClient {
         timeout: CHANGE_TIMEOUT,

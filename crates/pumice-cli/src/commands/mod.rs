@@ -64,7 +64,7 @@ pub enum Command {
     FlowLog(flow_log::Arguments),
     /// Make a running gateway read its configuration and key file again
     Reload(reload::Arguments),
-    /// Declare an endpoint or a gateway dead, so that its flows are reset at once
+    /// Declare an endpoint, a gateway or a zone dead, so that its flows are reset at once
     Evict(evict::Arguments),
     /// Rotate the key that seals backups
     #[command(subcommand)]

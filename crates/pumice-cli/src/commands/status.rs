@@ -149,6 +149,7 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
         cluster.gateways.iter().map(format_gateway),
     )?;
     writeln!(output)?;
+    write_zones(&mut output, &cluster)?;
     let services = cluster.services.iter().map(|service| {
         [
             service.name.clone(),
@@ -194,6 +195,29 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
         writeln!(output, "and {hidden_count} more; use --limit or --json")?;
     }
     Ok(String::from_utf8(output)?)
+}
+
+/// Writes the running gateways, the leased endpoints and their flows for each zone, if any process has one.
+fn write_zones(output: &mut impl Write, cluster: &ClusterStatus) -> io::Result<()> {
+    let mut counts = std::collections::BTreeMap::<_, [u64; 3]>::new();
+    let gateways = cluster.gateways.iter().filter(|entry| !entry.is_silent());
+    for summary in gateways.filter_map(|entry| entry.summary.as_ref()) {
+        counts.entry(summary.zone.as_deref()).or_default()[0] += 1;
+    }
+    for entry in (cluster.endpoints.iter()).filter(|entry| entry.state == "leased") {
+        let [_, endpoint_count, flow_count] = counts.entry(entry.zone.as_deref()).or_default();
+        *endpoint_count += 1;
+        *flow_count += u64::from(entry.flow_count);
+    }
+    if counts.keys().all(Option::is_none) {
+        return Ok(());
+    }
+    let rows = counts.into_iter().map(|(zone, counts)| {
+        let [gateways, endpoints, flows] = counts.map(|count| count.to_string());
+        [zone.unwrap_or("-").into(), gateways, endpoints, flows]
+    });
+    write_table(output, ["ZONE", "GATEWAYS", "ENDPOINTS", "FLOWS"], rows)?;
+    writeln!(output)
 }
 
 fn format_gateway(entry: &GatewayEntry) -> [String; 13] {

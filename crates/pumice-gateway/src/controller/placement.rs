@@ -5,6 +5,7 @@ mod directory_digest;
 mod holder_list;
 mod peer_agreement;
 mod recent_draws;
+mod zone_weights;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use self::backend_pools::BackendPools;
 pub(super) use self::backend_pools::is_drained;
 use self::directory_digest::DirectoryDigest;
 use self::holder_list::Member;
+use self::zone_weights::ZoneShares;
 use super::context::{Context, encode_pages, send_to_peer};
 use super::endpoint_directory::{Entry, Registry};
 use super::membership::{Peers, Visibility};
@@ -85,13 +87,15 @@ impl Placement {
             .rebuild_balancers(context.now, &context.policy.settings)
     }
 
-    /// Advances slow starts and load factors by `interval`.
+    /// Advances slow starts and load factors by `interval`, given the zones of the ready peers.
     pub fn advance_weights(
         &mut self,
         context: &Context<'_>,
         registry: &mut Registry,
+        peer_zones: impl Iterator<Item = pumice_wire::ZoneId>,
         interval: Duration,
     ) {
+        (self.pools).set_zone_shares(ZoneShares::new(context.config.zone, peer_zones));
         self.apply_offer_changes(registry);
         let get_flow_count = |endpoint_id, service_id| {
             let entry = registry.entries.get(&endpoint_id).into_iter();
@@ -108,9 +112,13 @@ impl Placement {
         for change in registry.offer_changes.drain(..) {
             let ids = (change.endpoint_id, change.group_id);
             match change.offer {
-                Some(offer) => self
-                    .pools
-                    .insert(change.key, ids, offer, change.ramp_start_micros),
+                Some(offer) => self.pools.insert(
+                    change.key,
+                    ids,
+                    change.zone,
+                    offer,
+                    change.ramp_start_micros,
+                ),
                 None => self.pools.remove(change.key, change.endpoint_id),
             }
         }

@@ -46,6 +46,8 @@ pub struct EndpointStatus {
     pub epoch: u64,
     /// Its underlay address.
     pub address: SocketAddr,
+    /// Its zone.
+    pub zone: pumice_wire::ZoneId,
     /// What its credential entitles it to.
     pub claims: Claims,
     /// Whether that address is served.

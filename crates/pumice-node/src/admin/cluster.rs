@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use pumice_gateway::{EndpointState, EndpointStatus};
 use pumice_io::read_clock;
-use pumice_wire::{GatewayInfo, ServiceId};
+use pumice_wire::{GatewayInfo, ServiceId, ZoneId};
 
 use super::cluster_status::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceEntry};
 use super::error::ApiError;
@@ -78,9 +78,11 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
             });
         entry.addresses.push(service.address);
     }
+    let zone_names = (reports.summaries.values()).filter_map(|(_, own)| own.zone.as_deref());
+    let zone_names = HashMap::from_iter(zone_names.map(|name| (ZoneId::from_name(name), name)));
     let endpoints = (endpoints
         .iter()
-        .map(|endpoint| describe_endpoint(endpoint, &backup_keys, &mut services)))
+        .map(|endpoint| describe_endpoint(endpoint, &backup_keys, &zone_names, &mut services)))
     .collect();
     let mut services = Vec::from_iter(services.into_values());
     services.sort_by(|left, right| left.name.cmp(&right.name));
@@ -100,6 +102,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
 fn describe_endpoint(
     endpoint: &EndpointStatus,
     backup_keys: &[pumice_wire::BackupKey],
+    zone_names: &HashMap<ZoneId, &str>,
     services: &mut HashMap<ServiceId, ServiceEntry>,
 ) -> EndpointEntry {
     let (claims, is_drained) = (&endpoint.claims, endpoint.is_drained);
@@ -145,6 +148,10 @@ fn describe_endpoint(
         state: state.into(),
         is_drained,
         underlay: endpoint.address,
+        zone: (endpoint.zone != ZoneId::NONE).then(|| {
+            (zone_names.get(&endpoint.zone))
+                .map_or_else(|| format!("#{}", endpoint.zone), |&name| name.into())
+        }),
         inner_addresses: claims.iter_addresses().collect(),
         weights,
         unhealthy_services,

@@ -73,6 +73,9 @@ pub struct EndpointEntry {
     pub is_drained: bool,
     /// Its UDP address.
     pub underlay: SocketAddr,
+    /// The name of its zone, or `#` and the hash of a name that no gateway has.
+    #[serde(default)]
+    pub zone: Option<String>,
     /// The inner addresses in its credential.
     pub inner_addresses: Vec<IpAddr>,
     /// Its weight in each service that it may serve, before slow start. At 0 it takes no new flows.

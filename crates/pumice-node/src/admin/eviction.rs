@@ -10,7 +10,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pumice_gateway::EvictionPreview;
 use pumice_io::read_clock;
-use pumice_wire::{EndpointId, EvictionTarget};
+use pumice_wire::{EndpointId, EvictionTarget, ZoneId};
 use serde::{Deserialize, Serialize};
 
 use super::error::ApiError;
@@ -29,6 +29,8 @@ pub enum EvictionRequest {
     Endpoint(u32),
     /// A gateway's data or control address.
     Gateway(SocketAddr),
+    /// A zone's name.
+    Zone(String),
 }
 
 /// The answer to the request.
@@ -65,11 +67,15 @@ pub(super) async fn post_eviction(
     Query(EvictionOptions { dry_run }): Query<EvictionOptions>,
     body: Bytes,
 ) -> Result<Json<EvictionOutcome>, ApiError> {
-    let refuse = |cause| ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, cause);
+    let refuse = |cause: &str| ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, cause);
     let target = match Json::from_bytes(&body)?.0 {
         EvictionRequest::Endpoint(0) => return Err(refuse("expected an identifier above 0")),
         EvictionRequest::Endpoint(id) => EvictionTarget::Endpoint(EndpointId(id)),
         EvictionRequest::Gateway(address) => EvictionTarget::Gateway(address),
+        EvictionRequest::Zone(name) => {
+            let name = pumice_config::parse_name(&name).map_err(|cause| refuse(&cause))?;
+            EvictionTarget::Zone(ZoneId::from_name(&name))
+        }
     };
     let evict = move |ControlLoop { controller, .. }: &mut ControlLoop| {
         let now = read_clock();

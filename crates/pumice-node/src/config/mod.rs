@@ -35,7 +35,6 @@ pub use plain::PlainConfig;
 pub(crate) use settings::convert_settings_error;
 pub(crate) use shadowing::{check_new_shadowing, iter_shadowed_rules};
 pub use shared::{SharedKeys, SiteFile};
-pub use validate::parse_service_name;
 pub use xdp::XdpConfig;
 
 /// The file that `pumice init` writes.
@@ -55,6 +54,8 @@ pub struct NodeConfig {
     pub anycast: Option<SocketAddr>,
     /// Whether this gateway wakes an idle device behind a NAT from the address of its dead gateway.
     pub wake_from_peer_address: bool,
+    /// The zone whose backends this gateway prefers.
+    pub zone: Option<String>,
     /// Where the admin API listens. Without it there is no admin API.
     pub admin: Option<AdminAddress>,
     /// A file with the bearer token that admin requests must carry.
@@ -238,6 +239,7 @@ impl Default for NodeConfig {
             advertise: None,
             anycast: None,
             wake_from_peer_address: false,
+            zone: None,
             admin: None,
             admin_token_file: None,
             admin_read_token_file: None,

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use pumice_config::ConfigError;
 use pumice_gateway::{GatewayConfig, Settings, SettingsError};
+use pumice_wire::ZoneId;
 
 use super::NodeConfig;
 use crate::keys::load_keys;
@@ -33,6 +34,7 @@ impl NodeConfig {
         GatewayConfig {
             advertised_address: self.advertise,
             wakes_from_peer_address: self.wake_from_peer_address,
+            zone: (self.zone.as_deref()).map_or(ZoneId::NONE, ZoneId::from_name),
             worker_count: self.workers as u8,
             path_mtu: self.path_mtu,
             cache_capacity: self.cache.capacity,

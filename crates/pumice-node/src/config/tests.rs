@@ -42,6 +42,7 @@ fn template_comments_are_valid_and_state_the_defaults() {
         admin_read_token_file: uncommented.admin_read_token_file.clone(),
         flow_log: Some(FlowLogConfig::new("flow-log")),
         anycast: uncommented.anycast,
+        zone: uncommented.zone.clone(),
         advertise: uncommented.advertise,
         routes: uncommented.routes.clone(),
         plain: Some(PlainConfig::default()),
@@ -94,6 +95,7 @@ fn each_invalid_value_names_its_key_and_cause() {
             "services[0].holder_timeout",
             "1s",
         ),
+        ("zone = ''", "zone", "1 to 63"),
         ("announce.table = 254", "announce.table", "reserves"),
         ("announce.timeout = '1ms'", "announce.timeout", "30ms"),
         (

@@ -18,7 +18,6 @@ const MAX_CACHE_CAPACITY: usize = 1_000_000_000;
 const MAX_PUBLIC_ADDRESS_COUNT: usize = 65_536;
 /// The larger of the two tables is then under 4 GiB.
 const MAX_XDP_CAPACITY: u32 = 32_000_000;
-const MAX_SERVICE_NAME_BYTES: usize = 63;
 const MAX_TIMEOUT: ConfigDuration = ConfigDuration(Duration::from_secs(24 * 3600));
 /// The lower bound also refuses `"6M"`, which is 6 minutes and not 6 months.
 const FLOW_LOG_AGE_RANGE: RangeInclusive<ConfigDuration> =
@@ -48,6 +47,9 @@ impl NodeConfig {
 
     fn check_limits(&self) -> Check {
         let min_idle_timeout = Duration::from_millis(1).into();
+        if let Some(Err(cause)) = self.zone.as_deref().map(pumice_config::parse_name) {
+            return refuse("zone", cause);
+        }
         check_range("workers", self.workers, 1..=MAX_WORKER_COUNT)?;
         check_range("path_mtu", self.path_mtu, PATH_MTU_RANGE)?;
         check_range(
@@ -248,7 +250,7 @@ impl SharedKeys {
 
     fn check_services(&self) -> Check {
         for (index, service) in self.services.iter().enumerate() {
-            parse_service_name(&service.name)
+            pumice_config::parse_name(&service.name)
                 .map_err(|cause| (format!("services[{index}].name"), cause))?;
             let key = format!("services[{index}].address");
             check_unicast(&key, service.address.ip())?;
@@ -264,17 +266,6 @@ impl SharedKeys {
         }
         Ok(())
     }
-}
-
-/// Checks the syntax of a service name, and returns it in lower case.
-pub fn parse_service_name(name: &str) -> Result<String, String> {
-    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-    if (1..=MAX_SERVICE_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_name_byte) {
-        return Ok(name.to_ascii_lowercase());
-    }
-    Err(format!(
-        "expected 1 to {MAX_SERVICE_NAME_BYTES} ASCII letters, digits, `-`, `_` or `.`, found {name:?}"
-    ))
 }
 
 pub(super) fn check_range<T: PartialOrd + Display>(

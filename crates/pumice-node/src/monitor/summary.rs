@@ -21,6 +21,7 @@ pub(super) async fn build_summary(
         .filter(|name| name.starts_with("drop.") || name.ends_with(".receive_overflows"));
     Ok(GatewaySummary {
         version: new.version.clone(),
+        zone: (node.get_config().zone.as_ref()).map(|name| name.to_ascii_lowercase()),
         uptime_s: new.uptime_s as u64,
         cached_flow_count: new.get_gauge("cache.flows"),
         leased_endpoint_count: new.get_gauge("directory.leased_endpoints"),

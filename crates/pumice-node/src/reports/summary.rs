@@ -12,6 +12,9 @@ use crate::keys::KeyNames;
 pub struct GatewaySummary {
     /// The version of the program.
     pub version: String,
+    /// Its `zone`, in lower case.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Seconds since the start.
     pub uptime_s: u64,
     /// The cached flows.

@@ -47,3 +47,4 @@ mod trust;
 mod unanswered_heartbeats;
 mod unanswered_segments;
 mod wasted_resends;
+mod zones;

@@ -43,6 +43,8 @@ pub(crate) struct Gateway {
     /// 0 if unknown.
     pub lane_count: u8,
     pub is_ready: bool,
+    /// Whether this endpoint has a zone, and the gateway is not in it.
+    pub is_remote: bool,
     /// When a seed's list first omitted it, unless a later list has named it.
     pub omitted_since: Option<Instant>,
 }
@@ -54,6 +56,7 @@ impl Gateway {
             address,
             lane_count: 0,
             is_ready: true,
+            is_remote: false,
             omitted_since: None,
         }
     }

@@ -42,6 +42,7 @@ pub(super) struct Lease {
     /// From the answer to the last heartbeat that was answered.
     pub leased_count: u32,
     pub host_failure_count: u16,
+    pub zone: pumice_wire::ZoneId,
     /// Whether the last answer had no cluster time, as those of version 0.3 do.
     pub lacks_cluster_time: bool,
 }
@@ -70,6 +71,7 @@ impl Lease {
             unknown_service_mask: 0,
             leased_count: 0,
             host_failure_count: 0,
+            zone: Default::default(),
             lacks_cluster_time: false,
         }
     }

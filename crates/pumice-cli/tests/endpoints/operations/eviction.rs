@@ -84,3 +84,26 @@ fn saved_eviction_fences_a_paused_backend_after_a_kill_of_all_gateways() {
     backend.send_signal(Signal::CONT);
     assert_eq!(backend.wait_for_exit().code(), Some(3));
 }
+
+#[test]
+fn status_lists_the_zones_and_an_eviction_ends_the_processes_of_one() {
+    let (mut site, server) = (Site::start(|_| {}), Server::bind());
+    for (index, name) in ["east", "east", "West"].into_iter().enumerate() {
+        site.edit_file(index, |config| config.zone = Some(name.into()));
+        site.fixture.cluster.restart_gateway(index).unwrap();
+    }
+    let [mut east, mut west] = ["--zone EAST", "--zone west"]
+        .map(|option| site.fixture.spawn_serve(server.address, option));
+    wait_until("the status to list both zones", || {
+        let status = site.run_command(0, "status", 0);
+        let words = Vec::from_iter(status.split_whitespace()).join(" ");
+        words.contains("FLOWS east 2 1 0 west 1 1 0")
+    });
+    let output = site.run_command(0, "evict --zone west", 0);
+    assert!(output.contains("1 gateways, 1 endpoints"), "{output}");
+    assert_eq!(west.wait_for_exit().code(), Some(3));
+    let (index, _) = wait_for_value("the gateway exits", || {
+        site.fixture.cluster.reap_gateways().unwrap().pop()
+    });
+    assert_eq!((index, east.is_running()), (2, true));
+}

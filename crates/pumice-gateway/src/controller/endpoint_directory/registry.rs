@@ -112,6 +112,7 @@ impl Entry {
             incarnation: self.endpoint.get_incarnation(),
             epoch: self.endpoint.epoch,
             address: self.endpoint.address,
+            zone: self.endpoint.zone,
             claims: self.endpoint.credential.claims.clone(),
             state: self.get_state(now),
             flow_count: self.report.flow_count,
@@ -182,6 +183,7 @@ pub(crate) struct OfferChange {
     pub key: BalancerKey,
     pub endpoint_id: EndpointId,
     pub group_id: Option<EndpointId>,
+    pub zone: pumice_wire::ZoneId,
     pub offer: Option<ServiceOffer>,
     /// When slow start began, in microseconds on this gateway's clock. It may precede the clock.
     pub ramp_start_micros: i128,
@@ -429,6 +431,7 @@ impl Registry {
             key,
             endpoint_id,
             group_id: entry.get_group_id(),
+            zone: entry.endpoint.zone,
             offer,
             ramp_start_micros,
         };

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use pumice_wire::codec::encode;
-use pumice_wire::{EvictionHeader, GatewayInfo, Instant, LogPosition, ZoneId};
+use pumice_wire::{EvictionHeader, GatewayInfo, GatewayState, Instant, LogPosition, ZoneId};
 
 use super::log::EvictionLog;
-use crate::controller::membership::MAX_REPORT_COUNT;
+use crate::controller::membership::{MAX_REPORT_COUNT, Peers};
 
 /// With IPv6 addresses, these and the header fit the smallest datagram.
 const MAX_PAGE_COUNT: usize = 28;
@@ -47,6 +47,13 @@ impl EvictionExchange {
     /// Each peer after its control address.
     pub(super) fn iter_peers(&self) -> impl Iterator<Item = (SocketAddr, &PeerState)> {
         self.peers.iter().map(|(&address, peer)| (address, peer))
+    }
+
+    /// The zone of each of `peers` that reports that it is ready.
+    pub fn iter_ready_zones(&self, peers: &Peers) -> impl Iterator<Item = ZoneId> {
+        (peers.iter_reports())
+            .filter(|report| report.gateway.state == GatewayState::Ready)
+            .filter_map(|report| Some(self.peers.get(&report.gateway.control_address)?.zone))
     }
 
     /// Whether the peer at `control_address` has the log up to `sequence`.

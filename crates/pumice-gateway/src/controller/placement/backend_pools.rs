@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{EndpointId, Instant, ServiceId, ServiceOffer};
+use pumice_wire::{EndpointId, Instant, ServiceId, ServiceOffer, ZoneId};
 
+use super::zone_weights::ZoneShares;
 use crate::balancer::{Backend, Balancer};
 use crate::snapshot::BalancerKey;
 use crate::{Algorithm, Balancing, Settings};
@@ -38,6 +39,7 @@ pub(crate) fn is_drained(
 
 struct Member {
     group_id: Option<EndpointId>,
+    zone: ZoneId,
     offer: ServiceOffer,
     /// When slow start began, in microseconds on this gateway's clock. It may precede the clock.
     ramp_start_micros: i128,
@@ -62,10 +64,12 @@ impl Pool {
         now: Instant,
         balancing: Balancing,
         drained_ids: &BTreeSet<EndpointId>,
+        zone_shares: &ZoneShares,
     ) -> Vec<Backend> {
         let now_micros = i128::from(now.as_micros());
         let ramp_micros = balancing.slow_start.as_micros() as i128;
         let mut backends = Vec::with_capacity(self.members.len());
+        let mut zones = Vec::with_capacity(self.members.len());
         self.is_ramping = false;
         self.has_healthy_member = (self.members.iter()).any(|(id, member)| {
             member.offer.is_healthy && !is_drained(drained_ids, *id, member.group_id)
@@ -95,6 +99,11 @@ impl Pool {
                 port: member.offer.port,
                 weight: ((f64::from(member.offer.weight) * factor * WEIGHT_SCALE) as u32).max(1),
             });
+            zones.push(member.zone);
+        }
+        // A source must get the same backend through the gateways of every zone.
+        if balancing.algorithm != Algorithm::SourceAffinity {
+            zone_shares.scale_weights(&mut backends, &zones);
         }
         backends
     }
@@ -125,6 +134,7 @@ pub(super) struct BackendPools {
     pub balancers: Arc<HashMap<BalancerKey, Arc<Balancer>>>,
     pools: BTreeMap<BalancerKey, Pool>,
     changed_keys: BTreeSet<BalancerKey>,
+    zone_shares: ZoneShares,
 }
 
 impl BackendPools {
@@ -133,18 +143,20 @@ impl BackendPools {
         &mut self,
         key: BalancerKey,
         (endpoint_id, group_id): (EndpointId, Option<EndpointId>),
+        zone: ZoneId,
         offer: ServiceOffer,
         ramp_start_micros: i128,
     ) {
         let members = &mut self.pools.entry(key).or_default().members;
         let member = members.entry(endpoint_id).or_insert(Member {
             group_id,
+            zone,
             offer,
             ramp_start_micros,
             load_factor: 1.0,
             is_excluded: false,
         });
-        (member.group_id, member.offer) = (group_id, offer);
+        (member.group_id, member.zone, member.offer) = (group_id, zone, offer);
         self.changed_keys.insert(key);
     }
 
@@ -165,6 +177,12 @@ impl BackendPools {
         for (&key, pool) in &mut self.pools {
             pool.next_rebuild_at = Instant::ZERO;
             self.changed_keys.insert(key);
+        }
+    }
+
+    pub fn set_zone_shares(&mut self, zone_shares: ZoneShares) {
+        if std::mem::replace(&mut self.zone_shares, zone_shares) != self.zone_shares {
+            self.invalidate_balancers();
         }
     }
 
@@ -207,7 +225,12 @@ impl BackendPools {
                 return true;
             }
             let balancing = settings.get_balancing(key.service_id);
-            let backends = pool.compute_backends(now, balancing, &settings.drained_endpoints);
+            let backends = pool.compute_backends(
+                now,
+                balancing,
+                &settings.drained_endpoints,
+                &self.zone_shares,
+            );
             pool.next_rebuild_at =
                 now + REBUILD_INTERVAL_PER_BACKEND * backends.len().saturating_sub(1) as u32;
             if pool.members.is_empty() {

@@ -1,0 +1,348 @@
+//! Three zones, each with two gateways, backends, a plain peer and a router of its own.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::rc::Rc;
+use std::time::Duration;
+
+use pumice_agent::{AgentState, FlowError};
+use pumice_check::Micros;
+use pumice_gateway::{Algorithm, Event};
+use pumice_sim::{Connection, End, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
+use pumice_wire::{EvictionTarget, ZoneId};
+
+use crate::fixtures::{Router, assert_no_reset, exchange_all, open_flows};
+
+const FLOW_COUNT: usize = 60;
+
+struct Zone {
+    gateways: [ProcessId; 2],
+    backends: Vec<ProcessId>,
+    /// An inside opener.
+    client: ProcessId,
+    peer: ProcessId,
+}
+
+struct ZonalSite {
+    cluster: TestCluster,
+    zones: Vec<Zone>,
+    /// The zone of each host.
+    zone_indexes: Rc<RefCell<BTreeMap<IpAddr, usize>>>,
+    /// The gateway to which each zone's router sends.
+    next_hops: Rc<RefCell<Vec<SocketAddr>>>,
+}
+
+fn get_zone_id(index: usize) -> ZoneId {
+    ZoneId::from_name(["a", "b", "c"][index])
+}
+
+impl ZonalSite {
+    fn new(backend_counts: [u32; 3], configure: impl FnOnce(&mut TestCluster)) -> Self {
+        let mut cluster = TestCluster::new();
+        cluster.gateway_config.holder_timeout = Some(Duration::from_secs(60));
+        configure(&mut cluster);
+        let gateways = [0, 1, 2].map(|index| {
+            cluster.gateway_config.zone = get_zone_id(index);
+            cluster.add_gateways::<2>()
+        });
+        let router = Router::install(&mut cluster, gateways[0][0]);
+        cluster.agent_config.anycast = None;
+        let (mut zones, mut zone_indexes) = (Vec::new(), BTreeMap::new());
+        for (index, gateways) in gateways.into_iter().enumerate() {
+            cluster.agent_config.zone = get_zone_id(index);
+            let first_id = 100 * (index as u32 + 1);
+            let ids = first_id + 1..=first_id + backend_counts[index];
+            let zone = Zone {
+                gateways,
+                backends: ids.map(|id| cluster.add_backend(id)).collect(),
+                client: cluster.add_client(first_id),
+                peer: cluster.add_plain_peer(index as u32),
+            };
+            for &id in (gateways.iter().chain(&zone.backends)).chain([&zone.client, &zone.peer]) {
+                zone_indexes.insert(cluster.get_address(id).ip(), index);
+            }
+            zones.push(zone);
+        }
+        cluster.agent_config.zone = ZoneId::NONE;
+        let next_hops = zones
+            .iter()
+            .map(|zone| cluster.get_address(zone.gateways[0]));
+        let next_hops = Rc::new(RefCell::new(Vec::from_iter(next_hops)));
+        let zone_indexes = Rc::new(RefCell::new(zone_indexes));
+        let (hops, indexes) = (next_hops.clone(), zone_indexes.clone());
+        router.set_routing(move |datagram| hops.borrow()[indexes.borrow()[&datagram.source.ip()]]);
+        cluster.wait_until_ready();
+        Self {
+            cluster,
+            zones,
+            zone_indexes,
+            next_hops,
+        }
+    }
+
+    fn route_through(&self, zone_index: usize, gateway: ProcessId) {
+        self.next_hops.borrow_mut()[zone_index] = self.cluster.get_address(gateway);
+    }
+
+    /// Opens flows from the plain peer of a zone, one at a time.
+    fn open_plain_flows(&mut self, zone_index: usize, count: usize) -> Vec<Connection> {
+        let backends = Vec::from_iter(self.zones.iter().flat_map(|zone| zone.backends.clone()));
+        let count_flows = |cluster: &TestCluster| {
+            let endpoints = backends.iter().map(|&id| cluster.get_endpoint(id));
+            Vec::from_iter(endpoints.map(|own| own.map_or(0, |own| own.flows.len())))
+        };
+        let open_flow = |_| {
+            let old_counts = count_flows(&self.cluster);
+            let opener = (self.cluster).start_connect(self.zones[zone_index].peer, 0, SERVICE);
+            (self.cluster).wait_until(|cluster| count_flows(cluster) != old_counts);
+            let counts = count_flows(&self.cluster);
+            let index = (0..counts.len()).find(|&index| counts[index] != old_counts[index]);
+            let index = index.unwrap();
+            let acceptor = End {
+                process: backends[index],
+                index: old_counts[index],
+            };
+            Connection { opener, acceptor }
+        };
+        (0..count).map(open_flow).collect()
+    }
+
+    /// Flows from the plain peer of a zone, and as many from its inside opener.
+    fn open_flows(&mut self, zone_index: usize) -> Vec<Connection> {
+        let (client, mut flows) = (
+            self.zones[zone_index].client,
+            self.open_plain_flows(zone_index, FLOW_COUNT),
+        );
+        flows.extend(open_flows(&mut self.cluster, client, SERVICE, FLOW_COUNT));
+        flows
+    }
+
+    /// How many of `flows` the backends of each zone hold.
+    fn count_by_zone(&self, flows: &[Connection]) -> [usize; 3] {
+        std::array::from_fn(|index| {
+            let is_held =
+                |flow: &&Connection| self.zones[index].backends.contains(&flow.acceptor.process);
+            flows.iter().filter(is_held).count()
+        })
+    }
+
+    /// Applies `action` to the datagrams between two zones for which `is_match` holds.
+    fn filter_between_zones(
+        &mut self,
+        action: FilterAction,
+        mut is_match: impl FnMut([usize; 2], &pumice_sim::Datagram) -> bool + 'static,
+    ) -> RuleId {
+        let zone_indexes = self.zone_indexes.clone();
+        self.cluster.network.add_filter(action, move |datagram| {
+            let ips = [datagram.source.ip(), datagram.destination.ip()];
+            match ips.map(|ip| zone_indexes.borrow().get(&ip).copied()) {
+                [Some(first), Some(second)] => {
+                    first != second && is_match([first, second], datagram)
+                }
+                _ => false,
+            }
+        })
+    }
+
+    fn cut_off_zone(&mut self, zone_index: usize) -> RuleId {
+        self.filter_between_zones(FilterAction::Drop, move |zones, _| {
+            zones.contains(&zone_index)
+        })
+    }
+
+    fn kill_zone(&mut self, zone_index: usize) {
+        let zone = &self.zones[zone_index];
+        for &id in (zone.gateways.iter().chain(&zone.backends)).chain([&zone.client]) {
+            self.cluster.kill(id);
+        }
+    }
+
+    /// Opens flows in a zone, and returns them with the time that took.
+    fn measure_opening(&mut self, zone_index: usize) -> (Vec<Connection>, Micros) {
+        let start = self.cluster.now();
+        (self.open_flows(zone_index), self.cluster.now() - start)
+    }
+}
+
+#[test]
+fn no_segment_crosses_balanced_zones() {
+    let mut site = ZonalSite::new([4; 3], |_| {});
+    site.filter_between_zones(FilterAction::Drop, |_, datagram| {
+        let mut frames = pumice_workload::iter_frames(&datagram.bytes);
+        assert!(frames.all(|frame| frame.get_packet().is_none()));
+        false
+    });
+    for index in 0..3 {
+        let flows = site.open_flows(index);
+        assert_eq!(site.count_by_zone(&flows)[index], 2 * FLOW_COUNT);
+        exchange_all(&mut site.cluster, &flows);
+        site.cluster.kill(site.zones[index].gateways[0]);
+        site.route_through(index, site.zones[index].gateways[1]);
+        assert!(exchange_all(&mut site.cluster, &flows) < 2 * SECOND);
+    }
+}
+
+#[test]
+fn zone_with_few_backends_spills_over_until_it_has_more() {
+    let mut site = ZonalSite::new([2, 5, 8], |_| {});
+    let flows = site.open_flows(0);
+    let [own_count, second_count, third_count] = site.count_by_zone(&flows);
+    assert!((40..80).contains(&own_count), "{own_count}");
+    assert_eq!((second_count, third_count), (0, 2 * FLOW_COUNT - own_count));
+    site.cluster.agent_config.zone = get_zone_id(0);
+    (site.zones[0].backends).extend((1..5).map(|id| site.cluster.add_backend(id)));
+    site.cluster.run_for(2 * SECOND);
+    let flows = site.open_flows(0);
+    assert_eq!(site.count_by_zone(&flows), [2 * FLOW_COUNT, 0, 0]);
+}
+
+#[test]
+fn other_zones_take_the_flows_of_one_whose_backends_have_died() {
+    let mut site = ZonalSite::new([4; 3], |_| {});
+    for backend in site.zones[0].backends.clone() {
+        site.cluster.kill(backend);
+    }
+    site.cluster.run_for(2 * SECOND);
+    let (flows, duration) = site.measure_opening(0);
+    assert!(duration < SECOND, "{duration} µs");
+    assert!(
+        site.count_by_zone(&flows)[1..]
+            .iter()
+            .all(|&count| count > 30)
+    );
+}
+
+#[test]
+fn source_affinity_ignores_zones() {
+    let mut site = ZonalSite::new([4; 3], |cluster| {
+        let service_id = cluster.settings.services[0].service_id;
+        (cluster.settings.balancing.entry(service_id).or_default()).algorithm =
+            Algorithm::SourceAffinity;
+    });
+    let backends = [0, 1, 2].map(|index| {
+        site.route_through(0, site.zones[index].gateways[0]);
+        site.open_plain_flows(0, 1)[0].acceptor.process
+    });
+    assert_eq!(backends, [backends[0]; 3]);
+}
+
+/// At each step, the flows move to the zone's other gateway, which has an empty cache.
+#[test]
+fn zone_that_is_cut_off_keeps_its_flows_and_takes_new_ones() {
+    for delay in [
+        0,
+        SECOND,
+        2 * SECOND,
+        3 * SECOND,
+        5 * SECOND,
+        20 * SECOND,
+        100 * SECOND,
+    ] {
+        let mut site = ZonalSite::new([4; 3], |_| {});
+        site.cluster.run_for(70 * SECOND);
+        let (mut flows, other_flows) = (site.open_flows(0), site.open_flows(1));
+        let cut = site.cut_off_zone(0);
+        site.cluster.run_for(delay);
+        for is_first_killed in [false, true] {
+            let [first, second] = site.zones[0].gateways;
+            if is_first_killed {
+                site.cluster.kill(first);
+                site.route_through(0, second);
+            }
+            let duration = exchange_all(&mut site.cluster, &flows);
+            assert!(duration < SECOND, "{duration} µs after {delay} µs");
+            let (new_flows, duration) = site.measure_opening(0);
+            assert!(duration < SECOND, "{duration} µs after {delay} µs");
+            flows.extend(new_flows);
+        }
+        assert!(exchange_all(&mut site.cluster, &other_flows) < SECOND);
+        site.cluster.run_for(20 * SECOND);
+        assert!(exchange_all(&mut site.cluster, &flows) < SECOND);
+        assert!(site.measure_opening(0).1 < SECOND);
+        site.cluster.network.remove_rule(cut);
+        site.cluster.run_for(2 * SECOND);
+        site.route_through(0, site.zones[2].gateways[0]);
+        assert!(exchange_all(&mut site.cluster, &flows) < 2 * SECOND);
+        assert_no_reset(&site.cluster);
+        assert_eq!(
+            site.cluster
+                .sum_counters()
+                .get_event(Event::UnclaimedSegmentReset),
+            0
+        );
+    }
+}
+
+#[test]
+fn eviction_of_a_dead_zone_resets_its_flows_and_no_other() {
+    let mut site = ZonalSite::new([4; 3], |_| {});
+    site.cluster.run_for(70 * SECOND);
+    let (lost_flows, other_flows) = (site.open_plain_flows(0, FLOW_COUNT), site.open_flows(1));
+    site.cluster.run_for(2 * SECOND);
+    site.kill_zone(0);
+    let survivor = site.zones[1].gateways[1];
+    site.route_through(0, survivor);
+    site.cluster.run_for(10 * SECOND);
+    let (target, now) = (
+        EvictionTarget::Zone(get_zone_id(0)),
+        site.cluster.read_clock(survivor),
+    );
+    let preview =
+        (site.cluster.get_gateway(survivor).unwrap().controller).preview_eviction(now, target);
+    let flow_count: u32 = preview.endpoints.iter().map(|own| own.flow_count).sum();
+    assert_eq!((preview.gateways.len(), preview.endpoints.len()), (2, 5));
+    assert_eq!(flow_count as usize, FLOW_COUNT);
+    site.cluster.evict(site.zones[2].gateways[0], target);
+    for flow in &lost_flows {
+        site.cluster.send(flow.opener, b"request");
+    }
+    site.cluster.run_for(5 * SECOND);
+    for flow in lost_flows {
+        assert_eq!(
+            site.cluster.get_flow(flow.opener).error,
+            Some(FlowError::ResetByPeer)
+        );
+    }
+    exchange_all(&mut site.cluster, &other_flows);
+}
+
+#[test]
+fn evicted_zone_is_fenced_when_it_returns_and_its_new_processes_start() {
+    let mut site = ZonalSite::new([2; 3], |_| {});
+    let cut = site.cut_off_zone(0);
+    site.cluster.run_for(10 * SECOND);
+    (site.cluster).evict(
+        site.zones[1].gateways[0],
+        EvictionTarget::Zone(get_zone_id(0)),
+    );
+    site.cluster.run_for(SECOND);
+    site.cluster.agent_config.zone = get_zone_id(0);
+    let new_backend = site.cluster.add_backend(1);
+    site.cluster.gateway_config.zone = get_zone_id(0);
+    let [new_gateway] = site.cluster.add_gateways();
+    site.cluster.run_for(10 * SECOND);
+    site.cluster.network.remove_rule(cut);
+    site.cluster.run_for(3 * SECOND);
+    let get_state = |id| {
+        let stack = &site.cluster.get_endpoint(id).unwrap().stack;
+        stack.get_agent().get_status().state
+    };
+    let is_evicted = |id| {
+        site.cluster
+            .get_gateway(id)
+            .unwrap()
+            .controller
+            .is_evicted()
+    };
+    for (index, zone) in site.zones.iter().enumerate() {
+        assert_eq!(zone.gateways.map(is_evicted), [index == 0; 2]);
+        assert!(
+            (zone.backends.iter()).all(|&id| (get_state(id) == AgentState::Fenced) == (index == 0))
+        );
+    }
+    assert_eq!(
+        (get_state(new_backend), is_evicted(new_gateway)),
+        (AgentState::Ready, false)
+    );
+}
