@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::checker::faults::{FaultIndex, Span};
 use crate::histogram::{Histogram, to_millis};
 use crate::{
-    BIN_WIDTH, Counter, Micros, NEVER, Operation, Role, SECOND, SampleRecord, Schedule, Summary,
-    Target,
+    BIN_WIDTH, Counter, Micros, NEVER, Operation, Percentiles, Role, SECOND, SampleRecord,
+    Schedule, Summary, Target,
 };
 
 /// The span before a storm's fault whose rates are subtracted from the storm's.
@@ -23,12 +23,20 @@ const MAX_RELATIVE_COST_ERROR: f64 = 0.1;
 /// A connection counts as admitted if it is established this soon after its scheduled SYN.
 pub(crate) const ADMISSION_BOUND: Micros = SECOND;
 
-/// The figures of the burst that took longest, from its scheduled start to its last response.
+/// The figures of a burst, from its scheduled start to its last response.
 /// Bursts that overlap count as one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StormReport {
+    /// When it was scheduled.
+    pub at_ms: f64,
+    /// From then to its last response.
+    pub duration_ms: f64,
     /// The flows of the burst, or 0 if the run has none.
     pub flows: u64,
+    /// The stalls among its exchanges.
+    pub stall_ms: Percentiles,
+    /// The exchanges that met no fault and were due during it, or its first 2 s.
+    pub bystander_ms: Percentiles,
     /// CPU time of the surviving gateways above their rate before the fault. `None` if the other
     /// traffic did not keep that rate, so that the storm's share is unknown, or if nothing was measured.
     pub gateway_cpu_us_per_flow: Option<f64>,
@@ -41,7 +49,7 @@ pub struct StormReport {
     pub admission_recovery_ms: f64,
     /// The p99.9 of the bystanders that were due in the 2 s before the burst.
     pub bystander_before_ms: f64,
-    /// The same for those that were due during the storm, or its first 2 s.
+    /// The p99.9 of `bystander_ms`.
     pub bystander_during_ms: f64,
 }
 
@@ -115,6 +123,7 @@ struct Storm {
     first_event_index: usize,
     span: Span,
     flow_count: u64,
+    stalls: Histogram,
     max_lateness: Micros,
 }
 
@@ -129,12 +138,14 @@ fn list_storms(schedule: &Schedule, summary: &Summary) -> Vec<Storm> {
             Some(storm) => {
                 storm.span.end = storm.span.end.max(burst.finished_at);
                 storm.flow_count += burst.flow_count;
+                storm.stalls.merge(&burst.stalls);
                 storm.max_lateness = storm.max_lateness.max(burst.max_lateness);
             }
             None => storms.push(Storm {
                 first_event_index: index as usize,
                 span: event.at..burst.finished_at.max(event.at),
                 flow_count: burst.flow_count,
+                stalls: burst.stalls.clone(),
                 max_lateness: burst.max_lateness,
             }),
         }
@@ -142,12 +153,20 @@ fn list_storms(schedule: &Schedule, summary: &Summary) -> Vec<Storm> {
     storms
 }
 
-/// Computes the figures from the merged `summary`.
-pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> StormReport {
-    let storms = list_storms(schedule, summary).into_iter();
-    let Some(storm) = storms.max_by_key(|storm| storm.span.end - storm.span.start) else {
-        return StormReport::default();
-    };
+/// Computes the figures of each storm from the merged `summary`.
+pub(crate) fn build_storm_reports(schedule: &Schedule, summary: &Summary) -> Vec<StormReport> {
+    let faults = FaultIndex::new(&summary.log);
+    (list_storms(schedule, summary).into_iter())
+        .map(|storm| build_storm_report(schedule, summary, &faults, storm))
+        .collect()
+}
+
+fn build_storm_report(
+    schedule: &Schedule,
+    summary: &Summary,
+    faults: &FaultIndex,
+    storm: Storm,
+) -> StormReport {
     let (span, baseline) = (
         storm.span,
         schedule.get_baseline_span(storm.first_event_index),
@@ -169,7 +188,6 @@ pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> Stor
         (total > 0.0 && background * unadmitted_fraction <= excess * MAX_RELATIVE_COST_ERROR)
             .then(|| excess / storm.flow_count as f64)
     };
-    let faults = FaultIndex::new(&summary.log);
     let sum_survivors = |sample: &Sample| {
         (sample.gateway_cpu_micros.iter())
             .filter(|&(&index, _)| {
@@ -181,25 +199,31 @@ pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> Stor
     let last_unadmitted_bin =
         (summary.timeline.iter()).rfind(|(_, bin)| bin.admitted * 100 < bin.attempted * 99);
     let admitted_from = last_unadmitted_bin.map_or(0, |(index, _)| (index + 1) * BIN_WIDTH);
-    let compute_bystander_p999 = |start: Micros, end: Micros| {
+    let compute_bystanders = |start: Micros, end: Micros| {
         let mut latencies = Histogram::default();
         for (_, bin) in (summary.bystanders).range(start / BIN_WIDTH..end / BIN_WIDTH) {
             latencies.merge(bin);
         }
-        latencies.get_percentiles().p999
+        latencies.get_percentiles()
     };
     let bystander_end = (span.end.min(span.start + BASELINE_LENGTH)).next_multiple_of(BIN_WIDTH);
+    let bystander_ms = compute_bystanders(span.start, bystander_end);
     StormReport {
+        at_ms: to_millis(span.start),
+        duration_ms: to_millis(span.end - span.start),
         flows: storm.flow_count,
+        stall_ms: storm.stalls.get_percentiles(),
+        bystander_ms,
         gateway_cpu_us_per_flow: compute_excess(&sum_survivors),
         packets_per_flow: compute_excess(&|sample| sample.sent_packets),
         generator_lateness_ms: to_millis(storm.max_lateness),
         admission_recovery_ms: to_millis(admitted_from.saturating_sub(span.end)),
-        bystander_before_ms: compute_bystander_p999(
+        bystander_before_ms: compute_bystanders(
             span.start.saturating_sub(BASELINE_LENGTH),
             span.start,
-        ),
-        bystander_during_ms: compute_bystander_p999(span.start, bystander_end),
+        )
+        .p999,
+        bystander_during_ms: bystander_ms.p999,
     }
 }
 

@@ -87,6 +87,8 @@ pub(crate) struct Latencies {
     pub recovery: Histogram,
     pub bystander: Histogram,
     pub connect: Histogram,
+    pub reset: Histogram,
+    pub reset_wait: Histogram,
 }
 
 impl Latencies {
@@ -95,6 +97,8 @@ impl Latencies {
         self.recovery.merge(&other.recovery);
         self.bystander.merge(&other.bystander);
         self.connect.merge(&other.connect);
+        self.reset.merge(&other.reset);
+        self.reset_wait.merge(&other.reset_wait);
     }
 }
 
@@ -161,9 +165,10 @@ impl From<Bin> for [u64; 7] {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BurstSummary {
     pub flow_count: u64,
+    pub stalls: Histogram,
     /// The earliest and the latest first transmission to a live gateway.
     pub arrivals: Option<(Micros, Micros)>,
     /// When the last exchange completed.
@@ -175,6 +180,7 @@ pub(crate) struct BurstSummary {
 impl BurstSummary {
     pub(crate) fn merge(&mut self, other: Self) {
         self.flow_count += other.flow_count;
+        self.stalls.merge(&other.stalls);
         self.finished_at = self.finished_at.max(other.finished_at);
         self.max_lateness = self.max_lateness.max(other.max_lateness);
         let spans = self.arrivals.into_iter().chain(other.arrivals);

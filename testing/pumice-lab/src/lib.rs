@@ -10,6 +10,7 @@ mod group_credential;
 mod host_list;
 mod message;
 mod placement;
+mod rotation;
 mod sampler;
 mod spec;
 mod supervisor;

@@ -50,6 +50,10 @@ pub struct Traffic {
     pub overhead_bytes: u64,
     /// Datagrams that a full queue dropped, which the scenario did not ask for.
     pub overflow_count: u64,
+    /// The bytes that an inside host sent and received.
+    pub inside_bytes: u64,
+    /// Those of them whose gateway is in another zone.
+    pub cross_zone_bytes: u64,
 }
 
 impl std::ops::AddAssign for Traffic {
@@ -60,6 +64,8 @@ impl std::ops::AddAssign for Traffic {
         self.received_segment_count += other.received_segment_count;
         self.overhead_bytes += other.overhead_bytes;
         self.overflow_count += other.overflow_count;
+        self.inside_bytes += other.inside_bytes;
+        self.cross_zone_bytes += other.cross_zone_bytes;
     }
 }
 
@@ -278,9 +284,9 @@ impl<'a> Host<'a> {
             }));
         });
         self.addressed_devices.clear();
-        let delay = self.link.get_delay();
         (self.traces.iter()).for_each(|(trace, _)| self.application.prefetch_flow(trace.token));
         for (trace, gateway) in self.traces.drain(..) {
+            let delay = self.link.get_delay_to(gateway);
             (self.application).record_transmission(now, &self.stack, trace, gateway, delay);
         }
         self.link.send_due(now, send);
@@ -370,6 +376,8 @@ impl<'a> Host<'a> {
         Traffic {
             received_segment_count: self.stack.get_status().counters.segment_count,
             overflow_count: self.link.get_overflow_count(),
+            inside_bytes: self.link.inside_bytes,
+            cross_zone_bytes: self.link.cross_zone_bytes,
             ..self.traffic
         }
     }

@@ -391,7 +391,8 @@ impl Plan {
         Some(ServiceId::from_name(&get_service_name(index)))
     }
 
-    fn get_service_address(&self, index: u32) -> InnerAddress {
+    /// Returns the address of the service with `index`.
+    pub fn get_service_address(&self, index: u32) -> InnerAddress {
         SocketAddr::new(
             self.convert_address(add_offset(SERVICE_PREFIX, index + 1)),
             LISTEN_PORT,
@@ -408,8 +409,7 @@ impl Plan {
     }
 
     fn find_service_index(&self, target: Target) -> Option<u32> {
-        let service_count = self.schedule.scenario().cluster.services;
-        (target.index.checked_rem(service_count)).filter(|_| target.role == Role::Backend)
+        self.schedule.scenario().cluster.find_service(target)
     }
 }
 

@@ -47,6 +47,8 @@ enum Command {
         #[arg(long)]
         xdp: bool,
         #[command(flatten)]
+        binaries: Binaries,
+        #[command(flatten)]
         outputs: RunOutputs,
     },
     /// Judge a recorded run again
@@ -66,6 +68,8 @@ enum Command {
     Host {
         #[command(flatten)]
         host: HostArguments,
+        #[command(flatten)]
+        binaries: Binaries,
         /// When the load starts, in UTC (RFC 3339); the same on every host
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
         start_time: SystemTime,
@@ -145,6 +149,13 @@ impl HostArguments {
     }
 }
 
+#[derive(clap::Args, Default)]
+struct Binaries {
+    /// Start the initial gateways from this binary, so that each `restart` upgrades one
+    #[arg(long, value_name = "FILE")]
+    upgrade_from: Option<PathBuf>,
+}
+
 /// What a run writes besides its summary.
 #[derive(clap::Args)]
 pub struct RunOutputs {
@@ -171,19 +182,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Run {
             scenario,
             xdp,
+            binaries,
             outputs,
         } => {
             ensure!(
                 !xdp || cfg!(feature = "xdp"),
                 "--xdp needs a build with the cargo feature `xdp`"
             );
-            run_and_check(Scenario::load(&scenario)?, xdp, &outputs)
+            run_and_check(Scenario::load(&scenario)?, xdp, &binaries, &outputs)
         }
         Command::Check { history, outputs } => {
             write_report(&check_history(&mut History::load(&history)?)?, &outputs)
         }
         Command::Host {
             host,
+            binaries,
             start_time,
             summary,
             history,
@@ -195,7 +208,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 key_file: &host.keys,
                 start_time,
             };
-            let mut history = record_history(scenario, Some(share), false, history.as_deref())?;
+            let mut history =
+                record_history(scenario, Some(share), false, &binaries, history.as_deref())?;
             write_file(
                 &summary,
                 serde_json::to_string(&summarize_history(&mut history)?)?,
@@ -246,6 +260,7 @@ pub fn run_demo(outputs: RunOutputs) -> anyhow::Result<ExitCode> {
     run_and_check(
         Scenario::parse(DEMO_SCENARIO, Path::new("demo.toml"))?,
         false,
+        &Binaries::default(),
         &outputs,
     )
 }
@@ -253,9 +268,10 @@ pub fn run_demo(outputs: RunOutputs) -> anyhow::Result<ExitCode> {
 fn run_and_check(
     scenario: Scenario,
     is_xdp: bool,
+    binaries: &Binaries,
     outputs: &RunOutputs,
 ) -> anyhow::Result<ExitCode> {
-    let mut history = record_history(scenario, None, is_xdp, outputs.history.as_deref())?;
+    let mut history = record_history(scenario, None, is_xdp, binaries, outputs.history.as_deref())?;
     write_report(&check_history(&mut history)?, &outputs.reports)
 }
 
@@ -264,6 +280,7 @@ fn record_history(
     scenario: Scenario,
     share: Option<HostShare<'_>>,
     is_xdp: bool,
+    binaries: &Binaries,
     history_directory: Option<&Path>,
 ) -> anyhow::Result<History> {
     let temporary_directory = tempfile::Builder::new()
@@ -278,6 +295,7 @@ fn record_history(
     }
     let options = RunOptions {
         executable: &std::env::current_exe()?,
+        initial_gateway_executable: binaries.upgrade_from.as_deref(),
         history_directory,
         is_interrupted: &is_interrupted,
         share,

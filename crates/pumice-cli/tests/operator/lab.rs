@@ -122,6 +122,37 @@ events = [
 }
 
 #[test]
+fn flows_survive_configuration_changes_and_a_rotation_that_gateways_really_apply() {
+    let _cores = CoreReservation::acquire();
+    let scenario = r#"
+duration = "14s"
+cluster = { gateways = 2, backends = 5, services = 2, large_service_backends = 4, user_timeout = "5s" }
+flows = [{ name = "device", direction = "inbound", count = 200, stop = "500ms" }]
+events = [
+    { at = "1s", action = "reconfigure", every = "1s", until = "2s" },
+    { at = "1s", action = "rotate_secret", every = "1s", until = "3s" },
+    { at = "11s", action = "rotate_secret" },
+    { at = "13s", action = "kill", targets = ["gateway:0"] },
+]"#;
+    let directory = create_directory(scenario);
+    let report = run_lab(directory.path(), "run scenario.toml --history history", 0);
+    assert_eq!(report["flows"]["swept"], 200);
+    let mut resealed_count = 0;
+    for index in 0..2 {
+        let path = directory
+            .path()
+            .join(format!("history/gateway-{index}.0.json"));
+        let status: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        assert_eq!(status["counters"]["config.reloads"], 3);
+        assert_eq!(status["gauges"]["config.generation"], 3);
+        resealed_count += status["counters"]["event.backup_resealed"]
+            .as_u64()
+            .unwrap();
+    }
+    assert!(resealed_count >= 200, "resealed_count = {resealed_count}");
+}
+
+#[test]
 fn bad_scenario_exits_with_2() {
     let directory = create_directory(&SMALL_SCENARIO.replace("backends", "backend"));
     expect_exit(

@@ -79,7 +79,8 @@ impl Checker<'_> {
                     .any(|gateway| self.faults.has_outage(gateway, &window));
             (!may_be_missed).then_some(announcement.finished_at)
         });
-        let delay = to_micros(link.rtt) + 2 * to_micros(link.jitter) + log.delivery_allowance;
+        let delay =
+            to_micros(link.get_max_rtt()) + 2 * to_micros(link.jitter) + log.delivery_allowance;
         Some(announced_at.map_or(lease_end, |at| at.min(lease_end)) + delay)
     }
 

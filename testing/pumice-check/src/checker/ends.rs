@@ -4,7 +4,7 @@ use super::Checker;
 use super::losses::{ClassifiedEnd, Loss, LossKind};
 use crate::histogram::to_millis;
 use crate::storm::ADMISSION_BOUND;
-use crate::{Action, BIN_WIDTH, EndRecord, NEVER, Operation, Outcome, Promise, Side, Sweep};
+use crate::{Action, BIN_WIDTH, EndRecord, NEVER, Operation, Outcome, Promise, Role, Side, Sweep};
 
 impl Checker<'_> {
     pub(super) fn check_end(&mut self, end: &ClassifiedEnd) {
@@ -81,6 +81,7 @@ impl Checker<'_> {
             }
             return;
         }
+        self.record_reset_delay(end, loss);
         let is_open = record.outcome == Outcome::Open;
         let deadline = self.get_reset_deadline(end, loss);
         if let Some(deadline) = deadline.filter(|&deadline| record.ended_at > deadline) {
@@ -108,6 +109,27 @@ impl Checker<'_> {
                 end,
                 "was neither reset nor swept after damage to its backup",
             );
+        }
+    }
+
+    /// Adds to `reset_ms` an opener that sent to a dead backend before the sweep. One that timed out or was
+    /// never reset counts too, so that a missing reset cannot improve the figure.
+    fn record_reset_delay(&mut self, end: &ClassifiedEnd, loss: Loss) {
+        let duration = self.schedule.duration();
+        if let LossKind::PeerStopped(peer, action) = loss.kind
+            && peer.target.role == Role::Backend
+            && action != Action::Drain
+            && let Some(unanswered) =
+                (end.record.unanswered).filter(|sent| sent.first_sent_at < duration)
+        {
+            let lifetime = self.faults.get_lifetimes(peer.target)[peer.generation as usize];
+            let start = lifetime.evicted_at.unwrap_or(loss.started_at);
+            let latencies = &mut self.summary.classes[end.flow.class()].latencies;
+            let ended_at = end.record.ended_at;
+            latencies.reset.record(ended_at.saturating_sub(start));
+            latencies
+                .reset_wait
+                .record(ended_at.saturating_sub(start.max(unanswered.first_sent_at)));
         }
     }
 

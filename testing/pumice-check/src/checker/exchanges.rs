@@ -3,7 +3,7 @@
 use super::losses::ClassifiedEnd;
 use super::{Checker, RECOVERY_BOUND};
 use crate::summary::BurstSummary;
-use crate::{BIN_WIDTH, ExchangeKind, ExchangeRecord, Promise, to_micros};
+use crate::{BIN_WIDTH, ExchangeKind, ExchangeRecord, Histogram, Promise, to_micros};
 
 impl Checker<'_> {
     /// `exchanges` are in order of completion, unfinished ones last.
@@ -15,6 +15,7 @@ impl Checker<'_> {
                 let arrivals = exchange.first_live_at.map(|at| (at, at));
                 let burst = BurstSummary {
                     flow_count: 1,
+                    stalls: Histogram::default(),
                     arrivals,
                     finished_at: exchange.completed_at.unwrap_or(0),
                     max_lateness: (exchange.first_sent_at)
@@ -43,6 +44,14 @@ impl Checker<'_> {
             let latencies = &mut self.summary.classes[end.flow.class()].latencies;
             if is_stalled {
                 latencies.stall.record(latency);
+                if let ExchangeKind::Burst(index) = exchange.kind {
+                    self.summary
+                        .bursts
+                        .entry(index)
+                        .or_default()
+                        .stalls
+                        .record(latency);
+                }
                 let bin = self.summary.get_bin(finished_at);
                 bin.stalls += 1;
                 bin.longest_stall = bin.longest_stall.max(latency);

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::{Action, Endpoint, Fault, Micros, NEVER, Operation, Role, RunLog, SECOND, Target};
+use crate::{
+    Action, Command, Endpoint, Fault, Micros, NEVER, Operation, Role, RunLog, SECOND, Target,
+};
 
 pub(crate) type Span = Range<Micros>;
 
@@ -20,6 +22,7 @@ pub(crate) struct Transition {
 pub(crate) struct Lifetime {
     pub start: Transition,
     pub stop: Option<Transition>,
+    pub evicted_at: Option<Micros>,
 }
 
 const FIRST_LIFETIME: Lifetime = Lifetime {
@@ -29,6 +32,7 @@ const FIRST_LIFETIME: Lifetime = Lifetime {
         finished_at: 0,
     },
     stop: None,
+    evicted_at: None,
 };
 
 #[derive(Debug, Default)]
@@ -68,7 +72,7 @@ impl TargetFaults {
                     close_span(&mut self.downtimes, finished_at);
                     self.lifetimes.push(Lifetime {
                         start: transition,
-                        stop: None,
+                        ..FIRST_LIFETIME
                     });
                 }
             }
@@ -138,13 +142,26 @@ impl FaultIndex {
             fault.finished_at = fault.finished_at.saturating_add(log.clock_tolerance);
         }
         let cluster = &log.scenario.cluster;
-        let mut targets = BTreeMap::new();
+        let mut targets = BTreeMap::<Target, TargetFaults>::new();
         for &Fault {
             ref operation,
             started_at,
             finished_at,
         } in &faults
         {
+            if let Operation::Command(Command::Evict {
+                targets: evicted, ..
+            }) = operation
+            {
+                for target in evicted {
+                    if let Some(lifetime) = targets
+                        .get_mut(target)
+                        .and_then(|faults| faults.lifetimes.last_mut())
+                    {
+                        lifetime.evicted_at.get_or_insert(started_at);
+                    }
+                }
+            }
             let &Operation::Process { action, target } = operation else {
                 continue;
             };

@@ -200,10 +200,9 @@ impl Checker<'_> {
     /// Whether `acceptor` is the server of `flow`, or a backend of its service.
     pub(super) fn is_destination(&self, flow: FlowId, acceptor: Target) -> bool {
         let destination = self.schedule.get_destination(flow);
-        let service_count = self.schedule.scenario().cluster.services;
         match self.schedule.get_class(flow).direction {
             Direction::Outbound => acceptor == Target::new(Role::Server, destination),
-            _ => acceptor.role == Role::Backend && acceptor.index % service_count == destination,
+            _ => self.schedule.scenario().cluster.find_service(acceptor) == Some(destination),
         }
     }
 

@@ -62,6 +62,10 @@ pub struct Resources {
     pub endpoint_overhead_bytes: u64,
     /// Datagrams lost to a full socket buffer or queue at an endpoint, against the scenario.
     pub endpoint_overflow_drops: u64,
+    /// The UDP payload bytes that inside endpoints sent and received.
+    pub inside_bytes: u64,
+    /// Those of them whose gateway is in another zone.
+    pub cross_zone_bytes: u64,
     /// All zero unless the run uses the trunk.
     pub trunk: TrunkUsage,
 }
@@ -108,6 +112,8 @@ impl Resources {
         self.segments_received += other.segments_received;
         self.endpoint_overhead_bytes += other.endpoint_overhead_bytes;
         self.endpoint_overflow_drops += other.endpoint_overflow_drops;
+        self.inside_bytes += other.inside_bytes;
+        self.cross_zone_bytes += other.cross_zone_bytes;
         self.trunk.add(&other.trunk);
     }
 }

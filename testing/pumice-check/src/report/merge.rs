@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use crate::checker::faults::join_spans;
 use crate::checker::load::list_shortfalls;
 use crate::histogram::to_millis;
-use crate::storm::build_storm_report;
+use crate::storm::build_storm_reports;
 use crate::summary::{ClassSummary, Latencies, MAX_EXAMPLES};
 use crate::{
-    BIN_WIDTH, ClassReport, EndpointUsage, FlowCounts, GatewayUsage, Operation, Promise, Report,
-    ReportedEvent, SECOND, Scenario, ScenarioError, Schedule, Summary, TimelineEntry, Violations,
+    Action, BIN_WIDTH, ClassReport, Command, EndpointUsage, FlowCounts, GatewayUsage, Operation,
+    Promise, Report, ReportedEvent, SECOND, Scenario, ScenarioError, Schedule, Summary,
+    TimelineEntry, Violations,
 };
 
 /// Bins up to this index are reported even when empty. A simulated run may last days.
@@ -91,6 +92,8 @@ fn build_report(schedule: &Schedule, summary: Summary) -> Report {
     let scenario = schedule.scenario();
     let resources = summary.log.resources;
     let arrivals = summary.bursts.values().filter_map(|burst| burst.arrivals);
+    let storms = build_storm_reports(schedule, &summary);
+    let longest_storm = (storms.iter()).max_by(|a, b| a.duration_ms.total_cmp(&b.duration_ms));
     Report {
         passed: summary.unlisted_violations == [0; 6],
         valid: invalid_reasons.is_empty(),
@@ -104,7 +107,10 @@ fn build_report(schedule: &Schedule, summary: Summary) -> Report {
                 .max()
                 .unwrap_or(0),
         ),
-        storm: build_storm_report(schedule, &summary),
+        storm: longest_storm.copied().unwrap_or_default(),
+        storms,
+        cross_zone_fraction: resources.cross_zone_bytes as f64
+            / resources.inside_bytes.max(1) as f64,
         connections_per_s: compute_connection_rate(schedule, &summary.classes),
         gateways: GatewayUsage {
             cpu_s: resources.gateway_cpu_s,
@@ -166,6 +172,8 @@ fn build_class_report(classes: &[ClassSummary]) -> ClassReport {
         stall_ms: latencies.stall.get_percentiles(),
         recovery_ms: latencies.recovery.get_percentiles(),
         bystander_ms: latencies.bystander.get_percentiles(),
+        reset_wait_ms: latencies.reset_wait.get_percentiles(),
+        reset_ms: latencies.reset.get_percentiles(),
         connect_ms: latencies.connect.get_percentiles(),
     }
 }
@@ -209,6 +217,19 @@ fn list_events(schedule: &Schedule, summary: &Summary) -> Vec<ReportedEvent> {
 fn describe_operation(scenario: &Scenario, operation: &Operation) -> String {
     let (action, flows) = match operation {
         Operation::Process { action, target } => return format!("{action} {target}"),
+        Operation::Command(Command::Evict {
+            zone: Some(zone), ..
+        }) => return format!("evict zone:{zone}"),
+        Operation::Command(Command::Evict { targets, .. }) => {
+            return format!(
+                "evict {}",
+                Vec::from_iter(targets.iter().map(ToString::to_string)).join(", ")
+            );
+        }
+        Operation::Command(Command::Reconfigure(_)) => return Action::Reconfigure.to_string(),
+        Operation::Command(Command::RotateSecret(step)) => {
+            return format!("{}: {step}", Action::RotateSecret);
+        }
         Operation::Burst(burst) => ("burst", &burst.flows),
         Operation::DamageBackups { flows, .. } => ("damage_backups", flows),
         Operation::Forget {

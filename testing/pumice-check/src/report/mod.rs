@@ -33,6 +33,10 @@ pub struct Report {
     pub storm_arrival_ms: f64,
     /// The cost of the longest storm.
     pub storm: StormReport,
+    /// The same for every storm, in time order.
+    pub storms: Vec<StormReport>,
+    /// Of the bytes between gateways and inside endpoints, those that crossed zones.
+    pub cross_zone_fraction: f64,
     /// Flows of `rate` classes established a second.
     pub connections_per_s: f64,
     /// Resource use of the gateways.
@@ -83,15 +87,21 @@ pub struct ClassReport {
     pub bystander_ms: Percentiles,
     /// From the scheduled SYN to establishment.
     pub connect_ms: Percentiles,
+    /// From a backend's death, or its eviction, to the reset of each of its flows that sends.
+    pub reset_ms: Percentiles,
+    /// The same without the time until the flow first sent.
+    pub reset_wait_ms: Percentiles,
 }
 
 impl ClassReport {
-    fn list_latencies(&self) -> [(&'static str, Percentiles); 4] {
+    fn list_latencies(&self) -> [(&'static str, Percentiles); 6] {
         [
             ("stall", self.stall_ms),
             ("recovery", self.recovery_ms),
             ("bystander", self.bystander_ms),
             ("connect", self.connect_ms),
+            ("reset", self.reset_ms),
+            ("reset wait", self.reset_wait_ms),
         ]
     }
 }

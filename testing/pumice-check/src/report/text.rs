@@ -70,6 +70,10 @@ impl Report {
             );
             figures.push(("storm", text));
         }
+        if self.cross_zone_fraction > 0.0 {
+            let percent = 100.0 * self.cross_zone_fraction;
+            figures.push(("across zones", format!("{percent:.1}% of the inside bytes")));
+        }
         if let Some(trunk) = self.trunk {
             let text = format!(
                 "{:.1} CPU-s, {} frames, {:.0} ms longest delay, {} datagrams and {} frames lost",
@@ -156,6 +160,15 @@ impl fmt::Display for Report {
         write_row(formatter, "latency (ms)", Percentiles::COLUMNS)?;
         for (name, percentiles) in self.total.list_latencies() {
             write_row(formatter, &format!("  {name}"), percentiles.format_cells())?;
+        }
+        for storm in self.storms.iter().filter(|storm| storm.stall_ms.count > 0) {
+            writeln!(formatter, "  storm at {:.2} s", storm.at_ms / 1e3)?;
+            write_row(formatter, "    stall", storm.stall_ms.format_cells())?;
+            write_row(
+                formatter,
+                "    bystander",
+                storm.bystander_ms.format_cells(),
+            )?;
         }
         writeln!(formatter)?;
         for (label, value) in self.list_figures() {

@@ -5,7 +5,7 @@ use std::fmt;
 use pumice_config::{ConfigDuration, deserialize_ignoring_case, deserialize_option_ignoring_case};
 use serde::{Deserialize, Serialize};
 
-use crate::{Initiator, Side, Waiver};
+use crate::{Initiator, RotationStep, Side, Waiver};
 
 /// One `[[events]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,9 +100,20 @@ pub enum Action {
     Abort,
     /// Cut the power of the devices of flows.
     Vanish,
+    /// Tell the gateways that a gateway or an inside endpoint is dead.
+    Evict,
+    /// Apply a changed cluster configuration.
+    Reconfigure,
+    /// Take the next step of a rotation of the cluster secret.
+    RotateSecret,
 }
 
 impl Action {
+    /// Whether the action applies to the whole cluster, and so selects nothing.
+    pub fn is_cluster_action(self) -> bool {
+        matches!(self, Self::Reconfigure | Self::RotateSecret)
+    }
+
     /// Whether the action selects flows rather than targets.
     pub fn is_flow_action(self) -> bool {
         matches!(
@@ -163,6 +174,11 @@ pub enum Role {
 }
 
 impl Role {
+    /// Whether processes of this role belong to a zone.
+    pub fn is_in_zone(self) -> bool {
+        matches!(self, Self::Gateway | Self::Backend | Self::Client)
+    }
+
     /// Returns which end of its flows an endpoint of this role is.
     pub fn get_side(self) -> Side {
         match self {
@@ -188,20 +204,37 @@ impl Target {
     }
 }
 
-/// A target as written: `"backend:3"` or `"backend:any"`.
+/// An entry of `targets` or `via` as written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct TargetPattern {
-    /// Its kind.
-    pub role: Role,
-    /// Its index, or `None` for `any`.
-    pub index: Option<u32>,
+pub enum TargetPattern {
+    /// Such as `"backend:3"`.
+    One(Target),
+    /// Such as `"backend:any"`.
+    Any(Role),
+    /// Such as `"zone:1"`: every gateway and inside endpoint of that zone.
+    Zone(u32),
+}
+
+impl TargetPattern {
+    /// Returns the role that it names, unless it names a zone.
+    pub fn get_role(self) -> Option<Role> {
+        match self {
+            Self::One(Target { role, .. }) | Self::Any(role) => Some(role),
+            Self::Zone(_) => None,
+        }
+    }
+
+    /// Whether it can select a target of `role`.
+    pub fn has_role(self, role: Role) -> bool {
+        self.get_role()
+            .map_or(role.is_in_zone(), |own_role| own_role == role)
+    }
 }
 
 impl From<Target> for TargetPattern {
-    fn from(Target { role, index }: Target) -> Self {
-        let index = Some(index);
-        Self { role, index }
+    fn from(target: Target) -> Self {
+        Self::One(target)
     }
 }
 
@@ -210,28 +243,35 @@ impl TryFrom<String> for TargetPattern {
 
     fn try_from(text: String) -> Result<Self, String> {
         let parse_pattern = || {
-            let (role_name, index) = text.split_once(':')?;
+            let (name, index) = text.split_once(':')?;
+            let (name, index) = (name.trim(), index.trim());
+            if name.eq_ignore_ascii_case("zone") {
+                return index.parse().ok().map(Self::Zone);
+            }
             let role = [Role::Gateway, Role::Backend, Role::Client, Role::Server]
                 .into_iter()
-                .find(|role| role.to_string().eq_ignore_ascii_case(role_name.trim()))?;
-            let index = match index.trim() {
-                index if index.eq_ignore_ascii_case("any") => None,
-                index => Some(index.parse().ok()?),
-            };
-            Some(Self { role, index })
+                .find(|role| role.to_string().eq_ignore_ascii_case(name))?;
+            match index.eq_ignore_ascii_case("any") {
+                true => Some(Self::Any(role)),
+                false => Some(Self::One(Target::new(role, index.parse().ok()?))),
+            }
         };
         parse_pattern().ok_or_else(|| {
             format!(
                 "expected gateway, backend, client or server, a colon, and an index or `any`, \
-                 found {text:?}"
+                 or `zone:` and an index, found {text:?}"
             )
         })
     }
 }
 
 impl From<TargetPattern> for String {
-    fn from(TargetPattern { role, index }: TargetPattern) -> Self {
-        index.map_or_else(|| format!("{role}:any"), |index| format!("{role}:{index}"))
+    fn from(pattern: TargetPattern) -> Self {
+        match pattern {
+            TargetPattern::One(target) => target.to_string(),
+            TargetPattern::Any(role) => format!("{role}:any"),
+            TargetPattern::Zone(zone) => format!("zone:{zone}"),
+        }
     }
 }
 
@@ -252,4 +292,4 @@ macro_rules! implement_display_as_serialized {
     )*};
 }
 
-implement_display_as_serialized!(Role, Action, Side, Waiver);
+implement_display_as_serialized!(Role, Action, RotationStep, Side, Waiver);

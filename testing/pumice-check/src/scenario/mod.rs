@@ -105,10 +105,14 @@ pub struct Cluster {
     pub steering: Steering,
     /// How long emulated routers keep using a failed gateway.
     pub detection_delay: ConfigDuration,
-    /// Inside acceptors at the start. Backend `i` serves service `i % services`.
+    /// The number of zones; see [`Self::find_zone`].
+    pub zones: u32,
+    /// Inside acceptors at the start; see [`Self::find_service`].
     pub backends: u32,
     /// Service addresses.
     pub services: u32,
+    /// If it is above 0, this many backends serve service 0, and the rest share the other services.
+    pub large_service_backends: u32,
     /// Backend `i` has the weight at `i` modulo the length.
     pub weights: Vec<u16>,
     /// Inside openers.
@@ -145,7 +149,9 @@ impl Default for Cluster {
             gateway_cores: None,
             steering: Steering::Endpoint,
             detection_delay: Duration::from_secs(1).into(),
+            zones: 1,
             backends: 0,
+            large_service_backends: 0,
             services: 1,
             weights: vec![100],
             clients: 0,
@@ -165,6 +171,22 @@ impl Default for Cluster {
 }
 
 impl Cluster {
+    /// Returns the zone of `target`, unless it is outside.
+    pub fn find_zone(&self, target: Target) -> Option<u32> {
+        target.role.is_in_zone().then(|| target.index % self.zones)
+    }
+
+    /// Returns the index of the service that `target` serves, if it is a backend.
+    pub fn find_service(&self, target: Target) -> Option<u32> {
+        (target.role == Role::Backend).then(|| {
+            match (self.large_service_backends, target.index) {
+                (0, index) => index.checked_rem(self.services),
+                (count, index) if index < count => Some(0),
+                (count, index) => Some(1 + (index - count) % (self.services - 1)),
+            }
+        })?
+    }
+
     /// Returns the weight of the backend with `index`.
     pub fn get_weight(&self, index: u32) -> u16 {
         self.weights[index as usize % self.weights.len()]

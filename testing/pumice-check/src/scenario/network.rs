@@ -24,6 +24,7 @@ pub struct Networks {
 #[expect(missing_docs, reason = "the fields are documented on LinkConditions")]
 pub struct Network {
     pub rtt: Option<ConfigDuration>,
+    pub cross_zone_rtt: Option<ConfigDuration>,
     pub jitter: Option<ConfigDuration>,
     pub loss: Option<f64>,
     pub duplicate: Option<f64>,
@@ -37,6 +38,7 @@ impl Network {
     pub(super) fn apply_to(&self, base: LinkConditions) -> LinkConditions {
         LinkConditions {
             rtt: self.rtt.map_or(base.rtt, Duration::from),
+            cross_zone_rtt: self.cross_zone_rtt.map(Duration::from),
             jitter: self.jitter.map_or(base.jitter, Duration::from),
             loss: self.loss.unwrap_or(base.loss),
             duplicate: self.duplicate.unwrap_or(base.duplicate),
@@ -54,6 +56,8 @@ impl Network {
 pub struct LinkConditions {
     /// The round trip; each direction adds half.
     pub rtt: Duration,
+    /// Replaces `rtt` between an inside endpoint and a gateway of another zone.
+    pub cross_zone_rtt: Option<Duration>,
     /// The largest random extra delay.
     pub jitter: Duration,
     /// The fraction of datagrams dropped.
@@ -74,10 +78,18 @@ pub struct LinkConditions {
     pub symmetric_nat: bool,
 }
 
+impl LinkConditions {
+    /// Returns the round trip to the most distant gateway.
+    pub fn get_max_rtt(&self) -> Duration {
+        self.rtt.max(self.cross_zone_rtt.unwrap_or_default())
+    }
+}
+
 impl Default for LinkConditions {
     fn default() -> Self {
         Self {
             rtt: Duration::ZERO,
+            cross_zone_rtt: None,
             jitter: Duration::ZERO,
             loss: 0.0,
             duplicate: 0.0,

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use pumice_config::ConfigDuration;
 
-use crate::{Action, Direction, Event, FlowClass, Network, Role, Scenario};
+use crate::{Action, Direction, Event, FlowClass, Network, Role, Scenario, TargetPattern};
 
 /// The longest accepted duration. The simulator runs days of silence.
 pub const MAX_DURATION: Duration = Duration::from_secs(366 * 86_400);
 /// The most gateways, added ones included.
 pub const MAX_GATEWAYS: u32 = 4096;
+/// The most zones.
+pub const MAX_ZONES: u32 = 16;
 /// The most backends, clients, servers or services.
 pub const MAX_ENDPOINTS: u32 = 1_000_000;
 /// The most flow classes.
@@ -89,7 +91,7 @@ pub(crate) fn validate_scenario(scenario: &Scenario) -> Validation {
     let cause = format_args!("more than {MAX_CLASSES} classes");
     top.require(scenario.flows.len() <= MAX_CLASSES, "flows", cause)?;
     validate_cluster(scenario)?;
-    validate_network(&Table("network.outside.".into()), &scenario.network.outside)?;
+    validate_outside_network(&Table("network.outside.".into()), &scenario.network.outside)?;
     let inside = Table("network.inside.".into());
     validate_network(&inside, &scenario.network.inside)?;
     let is_shared = scenario.network.inside.shared_hosts.is_some();
@@ -102,7 +104,7 @@ pub(crate) fn validate_scenario(scenario: &Scenario) -> Validation {
         table.require(names.insert(&class.name), "name", cause)?;
         validate_load(&table, class, scenario.duration)?;
         validate_endpoints(&table, class, scenario)?;
-        validate_network(&Table(format!("{}network.", table.0)), &class.network)?;
+        validate_outside_network(&Table(format!("{}network.", table.0)), &class.network)?;
     }
     for (index, event) in scenario.events.iter().enumerate() {
         validate_event(&Table(format!("events[{index}].")), event, scenario)?;
@@ -120,6 +122,12 @@ fn validate_cluster(Scenario { cluster, .. }: &Scenario) -> Validation {
             cluster.gateway_cores.unwrap_or(1),
             1..=1024,
         ),
+        ("zones", cluster.zones, 1..=MAX_ZONES),
+        (
+            "large_service_backends",
+            cluster.large_service_backends,
+            0..=cluster.backends,
+        ),
         ("backends", cluster.backends, 0..=MAX_ENDPOINTS),
         ("services", cluster.services, 0..=MAX_ENDPOINTS),
         ("clients", cluster.clients, 0..=MAX_ENDPOINTS),
@@ -133,6 +141,12 @@ fn validate_cluster(Scenario { cluster, .. }: &Scenario) -> Validation {
     ] {
         table.require_range(key, value, range)?;
     }
+    let has_other_services = cluster.large_service_backends == 0 || cluster.services > 1;
+    table.require(
+        has_other_services,
+        "large_service_backends",
+        "needs at least 2 services",
+    )?;
     let has_weights = !cluster.weights.is_empty() && !cluster.weights.contains(&0);
     let cause = "expected at least one weight, each from 1 to 65535";
     table.require(has_weights, "weights", cause)?;
@@ -144,7 +158,17 @@ fn validate_cluster(Scenario { cluster, .. }: &Scenario) -> Validation {
     table.require_period("user_timeout", cluster.user_timeout)
 }
 
+fn validate_outside_network(table: &Table, network: &Network) -> Validation {
+    table.require(
+        network.cross_zone_rtt.is_none(),
+        "cross_zone_rtt",
+        "applies only to the inside",
+    )?;
+    validate_network(table, network)
+}
+
 fn validate_network(table: &Table, network: &Network) -> Validation {
+    table.require_duration("cross_zone_rtt", network.cross_zone_rtt)?;
     table.require_duration("rtt", network.rtt)?;
     table.require_duration("jitter", network.jitter)?;
     table.require_range("loss", network.loss, 0.0..=1.0)?;
@@ -220,15 +244,19 @@ fn validate_endpoints(table: &Table, class: &FlowClass, scenario: &Scenario) -> 
             event
                 .targets
                 .iter()
-                .any(|target| target.role == Role::Backend)
+                .any(|target| target.has_role(Role::Backend))
         });
     let has_backend = cluster.services > 0 && (cluster.backends > 0 || adds_backends);
     let cause = "these flows need `cluster.backends` and `cluster.services` of at least 1";
     table.require(has_backend, "direction", cause)?;
     table.require_range("destination", class.destination, 0..=cluster.services - 1)?;
     let last_service = class.destination.unwrap_or(cluster.services - 1);
+    let first_backend = match last_service {
+        0 => 0,
+        index => index + cluster.large_service_backends.saturating_sub(1),
+    };
     table.require(
-        last_service < cluster.backends || adds_backends || class.allow_refused,
+        first_backend < cluster.backends || adds_backends || class.allow_refused,
         "destination",
         format_args!("service {last_service} has no backend; raise `cluster.backends`"),
     )
@@ -247,8 +275,9 @@ fn validate_event(table: &Table, event: &Event, scenario: &Scenario) -> Validati
     table.require_duration("over", event.over)?;
 
     let (selects_flows, is_burst) = (action.is_flow_action(), action == Action::Burst);
+    let selects_targets = !selects_flows && !action.is_cluster_action();
     for (key, is_set, applies) in [
-        ("targets", !event.targets.is_empty(), !selects_flows),
+        ("targets", !event.targets.is_empty(), selects_targets),
         ("flows", event.flows.is_some(), selects_flows),
         ("offset", event.offset.is_some(), selects_flows),
         ("count", event.count.is_some(), selects_flows),
@@ -272,9 +301,26 @@ fn validate_event(table: &Table, event: &Event, scenario: &Scenario) -> Validati
             format_args!("does not apply to `{action}`"),
         )?;
     }
+    let cause = "`rotate_secret` does not renew a group credential";
+    table.require(
+        action != Action::RotateSecret || !scenario.cluster.group_credential,
+        "action",
+        cause,
+    )?;
+    for (key, patterns) in [("targets", &event.targets), ("via", &event.via)] {
+        for pattern in patterns {
+            if let &TargetPattern::Zone(zone) = pattern {
+                table.require_range(key, zone, 0..=scenario.cluster.zones - 1)?;
+            }
+        }
+    }
     let missing = format!("`{action}` needs this key");
     if !selects_flows {
-        return table.require(!event.targets.is_empty(), "targets", missing);
+        return table.require(
+            !selects_targets || !event.targets.is_empty(),
+            "targets",
+            missing,
+        );
     }
     let Some(name) = &event.flows else {
         return table.require(false, "flows", missing);

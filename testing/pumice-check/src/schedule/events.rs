@@ -9,8 +9,8 @@ use super::get_end_time;
 use crate::random::{Purpose, draw_bits, scale_bits};
 use crate::scenario::Table;
 use crate::{
-    Action, DamageMode, Event, FlowId, Initiator, MAX_ENDPOINTS, MAX_EVENTS, MAX_GATEWAYS, Micros,
-    Role, Scenario, ScenarioError, Sides, Target, TargetPattern, to_micros,
+    Action, Cluster, DamageMode, Event, FlowId, Initiator, MAX_ENDPOINTS, MAX_EVENTS, MAX_GATEWAYS,
+    Micros, Role, Scenario, ScenarioError, Sides, Target, TargetPattern, to_micros,
 };
 
 /// One occurrence of an event, with one target.
@@ -57,18 +57,51 @@ pub enum Operation {
     },
     /// The devices of the flows that are live at that time never send or answer again.
     Vanish(FlowRange),
+    /// A command that an operator gives to the cluster.
+    Command(Command),
+}
+
+/// What an operator tells the gateways. None of them excuses anything.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Command {
+    /// An eviction of targets that have stopped.
+    Evict {
+        /// One target, or all those of `zone`.
+        targets: Vec<Target>,
+        /// Set if the event names a zone.
+        zone: Option<u32>,
+    },
+    /// A change of the cluster configuration, with the number of earlier ones.
+    Reconfigure(u32),
+    /// A step of a rotation of the cluster secret.
+    RotateSecret(RotationStep),
+}
+
+/// The steps of one rotation, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RotationStep {
+    /// Gateways accept the next secret.
+    Add,
+    /// It becomes their cluster secret.
+    Activate,
+    /// Inside endpoints get credentials from it.
+    Renew,
+    /// Gateways drop the previous secret.
+    Retire,
 }
 
 impl Operation {
     /// Whether this is a fault that endpoints apply to some of their flows.
     pub fn is_flow_fault(&self) -> bool {
-        !matches!(self, Self::Process { .. } | Self::Burst(_))
+        self.get_flows().is_some() && !matches!(self, Self::Burst(_))
     }
 
     /// Returns the flows that a flow action selects from.
     pub fn get_flows(&self) -> Option<&FlowRange> {
         match self {
-            Self::Process { .. } => None,
+            Self::Process { .. } | Self::Command(_) => None,
             Self::Burst(Burst { flows, .. })
             | Self::DamageBackups { flows, .. }
             | Self::Forget { flows, .. }
@@ -121,6 +154,7 @@ struct TargetState {
     is_stopped: bool,
     is_paused: bool,
     is_isolated: bool,
+    is_evicted: bool,
 }
 
 impl TargetState {
@@ -129,6 +163,7 @@ impl TargetState {
         match action {
             Action::Restart | Action::Move | Action::Replace => true,
             Action::Resume => self.is_paused,
+            Action::Evict => self.is_stopped && !self.is_evicted,
             Action::Heal => self.is_isolated,
             Action::Pause | Action::Drain => !self.is_stopped && !self.is_paused,
             Action::Isolate => !self.is_stopped && !self.is_isolated,
@@ -143,7 +178,8 @@ impl TargetState {
             }
             Action::Isolate | Action::Heal => self.is_isolated = action == Action::Isolate,
             _ => {
-                self.is_stopped = matches!(action, Action::Kill | Action::Drain);
+                self.is_stopped = matches!(action, Action::Kill | Action::Drain | Action::Evict);
+                self.is_evicted = action == Action::Evict;
                 self.is_paused = false;
             }
         }
@@ -151,14 +187,15 @@ impl TargetState {
 }
 
 /// The targets that exist at one time of the expansion.
-struct Topology {
+struct Topology<'a> {
+    cluster: &'a Cluster,
     states: BTreeMap<Target, TargetState>,
     seed: u64,
     draw_count: u64,
 }
 
-impl Topology {
-    fn new(scenario: &Scenario) -> Self {
+impl<'a> Topology<'a> {
+    fn new(scenario: &'a Scenario) -> Self {
         let cluster = &scenario.cluster;
         let counts = [
             (Role::Gateway, cluster.gateways),
@@ -170,6 +207,7 @@ impl Topology {
             .flat_map(|(role, count)| (0..count).map(move |index| Target::new(role, index)))
             .map(|target| (target, TargetState::default()));
         Self {
+            cluster,
             states: states.collect(),
             seed: scenario.seed,
             draw_count: 0,
@@ -178,11 +216,21 @@ impl Topology {
 
     /// Resolves `patterns` to distinct targets. An `any` without a candidate yields nothing.
     fn resolve_patterns(&mut self, patterns: &[TargetPattern], action: Action) -> Vec<Target> {
-        let mut targets: Vec<_> = (patterns.iter())
-            .filter_map(|pattern| Some(Target::new(pattern.role, pattern.index?)))
-            .collect();
-        for pattern in patterns.iter().filter(|pattern| pattern.index.is_none()) {
-            targets.extend(self.draw_target(pattern.role, action, &targets));
+        let mut targets = Vec::new();
+        for &pattern in patterns {
+            match pattern {
+                TargetPattern::One(target) => targets.push(target),
+                TargetPattern::Zone(zone) => targets.extend(
+                    (self.states.keys())
+                        .filter(|&&target| self.cluster.find_zone(target) == Some(zone)),
+                ),
+                TargetPattern::Any(_) => {}
+            }
+        }
+        for &pattern in patterns {
+            if let TargetPattern::Any(role) = pattern {
+                targets.extend(self.draw_target(role, action, &targets));
+            }
         }
         targets
     }
@@ -231,6 +279,47 @@ impl Topology {
         })
     }
 
+    /// Applies `event` to its targets and passes on its operations, or returns why it cannot be applied.
+    fn apply_event(
+        &mut self,
+        event: &Event,
+        mut push_operation: impl FnMut(Operation),
+    ) -> Result<(), String> {
+        let action = event.action;
+        if action != Action::Evict {
+            for target in self.resolve_patterns(&event.targets, action) {
+                self.apply_action(action, target)?;
+                push_operation(Operation::Process { action, target });
+            }
+            return Ok(());
+        }
+        for &pattern in &event.targets {
+            let targets = self.resolve_patterns(&[pattern], action);
+            for &target in &targets {
+                // An eviction declares its target dead, so the lab makes that true first.
+                if self
+                    .states
+                    .get(&target)
+                    .is_some_and(|state| !state.is_stopped)
+                {
+                    push_operation(Operation::Process {
+                        action: Action::Kill,
+                        target,
+                    });
+                }
+                self.apply_action(action, target)?;
+            }
+            let zone = match pattern {
+                TargetPattern::Zone(zone) => Some(zone),
+                _ => None,
+            };
+            if !targets.is_empty() {
+                push_operation(Operation::Command(Command::Evict { targets, zone }));
+            }
+        }
+        Ok(())
+    }
+
     /// Applies `action` to `target`, or returns why it cannot be applied.
     fn apply_action(&mut self, action: Action, target: Target) -> Result<(), String> {
         let state = self.states.get(&target);
@@ -253,6 +342,9 @@ impl Topology {
             Action::Move | Action::Replace if is_gateway => {
                 Err(format!("`{action}` applies to endpoints, not {target}"))
             }
+            Action::Evict if !target.role.is_in_zone() => Err(format!(
+                "`evict` applies to gateways and inside endpoints, not {target}"
+            )),
             _ if action != Action::Add && state.is_none() => {
                 Err(format!("{target} does not exist at that time"))
             }
@@ -270,6 +362,14 @@ pub(super) fn expand_events(
 ) -> Result<Vec<ScheduledEvent>, ScenarioError> {
     let mut topology = Topology::new(scenario);
     let mut events = Vec::new();
+    let mut reconfigurations = (0..).map(Command::Reconfigure);
+    let steps = [
+        RotationStep::Add,
+        RotationStep::Activate,
+        RotationStep::Renew,
+        RotationStep::Retire,
+    ];
+    let mut rotation_steps = steps.into_iter().cycle().map(Command::RotateSecret);
     for (at, source_index) in list_occurrences(scenario)? {
         let event = &scenario.events[source_index];
         let table = Table(format!("events[{source_index}]."));
@@ -281,15 +381,28 @@ pub(super) fn expand_events(
             })
         };
         let action = event.action;
-        for target in topology.resolve_patterns(&event.targets, action) {
-            if let Err(cause) = topology.apply_action(action, target) {
-                table.require(false, "targets", cause)?;
-            }
-            push_operation(Operation::Process { action, target });
-        }
+        let command = match action {
+            Action::Reconfigure => reconfigurations.next(),
+            Action::RotateSecret => rotation_steps.next(),
+            _ => None,
+        };
+        command
+            .into_iter()
+            .map(Operation::Command)
+            .for_each(&mut push_operation);
+        (topology.apply_event(event, &mut push_operation))
+            .or_else(|cause| table.require(false, "targets", cause))?;
         let is_selected = |class: &crate::FlowClass| Some(&class.name) == event.flows.as_ref();
         if let Some(class) = scenario.flows.iter().position(is_selected) {
-            let via = topology.resolve_patterns(&event.via, Action::Restart);
+            let mut via = topology.resolve_patterns(&event.via, Action::Restart);
+            // A zone contributes only its gateways.
+            let is_named = |role| {
+                event
+                    .via
+                    .iter()
+                    .any(|pattern| pattern.get_role() == Some(role))
+            };
+            via.retain(|target| target.role == Role::Gateway || is_named(target.role));
             for target in &via {
                 let exists = target.role == Role::Gateway && topology.states.contains_key(target);
                 table.require(
@@ -306,8 +419,14 @@ pub(super) fn expand_events(
                 &via,
             ));
         }
+        require_event_limit(&table, "targets", events.len() as u64)?;
     }
     Ok(events)
+}
+
+fn require_event_limit(table: &Table, key: &str, event_count: u64) -> Result<(), ScenarioError> {
+    let cause = format_args!("the scenario expands to more than {MAX_EVENTS} events");
+    table.require(event_count <= MAX_EVENTS as u64, key, cause)
 }
 
 /// Returns the time and the source index of each occurrence, in order.
@@ -321,11 +440,8 @@ fn list_occurrences(scenario: &Scenario) -> Result<Vec<(Micros, usize)>, Scenari
         let count = period.map_or(1, |period| (last - first) / period + 1);
         let target_count = event.targets.len().max(1) as u64;
         expanded_count = expanded_count.saturating_add(count.saturating_mul(target_count));
-        Table(format!("events[{index}].")).require(
-            expanded_count <= MAX_EVENTS as u64,
-            if period.is_some() { "every" } else { "targets" },
-            format_args!("the scenario expands to more than {MAX_EVENTS} events"),
-        )?;
+        let key = if period.is_some() { "every" } else { "targets" };
+        require_event_limit(&Table(format!("events[{index}].")), key, expanded_count)?;
         occurrences.extend((0..count).map(|rank| (first + rank * period.unwrap_or(0), index)));
     }
     occurrences.sort_unstable();

@@ -10,6 +10,8 @@ fn json_has_every_documented_key() {
     let mut run = Run::new();
     run.add_stall(30 * MILLISECOND);
     run.0.log.resources = Resources {
+        inside_bytes: 400,
+        cross_zone_bytes: 100,
         endpoint_overflow_drops: 7,
         gateway_cpu_s: 1.5,
         packets_forwarded: 7,
@@ -195,7 +197,12 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
         bystander.completed_at = Some(bystander.scheduled_at + latency_ms * MILLISECOND);
     }
     let admitted_from_ms = (refused_at / MILLISECOND / 100 + 1) * 100;
+    let storm = run.check_alone().storm;
+    assert_eq!((storm.stall_ms.count, storm.stall_ms.max), (1, 250.0));
+    assert_eq!(storm.bystander_ms.max, 45.0);
     let expected = StormReport {
+        at_ms: 5000.0,
+        duration_ms: 250.0,
         flows: 1,
         gateway_cpu_us_per_flow: Some(15.0),
         packets_per_flow: Some(4.0),
@@ -203,8 +210,9 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
         admission_recovery_ms: (admitted_from_ms - 5250) as f64,
         bystander_before_ms: 30.0,
         bystander_during_ms: 45.0,
+        ..storm
     };
-    assert_eq!(run.check_alone().storm, expected);
+    assert_eq!(storm, expected);
 }
 
 #[test]

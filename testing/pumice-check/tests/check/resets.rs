@@ -323,3 +323,25 @@ fn vanish_excuses_only_the_flows_whose_devices_lost_power() {
         );
     }
 }
+
+#[test]
+fn reset_delay_counts_from_the_backends_death_or_eviction_for_flows_that_send() {
+    let mut run = create_run_after(Action::Kill);
+    end_opener(&mut run, Outcome::Reset, 5000, 9000);
+    let total = run.assert_violations(&[]).total;
+    assert_eq!(
+        (total.reset_ms.max, total.reset_wait_ms.max),
+        (6000.0, 4000.0)
+    );
+    run.0.log.faults.push(Fault {
+        operation: Operation::Command(Command::Evict {
+            targets: vec![BACKEND],
+            zone: None,
+        }),
+        started_at: 8 * SECOND,
+        finished_at: 8500 * MILLISECOND,
+    });
+    assert_eq!(run.assert_violations(&[]).total.reset_ms.max, 1000.0);
+    run.get_end(FLOW, Opener).unanswered = None;
+    assert_eq!(run.assert_violations(&[]).total.reset_ms.count, 0);
+}

@@ -138,6 +138,18 @@ fn bad_values_name_the_file_the_key_and_the_cause() {
             "flows[0].min_rto",
             "plain",
         ),
+        (
+            "outside.rtt",
+            "outside.cross_zone_rtt",
+            "network.outside.cross_zone_rtt",
+            "inside",
+        ),
+        (
+            "backends = 2",
+            "backends = 2, large_service_backends = 1",
+            "cluster.large_service_backends",
+            "2 services",
+        ),
         ("\"4s\"", "4", "flows[0].interval", "unit"),
         ("\"4s\"", "'0s'", "flows[0].interval", "found 0s"),
         ("\"1s\"", "'11s'", "flows[0].stop", "to 10s"),

@@ -32,6 +32,8 @@ struct RunningHost<'a> {
     host: Host<'a>,
     /// Set once it drains: when it is gone.
     leave_end: Option<Micros>,
+    /// When it next gets a credential from a new cluster secret.
+    renewal_time: Option<Micros>,
 }
 
 /// Between lifetimes the socket stays bound and silent, and what arrives is checked for P6.
@@ -267,18 +269,38 @@ impl<'a> HostSlot<'a> {
             }
             let timeline = &self.process.placement.plan.timeline;
             self.is_paused = self.running.is_some() && timeline.is_paused(self.id.target, time);
+            let renewal_time = self.renew_due_credential(time);
             let pauses = timeline.get_pauses(self.id.target).iter();
             let pause_edge =
                 (pauses.flat_map(|pause| [pause.start, pause.end])).find(|&edge| edge > time);
             let end = (self.running.as_ref())
                 .map(|running| running.leave_end.unwrap_or(running.lifetime.end));
             let start = self.future_lifetimes.last().map(|lifetime| lifetime.start);
-            self.transition_time = [pause_edge, end, start]
+            self.transition_time = [pause_edge, end, start, renewal_time]
                 .into_iter()
                 .flatten()
                 .fold(NEVER, Micros::min);
         }
         Ok(())
+    }
+
+    /// Returns when the running host's next renewal is due. A paused host renews when it resumes.
+    fn renew_due_credential(&mut self, time: Micros) -> Option<Micros> {
+        let running = self.running.as_mut().filter(|_| !self.is_paused)?;
+        if running.renewal_time? <= time {
+            let secret;
+            (secret, running.renewal_time) = self.process.secrets.get_secret(time);
+            if let Some(claims) = self
+                .process
+                .placement
+                .plan
+                .get_claims(running.lifetime.endpoint)
+            {
+                (running.host.get_stack_mut())
+                    .replace_keys(read_clock(), &issue_credential(secret, claims));
+            }
+        }
+        running.renewal_time
     }
 
     /// Returns the enrollment of the next lifetime if this is a host of a group.
@@ -303,9 +325,10 @@ impl<'a> HostSlot<'a> {
         let Process {
             placement,
             tally,
-            cluster_secret,
+            secrets,
             ..
         } = self.process;
+        let (cluster_secret, renewal_time) = secrets.get_secret(lifetime.start);
         let claims = placement.plan.get_claims(lifetime.endpoint);
         let credential = match self.enrollment.take() {
             Some(enrollment) => enrollment.join().expect("a panic aborts the process")?,
@@ -329,6 +352,7 @@ impl<'a> HostSlot<'a> {
             lifetime,
             host,
             leave_end: None,
+            renewal_time,
         });
         Ok(())
     }
@@ -338,6 +362,7 @@ impl<'a> HostSlot<'a> {
             lifetime,
             host,
             leave_end,
+            ..
         }) = &mut self.running
         else {
             return Ok(());
@@ -359,7 +384,7 @@ impl<'a> HostSlot<'a> {
                     profile: self.id.profile,
                 };
                 let link = self.process.placement.plan.get_link(id);
-                time + LEAVE_TIME + to_micros(link.rtt + link.jitter)
+                time + LEAVE_TIME + to_micros(link.get_max_rtt() + link.jitter)
             });
             if time < leave_end
                 && self

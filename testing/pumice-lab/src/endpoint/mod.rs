@@ -15,7 +15,6 @@ use std::thread;
 
 use anyhow::Context;
 use pumice_check::{NEVER, Record, StreamWriter};
-use pumice_gateway::Secret;
 use pumice_io::{Waker, get_resource_usage};
 use pumice_wire::Instant;
 use pumice_workload::Traffic;
@@ -23,6 +22,7 @@ use pumice_workload::Traffic;
 use self::worker::Worker;
 use crate::Placement;
 use crate::message::{Instruction, Update, read_messages, write_message};
+use crate::rotation::CredentialSecrets;
 use crate::spec::{RunSpec, get_process_name, get_stream_file_name};
 use crate::tally::FileTally;
 
@@ -42,7 +42,7 @@ struct Control {
 struct Process {
     placement: Placement,
     tally: FileTally,
-    cluster_secret: Secret,
+    secrets: CredentialSecrets,
     run_directory: std::path::PathBuf,
     group: usize,
     /// The one lifetime that a process of its own runs. It is 0 in a shared process.
@@ -66,10 +66,11 @@ pub fn run_endpoint_process(
     let file_name = get_stream_file_name(&get_process_name(&members.get_name(), generation));
     let stream = StreamWriter::create(&spec.history_directory.join(&file_name))
         .with_context(|| format!("cannot create {file_name}"))?;
+    let keys = pumice_node::keys::load_keys(&spec.key_file)?;
     let process = Process {
+        secrets: CredentialSecrets::new(&placement.plan.schedule, keys),
         placement,
         tally: FileTally::new(run_directory, spec.machine_index),
-        cluster_secret: pumice_node::keys::load_keys(&spec.key_file)?.cluster_secret,
         run_directory: run_directory.into(),
         group,
         generation,

@@ -18,6 +18,7 @@ use pumice_workload::{Lifetime, Notice};
 use super::child::{create_error, spawn_child};
 use super::cores::AffinityGuard;
 use super::gateway_config::{get_admin_address, write_gateway_config};
+use super::operator::get_key_path;
 use super::{Context, Input};
 use crate::sampler::Sampler;
 use crate::spec::get_process_name;
@@ -60,7 +61,7 @@ impl GatewaySlot {
             &context.placement,
             &context.spec.hosts,
             index,
-            &context.spec.key_file,
+            &get_key_path(directory),
             directory,
         )?;
         let network = GatewayNetwork::create(&context.placement, index)?;
@@ -184,7 +185,10 @@ impl GatewaySlot {
 
     fn start_process(&mut self, context: &Context, lifetime: Lifetime) -> anyhow::Result<()> {
         self.black_holes.clear();
-        let mut command = Command::new(&context.executable);
+        let mut command = Command::new(match lifetime.start_event {
+            None => &context.initial_gateway_executable,
+            Some(_) => &context.executable,
+        });
         command.args(["gateway", "--config"]).arg(&self.config_path);
         command.stdin(Stdio::null()).stdout(Stdio::null());
         let name = get_process_name(

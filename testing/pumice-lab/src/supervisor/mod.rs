@@ -7,6 +7,7 @@ mod external;
 mod fault_log;
 mod gateway;
 mod gateway_config;
+mod operator;
 mod peers;
 mod run;
 
@@ -48,6 +49,8 @@ const MAX_RESERVATION_ATTEMPTS: usize = 100;
 pub struct RunOptions<'a> {
     /// The `pumice` binary, for the `gateway` and `lab endpoint` processes.
     pub executable: &'a Path,
+    /// Another binary for the gateways that run from the start, so that a `restart` upgrades them.
+    pub initial_gateway_executable: Option<&'a Path>,
     /// Receives the records, the run log and each process's log. It is created if needed.
     pub history_directory: &'a Path,
     /// Setting it stops every process and fails the run.
@@ -103,6 +106,8 @@ enum Input {
     /// A gateway's lifetime, its status, and when that was read.
     GatewayStatus(Lifetime, Box<Status>, Instant),
     Stray(StrayRecord),
+    /// The index of an event, and how its command ended.
+    CommandResult(usize, anyhow::Result<()>),
     /// From the supervisor of the machine with this index.
     Peer(usize, Vec<Observation>),
 }
@@ -112,6 +117,7 @@ struct Context {
     spec: RunSpec,
     placement: Arc<Placement>,
     executable: PathBuf,
+    initial_gateway_executable: PathBuf,
     /// Holds the configuration, the keys and the admin sockets, and is deleted after the run.
     run_directory: PathBuf,
     input_sender: Sender<Input>,
@@ -239,6 +245,10 @@ pub fn run_scenario(
             .transpose()?,
         spec,
         executable: options.executable.into(),
+        initial_gateway_executable: (options
+            .initial_gateway_executable
+            .unwrap_or(options.executable))
+        .into(),
         run_directory: run_directory.path().into(),
         input_sender,
         update_pipe,

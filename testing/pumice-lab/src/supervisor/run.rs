@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use anyhow::{Context as _, bail};
@@ -18,6 +18,7 @@ use pumice_workload::{BURST_LEAD_TIME, Notice, Progress};
 
 use super::endpoint::EndpointSlot;
 use super::gateway::GatewaySlot;
+use super::operator::Operator;
 use super::peers::Observation;
 use super::{Context, Input, Phase, RunProgress};
 use crate::message::{Instruction, Update};
@@ -51,6 +52,9 @@ pub(super) struct Supervisor<'a> {
     tally: FileTally,
     /// Present if this machine's endpoints use the trunk to other machines.
     relay: Option<TrunkThread>,
+    /// Takes the indices of events with commands.
+    operator: Sender<usize>,
+    pending_command_count: usize,
     usage_count: usize,
     is_awaiting_exit: bool,
     next_poll: Instant,
@@ -63,6 +67,7 @@ impl<'a> Supervisor<'a> {
         is_interrupted: &'a AtomicBool,
         show_progress: &'a mut dyn FnMut(&RunProgress),
     ) -> anyhow::Result<Self> {
+        let operator = Operator::start(&context)?;
         let gateways = (context.placement.iter_gateways(context.spec.machine_index))
             .map(|index| Ok((index, GatewaySlot::new(&context, index)?)))
             .collect::<anyhow::Result<_>>()?;
@@ -89,6 +94,8 @@ impl<'a> Supervisor<'a> {
             own_groups: BTreeMap::new(),
             gateway_statuses: BTreeMap::new(),
             records,
+            operator,
+            pending_command_count: 0,
             usage_count: 0,
             is_awaiting_exit: false,
             next_poll: Instant::ZERO,
@@ -207,7 +214,8 @@ impl<'a> Supervisor<'a> {
 
     fn is_settled(&self) -> bool {
         let mut slots = self.endpoints.values();
-        slots.all(|slot| slot.check_workers(&self.context, |status| status.is_settled))
+        self.pending_command_count == 0
+            && slots.all(|slot| slot.check_workers(&self.context, |status| status.is_settled))
     }
 
     fn wait_until(
@@ -361,6 +369,10 @@ impl<'a> Supervisor<'a> {
             let event = self.context.applied_event_count;
             self.context.applied_event_count += 1;
             let operation = &self.context.placement.plan.schedule.events()[event].operation;
+            if let Operation::Command(_) = operation {
+                self.operator.send(event)?;
+                self.pending_command_count += 1;
+            }
             let &Operation::Process { action, target } = operation else {
                 continue;
             };
@@ -402,6 +414,12 @@ impl<'a> Supervisor<'a> {
         let context = &mut self.context;
         match input {
             Input::Stray(stray) => self.records.append(&Record::Stray(stray))?,
+            Input::CommandResult(event, result) => {
+                self.pending_command_count -= 1;
+                let at = context.get_time();
+                context.fault_log.record_application(Notice { event, at });
+                (context.log.errors).extend(result.err().map(|error| format!("{error:#}")));
+            }
             Input::Peer(machine, observations) => (observations.into_iter())
                 .for_each(|observation| self.handle_observation(machine, observation)),
             Input::GatewayStatus(lifetime, status, read_at) => {
@@ -444,6 +462,8 @@ impl<'a> Supervisor<'a> {
                 resources.segments_received += traffic.received_segment_count;
                 resources.endpoint_overhead_bytes += traffic.overhead_bytes;
                 resources.endpoint_overflow_drops += traffic.overflow_count;
+                resources.inside_bytes += traffic.inside_bytes;
+                resources.cross_zone_bytes += traffic.cross_zone_bytes;
             }
         }
         Ok(())

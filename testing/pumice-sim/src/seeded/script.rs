@@ -249,7 +249,7 @@ impl Script {
                 event
                     .targets
                     .iter()
-                    .any(|target| target.role == Role::Gateway)
+                    .any(|target| target.has_role(Role::Gateway))
             })
             .map(|event| event.at)
             .chain([to_duration(SECOND)])

@@ -77,8 +77,9 @@ impl Script {
     /// Adds the seed's stale node to `window`, after the cluster's first second.
     pub fn add_stale_node(&mut self, generator: &mut Generator, window: &Range<Micros>) {
         let mut span = generator.draw_number(SECOND..=window.end / 2)..window.end;
-        let is_added_gateway =
-            |event: &&Event| event.action == Action::Add && event.targets[0].role == Role::Gateway;
+        let is_added_gateway = |event: &&Event| {
+            event.action == Action::Add && event.targets[0].has_role(Role::Gateway)
+        };
         let additions = self.scenario.events.iter().filter(is_added_gateway);
         let added_count = additions.clone().count();
         let last_added_at = additions.map(|event| to_micros(event.at)).max();
@@ -206,9 +207,9 @@ impl Run<'_> {
     /// The refusals for lack of a listener, unless a fault may have hidden the one that listens.
     pub fn list_needless_refusals(&self) -> Vec<String> {
         let hides_listener = |event: &Event| {
-            event.targets.iter().any(|target| match target.role {
-                Role::Gateway => matches!(event.action, Action::Pause | Action::Isolate),
-                role => role == Role::Backend,
+            event.targets.iter().any(|target| match target.get_role() {
+                Some(Role::Gateway) => matches!(event.action, Action::Pause | Action::Isolate),
+                role => role == Some(Role::Backend),
             })
         };
         let script = self.script;

@@ -9,7 +9,7 @@ use super::script::{Generator, MILLISECOND, Script, to_duration};
 pub fn add_vanished_devices(script: &mut Script, generator: &mut Generator) {
     let scenario = &mut script.scenario;
     let fault_times = (scenario.events.iter())
-        .filter(|event| (event.targets.iter()).any(|target| target.role == Role::Gateway))
+        .filter(|event| (event.targets.iter()).any(|target| target.has_role(Role::Gateway)))
         .map(|event| to_micros(event.at));
     let fault_time = fault_times
         .min()

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use pumice_check::{DropRecord, Micros, Record, Waiver, to_micros};
+use pumice_check::{DropRecord, Micros, Record, Role, Target, Waiver, to_micros};
 use pumice_wire::{Instant, SessionId, Transmit};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -78,6 +78,12 @@ pub struct EmulatedLink<'a> {
     plan: &'a Plan,
     conditions: pumice_check::LinkConditions,
     delay: Micros,
+    /// The host's zone, if it is inside.
+    zone: Option<u32>,
+    /// The bytes that an inside host has sent and received.
+    pub(crate) inside_bytes: u64,
+    /// Those of them whose gateway is in another zone.
+    pub(crate) cross_zone_bytes: u64,
     jitter: Micros,
     tick: Micros,
     isolations: &'a [Range<Micros>],
@@ -103,6 +109,13 @@ impl<'a> EmulatedLink<'a> {
             plan,
             conditions,
             delay,
+            zone: plan
+                .schedule
+                .scenario()
+                .cluster
+                .find_zone(host.endpoint.target),
+            inside_bytes: 0,
+            cross_zone_bytes: 0,
             jitter,
             tick: ((delay + jitter / 2) / 10).clamp(TICK_RANGE.start, TICK_RANGE.end),
             isolations: plan.timeline.get_isolations(host.endpoint.target),
@@ -116,7 +129,16 @@ impl<'a> EmulatedLink<'a> {
         }
     }
 
-    /// Returns the one-way delay without jitter.
+    /// Returns the one-way delay to `gateway` without jitter.
+    pub fn get_delay_to(&self, gateway: u16) -> Micros {
+        (self
+            .conditions
+            .cross_zone_rtt
+            .filter(|_| self.is_in_other_zone(gateway)))
+        .map_or(self.delay, |rtt| to_micros(rtt) / 2)
+    }
+
+    /// Returns the one-way delay within a zone without jitter.
     pub fn get_delay(&self) -> Micros {
         self.delay
     }
@@ -147,7 +169,8 @@ impl<'a> EmulatedLink<'a> {
                 transmit.destination,
             )
         };
-        let arrival_time = time + self.delay;
+        let arrival_time = time + self.get_delay_to(gateway);
+        self.count_bytes(gateway, transmit.bytes);
         let mut departure = Departure {
             gateway,
             destination,
@@ -171,7 +194,7 @@ impl<'a> EmulatedLink<'a> {
             is_bundled: transmit.is_bundled,
         };
         for _ in 0..copy_count {
-            match self.draw_due_time(now) {
+            match self.draw_due_time(now, gateway) {
                 due if due == now && !departure.is_immediate && self.sorter.is_none() => {
                     departure.is_immediate = true
                 }
@@ -194,16 +217,18 @@ impl<'a> EmulatedLink<'a> {
         records: &mut Vec<Record>,
     ) -> bool {
         let gateway = self.plan.find_gateway(source);
-        if gateway.is_none_or(|gateway| self.plan.routes.is_isolated(gateway, time)) {
+        let Some(gateway) = gateway.filter(|&gateway| !self.plan.routes.is_isolated(gateway, time))
+        else {
             return false;
-        }
+        };
+        self.count_bytes(gateway, bytes);
         let copy_count = self.draw_copy_count(time, source, bytes);
         if copy_count == 0 {
             record_drop(bytes, time, records);
         }
         let mut is_immediate = false;
         for _ in 0..copy_count {
-            match self.draw_due_time(now) {
+            match self.draw_due_time(now, gateway) {
                 due if due == now && !is_immediate => is_immediate = true,
                 due => self.inbound.push_datagram(
                     due,
@@ -290,6 +315,20 @@ impl<'a> EmulatedLink<'a> {
         self.outbound.overflow_count + self.inbound.overflow_count
     }
 
+    fn is_in_other_zone(&self, gateway: u16) -> bool {
+        let (cluster, target) = (
+            &self.plan.schedule.scenario().cluster,
+            Target::new(Role::Gateway, gateway.into()),
+        );
+        self.zone.is_some() && cluster.find_zone(target) != self.zone
+    }
+
+    fn count_bytes(&mut self, gateway: u16, datagram: &[u8]) {
+        let length = datagram.len() as u64;
+        self.inside_bytes += length * u64::from(self.zone.is_some());
+        self.cross_zone_bytes += length * u64::from(self.is_in_other_zone(gateway));
+    }
+
     fn draw_copy_count(&mut self, time: Micros, gateway: SocketAddr, bytes: &[u8]) -> u32 {
         let header_length = if gateway.is_ipv4() { 28 } else { 48 };
         let is_dropped = contains_time(self.isolations, time)
@@ -301,8 +340,8 @@ impl<'a> EmulatedLink<'a> {
         }
     }
 
-    fn draw_due_time(&mut self, now: Instant) -> Instant {
-        let mut delay = self.delay;
+    fn draw_due_time(&mut self, now: Instant, gateway: u16) -> Instant {
+        let mut delay = self.get_delay_to(gateway);
         if self.jitter > 0 {
             delay += self.random.random_range(0..=self.jitter);
         }

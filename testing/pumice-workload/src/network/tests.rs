@@ -37,7 +37,7 @@ fn create_plan(steering: &str, rest: &str) -> Plan {
 
 fn create_sharded_plan(steering: &str, rest: &str, device_shard_count: u32) -> Plan {
     let text = format!(
-        "duration = '20s'\ncluster = {{ gateways = 4, backends = 1, steering = '{steering}' }}\n{rest}"
+        "duration = '20s'\ncluster = {{ gateways = 4, zones = 2, backends = 1, steering = '{steering}' }}\n{rest}"
     );
     let schedule = Schedule::new(Scenario::parse(&text, Path::new("test.toml")).unwrap());
     let gateways = (0..5).map(|index| {
@@ -344,6 +344,38 @@ fn plain_peer_repeats_its_syn_no_sooner_than_min_rto_and_has_timestamps_only_by_
         assert_eq!(
             syns,
             [(0, has_timestamps), (expected_millis, has_timestamps)]
+        );
+    }
+}
+
+#[test]
+fn zone_target_selects_its_gateways_and_inside_endpoints() {
+    let plan = create_plan("endpoint", &format_events(&[(2, "kill", "zone:0")]));
+    let killed_targets = (plan.timeline.iter_targets())
+        .filter(|&target| plan.timeline.get_lifetimes(target)[0].end == 2 * SECOND);
+    let names = Vec::from_iter(killed_targets.map(|target| target.to_string()));
+    assert_eq!(names, ["gateway:0", "gateway:2", "backend:0"]);
+}
+
+#[test]
+fn link_to_another_zone_has_its_own_delay_and_byte_count() {
+    let plan = create_plan(
+        "endpoint",
+        "network.inside = { rtt = '2ms', cross_zone_rtt = '8ms' }",
+    );
+    let bytes = build_datagram(&plan);
+    for (port, expected_micros, is_cross_zone) in [(102, 1000, false), (103, 4000, true)] {
+        let mut link = EmulatedLink::new(&plan, BACKEND);
+        let datagram = IncomingDatagram::new(get_address(port), &bytes);
+        link.receive_datagram((Instant::ZERO, 0), datagram, &mut Vec::new());
+        assert_eq!(
+            link.get_deadline(),
+            Some(Instant::from_micros(expected_micros))
+        );
+        assert_eq!(link.inside_bytes, bytes.len() as u64);
+        assert_eq!(
+            link.cross_zone_bytes,
+            link.inside_bytes * u64::from(is_cross_zone)
         );
     }
 }
