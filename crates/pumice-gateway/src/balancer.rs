@@ -7,9 +7,10 @@
 //! Such a shift also moves some flows between backends that did not change. Source affinity must
 //! not do that, so it uses weighted rendezvous hashing, which takes O(n).
 
-use pumice_wire::{DrawSeed, EndpointId, compute_draw, mix_bits};
+use pumice_wire::{Candidate, DrawSeed, EndpointId, FlowHashKind, compute_draw, mix_bits};
 
 use crate::Algorithm;
+use crate::draw_scan::{MaxDraws, find_low_draw};
 
 /// Independent picks before a scan. With half of the backends unusable, 0.4% of flows scan.
 const PICK_COUNT: u64 = 8;
@@ -55,7 +56,7 @@ pub(crate) struct Balancer {
     seeds: Vec<DrawSeed>,
     branches: Vec<Branch>,
     root: Node,
-    max_weight: f64,
+    max_weight: u32,
     /// For 98% of the flows, a rendezvous score is within this distance of the previous one.
     likely_score_gap: f64,
 }
@@ -68,8 +69,7 @@ impl Balancer {
         let (root, total_weight) = build_node(&backends, 0, &mut branches);
         Self {
             algorithm,
-            max_weight: (backends.iter().map(|backend| f64::from(backend.weight)))
-                .fold(0.0, f64::max),
+            max_weight: (backends.iter().map(|backend| backend.weight)).fold(0, u32::max),
             seeds: (backends
                 .iter()
                 .map(|backend| DrawSeed::new(backend.endpoint_id)))
@@ -111,6 +111,25 @@ impl Balancer {
         self.pick_by_rendezvous(flow_hash, previous_score, select)
     }
 
+    /// What the hash of a plain flow covers.
+    pub fn get_hash_kind(&self) -> FlowHashKind {
+        match self.algorithm {
+            Algorithm::SourceAffinity => FlowHashKind::Source,
+            _ => FlowHashKind::Tuple,
+        }
+    }
+
+    /// The result of [`Candidate::invert_weight`] for `endpoint_id`, if it is a backend.
+    pub fn find_inverse_weight(&self, endpoint_id: EndpointId) -> Option<u16> {
+        let index = (self.backends)
+            .binary_search_by_key(&compute_trie_key(endpoint_id), get_trie_key)
+            .ok()?;
+        Some(Candidate::invert_weight(
+            self.backends[index].weight,
+            self.max_weight,
+        ))
+    }
+
     pub fn len(&self) -> usize {
         self.backends.len()
     }
@@ -134,9 +153,9 @@ impl Balancer {
             .find_map(|mut best_score| {
                 let (mut best, mut start) = (None, 0);
                 // -ln(1 - draw) is at least draw, so most backends lose by one comparison of integers.
-                while let max_draw = (best_score * self.max_weight * DRAW_COUNT) as u32
+                while let max_draw = (best_score * f64::from(self.max_weight) * DRAW_COUNT) as u32
                     && let Some(offset) =
-                        DrawSeed::find_low_draw(&self.seeds[start..], flow_hash, max_draw)
+                        find_low_draw(&self.seeds[start..], flow_hash, MaxDraws::Common(max_draw))
                 {
                     let backend = &self.backends[start + offset];
                     start += offset + 1;
@@ -201,9 +220,13 @@ fn build_node(backends: &[Backend], offset: usize, branches: &mut Vec<Branch>) -
     (Node::Branch(branches.len() as u32 - 1), weight)
 }
 
-/// A bijection of the identifier that spreads consecutive ones evenly, so the trie is shallow.
 fn get_trie_key(backend: &Backend) -> u32 {
-    backend.endpoint_id.0.wrapping_mul(0x9e37_79b9)
+    compute_trie_key(backend.endpoint_id)
+}
+
+/// A bijection of the identifier that spreads consecutive ones evenly, so the trie is shallow.
+fn compute_trie_key(endpoint_id: EndpointId) -> u32 {
+    endpoint_id.0.wrapping_mul(0x9e37_79b9)
 }
 
 #[cfg(test)]

@@ -40,7 +40,7 @@ pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::timers::{Timer, Timers};
 use crate::config::{Completeness, ConfigStore, ConfigSync, PeerLosses};
 use crate::keys::KeyedHasher;
-use crate::plain::HolderCache;
+use crate::plain::{HolderCache, ProgramTable};
 use crate::policy::Policy;
 use crate::recovery_rate::{RateMeter, RecoveryRate};
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
@@ -93,6 +93,7 @@ pub struct Controller {
     key_coordinator: KeyCoordinator,
     placement: Placement,
     holder_cache: HolderCache,
+    program_table: Option<ProgramTable>,
     publisher: Arc<Publisher>,
     is_snapshot_stale: bool,
     published_flags: DatagramFlags,
@@ -172,6 +173,7 @@ impl Controller {
             directory,
             membership,
             placement,
+            program_table: None,
             holder_cache: HolderCache::try_new(
                 config.holder_timeout.map_or(0, |_| config.cache_capacity),
                 seed_hasher.hash(&u64::MAX),
@@ -474,10 +476,20 @@ impl Controller {
                 lapse_counter: self.lapse_counter,
             });
         }
-        // The XDP program takes an entry as authorization. Workers with the previous snapshot may have inserted some.
-        if !self.directory.registry.stale_holder_ids.is_empty() {
-            let holder_ids = std::mem::take(&mut self.directory.registry.stale_holder_ids);
-            self.holder_cache.remove_holders(&holder_ids);
+        if let Some(table) = &mut self.program_table {
+            let (holders, balancers) = (
+                &self.placement.plain_snapshot.holders,
+                self.placement.get_balancers(),
+            );
+            let directory = &self.directory.registry.directory;
+            table.publish_policy(now, &self.policy, |service_id, is_ipv4| {
+                let balancer = balancers.get(&crate::snapshot::BalancerKey {
+                    service_id,
+                    is_ipv4,
+                });
+                let is_leased = |id| directory.get_leased(now, id).is_some();
+                holders.list_first_candidates(service_id, balancer.map(Arc::as_ref), is_leased)
+            });
         }
         &mut self.outbox
     }
@@ -527,6 +539,11 @@ impl Controller {
     /// Replaces the table of holders, with the one that the workers have been given.
     pub fn set_holder_cache(&mut self, holders: HolderCache) {
         self.holder_cache = holders;
+    }
+
+    /// Makes [`Self::flush`] publish the configuration's revision and each service's candidates in `table`.
+    pub fn set_program_table(&mut self, table: ProgramTable) {
+        self.program_table = Some(table);
     }
 
     /// The settings in force.

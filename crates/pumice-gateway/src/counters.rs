@@ -99,6 +99,8 @@ labelled_enum! {
         DatagramRelayed = "datagram_relayed",
         /// An endpoint sent back a plain peer's packet, for a lookup.
         PacketReturned = "packet_returned",
+        /// A plain client's bare ACK went to its best candidate without a query.
+        HolderGuessed = "holder_guessed",
         /// A plain peer was sent an RST, because no endpoint holds its flow.
         UnclaimedSegmentReset = "unclaimed_segment_reset",
         /// A heartbeat registered an endpoint or renewed its lease.

@@ -255,7 +255,14 @@ impl Secret {
     pub(crate) fn derive_hasher(&self, context: &str) -> KeyedHasher {
         KeyedHasher(SipHasher24::new_with_key(&self.derive_key(context)))
     }
+
+    /// The key of the hashes that place flows, if this is the hash secret.
+    pub fn derive_placement_key(&self) -> pumice_wire::MacKey {
+        pumice_wire::MacKey(self.derive_key(PLACEMENT_CONTEXT))
+    }
 }
+
+pub(crate) const PLACEMENT_CONTEXT: &str = "pumice v1 placement";
 
 /// SipHash-2-4 of wire encodings, so that every gateway computes the same value.
 #[derive(Clone, Copy)]

@@ -13,6 +13,7 @@ mod controller;
 mod counters;
 mod digests;
 mod directory;
+mod draw_scan;
 mod flow_events;
 mod gateway_list;
 mod keys;
@@ -57,7 +58,7 @@ pub use limits::Limits;
 pub use offload::{FinSource, Lease};
 pub use plain::{
     BlockAllocation, BlockRange, BlockSize, Destination, EgressError, EgressRule, HolderCache,
-    HolderSlots, PortBlock,
+    HolderSlots, PortBlock, ProgramTable, ProgramTableMemory,
 };
 pub use pool_use::OfferCounts;
 pub use pumice_wire::ConfigVersion;
@@ -70,4 +71,4 @@ pub use settings::{
 };
 pub use statistics::{BackendCounts, CONNECTED, FlowSample, ResultName, TrafficStatistics};
 pub use wake::WakeDatagram;
-pub use worker::{Prediction, QueriedMiss, RecoveredSession, Worker, WorkerGauges};
+pub use worker::{OffloadedQuery, Prediction, QueriedMiss, RecoveredSession, Worker, WorkerGauges};

@@ -7,17 +7,18 @@ mod egress;
 mod holder_cache;
 mod holder_index;
 mod lookups;
+mod program_table;
 
 pub(crate) use accepted_draws::{AcceptedDraws, DrawBound, ServiceDraws};
 pub use egress::{
     BlockAllocation, BlockRange, BlockSize, Destination, EgressError, EgressRule, PortBlock,
 };
-pub(crate) use egress::{
-    EgressTable, intersect_ports, is_routable, validate_egress, validate_egress_rules,
-};
+pub(crate) use egress::{EgressTable, intersect_ports, validate_egress, validate_egress_rules};
 pub use holder_cache::{HolderCache, HolderSlots};
 pub(crate) use holder_index::{FlowHashes, HolderIndex};
 pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Step};
+pub use program_table::{ProgramTable, ProgramTableMemory};
+pub(crate) use pumice_wire::is_routable;
 
 /// What the controller publishes about plain peers.
 #[derive(Default)]

@@ -2,14 +2,14 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use pumice_wire::{
-    Claims, Credential, Datagram, DatagramToken, EndpointId, Incarnation, InnerAddress, MacKey,
-    ServiceId, Signer,
+    Credential, Datagram, DatagramToken, EndpointId, Incarnation, InnerAddress, MacKey, ServiceId,
+    Signer,
 };
 
 use crate::config::{ConfigStore, Owner, RetiredIndex};
-use crate::keys::KeyedHasher;
+use crate::keys::{KeyedHasher, PLACEMENT_CONTEXT};
 use crate::limits::Limiter;
 use crate::plain::EgressTable;
 use crate::prefix_map::PrefixMap;
@@ -100,10 +100,7 @@ impl Policy {
                 .map(|accepted| accepted.secret.derive_priority_token()),
             outbound_limiter: Limiter::new(settings.outbound_limits, source_hasher, 0),
             sealer: Sealer::new(&settings.keys),
-            placement_hasher: settings
-                .keys
-                .hash_secret
-                .derive_hasher("pumice v1 placement"),
+            placement_hasher: settings.keys.hash_secret.derive_hasher(PLACEMENT_CONTEXT),
             cookie_hasher: secret.derive_hasher("pumice v1 cookie"),
             peer_signer: Signer {
                 endpoint_id: EndpointId::OUTSIDE,
@@ -201,33 +198,6 @@ impl Policy {
         peer: InnerAddress,
     ) -> impl Iterator<Item = ServiceId> {
         (self.iter_owners(address, peer)).filter_map(Owner::get_service_id)
-    }
-
-    /// The endpoints of `claims` that may hold plain flows under this policy which they may not under `new`.
-    pub fn select_unauthorized<'a>(
-        &self,
-        new: &Self,
-        claims: impl Iterator<Item = &'a Claims>,
-    ) -> Vec<EndpointId> {
-        let [old_services, new_services] = [self, new].map(|policy| {
-            let current = (policy.services.iter()).map(|(&address, own)| (address, own.service_id));
-            HashSet::<_>::from_iter(current.chain(policy.retired.iter_services()))
-        });
-        let [old_ranges, new_ranges] = [self, new].map(|policy| {
-            let current = (policy.egress.iter_ranges()).map(|(rule, range)| (range, Some(rule)));
-            let retired = (policy.retired.iter_ranges())
-                .filter_map(|(range, is_reset)| (!is_reset).then_some((range, None)));
-            Vec::from_iter(current.chain(retired))
-        });
-        let service_ids =
-            HashSet::<_>::from_iter(old_services.difference(&new_services).map(|&(_, id)| id));
-        let lost_ranges = old_ranges.iter().filter(|old| !new_ranges.contains(old));
-        let hosts = PrefixMap::from_iter(lost_ranges.map(|(range, _)| (range.inner, ())));
-        let claims = claims.filter(|claims| {
-            claims.services.iter().any(|id| service_ids.contains(id))
-                || (claims.iter_addresses()).any(|ip| hosts.find_longest_match(ip).is_some())
-        });
-        claims.map(|claims| claims.endpoint_id).collect()
     }
 
     /// Whether `source_ip` may use a flow whose restricted service address is gone, and whose service is one of

@@ -40,7 +40,7 @@ pub use self::interfaces::{InterfaceReport, InterfaceSet};
 pub use self::link::detach_programs;
 use self::mapped_array::MappedArray;
 pub use self::next_hops::{NextHopReader, NextHopTable, NextHops};
-pub use self::plain_tables::{HolderTable, PlainPrefixTable};
+pub use self::plain_tables::{HolderTable, MappedPlainTable, PlainPrefixTable};
 pub use self::raw_sender::{RawSender, TransmitQueues};
 pub use self::receive_ring::ReceiveRing;
 pub use self::sealing_keys::SealingKeyTable;
@@ -71,6 +71,8 @@ pub struct XdpOptions<'a> {
     pub has_rings: bool,
     /// The key of the check bits of session ids.
     pub session_check_key: MacKey,
+    /// The key of the hashes that place plain flows.
+    pub placement_key: MacKey,
     /// Longer IP packets are left to the kernel's stack.
     pub path_mtu: u16,
     /// The buckets of [`XdpMaps::ipv4_flows`]. Each capacity is from 1 to 32,000,000.
@@ -81,7 +83,7 @@ pub struct XdpOptions<'a> {
     pub endpoint_capacity: u32,
     /// The entries of the table of plain flows' holders, or 0 for no plain peers.
     pub holder_capacity: u32,
-    /// The secret seed of that table.
+    /// The secret seed of that table and of [`XdpMaps::plain_table`].
     pub holder_seed: u64,
 }
 
@@ -117,6 +119,8 @@ pub struct XdpMaps {
     pub next_hops: NextHopTable,
     /// The holders of plain flows.
     pub holders: HolderTable,
+    /// Who may hold plain flows.
+    pub plain_table: MappedPlainTable,
     /// The addresses that plain peers send to.
     pub plain_prefixes: PlainPrefixTable,
 }
@@ -176,6 +180,7 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
         has_rings: options.has_rings.into(),
         is_generic: options.is_generic.into(),
         session_check_key: options.session_check_key,
+        placement_key: options.placement_key,
     });
     let report_slot_count = worker_count * FIN_REPORT_SLOT_COUNT;
     let endpoint_slot_count = options.endpoint_capacity + PROBE_COUNT;
@@ -197,7 +202,8 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
         .map_max_entries("RECOVERIES", worker_count)
         .map_max_entries("RINGS", worker_count * RingClass::ALL.len() as u32)
         .map_max_entries("FIN_REPORTS", report_slot_count)
-        .map_max_entries("NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
+        .map_max_entries("IPV4_NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
+        .map_max_entries("IPV6_NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
         .map_max_entries("HOLDERS", holder_bucket_count.max(1))
         .load(OBJECT)
         .map_err(io::Error::other)?;
@@ -232,6 +238,7 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
             &take_map("HOLDERS"),
             holder_bucket_count.max(1),
         )?),
+        plain_table: MappedPlainTable(MappedArray::from_map(&take_map("PLAIN_TABLE"), 1)?),
         plain_prefixes: PlainPrefixTable {
             map: convert_map(take_map("PLAIN_PREFIXES"))?,
             prefixes: Vec::new(),
@@ -240,7 +247,11 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
             true => ReceiveRing::create_all(&take_map("RINGS"), options.worker_count, is_ipv4)?,
             false => Vec::new(),
         },
-        next_hops: NextHopTable::new(take_map("NEXT_HOPS"), is_ipv4)?,
+        next_hops: NextHopTable::new(
+            ["IPV6_NEXT_HOPS", "IPV4_NEXT_HOPS"].map(&mut take_map),
+            is_ipv4,
+            options.holder_capacity != 0,
+        )?,
     };
     let program = XdpProgram {
         _forwarder: forwarder,

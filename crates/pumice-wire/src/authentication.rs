@@ -29,6 +29,7 @@ impl MacKey {
     }
 
     /// SipHash-2-4 with its 64-bit output, which is independent of every tag.
+    #[inline(always)]
     pub fn compute_hash(&self, message: &[u8]) -> u64 {
         siphasher::sip::SipHasher24::new_with_key(&self.0).hash(message)
     }

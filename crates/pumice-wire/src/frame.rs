@@ -5,8 +5,9 @@ use core::net::SocketAddr;
 use crate::codec::{Field, Padding};
 use crate::{
     AddressClaim, AddressCounter, Backup, DenyReason, EndpointId, EnrollmentRequest, GatewayInfo,
-    IcmpError, InnerAddress, LinkToken, Nonce, PLAIN_FRAME_TYPE, Packet, ParseError, PlainOffer,
-    RefuseReason, RejectReason, ResetCause, SegmentClaim, SegmentSummary, SessionId, wire_struct,
+    IcmpError, InnerAddress, LinkToken, Nonce, PLAIN_ANSWER_FRAME_TYPE, PLAIN_FRAME_TYPE,
+    PLAIN_QUERY_FRAME_TYPE, Packet, ParseError, PlainOffer, RefuseReason, RejectReason, ResetCause,
+    SegmentClaim, SegmentSummary, SessionId, wire_struct,
 };
 
 /// The type byte of [`Frame::Packet`], whose body is just the inner packet.
@@ -324,9 +325,9 @@ frames! {
     /// Gateway to backend: take over the client of a [`Frame::CookieReject`].
     CookieSyn = 81 { offer: PlainOffer, cookie: u32, packet: &'a [u8] }
     /// Gateway to inside endpoint: does this segment belong to one of your connections?
-    PlainQuery = 48 { lookup_id: u64, segment: SegmentSummary }
+    PlainQuery = PLAIN_QUERY_FRAME_TYPE { lookup_id: u64, segment: SegmentSummary }
     /// The answer to a [`Frame::PlainQuery`].
-    PlainAnswer = 49 { lookup_id: u64, claim: SegmentClaim }
+    PlainAnswer = PLAIN_ANSWER_FRAME_TYPE { lookup_id: u64, claim: SegmentClaim }
     /// Inside endpoint to gateway: a plain peer's packet, whose holder must be looked up.
     PlainReturn = 50 { token: LinkToken, packet: &'a [u8] }
     /// Gateway to inside endpoint: an ICMP error about one of its segments.

@@ -23,6 +23,7 @@ pub mod extensions;
 mod frame;
 #[cfg(feature = "std")]
 mod group;
+mod holder_table;
 mod horizon;
 mod icmp;
 mod identifiers;
@@ -31,6 +32,7 @@ mod key_report;
 mod outbox;
 mod packet;
 mod plain;
+mod plain_table;
 mod reasons;
 mod seal;
 mod segment;
@@ -81,6 +83,9 @@ pub use group::{
     Enrollment, EnrollmentError, EnrollmentSecret, GroupClaims, GroupCredential,
     MAX_GROUP_HOST_BITS,
 };
+pub use holder_table::{
+    HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, SequenceTag, SharedInteger, allows_guess,
+};
 pub use horizon::Horizon;
 pub use icmp::IcmpError;
 pub use identifiers::{
@@ -97,10 +102,13 @@ pub use packet::{
     translate_packet,
 };
 pub use plain::{
-    DrawSeed, FlowHashKind, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, LinkToken,
-    MAX_THRESHOLDS, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, PlainOffer, SegmentClaim,
-    SegmentSummary, SequenceTag, Threshold, compute_draw, get_max_plain_packet_length, hash_tuple,
-    mix_bits,
+    DrawSeed, FlowHashKind, LinkToken, MAX_THRESHOLDS, OFFLOADED_LOOKUP_BIT,
+    PLAIN_ANSWER_FRAME_TYPE, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, PLAIN_QUERY_FRAME_TYPE,
+    PlainOffer, SegmentClaim, SegmentSummary, Threshold, compute_draw, get_max_plain_packet_length,
+    hash_tuple, is_routable, mix_bits,
+};
+pub use plain_table::{
+    AddressKey, Candidate, CandidateList, Grant, GrantScope, MAX_CANDIDATE_COUNT, PlainTable,
 };
 pub use reasons::{DenyReason, RefuseReason, RejectReason, ResetCause};
 pub use seal::{SEAL_OVERHEAD, SealError, SealingKey};

@@ -175,6 +175,12 @@ impl<'a> Packet<'a> {
         SequenceNumber(u32::from_be_bytes(self.tcp_header.as_chunks().0[1]))
     }
 
+    /// The acknowledgment field, whatever the flags.
+    #[inline]
+    pub fn get_acknowledgment(&self) -> SequenceNumber {
+        SequenceNumber(u32::from_be_bytes(self.tcp_header.as_chunks().0[2]))
+    }
+
     /// The sequence number that follows the segment.
     #[inline(always)]
     pub fn get_end_sequence(&self) -> SequenceNumber {

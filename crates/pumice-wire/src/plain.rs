@@ -4,18 +4,21 @@ use core::net::IpAddr;
 
 use crate::codec::Field;
 use crate::{
-    EndpointId, Incarnation, ParseError, SegmentHeader, SequenceNumber, ServiceId, TcpFlags, Tuple,
-    wire_enum, wire_struct,
+    EndpointId, ParseError, SegmentHeader, ServiceId, TcpFlags, Tuple, wire_enum, wire_struct,
 };
 
 /// The type of [`Frame::Plain`](crate::Frame::Plain).
 pub const PLAIN_FRAME_TYPE: u8 = 45;
-/// The offset of the packet in a datagram of one such frame.
+/// The type of [`Frame::PlainQuery`](crate::Frame::PlainQuery).
+pub const PLAIN_QUERY_FRAME_TYPE: u8 = 48;
+/// The type of [`Frame::PlainAnswer`](crate::Frame::PlainAnswer).
+pub const PLAIN_ANSWER_FRAME_TYPE: u8 = 49;
+/// The offset of the packet in a datagram of one [`Frame::Plain`](crate::Frame::Plain).
 pub const PLAIN_PACKET_OFFSET: usize = crate::HEADER_LENGTH + crate::FRAME_HEADER_LENGTH + 12;
+/// It is set in the `lookup_id` of the XDP program's queries, and in none of a worker's.
+pub const OFFLOADED_LOOKUP_BIT: u64 = 1 << 31;
 /// One threshold for each service of a credential and each [`FlowHashKind`].
 pub const MAX_THRESHOLDS: usize = 2 * crate::MAX_SERVICES;
-/// The slots of a [`HolderBucket`].
-pub const HOLDER_BUCKET_LENGTH: usize = 5;
 
 wire_struct! {
     /// Names the inside end of a plain packet. It has the role of the session option.
@@ -140,91 +143,31 @@ impl Field<'_> for SegmentClaim {
     }
 }
 
-/// One cache line of the table in which workers and the XDP program find a plain flow's holder. Any
-/// of its slots may hold a tuple. The parameters are atomic integers of 64 and 32 bits.
-#[derive(Default)]
-#[repr(C)]
-pub struct HolderBucket<Word, HalfWord> {
-    /// Each is a [`HolderEntry`].
-    pub entries: [Word; HOLDER_BUCKET_LENGTH],
-    /// The [`SequenceTag`] of each entry.
-    pub tags: [HalfWord; HOLDER_BUCKET_LENGTH],
-}
-
-/// A 32-bit fingerprint of a plain peer's tuple, and the identifier of its holder. 0 is empty.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct HolderEntry(pub u64);
-
-impl HolderEntry {
-    const KEY_MASK: u64 = u64::MAX << 32;
-
-    /// The index of the bucket of `tuple`, and its key, which is an entry without a holder.
-    #[inline(always)]
-    pub fn locate(seed: u64, bucket_count: u32, tuple: &Tuple) -> (u32, Self) {
-        let hash = hash_tuple(seed, tuple);
-        let index = (u64::from(hash as u32) * u64::from(bucket_count)) >> 32;
-        (index as u32, Self(hash & Self::KEY_MASK))
-    }
-
-    /// Whether this is an entry for the tuple of `key`.
-    #[inline(always)]
-    pub fn has_key(self, key: Self) -> bool {
-        self.0 & Self::KEY_MASK == key.0 && self.0 != 0
-    }
-
-    /// The entry with this one's key and another holder.
-    #[inline(always)]
-    #[must_use]
-    pub fn with_holder(self, holder_id: EndpointId) -> Self {
-        Self(self.0 & Self::KEY_MASK | u64::from(holder_id.0))
-    }
-
-    /// The holder.
-    #[inline(always)]
-    pub fn get_holder_id(self) -> EndpointId {
-        EndpointId(self.0 as u32)
-    }
-}
-
-/// The `SND.NXT` of a connection's inside end plus that end's incarnation, or 0 if it is unknown.
-/// It tells that connection from any other on the same tuple.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SequenceTag(pub u32);
-
-impl SequenceTag {
-    /// A segment that ends at most this far before `SND.NXT` is a retransmission.
-    const MAX_FLIGHT: u32 = 1 << 24;
-
-    /// The tag after `incarnation` has sent a segment with `flags` that ends at `end`, if it changes.
-    #[inline(always)]
-    pub fn advance(
-        self,
-        incarnation: Incarnation,
-        flags: TcpFlags,
-        end: SequenceNumber,
-    ) -> Option<Self> {
-        let tag = end.0.wrapping_add(incarnation.0);
-        let is_new = self.0 == 0
-            || flags.contains(TcpFlags::SYN)
-            || self.0.wrapping_sub(tag) > Self::MAX_FLIGHT;
-        // An RST takes its sequence number from the segment that it answers.
-        (is_new && !flags.contains(TcpFlags::RST)).then_some(Self(tag))
-    }
-
-    /// The incarnation whose `SND.NXT` is `acknowledgment`. For another connection's, it is random.
-    pub fn derive_incarnation(self, acknowledgment: u32) -> Option<Incarnation> {
-        (self.0 != 0).then_some(Incarnation(self.0.wrapping_sub(acknowledgment)))
-    }
-}
-
 /// The longest IP packet of a plain peer whose datagram fits `path_mtu`.
 pub const fn get_max_plain_packet_length(path_mtu: u16) -> usize {
     crate::get_datagram_limit(path_mtu) - PLAIN_PACKET_OFFSET
 }
 
+/// Whether `ip` can be a remote peer's. A link-local address would reach the gateway's own link.
+#[inline(always)]
+pub fn is_routable(ip: IpAddr) -> bool {
+    match ip {
+        IpAddr::V4(ip) => {
+            let is_special = matches!(ip.to_bits(), 0 | u32::MAX);
+            !(is_special || ip.is_link_local() || ip.is_loopback() || ip.is_multicast())
+        }
+        // These are the unspecified address, the loopback address and the IPv4-mapped ones.
+        IpAddr::V6(ip) if (ip.to_bits() >> 64) as u64 == 0 => {
+            let low_bits = ip.to_bits() as u64;
+            low_bits > 1 && low_bits >> 32 != 0xffff
+        }
+        IpAddr::V6(ip) => !(ip.is_unicast_link_local() || ip.is_multicast()),
+    }
+}
+
 /// A backend's uniform random number in the rendezvous hashing of a flow. Among equal weights the
 /// lowest wins. Gateways find existing flows by it, so it must never change.
-#[inline]
+#[inline(always)]
 pub fn compute_draw(flow_hash: u64, endpoint_id: EndpointId) -> u32 {
     (mix_bits(flow_hash ^ u64::from(endpoint_id.0.wrapping_mul(0x9e37_79b9))) >> 32) as u32
 }
@@ -240,19 +183,12 @@ impl DrawSeed {
         Self(bits ^ bits >> 30)
     }
 
-    /// The index of the first of `seeds` whose draw, without its lowest bit, is at most `max_draw`.
-    #[inline]
-    pub fn find_low_draw(seeds: &[Self], flow_hash: u64, max_draw: u32) -> Option<usize> {
+    /// Whether the draw, without its lowest bit, is at most `max_draw`.
+    #[inline(always)]
+    pub fn is_low(self, flow_hash: u64, max_draw: u32) -> bool {
         // The first step of `mix_bits` is linear, and its last changes only a draw's lowest bit.
-        let flow_bits = flow_hash ^ flow_hash >> 30;
-        let max_bits = u64::from(max_draw) << 32 | u64::MAX >> 31;
-        let is_low = |seed: &Self| multiply_bits(flow_bits ^ seed.0) <= max_bits;
-        let (chunks, _) = seeds.as_chunks::<4>();
-        let start = 4 * chunks
-            .iter()
-            .take_while(|chunk| !chunk.iter().any(is_low))
-            .count();
-        Some(start + seeds[start..].iter().position(is_low)?)
+        let bits = multiply_bits(flow_hash ^ flow_hash >> 30 ^ self.0);
+        bits <= u64::from(max_draw) << 32 | u64::MAX >> 31
     }
 }
 
@@ -265,7 +201,7 @@ pub fn hash_tuple(seed: u64, tuple: &Tuple) -> u64 {
 }
 
 #[inline(always)]
-fn hash_ip(seed: u64, ip: IpAddr) -> u64 {
+pub(crate) fn hash_ip(seed: u64, ip: IpAddr) -> u64 {
     match ip {
         IpAddr::V4(ip) => mix_bits(seed ^ u64::from(ip.to_bits())),
         IpAddr::V6(ip) => {

@@ -135,9 +135,9 @@ pub struct NextHop {
 #[derive(Clone, Copy, Debug)]
 #[repr(C)]
 pub struct Parameters {
-    /// The seed of the table of plain flows' holders.
+    /// The seed of the tables of plain flows.
     pub holder_seed: [u8; 8],
-    /// Its buckets, or 0 if the gateway has no plain peers.
+    /// The buckets of the table of their holders, or 0 if the gateway has no plain peers.
     pub holder_bucket_count: u32,
     /// The data address and the anycast address, or the data address twice.
     pub ips: [PackedIp<IPV6_WORD_COUNT>; 2],
@@ -161,6 +161,8 @@ pub struct Parameters {
     pub is_generic: u32,
     /// The key of the check bits of session ids.
     pub session_check_key: MacKey,
+    /// The key of the hashes that place plain flows.
+    pub placement_key: MacKey,
 }
 
 /// The FIN report slots of each worker. A slot is a session id, or 0 while it is vacant.
@@ -178,8 +180,10 @@ pub enum Outcome {
     DroppedSyn,
     /// It was a miss, and became the query to the packet's holder.
     Queried,
-    /// It had a backup that the program opened. The packet that it became is counted too.
+    /// It had a backup that the program opened, or a claim. The packet that it became is counted too.
     Recovered,
+    /// It was a plain client's bare ACK without an entry, for its best candidate. It is counted again.
+    Guessed,
     /// It is not one unauthenticated `Packet` frame: a bundle, a handshake or a control message.
     NotOnePacket,
     /// The packet has SYN or RST, or a FIN that the program cannot report.
@@ -194,12 +198,13 @@ pub enum Outcome {
 
 impl Outcome {
     /// Every variant, in the order of the counters, with its metric label.
-    pub const ALL: [(Self, &'static str); 10] = [
+    pub const ALL: [(Self, &'static str); 11] = [
         (Self::Forwarded, "forwarded"),
         (Self::RawReceived, "raw_received"),
         (Self::DroppedSyn, "dropped_syns"),
         (Self::Queried, "queried"),
         (Self::Recovered, "recovered"),
+        (Self::Guessed, "guessed"),
         (Self::NotOnePacket, "passed_not_one_packet"),
         (Self::ControlFlag, "passed_control_flag"),
         (Self::FlowMiss, "passed_flow_miss"),

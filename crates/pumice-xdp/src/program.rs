@@ -8,6 +8,7 @@ mod entry;
 mod forwarding;
 mod maps;
 mod plain;
+mod plain_misses;
 mod queries;
 mod record;
 mod rings;
@@ -31,7 +32,7 @@ const PACKET_OFFSET: usize = HEADER_LENGTH + FRAME_HEADER_LENGTH;
 struct Dispatch {
     now_nanos: u64,
     session_id: SessionId,
-    /// The receiver that a packet names, or the authenticated sender of a backup.
+    /// The receiver that a packet names, or the authenticated sender of a backup or a claim.
     peer_id: EndpointId,
     /// What the driver does with the frame.
     action: u32,
@@ -62,7 +63,7 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         return xdp_action::XDP_PASS;
     }
     if Underlay::<IS_IPV4>::parse(context).is_none() {
-        return plain::handle_peer_frame::<IS_IPV4>(context);
+        return plain::handle_peer_frame::<IS_IPV4>(context, EndpointId::OUTSIDE);
     }
     let dispatch = &mut Dispatch {
         // SAFETY: the helper has no precondition.
@@ -79,7 +80,10 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         outcome = Outcome::Queried;
     }
     if outcome == Outcome::NotOnePacket && get_parameters().holder_bucket_count != 0 {
-        outcome = plain::decapsulate_packet::<IS_IPV4>(context, &mut dispatch.action);
+        if plain_misses::handle_claim::<IS_IPV4>(context, dispatch).is_some() {
+            return plain::handle_peer_frame::<IS_IPV4>(context, dispatch.peer_id);
+        }
+        outcome = plain::decapsulate_packet::<IS_IPV4>(context, dispatch);
     }
     if outcome == Outcome::NotOnePacket
         && backups::handle_backup::<IS_IPV4>(context, dispatch).is_some()

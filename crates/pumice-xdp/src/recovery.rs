@@ -51,10 +51,10 @@ impl Phase {
     }
 }
 
-/// A datagram of one packet that waits for its backup.
+/// A datagram of one packet that waits for its backup, or a plain peer's IP packet that waits for a claim.
 #[repr(C)]
 pub struct ParkedDatagram {
-    /// Its underlay source.
+    /// Its underlay source, or [`RingHeader::PLAIN`].
     pub source: RingHeader,
     /// The endpoint that was queried.
     pub holder_id: u32,
@@ -64,7 +64,7 @@ pub struct ParkedDatagram {
     pub bytes: [u8; MAX_PARKED_LENGTH],
 }
 
-/// One recovery. At most one of the entries has a key.
+/// One recovery. At most one of the entries has a key, and neither does for a plain flow.
 #[repr(C)]
 pub struct RecoverySlot {
     /// The entry, if all addresses of the flow are IPv4.
@@ -87,7 +87,9 @@ pub struct RecoveryTable {
     /// The program starts recoveries until this time, in nanoseconds of `CLOCK_MONOTONIC`. The
     /// worker extends it only while it polls the table and has no deep queue of its own.
     pub permit_end_nanos: AtomicU64,
-    _padding: [u64; 7],
+    /// The same for plain flows. It is 0 while most of the worker's lookups find no holder.
+    pub plain_permit_end_nanos: AtomicU64,
+    _padding: [u64; 6],
     slots: [[RecoverySlot; BUCKET_COUNT]; WAY_COUNT],
 }
 
@@ -172,6 +174,11 @@ impl SlotLock<'_> {
     pub fn get_datagram(&mut self) -> &mut ParkedDatagram {
         // SAFETY: the lock is exclusive, and any bits are a valid `ParkedDatagram`.
         unsafe { &mut *self.slot.datagram.get() }
+    }
+
+    /// The slot's session id or lookup id, without its two lowest bits.
+    pub fn get_key(&self) -> u64 {
+        self.state.load(Relaxed) & !PHASE_MASK
     }
 
     /// Gives the slot `phase`.

@@ -51,6 +51,13 @@ pub struct RingHeader {
 }
 
 impl RingHeader {
+    /// The header of a plain peer's IP packet.
+    pub const PLAIN: Self = Self {
+        ip: [0; IPV6_WORD_COUNT],
+        port: 0,
+        padding: 0,
+    };
+
     /// The source, which has the version that `is_ipv4` names.
     #[inline]
     pub fn get_source(&self, is_ipv4: bool) -> SocketAddr {

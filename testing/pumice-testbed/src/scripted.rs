@@ -132,6 +132,8 @@ pub struct ScriptedBackend {
     pub credential: Credential,
     /// Names it in its packets for plain peers.
     pub link_token: LinkToken,
+    /// What its heartbeats report of plain flows.
+    pub threshold: Option<pumice_wire::Threshold>,
     priority_token: DatagramToken,
     start: Instant,
 }
@@ -150,6 +152,7 @@ impl ScriptedBackend {
             signer: create_signer(&credential, Incarnation(incarnation)),
             link_token: credential.compute_link_token(Incarnation(incarnation)),
             credential,
+            threshold: None,
             priority_token: keys.cluster_secret.derive_priority_token(),
             start: Instant::now(),
         }
@@ -179,6 +182,7 @@ impl ScriptedBackend {
             is_goodbye,
             // Without one, a gateway takes it for version 0.3, and tells it to raise its epoch.
             cluster_time_millis: 1,
+            thresholds: self.threshold.into_iter().collect(),
             offers: claims.services.iter().map(create_offer).collect(),
             ..Heartbeat::new(
                 claims.clone(),

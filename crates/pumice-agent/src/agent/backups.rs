@@ -73,7 +73,9 @@ impl Agent {
         self.record_gateway_heard(arrival, index, Evidence::None);
         if let Some(backup) = self.flows[index].backup.get_intact(session_id) {
             self.counters.answer_count += 1;
-            self.cluster.link.push_answer(arrival.sender, backup);
+            self.cluster
+                .link
+                .push_answer(arrival.sender, &Frame::Backup { backup });
         } else {
             let reason = DenyReason::Damaged;
             self.deny_session(arrival, session_id, EndpointId::OUTSIDE, reason);

@@ -272,7 +272,7 @@ impl Agent {
         self.counters.answer_count += u64::from(claim == SegmentClaim::Held);
         self.cluster
             .link
-            .push_frame(arrival.sender, &Frame::PlainAnswer { lookup_id, claim });
+            .push_answer(arrival.sender, &Frame::PlainAnswer { lookup_id, claim });
     }
 
     /// Gives the transport of the restored flow at `index` an ACK that is older than `segment`. If that

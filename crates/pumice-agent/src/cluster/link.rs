@@ -131,15 +131,14 @@ impl Link {
 
     /// Answers a query. Like a packet, the answer is alone in its datagram if the gateway asks for that,
     /// since the XDP program turns that datagram into the packet that waits for it.
-    pub fn push_answer(&mut self, target: Target, backup: Backup<'_>) {
+    pub fn push_answer(&mut self, target: Target, frame: &Frame<'_>) {
         let route = Route {
             signer: self.signer.as_ref(),
             ..self.get_route(target)
         };
-        let frame = Frame::Backup { backup };
         match self.is_unbundled_requested && !self.is_bundling_forced {
-            true => self.outbox.push_single_frame(&route, &frame),
-            false => self.outbox.push_frame(&route, &frame),
+            true => self.outbox.push_single_frame(&route, frame),
+            false => self.outbox.push_frame(&route, frame),
         }
     }
 

@@ -113,6 +113,9 @@ impl Fixture {
             destination: template.services[0].address.into(),
         };
         configure(&mut template);
+        if template.plain.is_some() {
+            gateway.enable_forwarding();
+        }
         let (program, directory) = (env!("CARGO_BIN_EXE_pumice"), tempfile::tempdir().unwrap());
         let start = || LocalCluster::start(program.as_ref(), directory.path(), template, 1);
         let cluster = gateway.call(start).unwrap();

@@ -6,6 +6,8 @@ mod hosts;
 mod lab_run;
 mod lifetime;
 mod links;
+mod plain;
+mod plain_fixture;
 mod raw_paths;
 mod recovery;
 mod table;

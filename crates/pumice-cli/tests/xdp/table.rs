@@ -115,6 +115,7 @@ fn removed_entry_is_in_no_slot() {
         reports_fins: false,
         has_rings: false,
         session_check_key: pumice_wire::MacKey([0; 16]),
+        placement_key: pumice_wire::MacKey([0; 16]),
         path_mtu: 1280,
         ipv4_flow_capacity: FLOW_COUNT / 2,
         wide_flow_capacity: 1,

@@ -370,25 +370,38 @@ impl RetiredIndex {
         peer: InnerAddress,
     ) -> impl Iterator<Item = (Owner, bool)> {
         let services = self.services.get(&address).into_iter().flatten();
-        let hosts = self
-            .egress
-            .iter()
-            .filter_map(move |(reservation, is_reset)| {
-                let reservation =
-                    Some(reservation).filter(|own| own.ports.contains(&address.port))?;
-                let inner_ip = reservation.get_blocks()?.find_owner(address)?;
-                (reservation.arbiters.contains_key(&Address(peer.ip))
-                    && reservation.peer_ports.contains(&peer.port))
-                .then_some((Owner::Host(inner_ip), *is_reset))
-            });
+        let hosts = (self.iter_hosts(address, peer))
+            .map(|(inner_ip, _, is_reset)| (Owner::Host(inner_ip), is_reset));
         (services.map(|&(id, is_reset)| (Owner::Service(id), is_reset))).chain(hosts)
     }
 
-    /// The service addresses that are not reset, with their services.
-    pub fn iter_services(&self) -> impl Iterator<Item = (InnerAddress, ServiceId)> {
-        self.services.iter().flat_map(|(&address, services)| {
-            (services.iter())
-                .filter_map(move |&(id, is_reset)| (!is_reset).then_some((address, id)))
+    /// The ports around `address` from which one entry lets the host `inner_ip` hold flows with `peer`.
+    pub fn find_host_ports(
+        &self,
+        address: InnerAddress,
+        peer: InnerAddress,
+        inner_ip: IpAddr,
+    ) -> Option<std::ops::RangeInclusive<u16>> {
+        let (_, reservation, _) = (self.iter_hosts(address, peer))
+            .find(|&(own_ip, _, is_reset)| own_ip == inner_ip && !is_reset)?;
+        let (block, ports) = (
+            reservation.get_blocks()?.find_block(inner_ip)?.ports,
+            &reservation.ports,
+        );
+        Some(*block.start().max(ports.start())..=*block.end().min(ports.end()))
+    }
+
+    fn iter_hosts(
+        &self,
+        address: InnerAddress,
+        peer: InnerAddress,
+    ) -> impl Iterator<Item = (IpAddr, &Reservation, bool)> {
+        (self.egress.iter()).filter_map(move |(reservation, is_reset)| {
+            let reservation = Some(reservation).filter(|own| own.ports.contains(&address.port))?;
+            let inner_ip = reservation.get_blocks()?.find_owner(address)?;
+            (reservation.arbiters.contains_key(&Address(peer.ip))
+                && reservation.peer_ports.contains(&peer.port))
+            .then_some((inner_ip, reservation, *is_reset))
         })
     }
 

@@ -274,9 +274,6 @@ impl Controller {
             &policy.settings.keys,
         );
         let has_other_keys = policy.settings.keys != self.policy.settings.keys;
-        let stale_ids =
-            (self.policy).select_unauthorized(&policy, self.directory.registry.iter_claims());
-        self.directory.registry.stale_holder_ids.extend(stale_ids);
         self.policy = Arc::new(policy);
         self.directory.update_service_ids(&self.policy.settings);
         if has_other_keys {

@@ -4,11 +4,10 @@ mod allocation;
 mod block_range;
 mod table;
 
-use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
-use pumice_wire::InnerAddress;
+use pumice_wire::{InnerAddress, is_routable};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use allocation::BlockAllocation;
@@ -278,16 +277,6 @@ pub(crate) fn validate_egress(shared: &SharedConfig) -> Result<(), EgressError> 
                 .is_some_and(|ports| ports.contains(&address.port))
     });
     overlapping_address.map_or(Ok(()), |own| Err(EgressError::OverlappingService(own)))
-}
-
-/// Whether `ip` can be a remote peer's. A link-local address would reach the gateway's own link.
-pub(crate) fn is_routable(ip: IpAddr) -> bool {
-    let is_link_local = match ip {
-        IpAddr::V4(ip) => ip.is_link_local() || ip.is_broadcast(),
-        IpAddr::V6(ip) => ip.is_unicast_link_local(),
-    };
-    !(is_link_local || ip.is_loopback() || ip.is_multicast() || ip.is_unspecified())
-        && ip == ip.to_canonical()
 }
 
 fn has_overlap(left: IpNet, right: IpNet) -> bool {

@@ -2,15 +2,13 @@
 //!
 //! An entry is only a hint, because an endpoint returns a segment that is not its own. So an entry
 //! is one atomic word, a [`HolderEntry`], with no tuple, timer or lock. All workers and the XDP
-//! program share the table. A closed flow's entry stays until it is overwritten, or until its holder
-//! may no longer use the address.
+//! program share the table. A closed flow's entry stays until it is overwritten.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use hashbrown::HashSet;
 use pumice_wire::{
-    EndpointId, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, Incarnation, Packet,
+    EndpointId, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, Incarnation, Instant, Packet,
     SegmentSummary, SequenceTag, Tuple,
 };
 
@@ -24,8 +22,8 @@ pub type HolderSlots = Arc<dyn AsRef<[Bucket]> + Send + Sync>;
 pub struct HolderCache {
     slots: HolderSlots,
     seed: u64,
-    /// Rotates, so that two live flows of one bucket do not keep evicting each other.
-    next_victim: usize,
+    /// Selects the entry that a full bucket loses, so that two live flows of one bucket do not keep evicting each other.
+    rotation: usize,
 }
 
 impl HolderCache {
@@ -44,7 +42,7 @@ impl HolderCache {
         Self {
             slots,
             seed,
-            next_victim: 0,
+            rotation: 0,
         }
     }
 
@@ -65,39 +63,18 @@ impl HolderCache {
     }
 
     pub(crate) fn insert(&mut self, tuple: &Tuple, holder_id: EndpointId) {
-        self.next_victim = (self.next_victim + 1) % HOLDER_BUCKET_LENGTH;
+        self.rotation = self.rotation.wrapping_add(1);
         let (bucket, key) = self.locate_bucket(tuple);
-        let iter_entries = || (bucket.entries.iter()).map(|slot| HolderEntry(slot.load(Relaxed)));
-        let index = (iter_entries().position(|entry| entry.has_key(key)))
-            .or_else(|| iter_entries().position(|entry| entry.0 == 0))
-            .unwrap_or(self.next_victim);
-        let entry = key.with_holder(holder_id);
-        if bucket.entries[index].load(Relaxed) != entry.0 {
-            bucket.tags[index].store(0, Relaxed);
-            bucket.entries[index].store(entry.0, Relaxed);
-        }
+        bucket.store_entry(
+            bucket.select_index(key, self.rotation),
+            key.with_holder(holder_id),
+        );
     }
 
-    /// Removes the entry of `tuple` if it names `holder_id`.
-    pub(crate) fn remove_entry(&self, tuple: &Tuple, holder_id: EndpointId) {
+    /// See [`HolderBucket::admit_guess`].
+    pub(crate) fn admit_guess(&self, now: Instant, tuple: &Tuple) -> bool {
         let (bucket, key) = self.locate_bucket(tuple);
-        for slot in &bucket.entries {
-            _ = slot.compare_exchange(key.with_holder(holder_id).0, 0, Relaxed, Relaxed);
-        }
-    }
-
-    /// Removes every entry that names one of `holder_ids`, in one pass over the table.
-    pub(crate) fn remove_holders(&self, holder_ids: &HashSet<EndpointId>) {
-        for slot in (*self.slots)
-            .as_ref()
-            .iter()
-            .flat_map(|bucket| &bucket.entries)
-        {
-            let entry = HolderEntry(slot.load(Relaxed));
-            if entry.0 != 0 && holder_ids.contains(&entry.get_holder_id()) {
-                _ = slot.compare_exchange(entry.0, 0, Relaxed, Relaxed);
-            }
-        }
+        bucket.admit_guess(key, now.as_micros().wrapping_mul(1000))
     }
 
     /// Records `packet`, which goes to a plain peer, if its sender is the cached holder.

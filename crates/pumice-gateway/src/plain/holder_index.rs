@@ -6,23 +6,45 @@
 
 use hashbrown::HashMap;
 use pumice_wire::{
-    EndpointId, FlowHashKind, Incarnation, Instant, ServiceId, Threshold, compute_draw,
+    Candidate, DrawSeed, EndpointId, FlowHashKind, Incarnation, Instant, MAX_CANDIDATE_COUNT,
+    ServiceId, Threshold, compute_draw,
 };
+
+use crate::balancer::Balancer;
+use crate::draw_scan::{MaxDraws, find_low_draw};
 
 /// The hashes of one flow, indexed by [`FlowHashKind`].
 pub(crate) type FlowHashes = [u64; 2];
 
-#[derive(Clone, Copy)]
-struct Holder {
-    endpoint_id: EndpointId,
-    max_draw: u32,
-    kind: FlowHashKind,
+/// The thresholds of one service and kind, in parallel arrays.
+#[derive(Default)]
+struct HolderList {
+    endpoint_ids: Vec<EndpointId>,
+    seeds: Vec<DrawSeed>,
+    max_draws: Vec<u32>,
+}
+
+impl HolderList {
+    /// Each backend whose draw for `flow_hash` is within its threshold, with that draw.
+    fn iter_low_draws(&self, flow_hash: u64) -> impl Iterator<Item = (EndpointId, u32)> {
+        let mut start = 0;
+        let indexes = std::iter::from_fn(move || {
+            let max_draws = MaxDraws::Each(&self.max_draws[start..]);
+            start += find_low_draw(&self.seeds[start..], flow_hash, max_draws)? + 1;
+            Some(start - 1)
+        });
+        indexes.filter_map(move |index| {
+            let (id, max_draw) = (self.endpoint_ids[index], self.max_draws[index]);
+            Some((id, compute_draw(flow_hash, id))).filter(|&(_, draw)| draw <= max_draw)
+        })
+    }
 }
 
 /// The thresholds of all endpoints, and how far they can be trusted.
 #[derive(Default)]
 pub(crate) struct HolderIndex {
-    holders: HashMap<ServiceId, Vec<Holder>>,
+    /// Each value is indexed by [`FlowHashKind`].
+    holders: HashMap<ServiceId, [HolderList; 2]>,
     /// The incarnations that have been out of lease for less than `holder_timeout`.
     silent_incarnations: HashMap<EndpointId, Vec<Incarnation>>,
     /// The index covers every flow that existed at this time at an endpoint that some gateway in
@@ -40,14 +62,11 @@ pub(crate) struct HolderIndex {
 
 impl HolderIndex {
     pub fn insert(&mut self, endpoint_id: EndpointId, threshold: Threshold) {
-        self.holders
-            .entry(threshold.service_id)
-            .or_default()
-            .push(Holder {
-                endpoint_id,
-                max_draw: threshold.max_draw,
-                kind: threshold.kind,
-            });
+        let list =
+            &mut self.holders.entry(threshold.service_id).or_default()[threshold.kind as usize];
+        list.endpoint_ids.push(endpoint_id);
+        list.seeds.push(DrawSeed::new(endpoint_id));
+        list.max_draws.push(threshold.max_draw);
     }
 
     pub fn insert_silent(&mut self, endpoint_id: EndpointId, incarnation: Incarnation) {
@@ -68,16 +87,44 @@ impl HolderIndex {
         time <= *limit.unwrap_or(&self.complete_at)
     }
 
-    /// The candidates with their draws. The one with the lowest draw is the most likely holder.
+    /// The candidates with their scores under the weights of `balancer`. The lowest is the most likely holder's.
     pub fn iter_candidates(
         &self,
         service_id: ServiceId,
         hashes: FlowHashes,
-    ) -> impl Iterator<Item = (u32, EndpointId)> {
-        let holders = self.holders.get(&service_id).map_or(&[][..], Vec::as_slice);
-        holders.iter().filter_map(move |holder| {
-            let draw = compute_draw(hashes[holder.kind as usize], holder.endpoint_id);
-            (draw <= holder.max_draw).then_some((draw, holder.endpoint_id))
-        })
+        balancer: Option<&Balancer>,
+    ) -> impl Iterator<Item = (u64, EndpointId)> {
+        let lists = self.holders.get(&service_id).into_iter().flatten();
+        (lists
+            .zip(hashes)
+            .flat_map(|(list, hash)| list.iter_low_draws(hash)))
+        .map(move |(id, draw)| (create_candidate(id, draw, balancer).compute_score(draw), id))
     }
+
+    /// The backends among which the XDP program selects a miss's first candidate, and the kind of their draws.
+    pub fn list_first_candidates(
+        &self,
+        service_id: ServiceId,
+        balancer: Option<&Balancer>,
+        is_leased: impl Fn(EndpointId) -> bool,
+    ) -> (Vec<Candidate>, FlowHashKind) {
+        let kind = balancer.map_or(FlowHashKind::Tuple, Balancer::get_hash_kind);
+        let list = (self.holders.get(&service_id)).map(|lists| &lists[kind as usize]);
+        let candidates = (list.into_iter())
+            .flat_map(|list| list.endpoint_ids.iter().zip(&list.max_draws))
+            .filter(|&(&id, _)| is_leased(id))
+            .take(MAX_CANDIDATE_COUNT + 1)
+            .map(|(&id, &max_draw)| create_candidate(id, max_draw, balancer));
+        (candidates.collect(), kind)
+    }
+}
+
+/// A backend that takes no new flows counts with the highest weight.
+fn create_candidate(id: EndpointId, max_draw: u32, balancer: Option<&Balancer>) -> Candidate {
+    let inverse_weight = balancer.and_then(|balancer| balancer.find_inverse_weight(id));
+    Candidate::new(
+        id,
+        max_draw,
+        inverse_weight.unwrap_or(Candidate::MIN_INVERSE_WEIGHT),
+    )
 }

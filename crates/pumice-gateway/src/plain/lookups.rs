@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{EndpointId, Instant, SegmentClaim, SegmentSummary};
+use pumice_wire::{EndpointId, Instant, OFFLOADED_LOOKUP_BIT, SegmentClaim, SegmentSummary};
 use slab::Slab;
 
 use crate::DropReason;
@@ -47,6 +47,8 @@ pub(crate) struct Arrival {
     pub is_relayed: bool,
     /// The first candidate of its lookup, once the scheduler has admitted that.
     pub scheduled_id: Option<EndpointId>,
+    /// The endpoint that has returned it. That is asked last, since a return is no evidence for an RST.
+    pub returner_id: Option<EndpointId>,
 }
 
 impl Arrival {
@@ -55,6 +57,7 @@ impl Arrival {
             time,
             is_relayed,
             scheduled_id: None,
+            returner_id: None,
         }
     }
 }
@@ -101,6 +104,10 @@ pub(crate) struct Lookup {
     pub slot: Option<(EndpointId, Instant)>,
     /// The endpoint that this gateway took for the holder.
     pub former_holder_id: Option<EndpointId>,
+    /// See [`Arrival::returner_id`].
+    pub returner_id: Option<EndpointId>,
+    /// The id of the query that the XDP program has sent for it, or 0.
+    offloaded_id: u64,
     /// Whether a peer gateway may get the packet if no candidate claims it.
     pub is_relayable: bool,
     /// The candidate that was asked before the others were listed.
@@ -137,6 +144,8 @@ impl Lookup {
             visited_at: now,
             slot: None,
             former_holder_id,
+            returner_id: arrival.returner_id,
+            offloaded_id: 0,
             is_relayable: !arrival.is_relayed,
             first_id: None,
             pending_ids: Vec::new(),
@@ -205,6 +214,8 @@ pub(crate) struct LookupTable {
     copy_times: HashMap<u64, Instant>,
     queued_bytes: usize,
     lookups: Slab<Lookup>,
+    /// The ids of adopted lookups, by that of the XDP program's query.
+    adopted_ids: HashMap<u64, u64>,
     /// One entry for each lookup, in order of time, and those of recently ended ones.
     ticks: VecDeque<(Instant, u64)>,
     progress: HashMap<EndpointId, AnswerProgress>,
@@ -222,6 +233,7 @@ impl LookupTable {
             copy_times: HashMap::new(),
             queued_bytes: 0,
             lookups: Slab::new(),
+            adopted_ids: HashMap::new(),
             ticks: VecDeque::new(),
             progress: HashMap::new(),
             // An answer to an earlier process must not match.
@@ -288,6 +300,11 @@ impl LookupTable {
         self.claim_balance = self.claim_balance.saturating_add(1);
     }
 
+    /// Whether most recent lookups have found no holder.
+    pub fn has_stray_majority(&self) -> bool {
+        self.claim_balance < 0
+    }
+
     /// Whether new connections must yield to the misses, of which the oldest has been queued for `queue_delay`.
     /// They do not wait for stray segments.
     pub fn is_overloaded(&self, queue_delay: Duration) -> bool {
@@ -296,16 +313,32 @@ impl LookupTable {
     }
 
     /// Returns the id of `lookup`, or `None` if the table is full.
-    pub fn insert(&mut self, mut lookup: Lookup) -> Option<u64> {
+    pub fn insert(&mut self, now: Instant, mut lookup: Lookup) -> Option<u64> {
         let used_bytes = self.used_bytes + lookup.get_size();
         self.used_bytes = Some(used_bytes).filter(|&bytes| bytes <= self.max_bytes)?;
         self.next_serial = self.next_serial.wrapping_add(1);
         (lookup.first_serial, lookup.last_serial) = (self.next_serial, self.next_serial);
         let id = u64::from(self.next_serial) << 32 | self.lookups.vacant_key() as u64;
-        self.ticks
-            .push_back((lookup.visited_at + TICK_INTERVAL, id));
+        self.ticks.push_back((now + TICK_INTERVAL, id));
         self.lookups.insert(lookup);
         Some(id)
+    }
+
+    /// Inserts `lookup`, whose query `offloaded_id` to `candidate_id` is outstanding. Returns its id, and whether
+    /// its first tick is due.
+    pub fn adopt(
+        &mut self,
+        now: Instant,
+        mut lookup: Lookup,
+        offloaded_id: u64,
+        candidate_id: EndpointId,
+    ) -> Option<(u64, bool)> {
+        let is_overdue = now - lookup.arrived_at >= TICK_INTERVAL;
+        lookup.offloaded_id = offloaded_id;
+        let id = self.insert(now, lookup)?;
+        self.adopted_ids.insert(offloaded_id, id);
+        self.add_query(id, candidate_id);
+        Some((id, is_overdue))
     }
 
     pub fn get_mut(&mut self, id: u64) -> Option<&mut Lookup> {
@@ -333,17 +366,21 @@ impl LookupTable {
         ))
     }
 
-    /// Records an answer to the query `id`, and returns its lookup if that awaits the answer.
+    /// Records an answer to the query `id`, and returns its lookup and that one's id if it awaits the answer.
     pub fn record_answer(
         &mut self,
         now: Instant,
-        id: u64,
+        mut id: u64,
         endpoint_id: EndpointId,
-    ) -> Option<&mut Lookup> {
+    ) -> Option<(u64, &mut Lookup)> {
         let progress = self.progress.entry(endpoint_id).or_default();
-        (progress.serial, progress.answered_at) = (Some((id >> 32) as u32), now);
-        progress.is_silent = false;
-        (self.get_mut(id)).filter(|lookup| lookup.pending_ids.contains(&endpoint_id))
+        (progress.answered_at, progress.is_silent) = (now, false);
+        match id & OFFLOADED_LOOKUP_BIT {
+            0 => progress.serial = Some((id >> 32) as u32),
+            _ => id = *self.adopted_ids.get(&id)?,
+        }
+        let lookup = self.get_mut(id)?;
+        (lookup.pending_ids.contains(&endpoint_id)).then_some((id, lookup))
     }
 
     /// The pending candidates of the lookup `id` to query again, and the number of further ones to query.
@@ -374,6 +411,9 @@ impl LookupTable {
         self.get_mut(id)?;
         let lookup = self.lookups.remove(id as u32 as usize);
         self.used_bytes -= lookup.get_size();
+        if lookup.offloaded_id != 0 {
+            self.adopted_ids.remove(&lookup.offloaded_id);
+        }
         self.awaiting_count -= usize::from(lookup.stage == Stage::AwaitingEvidence);
         Some(lookup)
     }
@@ -389,7 +429,7 @@ impl LookupTable {
             self.ticks.push_back((now + TICK_INTERVAL, id));
         } else if self.ticks.is_empty() {
             // Frees the memory of a storm.
-            (self.lookups, self.ticks, self.progress) = Default::default();
+            (self.lookups, self.ticks, self.progress, self.adopted_ids) = Default::default();
         }
         Some(id)
     }

@@ -156,7 +156,7 @@ impl Turn<'_> {
         }
     }
 
-    fn count_recovery(&mut self, latency: Duration) {
+    pub(super) fn count_recovery(&mut self, latency: Duration) {
         self.count_event(Event::CacheMiss);
         self.record_recovery(latency);
     }

@@ -13,7 +13,7 @@ use super::{Turn, Worker};
 use crate::config::Owner;
 use crate::directory::Endpoint;
 use crate::flow_events::DeferredSegment;
-use crate::plain::{Arrival, HolderCache, LookupTable, is_routable};
+use crate::plain::{Arrival, HolderCache, LookupTable, ProgramTable, is_routable};
 use crate::record::Side;
 use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
@@ -21,6 +21,7 @@ use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, S
 pub(super) struct PlainState {
     pub holders: HolderCache,
     pub lookups: LookupTable,
+    pub program_table: Option<ProgramTable>,
     output_bytes: Vec<u8>,
     /// The length and the deadline of each packet in `output_bytes`.
     output_lengths: Vec<(usize, Instant)>,
@@ -31,6 +32,7 @@ impl PlainState {
         Self {
             holders,
             lookups,
+            program_table: None,
             output_bytes: Vec::new(),
             output_lengths: Vec::new(),
         }
@@ -168,7 +170,9 @@ impl<'a> Turn<'a> {
             return Ok(());
         }
         let holder_id = self.find_likely_holder(&packet.tuple)?;
-        match holder_id.and_then(|id| self.snapshot.directory.get_leased(self.now, id)) {
+        let holder = (holder_id.filter(|&id| Some(id) != arrival.returner_id))
+            .and_then(|id| self.snapshot.directory.get_leased(self.now, id));
+        match holder {
             // A relayed packet is forwarded only after its holder has claimed it. A wrong holder would
             // return it, and it could be relayed in a loop.
             Some(holder) if !arrival.is_relayed => {
@@ -178,6 +182,7 @@ impl<'a> Turn<'a> {
             None if !arrival.is_relayed && arrival.scheduled_id.is_none() => {
                 self.submit_lookup(packet, holder_id, arrival)
             }
+            _ if self.try_guess(packet, holder_id, arrival) => Ok(()),
             _ => self.look_up_packet(packet, holder_id, arrival),
         }
     }
@@ -256,6 +261,7 @@ impl<'a> Turn<'a> {
 
     #[inline]
     pub(super) fn forward_to_holder(&mut self, holder: &'a Endpoint, packet: &Packet<'_>) {
+        self.record_grant(holder, &packet.tuple);
         let frame = Frame::Plain {
             token: holder.link_token,
             packet: packet.as_bytes(),
@@ -272,20 +278,13 @@ impl<'a> Turn<'a> {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let packet = Packet::parse(bytes)?;
-        if let Err(reason) = self.authorize_sender(input, token, &packet.tuple.reverse(), false) {
-            // The XDP program follows an entry without knowing credentials. The packet is not trusted,
-            // so the peer's retransmission starts the lookup.
-            if reason == DropReason::ForbiddenSource {
-                (self.state.plain.holders).remove_entry(&packet.tuple, token.endpoint_id);
-            }
-            return Err(reason);
-        }
+        self.authorize_sender(input, token, &packet.tuple.reverse(), false)?;
         self.count_event(Event::PacketReturned);
-        self.look_up_packet(
-            &packet,
-            Some(token.endpoint_id),
-            Arrival::new(self.now, false),
-        )
+        let arrival = Arrival {
+            returner_id: Some(token.endpoint_id),
+            ..Arrival::new(self.now, false)
+        };
+        self.route_peer_packet(&packet, arrival)
     }
 
     /// Handles a packet of an inside endpoint for its plain peer.
@@ -301,8 +300,9 @@ impl<'a> Turn<'a> {
         let flags = packet.get_flags();
         let is_reset = flags.contains(TcpFlags::RST);
         let (endpoint, side) = self.authorize_sender(input, token, &packet.tuple, is_reset)?;
+        self.record_grant(endpoint, &packet.tuple.reverse());
         let holders = &mut self.state.plain.holders;
-        // Workers need no entry to forward an outbound flow, but the XDP program knows no rules.
+        // An outbound flow needs its entry only for the sequence tag, or while its port has several owners.
         if side == Side::Opener {
             holders.insert(&packet.tuple.reverse(), token.endpoint_id);
         }

@@ -17,7 +17,7 @@ use crate::directory::Endpoint;
 use crate::plain::{FlowHashes, is_routable};
 use crate::scheduler::Class;
 use crate::snapshot::BalancerKey;
-use crate::{Algorithm, DropReason, Event, Locator, PortBlock};
+use crate::{DropReason, Event, Locator, PortBlock};
 
 /// With `serve`'s timeout of 10 s, a client with a cookie waits 5 min for a full accept queue.
 const MAX_BUSY_HANDOVER_COUNT: u8 = 30;
@@ -262,7 +262,7 @@ impl<'a> Turn<'a> {
             service_id,
             is_ipv4: tuple.source.ip.is_ipv4(),
         })?;
-        let kind = get_hash_kind(balancer.algorithm);
+        let kind = balancer.get_hash_kind();
         let flow_hash = self.compute_flow_hashes(tuple)[kind as usize];
         let (backend, port) = [false, true].into_iter().find_map(|allows_overdue| {
             balancer.pick_next(flow_hash, rejecter_id, |backend: &Backend| {
@@ -300,9 +300,7 @@ impl<'a> Turn<'a> {
                 is_ipv4: tuple.source.ip.is_ipv4(),
             })
         });
-        let kind = balancer.map_or(FlowHashKind::Tuple, |balancer| {
-            get_hash_kind(balancer.algorithm)
-        });
+        let kind = balancer.map_or(FlowHashKind::Tuple, |balancer| balancer.get_hash_kind());
         let draw = compute_draw(
             self.compute_flow_hashes(tuple)[kind as usize],
             backend.get_id(),
@@ -335,12 +333,5 @@ impl<'a> Turn<'a> {
             }
             result => Ok(result.and_then(|(_, range)| range.find_block(tuple.source.ip))),
         }
-    }
-}
-
-fn get_hash_kind(algorithm: Algorithm) -> FlowHashKind {
-    match algorithm {
-        Algorithm::SourceAffinity => FlowHashKind::Source,
-        _ => FlowHashKind::Tuple,
     }
 }

@@ -1,8 +1,11 @@
 //! Asks the candidates for a plain peer's segment which of them holds its connection.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
-use pumice_wire::{EndpointId, Frame, IcmpError, Packet, SegmentClaim, SegmentSummary, Tuple};
+use pumice_wire::{
+    EndpointId, Frame, IcmpError, Packet, SegmentClaim, SegmentSummary, Tuple, allows_guess,
+};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -10,7 +13,7 @@ use super::scheduling::Request;
 use crate::directory::Endpoint;
 use crate::plain::{Arrival, Evidence, Lookup, Step};
 use crate::scheduler::{Class, Entry};
-use crate::snapshot::Snapshot;
+use crate::snapshot::{BalancerKey, Snapshot};
 use crate::{DropReason, Event};
 
 /// Whether an incarnation of `endpoint_id` other than the directory's may hold flows.
@@ -32,10 +35,13 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         packet.verify_checksums()?;
         let (header, bytes) = (packet.parse_header()?, packet.as_bytes());
-        let candidate_id = (holder_id.or_else(|| self.find_first_candidate(&packet.tuple)))
+        let candidate_id = (self.find_first_candidate(&packet.tuple, holder_id, arrival))
             .unwrap_or(EndpointId::OUTSIDE);
         if self.try_admit_request(candidate_id, Class::Lookup) {
             arrival.scheduled_id = Some(candidate_id);
+            if self.try_guess(packet, holder_id, arrival) {
+                return Ok(());
+            }
             let segment = SegmentSummary::new(packet.tuple, &header);
             return self.start_lookup(segment, bytes, holder_id, arrival);
         }
@@ -54,6 +60,7 @@ impl<'a> Turn<'a> {
             digest: Default::default(),
             request: Request::Lookup {
                 candidate_id,
+                returner_id: arrival.returner_id,
                 digest,
                 packet: bytes.into(),
             },
@@ -65,8 +72,48 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    fn find_first_candidate(&self, tuple: &Tuple) -> Option<EndpointId> {
-        Some(self.iter_candidates(tuple).min()?.1)
+    /// Forwards `packet`, which the scheduler has admitted, to its first candidate without a query if that is
+    /// allowed. Returns whether it is.
+    pub(super) fn try_guess(
+        &mut self,
+        packet: &Packet<'_>,
+        holder_id: Option<EndpointId>,
+        arrival: Arrival,
+    ) -> bool {
+        let (snapshot, state, tuple) = (self.snapshot, &self.state.plain, &packet.tuple);
+        if let (None, None, Some(candidate_id)) =
+            (holder_id, arrival.returner_id, arrival.scheduled_id)
+            && allows_guess(packet)
+            && !state.lookups.has_stray_majority()
+            && !state.lookups.is_silent(candidate_id)
+            && let Some(candidate) = snapshot.directory.get_leased(self.now, candidate_id)
+            && (snapshot.policy.iter_owners(tuple.destination, tuple.source))
+                .any(|owner| owner.is_claimed(&candidate.credential.claims))
+            && state.holders.admit_guess(self.now, tuple)
+        {
+            self.count_event(Event::HolderGuessed);
+            self.forward_to_holder(candidate, packet);
+            return true;
+        }
+        false
+    }
+
+    /// The likely `holder_id`, or else the best candidate. The endpoint that has returned the packet comes last.
+    fn find_first_candidate(
+        &self,
+        tuple: &Tuple,
+        holder_id: Option<EndpointId>,
+        Arrival { returner_id, .. }: Arrival,
+    ) -> Option<EndpointId> {
+        let is_eligible = |id: &EndpointId| Some(*id) != returner_id;
+        let find_best = || {
+            self.iter_candidates(tuple)
+                .filter(|(_, id)| is_eligible(id))
+                .min()
+        };
+        (holder_id.filter(is_eligible))
+            .or_else(|| Some(find_best()?.1))
+            .or(returner_id)
     }
 
     /// Holds `packet` and queries `holder_id`, or else the best candidate.
@@ -83,10 +130,10 @@ impl<'a> Turn<'a> {
             .state
             .plain
             .lookups
-            .insert(lookup)
+            .insert(self.now, lookup)
             .ok_or(DropReason::HoldFull)?;
-        let first_id = (holder_id.or(arrival.scheduled_id))
-            .or_else(|| self.find_first_candidate(&segment.tuple));
+        let first_id = (arrival.scheduled_id)
+            .or_else(|| self.find_first_candidate(&segment.tuple, holder_id, arrival));
         match first_id.and_then(|first_id| self.snapshot.directory.get_leased(self.now, first_id)) {
             Some(endpoint) => self.send_plain_query(id, endpoint),
             None => self.take_step(id, Step::Widen(1)),
@@ -105,7 +152,7 @@ impl<'a> Turn<'a> {
         };
         let lookups = &mut self.state.plain.lookups;
         // The other candidates of a finished lookup still answer.
-        let Some(lookup) = lookups.record_answer(self.now, id, endpoint.get_id()) else {
+        let Some((id, lookup)) = lookups.record_answer(self.now, id, endpoint.get_id()) else {
             return Ok(());
         };
         if let Some((holder_id, sent_at)) = lookup.slot.take_if(|slot| slot.0 == endpoint.get_id())
@@ -149,10 +196,14 @@ impl<'a> Turn<'a> {
             let Some(id) = self.state.plain.lookups.poll_tick(self.now) else {
                 break;
             };
-            let evidence = self.evaluate_evidence(id);
-            let step = self.state.plain.lookups.handle_tick(self.now, id, evidence);
-            self.take_step(id, step);
+            self.handle_lookup_tick(id);
         }
+    }
+
+    pub(super) fn handle_lookup_tick(&mut self, id: u64) {
+        let evidence = self.evaluate_evidence(id);
+        let step = self.state.plain.lookups.handle_tick(self.now, id, evidence);
+        self.take_step(id, step);
     }
 
     /// Frees the slot of the lookup `id`, if it has one.
@@ -229,10 +280,15 @@ impl<'a> Turn<'a> {
             remaining_ids: None,
             segment,
             former_holder_id,
+            returner_id,
             ..
         }) = self.state.plain.lookups.get_mut(id)
         {
-            let candidate_ids = self.list_candidates(&segment.tuple, former_holder_id);
+            let mut candidate_ids = self.list_candidates(&segment.tuple, former_holder_id);
+            if let Some(returner_id) = returner_id {
+                candidate_ids.retain(|&id| id != returner_id);
+                candidate_ids.insert(0, returner_id);
+            }
             if let Some(lookup) = self.state.plain.lookups.get_mut(id) {
                 lookup.set_candidates(candidate_ids);
             }
@@ -281,10 +337,17 @@ impl<'a> Turn<'a> {
         }
     }
 
-    fn iter_candidates(&self, tuple: &Tuple) -> impl Iterator<Item = (u32, EndpointId)> + use<'a> {
+    fn iter_candidates(&self, tuple: &Tuple) -> impl Iterator<Item = (u64, EndpointId)> + use<'a> {
         let (snapshot, hashes) = (self.snapshot, self.compute_flow_hashes(tuple));
         let service_ids = (snapshot.policy).iter_service_ids(tuple.destination, tuple.source);
-        service_ids.flat_map(move |id| snapshot.plain.holders.iter_candidates(id, hashes))
+        let is_ipv4 = tuple.source.ip.is_ipv4();
+        service_ids.flat_map(move |service_id| {
+            let balancer = snapshot.balancers.get(&BalancerKey {
+                service_id,
+                is_ipv4,
+            });
+            (snapshot.plain.holders).iter_candidates(service_id, hashes, balancer.map(Arc::as_ref))
+        })
     }
 
     /// Every possible holder of `tuple`, the most likely one last.
@@ -295,9 +358,9 @@ impl<'a> Turn<'a> {
     ) -> Vec<EndpointId> {
         let mut candidates = Vec::from_iter(self.iter_candidates(tuple));
         candidates.sort_unstable_by_key(|&candidate| Reverse(candidate));
-        // A backend may have both the current and a retired service of the address.
-        candidates.dedup();
         let mut ids = Vec::from_iter(candidates.into_iter().map(|(_, id)| id));
+        // A backend may have both the current and a retired service of the address.
+        ids.dedup();
         // A new flow's backend may not have reported its threshold yet.
         let placed = self
             .place_plain_flow(tuple, None)

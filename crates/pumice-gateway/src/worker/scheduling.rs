@@ -38,6 +38,7 @@ pub(super) enum Request {
     /// A plain peer's packet, with the digest that [`LookupTable`](crate::plain::LookupTable) has of it.
     Lookup {
         candidate_id: EndpointId,
+        returner_id: Option<EndpointId>,
         digest: u64,
         packet: Box<[u8]>,
     },
@@ -225,12 +226,14 @@ impl Turn<'_> {
             }
             Request::Lookup {
                 candidate_id,
+                returner_id,
                 digest,
                 packet,
             } => {
                 (self.state.plain.lookups).remove_queued_segment(self.now, digest, packet.len())?;
                 let arrival = Arrival {
                     scheduled_id: Some(candidate_id),
+                    returner_id,
                     ..Arrival::new(entry.arrived_at, false)
                 };
                 self.handle_peer_packet(&packet, arrival)

@@ -27,8 +27,8 @@ unsafe impl aya::Pod for Plain<NextHop> {}
 #[derive(Default)]
 pub struct NextHops {
     entries: HashMap<IpNet, NextHop>,
-    /// The distinct prefix lengths of `entries`, longest first.
-    prefix_lengths: Vec<u8>,
+    /// The distinct prefix lengths of the IPv6 and of the IPv4 `entries`, longest first.
+    prefix_lengths: [Vec<u8>; 2],
 }
 
 /// The latest [`NextHops`], for any thread.
@@ -36,9 +36,13 @@ pub type NextHopReader = Arc<ArcSwap<NextHops>>;
 
 impl NextHops {
     fn new(entries: HashMap<IpNet, NextHop>) -> Self {
-        let mut prefix_lengths: Vec<_> = entries.keys().map(IpNet::prefix_len).collect();
-        prefix_lengths.sort_unstable_by_key(|&length| Reverse(length));
-        prefix_lengths.dedup();
+        let prefix_lengths = [false, true].map(|is_ipv4| {
+            let prefixes = (entries.keys()).filter(|prefix| prefix.addr().is_ipv4() == is_ipv4);
+            let mut lengths: Vec<_> = prefixes.map(IpNet::prefix_len).collect();
+            lengths.sort_unstable_by_key(|&length| Reverse(length));
+            lengths.dedup();
+            lengths
+        });
         Self {
             entries,
             prefix_lengths,
@@ -59,7 +63,7 @@ impl NextHops {
         if has_scope || ip.to_canonical() != ip || ip.is_multicast() || address.port() == 0 {
             return None;
         }
-        (self.prefix_lengths.iter())
+        (self.prefix_lengths[usize::from(ip.is_ipv4())].iter())
             .find_map(|&length| self.entries.get(&IpNet::new(ip, length).ok()?.trunc()))
             .copied()
     }
@@ -67,20 +71,28 @@ impl NextHops {
 
 /// The link-layer headers of the program's frames, by destination prefix.
 pub struct NextHopTable {
-    map: LpmTrie<MapData, [u32; IPV6_WORD_COUNT], Plain<NextHop>>,
-    /// What `map` has.
+    /// Those of IPv6 and of IPv4.
+    maps: [LpmTrie<MapData, [u32; IPV6_WORD_COUNT], Plain<NextHop>>; 2],
+    /// What `maps` have.
     entries: HashMap<IpNet, NextHop>,
     reader: NextHopReader,
-    is_ipv4: bool,
+    is_underlay_ipv4: bool,
+    /// Whether the routes of the other IP version are needed too.
+    has_plain_peers: bool,
 }
 
 impl NextHopTable {
-    pub(super) fn new(map: Map, is_ipv4: bool) -> io::Result<Self> {
+    pub(super) fn new(
+        [ipv6_map, ipv4_map]: [Map; 2],
+        is_underlay_ipv4: bool,
+        has_plain_peers: bool,
+    ) -> io::Result<Self> {
         Ok(Self {
-            map: convert_map(map)?,
+            maps: [convert_map(ipv6_map)?, convert_map(ipv4_map)?],
             entries: HashMap::new(),
             reader: NextHopReader::default(),
-            is_ipv4,
+            is_underlay_ipv4,
+            has_plain_peers,
         })
     }
 
@@ -89,11 +101,18 @@ impl NextHopTable {
         self.reader.clone()
     }
 
-    /// Applies the kernel's changes since the last call. If its tables cannot be read, the map
-    /// is emptied, so that the program passes everything.
+    /// Applies the kernel's changes since the last call. If the tables of an IP version cannot be read,
+    /// its map is emptied, so that the program passes those packets.
     pub fn refresh(&mut self, interfaces: &InterfaceReport) -> io::Result<()> {
-        let table = RoutingTable::read(interfaces.usable.clone(), self.is_ipv4);
-        let entries = table.as_ref().map(resolve_next_hops).unwrap_or_default();
+        let read_table = |is_ipv4| RoutingTable::read(interfaces.usable.clone(), is_ipv4);
+        let table = read_table(self.is_underlay_ipv4);
+        // The gateway works without the other version, which the host may lack.
+        let other_table = (self
+            .has_plain_peers
+            .then(|| read_table(!self.is_underlay_ipv4).ok()))
+        .flatten();
+        let entries =
+            HashMap::from_iter(table.iter().chain(&other_table).flat_map(resolve_next_hops));
         self.reader.store(Arc::new(NextHops::new(entries.clone())));
         let create_key =
             |prefix: &IpNet| Key::new(prefix.prefix_len().into(), PackedIp::pack(prefix.addr()).0);
@@ -103,7 +122,8 @@ impl NextHopTable {
         // In these orders, a short prefix never takes the frames of a longer one in between.
         changes.sort_by_key(|(prefix, _)| Reverse(prefix.prefix_len()));
         for (prefix, next_hop) in changes {
-            let result = self.map.insert(&create_key(prefix), Plain(*next_hop), 0);
+            let map = &mut self.maps[usize::from(prefix.addr().is_ipv4())];
+            let result = map.insert(&create_key(prefix), Plain(*next_hop), 0);
             result.map_err(io::Error::other)?;
             self.entries.insert(*prefix, *next_hop);
         }
@@ -112,10 +132,11 @@ impl NextHopTable {
             .collect();
         removals.sort_by_key(IpNet::prefix_len);
         for prefix in removals {
-            (self.map.remove(&create_key(&prefix))).map_err(io::Error::other)?;
+            let map = &mut self.maps[usize::from(prefix.addr().is_ipv4())];
+            (map.remove(&create_key(&prefix))).map_err(io::Error::other)?;
             self.entries.remove(&prefix);
         }
-        table?.verify_stale_neighbours()
+        ([table?].iter().chain(&other_table)).try_for_each(RoutingTable::verify_stale_neighbours)
     }
 }
 

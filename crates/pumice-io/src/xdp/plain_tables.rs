@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use aya::maps::MapData;
 use aya::maps::lpm_trie::{Key, LpmTrie};
 use ipnet::IpNet;
-use pumice_wire::HolderBucket;
+use pumice_wire::{HolderBucket, PlainTable};
 use pumice_xdp::PrefixKey;
 
 use super::mapped_array::{MappedArray, SharedElement};
@@ -22,6 +22,20 @@ pub struct HolderTable(pub(super) MappedArray<Bucket>);
 impl AsRef<[Bucket]> for HolderTable {
     fn as_ref(&self) -> &[Bucket] {
         &self.0
+    }
+}
+
+type Table = PlainTable<AtomicU64, AtomicU32>;
+
+// SAFETY: it has only atomic integers.
+unsafe impl SharedElement for Table {}
+
+/// The grants and the candidates.
+pub struct MappedPlainTable(pub(super) MappedArray<Table>);
+
+impl AsRef<Table> for MappedPlainTable {
+    fn as_ref(&self) -> &Table {
+        &self.0[0]
     }
 }
 

@@ -150,10 +150,7 @@ impl RawSender {
             .next_hops
             .load()
             .find(SocketAddr::new(destination, self.source.port()));
-        let is_usable = |hop: &NextHop| {
-            destination.is_ipv4() == self.source.is_ipv4() && packet.len() <= hop.mtu as usize
-        };
-        hop.filter(is_usable).is_some_and(|hop| {
+        (hop.filter(|hop| packet.len() <= hop.mtu as usize)).is_some_and(|hop| {
             self.push_frame(
                 &hop,
                 ETHERNET_HEADER_LENGTH + packet.len(),
@@ -200,6 +197,7 @@ impl RawSender {
     ) -> bool {
         let ip_length = Headers::<IS_IPV4>::IP_OVERHEAD + payload.len();
         let Some(hop) = (next_hops.find(destination))
+            .filter(|_| destination.is_ipv4() == IS_IPV4)
             .filter(|hop| ip_length <= self.path_mtu.min(hop.mtu as usize))
         else {
             return false;

@@ -269,7 +269,10 @@ fn handle_batch(
             prefetched_count += PREFETCH_DATAGRAM_COUNT;
         }
         match recoveries {
-            _ if has_plain_packets && source.port() == 0 => handle_plain_packet(worker, payload),
+            Some(recoveries) if has_plain_packets && source.port() == 0 => {
+                recoveries.record_plain_packet(payload);
+                handle_plain_packet(worker, payload);
+            }
             Some(recoveries) => recoveries.handle_datagram(worker, now, source, payload),
             None => worker.handle_datagram(now, source, payload),
         }

@@ -10,7 +10,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use pumice_gateway::{ClusterKeys, Controller, HolderCache, Worker};
+use pumice_gateway::{ClusterKeys, Controller, HolderCache, ProgramTable, Worker};
 use pumice_io::xdp::{
     EndpointTable, FlowTableRoot, NextHopReader, PlainPrefixTable, SealingKeyTable, XdpOptions,
     XdpProgram, load_program,
@@ -76,6 +76,7 @@ impl XdpPath {
             has_rings: config.xdp.raw_receive,
             session_check_key: (controller.get_settings().keys.hash_secret)
                 .derive_session_check_key(),
+            placement_key: (controller.get_settings().keys.hash_secret).derive_placement_key(),
             path_mtu: config.path_mtu,
             ipv4_flow_capacity: match data_address {
                 SocketAddr::V4(_) => config.xdp.ipv4_capacity,
@@ -107,6 +108,11 @@ impl XdpPath {
         let (is_underlay_ipv4, reports) = (data_address.is_ipv4(), Arc::new(maps.fin_reports));
         let holders = HolderCache::from_slots(Arc::new(maps.holders), options.holder_seed);
         controller.set_holder_cache(holders.clone());
+        if config.plain.is_some() {
+            let table = ProgramTable::new(Arc::new(maps.plain_table), options.holder_seed);
+            (workers.iter_mut()).for_each(|worker| worker.set_program_table(table.clone()));
+            controller.set_program_table(table);
+        }
         let tables = maps.ipv4_flows.into_iter().zip(maps.wide_flows);
         for ((worker, (ipv4_table, wide_table)), lane) in
             workers.iter_mut().zip(tables).zip(0..=u8::MAX)

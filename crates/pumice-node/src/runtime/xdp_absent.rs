@@ -85,6 +85,10 @@ impl ProgramRecoveries {
         match *self {}
     }
 
+    pub(super) fn record_plain_packet(&mut self, _: &[u8]) {
+        match *self {}
+    }
+
     pub(super) fn handle_datagram(&mut self, _: &mut Worker, _: Instant, _: SocketAddr, _: &[u8]) {
         match *self {}
     }

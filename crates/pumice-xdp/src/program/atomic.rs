@@ -32,6 +32,18 @@ impl<T: Copy> Atomic<T> {
     }
 }
 
+impl<T: Copy> pumice_wire::SharedInteger<T> for Atomic<T> {
+    #[inline(always)]
+    fn get(&self) -> T {
+        self.load(Ordering::Relaxed)
+    }
+
+    #[inline(always)]
+    fn set(&self, value: T) {
+        self.store(value, Ordering::Relaxed);
+    }
+}
+
 impl AtomicU64 {
     #[inline(always)]
     pub fn fetch_add(&self, mut value: u64, _: Ordering) -> u64 {

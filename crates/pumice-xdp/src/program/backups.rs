@@ -25,7 +25,7 @@ const MIN_DATAGRAM_LENGTH: usize = BACKUP_OFFSET + BACKUP_OVERHEAD + TRAILER_LEN
 const MAX_DATAGRAM_LENGTH: usize = 768;
 const CHECKSUM_LENGTH: usize = 4;
 
-type Datagram = [u8; MAX_DATAGRAM_LENGTH];
+pub(super) type Datagram = [u8; MAX_DATAGRAM_LENGTH];
 type Envelope = ((u8, KeyId), (SessionId, AddressCounter));
 
 /// Handles a datagram of one `Backup`, or of one `Backup` and one `Packet`. Afterwards the frame is
@@ -161,7 +161,7 @@ fn cache_attachment<const IS_IPV4: bool>(
 }
 
 #[inline(always)]
-fn finish_recovery(dispatch: &mut Dispatch, lock: SlotLock<'_>, latency_nanos: u64) {
+pub(super) fn finish_recovery(dispatch: &mut Dispatch, lock: SlotLock<'_>, latency_nanos: u64) {
     dispatch.is_recovered = true;
     lock.slot.time_nanos.store(latency_nanos, Relaxed);
     lock.unlock(Phase::Recovered);
@@ -180,7 +180,11 @@ fn is_authenticated([_, flags, ..]: &Datagram) -> bool {
 
 /// Verifies the trailer at `trailer_offset`, if there is one, and stores the sender as `dispatch.peer_id`.
 #[inline(never)]
-fn authenticate(datagram: &Datagram, trailer_offset: usize, dispatch: &mut Dispatch) -> Option<()> {
+pub(super) fn authenticate(
+    datagram: &Datagram,
+    trailer_offset: usize,
+    dispatch: &mut Dispatch,
+) -> Option<()> {
     dispatch.peer_id = EndpointId::OUTSIDE;
     if !is_authenticated(datagram) {
         return Some(());

@@ -98,7 +98,7 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>>(
         return Err(Outcome::FlowMiss);
     }
     let destination = find_address(&value, 1 - sender_index, now_nanos)?;
-    let next_hop = maps::find_next_hop(&destination.ip)
+    let next_hop = maps::find_next_hop(&destination.ip, IS_IPV4)
         .filter(|hop| u32::from(underlay.get_ip_length()) <= hop.mtu.min(get_parameters().path_mtu))
         .ok_or(Outcome::NoNextHop)?;
     let mut new_header = maps::get_datagram_header(lane).ok_or(Outcome::NoLease)?;

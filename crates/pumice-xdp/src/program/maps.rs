@@ -10,7 +10,9 @@ use aya_ebpf::btf_maps::ArrayOfMaps;
 use aya_ebpf::helpers::bpf_map_lookup_elem;
 use aya_ebpf::macros::{btf_map, map};
 use aya_ebpf::maps::{Array, HashMap, LpmTrie, PerCpuArray, lpm_trie::Key};
-use pumice_wire::{DatagramFlags, DatagramHeader, DatagramToken, KeyId, SealingKey};
+use pumice_wire::{
+    DatagramFlags, DatagramHeader, DatagramToken, HolderBucket, KeyId, PlainTable, SealingKey,
+};
 
 use super::atomic::{AtomicU32, AtomicU64};
 use crate::{
@@ -22,6 +24,8 @@ use crate::{
 
 /// The kernel pads an array's values to 8 bytes, so each has two heads.
 type Heads = Array<[AtomicU32; 2]>;
+type Bucket = HolderBucket<AtomicU64, AtomicU32>;
+type NextHops = LpmTrie<[u32; IPV6_WORD_COUNT], NextHop>;
 type Ipv4Chunk =
     ChunkTemplate<{ size_of::<Slot<Ipv4FlowEntry>>() }, { Ipv4FlowEntry::CHUNK_LENGTH as usize }>;
 type WideChunk =
@@ -67,10 +71,16 @@ static SEALING_KEYS: HashMap<u32, SealingKey> =
 #[map]
 static RECOVERIES: Array<RecoveryTable> = Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[map]
+static HOLDERS: Array<Bucket> = Array::with_max_entries(1, BPF_F_MMAPABLE);
+#[map]
+static PLAIN_TABLE: Array<PlainTable<AtomicU64, AtomicU32>> =
+    Array::with_max_entries(1, BPF_F_MMAPABLE);
+#[map]
 static RECORD_BUFFER: PerCpuArray<RingRecord> = PerCpuArray::with_max_entries(1, 0);
 #[map]
-static NEXT_HOPS: LpmTrie<[u32; IPV6_WORD_COUNT], NextHop> =
-    LpmTrie::with_max_entries(1, BPF_F_NO_PREALLOC);
+static IPV4_NEXT_HOPS: NextHops = LpmTrie::with_max_entries(1, BPF_F_NO_PREALLOC);
+#[map]
+static IPV6_NEXT_HOPS: NextHops = LpmTrie::with_max_entries(1, BPF_F_NO_PREALLOC);
 #[map]
 static FIN_REPORTS: Array<AtomicU64> = Array::with_max_entries(1, BPF_F_MMAPABLE);
 /// The flags of the datagrams that the gateway sends.
@@ -230,6 +240,16 @@ pub(super) fn get_recovery_table(lane: u8) -> Option<&'static RecoveryTable> {
     (RECOVERIES.get(lane.into())).filter(|_| get_parameters().has_rings != 0)
 }
 
+#[inline(always)]
+pub(super) fn get_holder_bucket(index: u32) -> Option<&'static Bucket> {
+    HOLDERS.get(index)
+}
+
+#[inline(always)]
+pub(super) fn get_plain_table() -> Option<&'static PlainTable<AtomicU64, AtomicU32>> {
+    PLAIN_TABLE.get(0)
+}
+
 /// This CPU's buffer. No caller may hold it across a call to another one.
 #[inline(always)]
 pub(super) fn get_record_buffer() -> Option<&'static mut RingRecord> {
@@ -265,7 +285,15 @@ pub(super) fn count_outcome(outcome: Outcome) {
 
 /// `None` if a datagram for `ip` needs the kernel's stack.
 #[inline(always)]
-pub(super) fn find_next_hop(ip: &PackedIp<IPV6_WORD_COUNT>) -> Option<&'static NextHop> {
+pub(super) fn find_next_hop(
+    ip: &PackedIp<IPV6_WORD_COUNT>,
+    is_ipv4: bool,
+) -> Option<&'static NextHop> {
     let key = Key::new(8 * size_of_val(ip) as u32, ip.0);
-    (NEXT_HOPS.get(&key)).filter(|next_hop| next_hop.interface_index != 0)
+    let next_hops = if is_ipv4 {
+        &IPV4_NEXT_HOPS
+    } else {
+        &IPV6_NEXT_HOPS
+    };
+    (next_hops.get(&key)).filter(|next_hop| next_hop.interface_index != 0)
 }

@@ -1,71 +1,70 @@
-//! Adds and removes the tunnel's headers for plain TCP peers, by the table that the workers fill.
+//! Adds and removes the tunnel's headers for plain TCP peers.
+//!
+//! In both directions, the inside end needs a lease and a grant. Toward the peer that is all. From the peer, an
+//! entry, the port or a recovery names that end.
 
-use core::sync::atomic::Ordering::Relaxed;
-
-use aya_ebpf::bindings::{BPF_F_MMAPABLE, BPF_F_NO_PREALLOC, xdp_action};
+use aya_ebpf::bindings::{BPF_F_NO_PREALLOC, xdp_action};
 use aya_ebpf::helpers::{bpf_ktime_get_ns, bpf_xdp_adjust_head, bpf_xdp_adjust_tail};
 use aya_ebpf::macros::map;
-use aya_ebpf::maps::{Array, LpmTrie, lpm_trie::Key};
+use aya_ebpf::maps::{LpmTrie, PerCpuArray, lpm_trie::Key};
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::sum_bytes;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    DatagramFlags, DatagramHeader, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, Incarnation,
-    LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet, SequenceNumber, SequenceTag,
-    TcpFlags, Tuple, sum_valid_packet,
+    AddressKey, DatagramFlags, DatagramHeader, EndpointId, GrantScope, HOLDER_BUCKET_LENGTH,
+    HolderEntry, Incarnation, LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet,
+    SequenceNumber, SequenceTag, SharedInteger, TcpFlags, sum_valid_packet,
 };
 
-use super::atomic::{AtomicU32, AtomicU64};
 use super::maps::{self, get_parameters};
 use super::underlay::{Underlay, select_output};
-use super::{PACKET_OFFSET, bound_index, erase_bounds, get_worker_lane, hide_value, rings};
-use crate::headers::ETHERNET_HEADER_LENGTH;
-use crate::{
-    EndpointEntry, Headers, Outcome, PackedIp, PrefixKey, RingClass, write_ethernet_header,
+use super::{
+    Dispatch, PACKET_OFFSET, bound_index, erase_bounds, get_worker_lane, hide_value, plain_misses,
+    rings,
 };
+use crate::headers::ETHERNET_HEADER_LENGTH;
+use crate::{EndpointEntry, Headers, Outcome, PrefixKey, RingClass, write_ethernet_header};
 
-#[map]
-static HOLDERS: Array<HolderBucket<AtomicU64, AtomicU32>> =
-    Array::with_max_entries(1, BPF_F_MMAPABLE);
 /// The service addresses and egress prefixes.
 #[map]
 static PLAIN_PREFIXES: LpmTrie<PrefixKey, u8> =
     LpmTrie::with_max_entries(1 << 16, BPF_F_NO_PREALLOC);
+/// On the stack it would take a third of the room, and the verifier would track each field's values.
+#[map]
+static SEGMENT: PerCpuArray<Segment> = PerCpuArray::with_max_entries(1, 0);
 
 /// What the steps for one packet pass on.
 #[repr(C)]
-struct Segment {
-    /// The key of the peer's tuple, and then the entry that has it.
-    entry: HolderEntry,
-    bucket_index: u32,
+pub(super) struct Segment {
+    pub now_nanos: u64,
+    /// The key of the peer's tuple, with the inside end once that is selected.
+    pub entry: HolderEntry,
+    pub address_key: AddressKey,
+    /// [`authorize_holder`] sets these four for the inside end.
+    holder: EndpointEntry,
+    link_secret: u64,
+    is_outbound: bool,
+    is_exclusive: bool,
+    pub flags: TcpFlags,
+    pub length: u16,
+    sum: u16,
+    end: SequenceNumber,
+    pub bucket_index: u32,
     /// With `destination`, it is a [`Key`] of [`PLAIN_PREFIXES`].
     prefix_bit_count: u32,
-    destination: PrefixKey,
+    pub destination: PrefixKey,
     /// What the driver does with the frame.
-    action: u32,
-    end: SequenceNumber,
-    length: u16,
-    sum: u16,
-    flags: TcpFlags,
+    pub action: u32,
 }
 
 impl Segment {
-    const EMPTY: Self = Self {
-        entry: HolderEntry(0),
-        bucket_index: 0,
-        prefix_bit_count: PrefixKey::BIT_COUNT,
-        action: xdp_action::XDP_PASS,
-        destination: PrefixKey {
-            is_ipv4: 0,
-            ip: PackedIp([0; 4]),
-        },
-        end: SequenceNumber(0),
-        length: 0,
-        sum: 0,
-        flags: TcpFlags::empty(),
-    };
+    /// This CPU's instance, whose fields are stale. No caller may hold it across a call to another one.
+    #[inline(always)]
+    fn get() -> Option<&'static mut Self> {
+        // SAFETY: the value belongs to this CPU, on which the program does not nest. Zeros are a valid one.
+        Some(unsafe { &mut *SEGMENT.get_ptr_mut(0)? })
+    }
 
-    /// A copy of the packed [`Key`] could be misaligned on the stack, which the verifier refuses.
     #[inline(always)]
     fn get_prefix_key(&self) -> &Key<PrefixKey> {
         // SAFETY: the two adjacent fields have the layout of a `Key`.
@@ -74,6 +73,16 @@ impl Segment {
                 .byte_add(core::mem::offset_of!(Self, prefix_bit_count))
                 .cast()
         }
+    }
+
+    #[inline(always)]
+    pub fn get_lane(&self) -> u8 {
+        get_worker_lane(self.bucket_index as u8)
+    }
+
+    #[inline(always)]
+    pub fn set_holder(&mut self, holder_id: EndpointId) {
+        self.entry = self.entry.with_holder(holder_id);
     }
 
     /// The flow log records each FIN and RST of an inside end.
@@ -85,27 +94,48 @@ impl Segment {
     }
 }
 
-/// Returns the action for a frame that is not for the gateway's own addresses.
+/// Returns the action for a frame that is not for the gateway's own addresses. `claimant_id` is 0, or the
+/// endpoint from whose claim the program has rebuilt the frame.
 #[inline(never)]
-pub(super) fn handle_peer_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
-    let segment = &mut { Segment::EMPTY };
-    if get_parameters().holder_bucket_count == 0
-        || parse_peer_frame(context, segment).is_none()
+pub(super) fn handle_peer_frame<const IS_IPV4: bool>(
+    context: &XdpContext,
+    claimant_id: EndpointId,
+) -> u32 {
+    // The kernel's stack would refuse a rebuilt frame.
+    let default_action = match claimant_id.is_inside() {
+        true => xdp_action::XDP_DROP,
+        false => xdp_action::XDP_PASS,
+    };
+    let Some(segment) = Segment::get().filter(|_| get_parameters().holder_bucket_count != 0) else {
+        return default_action;
+    };
+    (segment.action, segment.prefix_bit_count) = (default_action, PrefixKey::BIT_COUNT);
+    if parse_peer_frame(context, segment).is_none()
         || PLAIN_PREFIXES.get(segment.get_prefix_key()).is_none()
     {
-        return xdp_action::XDP_PASS;
+        return segment.action;
     }
-    let outcome = encapsulate_packet::<IS_IPV4>(context, segment);
+    // SAFETY: the helper has no precondition.
+    segment.now_nanos = unsafe { bpf_ktime_get_ns() };
+    let mut outcome = match segment.needs_worker(true) {
+        true => Outcome::ControlFlag,
+        false => select_holder::<IS_IPV4>(context, segment, claimant_id),
+    };
+    if outcome == Outcome::Guessed {
+        maps::count_outcome(outcome);
+    }
+    if matches!(outcome, Outcome::Forwarded | Outcome::Guessed) {
+        outcome = encapsulate_packet::<IS_IPV4>(context, segment);
+    }
     maps::count_outcome(outcome);
-    let lane = get_worker_lane(segment.bucket_index as u8);
     let class = if segment.flags == TcpFlags::SYN {
         RingClass::Opening
     } else {
         RingClass::Outside
     };
-    if outcome != Outcome::Forwarded
+    if !matches!(outcome, Outcome::Forwarded | Outcome::Queried)
         && let Some(ring_outcome) =
-            rings::push_plain_packet(context, class, lane, segment.length.into())
+            rings::push_plain_packet(context, class, segment.get_lane(), segment.length.into())
     {
         maps::count_outcome(ring_outcome);
         return xdp_action::XDP_DROP;
@@ -127,40 +157,89 @@ fn parse_peer_frame(context: &XdpContext, segment: &mut Segment) -> Option<()> {
     }
 }
 
-/// Fills `segment` from the TCP packet at `offset`, which Ethernet padding may follow.
+/// The TCP packet at `offset`, which Ethernet padding may follow.
+#[inline(always)]
+pub(super) fn get_packet<const IS_INNER_IPV4: bool>(
+    context: &XdpContext,
+    offset: usize,
+) -> Option<Packet<'_>> {
+    let bytes = get_bytes(context, offset, if IS_INNER_IPV4 { 40 } else { 60 })?;
+    let length = match IS_INNER_IPV4 {
+        true => u16::from_be_bytes([bytes[2], bytes[3]]),
+        false => u16::from_be_bytes([bytes[4], bytes[5]]).checked_add(40)?,
+    };
+    Packet::parse_version(bytes.get(..length.into())?, IS_INNER_IPV4).ok()
+}
+
+/// Fills `segment` from the packet at `offset`. Only a peer's follows the Ethernet header.
 #[inline(never)]
 fn parse_packet<const IS_INNER_IPV4: bool>(
     context: &XdpContext,
     offset: usize,
     segment: &mut Segment,
 ) -> Option<()> {
-    let bytes = get_bytes(context, offset, if IS_INNER_IPV4 { 40 } else { 60 })?;
-    segment.length = match IS_INNER_IPV4 {
-        true => u16::from_be_bytes([bytes[2], bytes[3]]),
-        false => u16::from_be_bytes([bytes[4], bytes[5]]).checked_add(40)?,
-    };
-    let bytes = bytes.get(..segment.length.into())?;
-    let packet = Packet::parse_version(bytes, IS_INNER_IPV4).ok()?;
-    let destination = PrefixKey::from(packet.tuple.destination.ip);
-    let locate = |tuple: &Tuple| {
-        HolderEntry::locate(
-            u64::from_ne_bytes(get_parameters().holder_seed),
-            get_parameters().holder_bucket_count,
-            tuple,
-        )
-    };
-    (segment.bucket_index, segment.entry) = match offset {
-        ETHERNET_HEADER_LENGTH => locate(&packet.tuple),
-        _ => locate(&packet.tuple.reverse()),
-    };
-    segment.destination.is_ipv4 = destination.is_ipv4;
-    for (target, word) in segment.destination.ip.0.iter_mut().zip(destination.ip.0) {
-        // SAFETY: `target` is a reference. Ordinary stores would be merged into misaligned ones.
-        unsafe { core::ptr::write_volatile(target, word) };
-    }
-    segment.sum = sum_valid_packet(bytes, IS_INNER_IPV4);
+    let packet = get_packet::<IS_INNER_IPV4>(context, offset)?;
+    segment.length = packet.as_bytes().len() as u16;
+    segment.destination = PrefixKey::from(packet.tuple.destination.ip);
+    segment.sum = sum_valid_packet(packet.as_bytes(), IS_INNER_IPV4);
     segment.flags = packet.get_flags();
     segment.end = packet.get_end_sequence();
+    let (parameters, revision) = (get_parameters(), maps::get_plain_table()?.revision.get());
+    let seed = u64::from_ne_bytes(parameters.holder_seed);
+    let mut hash_tuple = |tuple| {
+        (segment.bucket_index, segment.entry) =
+            HolderEntry::locate(seed, parameters.holder_bucket_count, tuple);
+        segment.address_key = AddressKey::new(seed, revision, tuple);
+    };
+    let reverse_tuple = packet.tuple.reverse();
+    match offset {
+        ETHERNET_HEADER_LENGTH => hash_tuple(&packet.tuple),
+        _ => hash_tuple(&reverse_tuple),
+    }
+    Some(())
+}
+
+/// Selects and authorizes the receiver of a peer's frame, if the result is [`Outcome::Forwarded`] or
+/// [`Outcome::Guessed`].
+#[inline(always)]
+fn select_holder<const IS_IPV4: bool>(
+    context: &XdpContext,
+    segment: &mut Segment,
+    claimant_id: EndpointId,
+) -> Outcome {
+    let holder_id = match claimant_id.is_inside() {
+        true => claimant_id,
+        false => find_cached_holder(segment),
+    };
+    if holder_id.is_inside() {
+        segment.set_holder(holder_id);
+        if authorize_holder(segment).is_none() {
+            return Outcome::NoLease;
+        }
+        if claimant_id.is_inside() {
+            insert_entry(segment);
+        }
+        return Outcome::Forwarded;
+    }
+    if let Some(table) = maps::get_plain_table() {
+        segment.set_holder(table.get_owner_hint(&segment.address_key));
+        if authorize_holder(segment).is_some() && segment.is_outbound && segment.is_exclusive {
+            return Outcome::Forwarded;
+        }
+    }
+    plain_misses::handle_miss::<IS_IPV4>(context, segment).unwrap_or(Outcome::FlowMiss)
+}
+
+/// `Some` if the inside end in `segment` has a lease, and a grant for the segment's flow.
+#[inline(never)]
+pub(super) fn authorize_holder(segment: &mut Segment) -> Option<()> {
+    let holder_id = Some(segment.entry.get_holder_id()).filter(|id| id.is_inside())?;
+    let (holder, index) = maps::find_endpoint(holder_id.0)?;
+    segment.holder = Some(holder).filter(|holder| segment.now_nanos < holder.lease_end_nanos)?;
+    segment.link_secret = maps::get_endpoint_keys(index)?.link_secret;
+    let grant = maps::get_plain_table()?.find_grant(&segment.address_key, segment.link_secret)?;
+    segment.is_outbound = grant.scope != GrantScope::Service;
+    segment.is_exclusive = grant.is_exclusive;
     Some(())
 }
 
@@ -174,21 +253,15 @@ fn try_encapsulate<const IS_IPV4: bool>(
     context: &XdpContext,
     segment: &mut Segment,
 ) -> Result<(), Outcome> {
-    if segment.needs_worker(true) {
-        return Err(Outcome::ControlFlag);
-    }
-    find_holder(segment).ok_or(Outcome::FlowMiss)?;
-    let (holder, link_secret) = find_leased_holder(segment)?;
     let length =
         Headers::<IS_IPV4>::IP_OVERHEAD + PLAIN_PACKET_OFFSET + usize::from(segment.length);
-    let next_hop = (maps::find_next_hop(&holder.ip))
+    let next_hop = (maps::find_next_hop(&segment.holder.ip, IS_IPV4))
         .filter(|hop| length as u32 <= hop.mtu.min(get_parameters().path_mtu))
         .ok_or(Outcome::NoNextHop)?;
-    let header = maps::get_datagram_header(get_worker_lane(segment.bucket_index as u8))
-        .ok_or(Outcome::NoLease)?;
+    let header = maps::get_datagram_header(segment.get_lane()).ok_or(Outcome::NoLease)?;
     let token = LinkToken {
         endpoint_id: segment.entry.get_holder_id(),
-        secret: link_secret,
+        secret: segment.link_secret,
     };
     let body_length = segment.length + (PLAIN_PACKET_OFFSET - PACKET_OFFSET) as u16;
     let padding = hide_value(context.data_end().wrapping_sub(context.data()))
@@ -209,71 +282,59 @@ fn try_encapsulate<const IS_IPV4: bool>(
             .write(&mut &mut payload[..PLAIN_PACKET_OFFSET]);
         // The packet starts at an odd offset, which swaps the bytes of its sum.
         let sum = sum_bytes(&payload[..PLAIN_PACKET_OFFSET]) + u64::from(segment.sum.swap_bytes());
-        segment.action = underlay.send_frame(next_hop, &(&holder).into(), sum);
+        segment.action = underlay.send_frame(next_hop, &(&segment.holder).into(), sum);
     }
     Ok(())
 }
 
-/// Sends the packet of a datagram with one `Plain` frame to its peer, and sets `action`.
-///
-/// A worker has checked the source address of each flow in the table, so an entry that names the
-/// sender authorizes the packet.
+/// Sends the packet of a datagram with one `Plain` frame to its peer, and sets `dispatch.action`.
 #[inline(never)]
 pub(super) fn decapsulate_packet<const IS_IPV4: bool>(
     context: &XdpContext,
-    action: &mut u32,
+    dispatch: &mut Dispatch,
 ) -> Outcome {
-    (try_decapsulate::<IS_IPV4>(context, action).err()).unwrap_or(Outcome::Forwarded)
+    (try_decapsulate::<IS_IPV4>(context, dispatch).err()).unwrap_or(Outcome::Forwarded)
 }
 
 #[inline(always)]
 fn try_decapsulate<const IS_IPV4: bool>(
     context: &XdpContext,
-    action: &mut u32,
+    dispatch: &mut Dispatch,
 ) -> Result<(), Outcome> {
-    let (segment, offset) = (
-        &mut { Segment::EMPTY },
-        Headers::<IS_IPV4>::LENGTH + PLAIN_PACKET_OFFSET,
-    );
+    let segment = Segment::get().ok_or(Outcome::NotOnePacket)?;
+    let offset = Headers::<IS_IPV4>::LENGTH + PLAIN_PACKET_OFFSET;
     let token = parse_datagram::<IS_IPV4>(context, offset, segment).ok_or(Outcome::NotOnePacket)?;
     if segment.needs_worker(false) {
         return Err(Outcome::ControlFlag);
     }
-    let tag_slot = find_holder(segment).ok_or(Outcome::FlowMiss)?;
-    let (holder, link_secret) = find_leased_holder(segment)?;
-    if segment.entry.get_holder_id() != token.endpoint_id
-        || link_secret != token.secret
+    segment.now_nanos = dispatch.now_nanos;
+    segment.set_holder(token.endpoint_id);
+    authorize_holder(segment).ok_or(Outcome::NoLease)?;
+    if segment.link_secret != token.secret
         || !Underlay::<IS_IPV4>::load(context)
-            .is_some_and(|underlay| underlay.has_source(&(&holder).into()))
+            .is_some_and(|underlay| underlay.has_source(&(&segment.holder).into()))
     {
-        return Err(Outcome::FlowMiss);
+        return Err(Outcome::NoLease);
     }
-    // The next hops are those of the underlay's IP version.
-    let next_hop = (maps::find_next_hop(&segment.destination.ip))
-        .filter(|hop| {
-            segment.destination.is_ipv4 == u32::from(IS_IPV4)
-                && u32::from(segment.length) <= hop.mtu
-        })
+    let next_hop = (maps::find_next_hop(&segment.destination.ip, segment.destination.is_ipv4 != 0))
+        .filter(|hop| u32::from(segment.length) <= hop.mtu)
         .ok_or(Outcome::NoNextHop)?;
-    let (tag, incarnation) = (
-        SequenceTag(tag_slot.load(Relaxed)),
-        Incarnation(holder.incarnation),
-    );
-    if let Some(tag) = tag.advance(incarnation, segment.flags, segment.end) {
-        tag_slot.store(tag.0, Relaxed);
+    if segment.is_outbound {
+        insert_entry(segment);
     }
+    record_sent(segment);
     // SAFETY: no pointer into the frame is held.
     if unsafe { bpf_xdp_adjust_head(context.ctx, (offset - ETHERNET_HEADER_LENGTH) as i32) } != 0 {
         return Err(Outcome::NoNextHop);
     }
-    *action = xdp_action::XDP_DROP;
+    dispatch.action = xdp_action::XDP_DROP;
     if let Some(header) = get_bytes(context, 0, ETHERNET_HEADER_LENGTH) {
         write_ethernet_header(
             &mut &mut header[..ETHERNET_HEADER_LENGTH],
             next_hop,
-            IS_IPV4,
+            segment.destination.is_ipv4 != 0,
         );
-        *action = select_output(context, next_hop);
+        dispatch.action = select_output(context, next_hop);
     }
     Ok(())
 }
@@ -303,31 +364,39 @@ fn parse_datagram<const IS_IPV4: bool>(
     (usize::from(segment.length) == packet_length).then_some(token)
 }
 
-/// Replaces the key in `segment` with its entry, and returns that entry's [`SequenceTag`].
-#[inline(always)]
-fn find_holder(segment: &mut Segment) -> Option<&'static AtomicU32> {
-    let bucket = HOLDERS.get(segment.bucket_index)?;
-    let index = (0..bucket.entries.len())
-        .find(|&index| HolderEntry(bucket.entries[index].load(Relaxed)).has_key(segment.entry))?;
-    let index = bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index));
-    let entry = HolderEntry(bucket.entries.get(index)?.load(Relaxed));
-    segment.entry = Some(entry).filter(|entry| entry.has_key(segment.entry))?;
-    bucket.tags.get(index)
+/// The holder that the entry for the key in `segment` names, or 0.
+#[inline(never)]
+fn find_cached_holder(segment: &Segment) -> EndpointId {
+    let entries = (maps::get_holder_bucket(segment.bucket_index).into_iter())
+        .flat_map(|bucket| &bucket.entries);
+    let entry =
+        (entries.map(|slot| HolderEntry(slot.get()))).find(|own| own.has_key(segment.entry));
+    EndpointId(erase_bounds(entry.map_or(0, |entry| entry.get_holder_id().0 as usize)) as u32)
 }
 
-/// The entry and the link secret of the holder in `segment`.
-#[inline(always)]
-fn find_leased_holder(segment: &Segment) -> Result<(EndpointEntry, u64), Outcome> {
-    // SAFETY: the helper has no precondition.
-    let now_nanos = unsafe { bpf_ktime_get_ns() };
-    match maps::find_endpoint(segment.entry.get_holder_id().0) {
-        Some((entry, index)) if now_nanos < entry.lease_end_nanos => Ok((
-            entry,
-            maps::get_endpoint_keys(index)
-                .ok_or(Outcome::NoLease)?
-                .link_secret,
-        )),
-        _ => Err(Outcome::NoLease),
+/// Caches the inside end in `segment` as the holder.
+#[inline(never)]
+fn insert_entry(segment: &Segment) {
+    if let Some(bucket) = maps::get_holder_bucket(segment.bucket_index) {
+        let index = bucket.select_index(segment.entry, (segment.now_nanos >> 4) as usize);
+        bucket.store_entry(
+            bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index)),
+            segment.entry,
+        );
+    }
+}
+
+/// Advances the [`SequenceTag`] of the flow, if the sender of `segment` is its cached holder.
+#[inline(never)]
+fn record_sent(segment: &Segment) {
+    let incarnation = Incarnation(segment.holder.incarnation);
+    if let Some(bucket) = maps::get_holder_bucket(segment.bucket_index)
+        && let Some(index) = (bucket.entries.iter()).position(|slot| slot.get() == segment.entry.0)
+        && let Some(slot) =
+            (bucket.tags).get(bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index)))
+        && let Some(tag) = SequenceTag(slot.get()).advance(incarnation, segment.flags, segment.end)
+    {
+        slot.set(tag.0);
     }
 }
 

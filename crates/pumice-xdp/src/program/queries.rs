@@ -6,17 +6,24 @@ use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::sum_bytes;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    DatagramFlags, EndpointId, Incarnation, QUERY_FRAME_TYPE, SessionId, Signer, TRAILER_LENGTH,
+    DatagramFlags, EndpointId, Incarnation, QUERY_FRAME_TYPE, Signer, TRAILER_LENGTH,
 };
 
 use super::maps::{self, get_parameters};
-use super::underlay::Underlay;
+use super::underlay::{Underlay, copy_frame_bytes};
 use super::{Dispatch, PACKET_OFFSET};
-use crate::{Phase, RingHeader, UnderlayAddress};
+use crate::{Headers, Phase, RingHeader, UnderlayAddress};
 
-const QUERY_LENGTH: usize = PACKET_OFFSET + size_of::<SessionId>() + TRAILER_LENGTH;
 /// The unanswered queries of one lane to one holder. Further misses queue at the worker.
 const MAX_QUERY_COUNT: u64 = 128;
+
+pub(super) struct Query {
+    /// The key of the slot, with which the query's body starts.
+    pub id: u64,
+    pub now_nanos: u64,
+    pub holder_id: EndpointId,
+    pub lane: u8,
+}
 
 /// Handles the miss that `dispatch` describes. If it returns `None`, the frame is unchanged.
 #[inline(never)]
@@ -36,54 +43,87 @@ pub(super) fn query_holder<const IS_IPV4: bool>(
         return None;
     }
     let underlay = Underlay::<IS_IPV4>::load(context)?;
-    let source = underlay.read_source();
-    let holder_id = match dispatch.peer_id {
-        EndpointId::OUTSIDE => maps::get_endpoint_hint(&source)?,
-        peer_id => peer_id.0,
+    let (source, is_from_holder) = (underlay.read_source(), !dispatch.peer_id.is_inside());
+    let query = Query {
+        id: session_id.0,
+        now_nanos,
+        holder_id: match is_from_holder {
+            true => EndpointId(maps::get_endpoint_hint(&source)?),
+            false => dispatch.peer_id,
+        },
+        lane: dispatch.lane,
     };
-    let (holder, holder_index) = maps::find_endpoint(holder_id)?;
+    // Port 0 would mark a plain peer's packet.
+    let check_source = |holder: &UnderlayAddress| {
+        (source.port != 0 && (!is_from_holder || underlay.has_source(holder)))
+            .then(|| RingHeader::from(source))
+    };
+    dispatch.action = park_and_query::<IS_IPV4>(
+        context,
+        &query,
+        check_source,
+        (Headers::<IS_IPV4>::LENGTH, underlay.get_payload_length()),
+        QUERY_FRAME_TYPE,
+        &[],
+    )?;
+    Some(())
+}
+
+/// Parks the `length` bytes of the frame from `offset` on, with the source that `check_source` returns for the
+/// holder's address. Then it makes the frame a query of `frame_type`, whose body is the id and the `suffix` of
+/// constant length, and returns the action that sends it. If it returns `None`, the frame is unchanged.
+#[inline(always)]
+pub(super) fn park_and_query<const IS_IPV4: bool>(
+    context: &XdpContext,
+    query: &Query,
+    check_source: impl FnOnce(&UnderlayAddress) -> Option<RingHeader>,
+    (offset, length): (usize, usize),
+    frame_type: u8,
+    suffix: &[u8],
+) -> Option<u32> {
+    let body_length = size_of::<u64>() + suffix.len();
+    let query_length = PACKET_OFFSET + body_length + TRAILER_LENGTH;
+    let (holder, holder_index) = maps::find_endpoint(query.holder_id.0)?;
     let destination = UnderlayAddress::from(&holder);
-    if now_nanos >= holder.lease_end_nanos
-        || !dispatch.peer_id.is_inside() && !underlay.has_source(&destination)
-    {
-        return None;
-    }
+    let source = check_source(&destination).filter(|_| query.now_nanos < holder.lease_end_nanos)?;
     let keys = maps::get_endpoint_keys(holder_index)?;
-    let next_hop = maps::find_next_hop(&destination.ip)?;
-    let mut header = maps::get_datagram_header(dispatch.lane)?;
+    let next_hop = maps::find_next_hop(&destination.ip, IS_IPV4)?;
+    let mut header = maps::get_datagram_header(query.lane)?;
     header.flags |= DatagramFlags::AUTHENTICATED;
 
-    let mut lock = table.lock_slot(session_id.0, Phase::Vacant)?;
-    let query_count = table.get_query_count(holder_id);
+    let table = maps::get_recovery_table(query.lane)?;
+    let query_count = Some(table.get_query_count(query.holder_id.0))
+        .filter(|count| count.load(Relaxed) < MAX_QUERY_COUNT)?;
+    let mut lock = table.lock_slot(query.id, Phase::Vacant)?;
     let parked = lock.get_datagram();
-    let length = (underlay.copy_payload(&mut parked.bytes))
-        .filter(|_| query_count.load(Relaxed) < MAX_QUERY_COUNT);
-    let Some((length, mut underlay)) =
-        length.and_then(|length| Some((length, underlay.resize_payload(QUERY_LENGTH)?)))
+    (parked.source, parked.holder_id, parked.length) = (source, query.holder_id.0, length as u32);
+    let Some(mut underlay) = copy_frame_bytes(context, offset, length, &mut parked.bytes)
+        .and_then(|_| Underlay::<IS_IPV4>::resize_payload(context, query_length))
     else {
         lock.unlock(Phase::Vacant);
         return None;
     };
-    (parked.source, parked.holder_id, parked.length) =
-        (RingHeader::from(source), holder_id, length as u32);
-    lock.slot.time_nanos.store(now_nanos, Relaxed);
+    lock.slot.time_nanos.store(query.now_nanos, Relaxed);
     query_count.fetch_add(1, Relaxed);
     lock.unlock(Phase::Parked);
 
-    let query: &mut [u8; QUERY_LENGTH] = underlay.get_payload(QUERY_LENGTH)?.first_chunk_mut()?;
-    let frame = (
-        (QUERY_FRAME_TYPE, size_of::<SessionId>() as u16),
-        session_id,
-    );
-    (header.to_bytes(), frame).write(&mut query.as_mut_slice());
+    let datagram = &mut underlay.get_payload(query_length)?[..query_length];
+    let output = &mut &mut *datagram;
+    (
+        header.to_bytes(),
+        ((frame_type, body_length as u16), query.id),
+    )
+        .write(output);
+    output[..suffix.len()].copy_from_slice(suffix);
     let signer = Signer {
-        endpoint_id: EndpointId(holder_id),
+        endpoint_id: query.holder_id,
         incarnation: Incarnation(holder.incarnation),
         key: keys.gateway_key,
     };
-    signer.write_trailer(query);
-    let [words @ .., a, b, c] = query;
-    let payload_sum = sum_bytes(words) + sum_bytes(&[*a, *b, *c, 0]);
-    dispatch.action = underlay.send_frame(next_hop, &destination, payload_sum);
-    Some(())
+    signer.write_trailer(datagram);
+    // With whole words, the compiler leaves no loop that the verifier cannot bound.
+    let (words, rest) = datagram.split_at(query_length / 4 * 4);
+    let last_word: [u8; 4] = core::array::from_fn(|index| rest.get(index).copied().unwrap_or(0));
+    let payload_sum = sum_bytes(words) + sum_bytes(&last_word);
+    Some(underlay.send_frame(next_hop, &destination, payload_sum))
 }

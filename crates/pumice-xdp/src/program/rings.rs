@@ -68,7 +68,7 @@ pub(super) fn push_plain_packet(
     length: usize,
 ) -> Option<Outcome> {
     let record = get_record_buffer().filter(|_| get_parameters().has_rings != 0)?;
-    record.header.port = 0;
+    record.header = RingHeader::PLAIN;
     let length = copy_frame_bytes(
         context,
         ETHERNET_HEADER_LENGTH,

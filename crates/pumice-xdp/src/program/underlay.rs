@@ -92,9 +92,14 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         copy_frame_bytes(
             self.context,
             Self::PAYLOAD_OFFSET,
-            self.get_frame_length() - Self::PAYLOAD_OFFSET,
+            self.get_payload_length(),
             buffer,
         )
+    }
+
+    #[inline(always)]
+    pub fn get_payload_length(&self) -> usize {
+        self.get_frame_length() - Self::PAYLOAD_OFFSET
     }
 
     /// The whole UDP payload, if it has `min_length` bytes. The verifier refuses a program that
@@ -113,22 +118,11 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         Some(unsafe { core::slice::from_raw_parts_mut(pointer, length) })
     }
 
-    /// Gives the payload `length` bytes, and leaves the contents of the frame undefined. If it
-    /// returns `None`, the frame is unchanged.
+    /// Gives the frame a payload of `length` bytes, as [`resize_frame`] does.
     #[inline(always)]
-    pub fn resize_payload(self, length: usize) -> Option<Self> {
-        // The optimizer would subtract the pointers in 32 bits, which Linux 6.18's verifier refuses.
-        let frame_length = hide_value(self.get_frame_length());
-        let growth = (Self::PAYLOAD_OFFSET + length).wrapping_sub(frame_length) as i32;
-        let context = self.context.ctx;
-        // SAFETY: the helpers invalidate the pointers of `self`, which is consumed. A frame that
-        // was made from an `sk_buff` has headroom but may have no tailroom.
-        let is_resized = unsafe {
-            bpf_xdp_adjust_tail(context, growth) == 0 || bpf_xdp_adjust_head(context, -growth) == 0
-        };
-        is_resized
-            .then_some(())
-            .and_then(|()| Self::load(self.context))
+    pub fn resize_payload(context: &'a XdpContext, length: usize) -> Option<Self> {
+        resize_frame(context, Self::PAYLOAD_OFFSET + length)?;
+        Self::load(context)
     }
 
     /// Makes the frame the first `length` of `bytes`, as if they had come from `source`, but with
@@ -140,20 +134,9 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         bytes: &[u8; N],
         length: usize,
     ) -> Option<()> {
-        let last_offset = hide_value(length.wrapping_sub(1));
-        if last_offset >= N {
-            return None;
-        }
-        let mut underlay = Self::load(context)?.resize_payload(length)?;
-        let (offset, length) = (Self::PAYLOAD_OFFSET as u32, last_offset as u32 + 1);
-        // SAFETY: the helper only reads `length` of the `bytes`.
-        unsafe {
-            bpf_xdp_store_bytes(
-                context.ctx,
-                offset,
-                bytes.as_ptr().cast_mut().cast(),
-                length,
-            )
+        replace_frame_bytes(context, Self::PAYLOAD_OFFSET, bytes, length)?;
+        let Some(mut underlay) = Self::load(context) else {
+            return Some(());
         };
         let source = UnderlayAddress {
             ip: PackedIp(source.ip),
@@ -251,6 +234,61 @@ pub(super) fn select_output(context: &XdpContext, hop: &NextHop) -> u32 {
     }
     // SAFETY: the helper has no precondition.
     unsafe { bpf_redirect(hop.interface_index, 0) as u32 }
+}
+
+/// Gives the frame `length` bytes, and leaves its contents undefined. No pointer into it stays valid. If it
+/// returns `None`, the frame is unchanged.
+#[inline(always)]
+fn resize_frame(context: &XdpContext, length: usize) -> Option<()> {
+    // The optimizer would subtract the pointers in 32 bits, which Linux 6.18's verifier refuses.
+    let frame_length = hide_value(context.data_end().wrapping_sub(context.data()));
+    let growth = length.wrapping_sub(frame_length) as i32;
+    // SAFETY: the caller holds no pointer into the frame. One that was made from an `sk_buff` has headroom
+    // but may have no tailroom.
+    let is_resized = unsafe {
+        bpf_xdp_adjust_tail(context.ctx, growth) == 0
+            || bpf_xdp_adjust_head(context.ctx, -growth) == 0
+    };
+    is_resized.then_some(())
+}
+
+/// Makes the frame `offset` undefined bytes and then the first `length` of `bytes`. If it returns `None`, the
+/// frame is unchanged.
+#[inline(always)]
+fn replace_frame_bytes<const N: usize>(
+    context: &XdpContext,
+    offset: usize,
+    bytes: &[u8; N],
+    length: usize,
+) -> Option<()> {
+    let last_offset = hide_value(length.wrapping_sub(1));
+    if last_offset >= N {
+        return None;
+    }
+    resize_frame(context, offset + length)?;
+    let (source, length) = (bytes.as_ptr().cast_mut().cast(), last_offset as u32 + 1);
+    // SAFETY: the helper only reads `length` of the `bytes`.
+    unsafe { bpf_xdp_store_bytes(context.ctx, offset as u32, source, length) };
+    Some(())
+}
+
+/// Makes the frame that of the IP packet in the first `length` of `bytes`, with no valid MAC address. If it
+/// returns `None`, the frame is unchanged.
+#[inline(never)]
+pub(super) fn replace_with_packet<const N: usize>(
+    context: &XdpContext,
+    bytes: &[u8; N],
+    length: usize,
+) -> Option<()> {
+    replace_frame_bytes(context, ETHERNET_HEADER_LENGTH, bytes, length)?;
+    if let Some(header) = super::plain::get_bytes(context, 0, ETHERNET_HEADER_LENGTH) {
+        let (output, is_ipv4) = (
+            &mut &mut header[..ETHERNET_HEADER_LENGTH],
+            bytes[0] >> 4 == 4,
+        );
+        crate::write_ethernet_header(output, &NextHop::default(), is_ipv4);
+    }
+    Some(())
 }
 
 /// Copies `length` bytes of the frame, from `offset` on, to the start of `buffer`, if they fit.

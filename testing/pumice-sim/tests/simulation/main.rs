@@ -22,6 +22,7 @@ mod overload;
 mod plain_duplicate_acks;
 mod plain_failure_cases;
 mod plain_final_ack;
+mod plain_misses;
 mod plain_partitions;
 mod plain_reassignment;
 mod plain_relays;

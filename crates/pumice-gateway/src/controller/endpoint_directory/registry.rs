@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use hashbrown::HashSet;
 use pumice_wire::{
     Claims, EndpointId, Incarnation, Instant, MAX_FORMER_INCARNATIONS, Precedence, ServiceOffer,
     Threshold,
@@ -203,8 +202,6 @@ pub(crate) struct Registry {
     is_directory_changed: bool,
     /// The identifiers whose entry or lease changed since the last [`Self::take_snapshot_change`].
     pub changed_ids: Vec<EndpointId>,
-    /// The identifiers that may have lost the use of a service or egress address since the last flush.
-    pub stale_holder_ids: HashSet<EndpointId>,
 }
 
 impl Registry {
@@ -221,7 +218,6 @@ impl Registry {
             }
             if old.endpoint.credential.claims != endpoint.credential.claims {
                 self.release_inner_addresses(&old.endpoint.credential.claims);
-                self.stale_holder_ids.insert(endpoint_id);
             }
             silent_successors = std::mem::take(&mut old.silent_successors);
             silent_successors.push(old);
@@ -254,10 +250,6 @@ impl Registry {
         self.changed_ids.push(endpoint_id);
     }
 
-    pub fn iter_claims(&self) -> impl Iterator<Item = &Claims> {
-        (self.entries.values()).map(|entry| &entry.endpoint.credential.claims)
-    }
-
     /// Stops serving the credentials that `policy` has revoked, or whose secret it lacks.
     pub fn remove_invalid_credentials(&mut self, policy: &Policy) {
         for endpoint in Vec::from_iter(self.entries.values().map(|entry| entry.endpoint.clone())) {
@@ -278,7 +270,6 @@ impl Registry {
         self.set_offers(endpoint_id, &[]);
         if let Some(entry) = self.entries.remove(&endpoint_id) {
             self.release_inner_addresses(&entry.endpoint.credential.claims);
-            self.stale_holder_ids.insert(endpoint_id);
         }
         if self.known_ids.remove(&endpoint_id) {
             self.directory.remove(endpoint_id);

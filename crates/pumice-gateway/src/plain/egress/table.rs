@@ -105,6 +105,18 @@ impl EgressTable {
             .then(|| rule.find_owner(address))?
     }
 
+    /// The block of the host that [`Self::find_owner`] has returned for `address`, and whether its rule allows
+    /// every routable destination.
+    pub fn find_block(
+        &self,
+        address: InnerAddress,
+        inner_ip: IpAddr,
+    ) -> Option<(super::PortBlock, bool)> {
+        let own = self.find_by_public_ip(address.ip)?;
+        let range = find_by_ip(&own.ranges, |range| range.inner, inner_ip)?;
+        Some((range.find_block(inner_ip)?, own.rule.destinations.is_none()))
+    }
+
     /// The host whose block has `address`, toward any destination.
     pub fn find_port_owner(&self, address: InnerAddress) -> Option<IpAddr> {
         self.find_by_public_ip(address.ip)?.find_owner(address)

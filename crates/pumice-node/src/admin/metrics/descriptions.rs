@@ -116,9 +116,14 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "xdp_forwarded" => "Packets that the XDP program forwarded.",
         "xdp_ipv4_flows" | "xdp_ipv6_flows" => "Entries of a flow table of the XDP program.",
         "xdp_next_hops" => "Routes and neighbours that the XDP program has.",
+        "xdp_guessed" => {
+            "Bare ACKs that the XDP program sent to their best candidate without a query."
+        }
         "xdp_queried" => "Misses for which the XDP program sent the query.",
         "xdp_queued_handshakes" => "An alias of xdp_raw_received.",
-        "xdp_recovered" => "Backups that the XDP program opened.",
+        "xdp_recovered" => {
+            "Backups that the XDP program opened, and claims of plain flows that it handled."
+        }
         "xdp_raw_received" => "Datagrams that the XDP program copied to a worker's ring.",
         "xdp_raw_sent" => "Datagrams that workers sent as whole frames.",
         _ if name.starts_with("xdp_passed_") => "Datagrams that the XDP program left to a worker.",

@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::fence;
 use std::time::Duration;
 
-use pumice_gateway::{QueriedMiss, RecoveredSession, Worker};
+use pumice_gateway::{OffloadedQuery, QueriedMiss, RecoveredSession, Worker};
 use pumice_io::xdp::RecoveryTables;
 use pumice_memory::prefetch::prefetch_bytes;
 use pumice_wire::{Datagram, Frame, Instant, SessionId};
 use pumice_xdp::{
-    MAX_PARKED_LENGTH, Phase, RecoverySlot, RecoveryTable, SlotLock, UnderlayAddress,
+    MAX_PARKED_LENGTH, Phase, RecoverySlot, RecoveryTable, RingHeader, SlotLock, UnderlayAddress,
 };
 
 use super::flow_store::read_session;
@@ -82,6 +82,12 @@ impl ProgramRecoveries {
         self.poll_at
     }
 
+    /// Call it for a plain peer's packet that the program has passed on, which may be a miss.
+    pub fn record_plain_packet(&mut self, packet: &[u8]) {
+        self.has_activity |= (pumice_wire::Packet::parse(packet))
+            .is_ok_and(|packet| !packet.get_flags().contains(pumice_wire::TcpFlags::SYN));
+    }
+
     /// Like [`Worker::handle_datagram`], and gives `worker` what the table has of the same sessions.
     pub fn handle_datagram(
         &mut self,
@@ -96,6 +102,12 @@ impl ProgramRecoveries {
             .flat_map(Datagram::iter_frames)
             .flatten()
         {
+            if let Frame::PlainAnswer { lookup_id, .. } = frame
+                && let Some(lock) = table.lock_slot(lookup_id, Phase::Parked)
+            {
+                self.has_activity = true;
+                self.table.hand_over_packet(worker, now, lock);
+            }
             let is_backup = matches!(frame, Frame::Backup { .. });
             self.has_activity |= is_backup;
             let Some(session_id) = self.poll_at.and_then(|_| frame.peek_session_id()) else {
@@ -140,6 +152,9 @@ impl ProgramRecoveries {
             self.permit_end = now + PERMIT_DURATION;
         }
         (self.table.get().permit_end_nanos).store(self.permit_end.as_micros() * 1000, Relaxed);
+        let plain_end_nanos =
+            self.permit_end.as_micros() * 1000 * u64::from(worker.permits_plain_recovery());
+        (self.table.get().plain_permit_end_nanos).store(plain_end_nanos, Relaxed);
         self.poll_at = (used_count > 0 || now < self.permit_end + PERMIT_GRACE_PERIOD)
             .then_some(now + POLL_INTERVAL);
     }
@@ -175,9 +190,7 @@ impl LaneTable {
     fn take_session(&self, worker: &mut Worker, now: Instant, session_id: SessionId) {
         let table = self.get();
         if let Some(lock) = table.lock_slot(session_id.0, Phase::Parked) {
-            self.release_datagram(lock, |source, datagram, _| {
-                worker.handle_datagram(now, source, datagram)
-            });
+            self.hand_over_packet(worker, now, lock);
         } else if let Some(index) = table.find_index(session_id.0, Phase::Recovered) {
             self.adopt_entries(worker, now, &[(index, session_id.0)]);
         }
@@ -191,9 +204,7 @@ impl LaneTable {
                 && now - read_query_time(table.get_slot(index)) >= ANSWER_TIMEOUT
                 && let Some(lock) = table.lock_index(index, session_bits, Phase::Parked)
             {
-                self.release_datagram(lock, |source, datagram, _| {
-                    worker.handle_datagram(now, source, datagram)
-                });
+                self.hand_over_packet(worker, now, lock);
             }
         }
     }
@@ -219,15 +230,20 @@ impl LaneTable {
         fence(Acquire);
         let read_entry = |&(index, _): &(usize, u64)| {
             let slot = self.get().get_slot(index);
+            let latency = Duration::from_nanos(slot.time_nanos.load(Relaxed));
             let session = match slot.ipv4_entry.get_key() {
+                0 if slot.wide_entry.get_key() == 0 => {
+                    worker.count_plain_recovery(now, latency);
+                    return None;
+                }
                 0 => read_session(&slot.wide_entry, self.is_underlay_ipv4),
                 _ => read_session(&slot.ipv4_entry, self.is_underlay_ipv4),
             };
-            let latency = (slot.is_copy.load(Relaxed) == 0)
-                .then(|| Duration::from_nanos(slot.time_nanos.load(Relaxed)));
-            RecoveredSession { session, latency }
+            let latency = (slot.is_copy.load(Relaxed) == 0).then_some(latency);
+            Some(RecoveredSession { session, latency })
         };
-        worker.adopt_sessions(now, &Vec::from_iter(slots.iter().map(read_entry)));
+        let sessions = Vec::from_iter(slots.iter().filter_map(read_entry));
+        worker.adopt_sessions(now, &sessions);
         for &(index, session_bits) in slots {
             if let Some(lock) = self.get().lock_index(index, session_bits, Phase::Recovered) {
                 match lock.slot.ipv4_entry.get_key() {
@@ -238,6 +254,23 @@ impl LaneTable {
                 lock.unlock(Phase::Vacant);
             }
         }
+    }
+
+    /// Gives `worker` a parked packet. The query about a plain peer's stays outstanding.
+    fn hand_over_packet(&self, worker: &mut Worker, now: Instant, mut lock: SlotLock<'_>) {
+        let (lookup_id, candidate_id) = (lock.get_key(), lock.get_datagram().holder_id);
+        self.release_datagram(lock, |source, packet, sent_at| {
+            if source.port() != RingHeader::PLAIN.port {
+                return worker.handle_datagram(now, source, packet);
+            }
+            let query = OffloadedQuery {
+                lookup_id,
+                candidate_id: pumice_wire::EndpointId(candidate_id),
+                sent_at,
+                packet,
+            };
+            worker.adopt_plain_query(now, query);
+        });
     }
 
     /// Passes the source, the datagram and the time of a parked miss to `handle_datagram`, unless it is a copy,
@@ -257,6 +290,7 @@ impl LaneTable {
         }
         // The program writes an entry before it finds that the frame is too small for the packet.
         lock.slot.ipv4_entry.clear();
+        lock.slot.wide_entry.clear();
         lock.unlock(Phase::Vacant);
     }
 }

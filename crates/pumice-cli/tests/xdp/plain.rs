@@ -1,0 +1,273 @@
+//! The program handles plain flows as a worker does, and gives a payload only to an endpoint that claims it.
+
+use std::time::Duration;
+
+use pumice_testbed::scripted::{ScriptedBackend, encode_datagram};
+use pumice_testbed::{wait_for_value, wait_until};
+use pumice_wire::{Frame, OFFLOADED_LOOKUP_BIT, SegmentClaim, Tuple};
+
+use crate::fixture::{End, LANE, Options};
+use crate::plain_fixture::{PlainFixture, Received, assert_same_segment, encode_segment};
+
+fn iter_fixtures() -> impl Iterator<Item = PlainFixture> {
+    [(false, false), (false, true), (true, false), (true, true)]
+        .into_iter()
+        .map_while(|(is_underlay_ipv6, is_inner_ipv6)| {
+            PlainFixture::start(Options {
+                is_underlay_ipv6,
+                is_inner_ipv6,
+                ..Options::default()
+            })
+        })
+}
+
+/// Sends `payload` on new flows from `port` on, and has each claimed, until the program queries about one.
+/// Returns that flow's packet and the query.
+fn park_segment(fixture: &PlainFixture, port: &mut u16, payload: &[u8]) -> (Vec<u8>, (u8, u64)) {
+    wait_for_value("the program queries", || {
+        fixture.base.renew_lease(0);
+        *port += 1;
+        let packet = encode_segment(fixture.create_inbound_tuple(*port), payload);
+        fixture.send_from_peer(&packet);
+        let query = fixture.receive_query(&packet);
+        if query.1 & OFFLOADED_LOOKUP_BIT != 0 {
+            return Some((packet, query));
+        }
+        (fixture.base).send(
+            End::Backend,
+            0,
+            &fixture.encode_answer(query, SegmentClaim::Held),
+        );
+        fixture.expect_packet(&packet);
+        None
+    })
+}
+
+/// Sends a packet with the peer's `tuple`, and returns whether the program forwarded it. It needs no query.
+fn forward_from_peer(fixture: &PlainFixture, tuple: Tuple) -> bool {
+    let (packet, old_count) = (
+        encode_segment(tuple, b"data"),
+        fixture.base.get_metric("xdp.forwarded"),
+    );
+    fixture.send_from_peer(&packet);
+    fixture.expect_packet(&packet);
+    fixture.base.get_metric("xdp.forwarded") > old_count
+}
+
+#[test]
+fn packet_to_an_unseen_client_equals_a_workers_for_each_pair_of_ip_versions() {
+    for fixture in iter_fixtures() {
+        for (port, length) in (100..).zip([0, 1, 2, 3, 100, 1100]) {
+            fixture.base.renew_lease(0);
+            let packet = encode_segment(
+                fixture.create_inbound_tuple(port).reverse(),
+                &vec![7; length],
+            );
+            let (datagram, old_count) = (
+                fixture.encode_for_peer(&packet),
+                fixture.base.get_metric("xdp.forwarded"),
+            );
+            fixture.base.send(End::Backend, 0, &datagram);
+            assert_same_segment(&fixture.receive_at_peer(), &packet);
+            fixture.base.send_to_worker(End::Backend, 0, &datagram);
+            assert_same_segment(&fixture.receive_at_peer(), &packet);
+            assert_eq!(fixture.base.get_metric("xdp.forwarded"), old_count + 1);
+        }
+    }
+}
+
+#[test]
+fn unseen_outbound_flows_stay_in_the_program_in_both_directions() {
+    for fixture in iter_fixtures() {
+        wait_until("a port names its holder", {
+            let (fixture, mut server_port) = (&fixture, 0);
+            move || {
+                fixture.base.renew_lease(0);
+                server_port += 1;
+                // A gateway that has just started asks first.
+                fixture.forward_to_peer(fixture.create_outbound_tuple(server_port, 2500));
+                let packet = encode_segment(fixture.create_outbound_tuple(server_port, 2501), b"?");
+                fixture.send_from_peer(&packet);
+                match fixture
+                    .try_receive_at_backend(pumice_testbed::TIMEOUT)
+                    .unwrap()
+                {
+                    Received::Packet(_) => true,
+                    Received::Query(_, lane, id) => {
+                        let answer = fixture.encode_answer((lane, id), SegmentClaim::Held);
+                        fixture.base.send(End::Backend, 0, &answer);
+                        fixture.expect_packet(&packet);
+                        false
+                    }
+                }
+            }
+        });
+        for public_port in [2000, 2700, 2999] {
+            assert!(forward_from_peer(
+                &fixture,
+                fixture.create_outbound_tuple(60_000, public_port)
+            ));
+            assert!(fixture.forward_to_peer(fixture.create_outbound_tuple(60_001, public_port)));
+        }
+    }
+}
+
+#[test]
+fn grant_covers_no_other_address_port_server_or_token() {
+    let Some(fixture) = PlainFixture::start(Options::default()) else {
+        return;
+    };
+    let (service, outbound) = (
+        fixture.create_inbound_tuple(1),
+        fixture.create_outbound_tuple(443, 2000),
+    );
+    let mut restricted = outbound;
+    restricted.destination.ip = "203.0.113.10".parse().unwrap();
+    for tuple in [outbound, restricted] {
+        fixture.forward_to_peer(tuple);
+        assert!(fixture.forward_to_peer(tuple));
+    }
+    let change = |mut tuple: Tuple, edit: fn(&mut Tuple)| {
+        edit(&mut tuple);
+        fixture.encode_for_peer(&encode_segment(tuple.reverse(), b"forbidden"))
+    };
+    let mut wrong_token = fixture.base.backend.link_token;
+    wrong_token.secret ^= 1;
+    let frame = Frame::Plain {
+        token: wrong_token,
+        packet: &encode_segment(service.reverse(), b"forbidden"),
+    };
+    fixture.base.renew_lease(0);
+    let old_count = fixture.base.get_metric("event.packet_forwarded");
+    for datagram in [
+        change(service, |tuple| tuple.destination.port += 1),
+        change(service, |tuple| {
+            tuple.destination.ip = [192, 0, 2, 99].into()
+        }),
+        change(outbound, |tuple| tuple.destination.port = 1999),
+        change(outbound, |tuple| tuple.destination.port = 3000),
+        change(outbound, |tuple| tuple.source.ip = [169, 254, 1, 1].into()),
+        change(restricted, |tuple| tuple.source.port += 1),
+        change(restricted, |tuple| tuple.source.ip = [100, 64, 0, 8].into()),
+        encode_datagram(fixture.base.backend.create_header(LANE), None, &[frame]),
+    ] {
+        fixture.base.send(End::Backend, 0, &datagram);
+    }
+    fixture.base.send(End::Device, 0, &change(service, |_| {}));
+    wait_until("a worker drops all nine", || {
+        ["drop.forbidden_source", "drop.unauthenticated"].map(|name| fixture.base.get_metric(name))
+            == [7, 2]
+    });
+    assert_eq!(fixture.base.get_metric("event.packet_forwarded"), old_count);
+}
+
+#[test]
+fn payload_waits_for_its_claim_for_each_pair_of_ip_versions() {
+    for fixture in iter_fixtures() {
+        let port = &mut 1000;
+        for length in [1, 2, 3, 4, 200] {
+            // A worker takes the packet if this thread does not run for 100 ms.
+            wait_until("the program handles the claim", || {
+                let old_count = fixture.base.get_metric("xdp.recovered");
+                let (packet, query) = park_segment(&fixture, port, &vec![9; length]);
+                (fixture.base).send(
+                    End::Backend,
+                    0,
+                    &fixture.encode_answer(query, SegmentClaim::Held),
+                );
+                fixture.expect_packet(&packet);
+                assert!(forward_from_peer(
+                    &fixture,
+                    fixture.create_inbound_tuple(*port)
+                ));
+                fixture.base.get_metric("xdp.recovered") > old_count
+            });
+        }
+        wait_until("the worker counts every recovery", || {
+            fixture.base.get_metric("event.session_recovered") == u64::from(*port - 1000)
+        });
+    }
+}
+
+#[test]
+fn only_the_queried_backends_claim_releases_a_payload_even_when_late_or_bundled() {
+    let Some(fixture) = PlainFixture::start(Options::default()) else {
+        return;
+    };
+    let (base, port) = (&fixture.base, &mut 1000);
+    let (packet, query) = park_segment(&fixture, port, b"secret");
+    let mut forged_answer = fixture.encode_answer(query, SegmentClaim::Held);
+    *forged_answer.last_mut().unwrap() ^= 1;
+    let stranger = ScriptedBackend::new(base.cluster.get_keys(), "other", 2, 1);
+    let frame = Frame::PlainAnswer {
+        lookup_id: query.1,
+        claim: SegmentClaim::Held,
+    };
+    for answer in [
+        forged_answer,
+        stranger.encode_signed(query.0, frame.clone()),
+    ] {
+        base.send(End::Backend, 0, &answer);
+    }
+    // The worker repeats the query. The answer to the program's still counts.
+    fixture.receive_query(&packet);
+    base.send(
+        End::Backend,
+        0,
+        &fixture.encode_answer(query, SegmentClaim::Held),
+    );
+    fixture.expect_packet(&packet);
+
+    let (packet, (lane, lookup_id)) = park_segment(&fixture, port, b"secret");
+    let frames = [lookup_id ^ 4, lookup_id].map(|lookup_id| Frame::PlainAnswer {
+        lookup_id,
+        claim: SegmentClaim::Held,
+    });
+    let (header, signer) = (base.backend.create_header(lane), &base.backend.signer);
+    base.send(
+        End::Backend,
+        0,
+        &encode_datagram(header, Some(signer), &frames),
+    );
+    fixture.expect_packet(&packet);
+
+    for claim in [SegmentClaim::Denied, SegmentClaim::Uncertain] {
+        let old_count = base.get_metric("drop.recovery_failed");
+        let (_, query) = park_segment(&fixture, port, b"secret");
+        base.send(End::Backend, 0, &fixture.encode_answer(query, claim));
+        wait_until("the lookup fails", || {
+            base.get_metric("drop.recovery_failed") > old_count
+        });
+        while let Some(received) = fixture.try_receive_at_backend(Duration::from_millis(1)) {
+            assert!(matches!(received, Received::Query(..)), "{received:?}");
+        }
+    }
+}
+
+#[test]
+fn bare_ack_is_guessed_once_and_no_payload_follows_it() {
+    for fixture in iter_fixtures() {
+        let port = &mut 1000;
+        for payload in [&b""[..], b"secret"] {
+            let tuple = wait_for_value("the program guesses", || {
+                let (packet, query) = park_segment(&fixture, port, b"?");
+                (fixture.base).send(
+                    End::Backend,
+                    0,
+                    &fixture.encode_answer(query, SegmentClaim::Held),
+                );
+                fixture.expect_packet(&packet);
+                let old_count = fixture.base.get_metric("xdp.guessed");
+                let tuple = fixture.create_inbound_tuple(*port + 30_000);
+                fixture.send_from_peer(&encode_segment(tuple, b""));
+                fixture.expect_packet(&encode_segment(tuple, b""));
+                (fixture.base.get_metric("xdp.guessed") > old_count).then_some(tuple)
+            });
+            let packet = encode_segment(tuple, payload);
+            fixture.send_from_peer(&packet);
+            let answer = fixture.encode_answer(fixture.receive_query(&packet), SegmentClaim::Held);
+            fixture.base.send(End::Backend, 0, &answer);
+            fixture.expect_packet(&packet);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! A worker's part in the XDP program's handling of plain flows.
+
+use std::time::Duration;
+
+use pumice_wire::{EndpointId, GrantScope, Instant, Packet, SegmentSummary, Tuple};
+
+use super::{Turn, Worker};
+use crate::config::Owner;
+use crate::directory::Endpoint;
+use crate::plain::{Arrival, Lookup, ProgramTable};
+use crate::policy::Policy;
+use crate::{DropReason, Event};
+
+/// A query about a plain peer's packet that a forwarder outside the worker has sent.
+#[derive(Clone, Copy, Debug)]
+pub struct OffloadedQuery<'a> {
+    /// The id that the answer repeats. It has [`pumice_wire::OFFLOADED_LOOKUP_BIT`].
+    pub lookup_id: u64,
+    /// The receiver.
+    pub candidate_id: EndpointId,
+    /// When the packet arrived and the query left.
+    pub sent_at: Instant,
+    /// The IP packet.
+    pub packet: &'a [u8],
+}
+
+impl Worker {
+    /// Makes the worker record in `table` what it authorizes.
+    pub fn set_program_table(&mut self, table: ProgramTable) {
+        self.state.plain.program_table = Some(table);
+    }
+
+    /// Whether a forwarder may query or guess the holders of plain flows. It may not while most recent lookups
+    /// have found none, so that a flood of stray segments reaches backends only through the scheduler.
+    pub fn permits_plain_recovery(&self) -> bool {
+        !self.state.plain.lookups.has_stray_majority()
+    }
+
+    /// Continues the lookup that `query` has begun. Its answer still counts.
+    pub fn adopt_plain_query(&mut self, now: Instant, query: OffloadedQuery<'_>) {
+        if let Err(reason) = self.start_turn(now).adopt_query(query) {
+            self.state.counters.count_drop(reason);
+        }
+    }
+
+    /// Counts a plain flow that a forwarder has recovered in `latency`.
+    pub fn count_plain_recovery(&mut self, now: Instant, latency: Duration) {
+        self.state.plain.lookups.record_claim();
+        self.start_turn(now).count_recovery(latency);
+    }
+}
+
+impl Turn<'_> {
+    fn adopt_query(&mut self, query: OffloadedQuery<'_>) -> Result<(), DropReason> {
+        let packet = Packet::parse(query.packet)?;
+        packet.verify_checksums()?;
+        let segment = SegmentSummary::new(packet.tuple, &packet.parse_header()?);
+        self.count_event(Event::CacheMiss);
+        let arrival = Arrival::new(query.sent_at, false);
+        let lookup = Lookup::new(query.sent_at, segment, query.packet, None, arrival);
+        let lookups = &mut self.state.plain.lookups;
+        let (id, is_overdue) = lookups
+            .adopt(self.now, lookup, query.lookup_id, query.candidate_id)
+            .ok_or(DropReason::HoldFull)?;
+        if is_overdue {
+            self.handle_lookup_tick(id);
+        }
+        Ok(())
+    }
+
+    /// Lets the XDP program forward the TCP flows of `endpoint` that are like that of a peer's `tuple`, if the
+    /// endpoint may hold that one.
+    #[inline]
+    pub(super) fn record_grant(&mut self, endpoint: &Endpoint, tuple: &Tuple) {
+        if let Some(table) = &mut self.state.plain.program_table {
+            let policy = &self.snapshot.policy;
+            // A new gateway may have only its file's rule so far, which may name another host.
+            let is_exclusive =
+                policy.retired.is_empty() && self.now >= self.snapshot.first_lease_end;
+            table.record_grant(
+                policy.revision,
+                tuple,
+                endpoint.link_token,
+                is_exclusive,
+                || find_grant_extent(policy, endpoint, tuple),
+            );
+        }
+    }
+}
+
+/// The peers and the local ports of the flows that `endpoint` may hold for the same reason as that of `tuple`.
+#[cold]
+fn find_grant_extent(
+    policy: &Policy,
+    endpoint: &Endpoint,
+    tuple: &Tuple,
+) -> Option<(GrantScope, [u16; 2])> {
+    let (address, peer) = (tuple.destination, tuple.source);
+    let owner = (policy.iter_owners(address, peer))
+        .find(|owner| owner.is_claimed(&endpoint.credential.claims))?;
+    let Owner::Host(inner_ip) = owner else {
+        return Some((GrantScope::Service, [address.port; 2]));
+    };
+    let (ports, is_any_server) = match policy.egress.find_owner(address, peer) == Some(inner_ip) {
+        true => (policy.egress.find_block(address, inner_ip))
+            .map(|(block, is_any)| (block.ports, is_any))?,
+        false => (
+            policy.retired.find_host_ports(address, peer, inner_ip)?,
+            false,
+        ),
+    };
+    let scope = match is_any_server {
+        true => GrantScope::AnyServer,
+        false => GrantScope::OneServer,
+    };
+    Some((scope, [*ports.start(), *ports.end()]))
+}

@@ -1,0 +1,197 @@
+//! Finds the holder of a plain client's segment that has no entry.
+//!
+//! A bare ACK may go straight to the best candidate. Any other segment is parked, and its frame becomes the
+//! query. The claim's frame then becomes the segment again. Any other answer, or none, leaves it to the worker.
+
+use core::sync::atomic::Ordering::Relaxed;
+
+use aya_ebpf::programs::XdpContext;
+use pumice_wire::codec::Field;
+use pumice_wire::{
+    CandidateList, DatagramFlags, DatagramHeader, EndpointId, MAX_CANDIDATE_COUNT,
+    OFFLOADED_LOOKUP_BIT, PLAIN_ANSWER_FRAME_TYPE, PLAIN_QUERY_FRAME_TYPE, SegmentSummary,
+    TRAILER_LENGTH, TcpFlags, allows_guess, compute_draw, mix_bits,
+};
+
+use super::backups::{self, Datagram};
+use super::maps::{self, get_parameters};
+use super::plain::{self, Segment};
+use super::queries::{self, Query};
+use super::underlay::{self, Underlay};
+use super::{Dispatch, PACKET_OFFSET, erase_bounds, get_worker_lane, hide_value};
+use crate::headers::ETHERNET_HEADER_LENGTH;
+use crate::{Outcome, Phase, RingHeader};
+
+/// The body of a `PlainAnswer` with `SegmentClaim::Held`: the lookup's id and the byte 1.
+const CLAIM_LENGTH: usize = size_of::<u64>() + 1;
+/// A segment that a pause has held for longer is left to the worker, which knows when to drop it.
+const MAX_PARKED_NANOS: u64 = 1_000_000_000;
+/// The encoding of a `SegmentSummary` with an acknowledgment.
+const IPV4_SUMMARY_LENGTH: usize = 2 * (5 + 2) + 4 + 5;
+const IPV6_SUMMARY_LENGTH: usize = 2 * (17 + 2) + 4 + 5;
+
+/// Handles the miss of a peer's frame. After [`Outcome::Guessed`], `segment` names the receiver. Only
+/// [`Outcome::Queried`] changes the frame.
+#[inline(always)]
+pub(super) fn handle_miss<const IS_IPV4: bool>(
+    context: &XdpContext,
+    segment: &mut Segment,
+) -> Option<Outcome> {
+    let table = maps::get_recovery_table(segment.get_lane())?;
+    if segment.now_nanos >= table.plain_permit_end_nanos.load(Relaxed)
+        || segment.flags & (TcpFlags::ACK | TcpFlags::RST) != TcpFlags::ACK
+    {
+        return None;
+    }
+    let CandidateList {
+        start,
+        length,
+        has_source_affinity,
+    } = maps::get_plain_table()?.find_candidate_list(&segment.address_key)?;
+    let is_inner_ipv4 = segment.destination.is_ipv4 != 0;
+    let flow_hash = match is_inner_ipv4 {
+        true => hash_flow::<true>(context, has_source_affinity),
+        false => hash_flow::<false>(context, has_source_affinity),
+    };
+    segment.set_holder(find_best_candidate(flow_hash, start, length));
+    plain::authorize_holder(segment)?;
+    if is_guess_admitted(context, segment) {
+        return Some(Outcome::Guessed);
+    }
+    match is_inner_ipv4 {
+        true => query_candidate::<IS_IPV4, true, IPV4_SUMMARY_LENGTH>(context, segment)?,
+        false => query_candidate::<IS_IPV4, false, IPV6_SUMMARY_LENGTH>(context, segment)?,
+    }
+    Some(Outcome::Queried)
+}
+
+/// The hash by which the flow of the peer's frame was placed.
+#[inline(never)]
+fn hash_flow<const IS_INNER_IPV4: bool>(context: &XdpContext, has_source_affinity: bool) -> u64 {
+    let Some(packet) = plain::get_packet::<IS_INNER_IPV4>(context, ETHERNET_HEADER_LENGTH) else {
+        return 0;
+    };
+    let (key, mut bytes) = (&get_parameters().placement_key, [0; IPV6_SUMMARY_LENGTH]);
+    packet.tuple.write(&mut bytes.as_mut_slice());
+    // The encoding of a tuple starts with that of its source's IP address.
+    match has_source_affinity {
+        true => key.compute_hash(&bytes[..packet.tuple.source.ip.get_length()]),
+        false => key.compute_hash(&bytes[..packet.tuple.get_length()]),
+    }
+}
+
+/// The candidate with the lowest score among those whose draw is within their threshold, or 0.
+#[inline(never)]
+fn find_best_candidate(flow_hash: u64, start: u16, length: u16) -> EndpointId {
+    const EXCLUDED_BIT: u64 = 1 << 62;
+    let Some(table) = maps::get_plain_table() else {
+        return EndpointId::OUTSIDE;
+    };
+    // The loop has no branch but its exit, since the verifier would follow every combination of them.
+    let get_sign_mask = |value: u64| (hide_value(value as usize) as i64 >> 63) as u64;
+    let (length, mut best) = (erase_bounds(length.into()), EXCLUDED_BIT);
+    for offset in 0..MAX_CANDIDATE_COUNT {
+        if hide_value(offset) >= hide_value(length) {
+            break;
+        }
+        let candidate = table.get_candidate(start, offset);
+        let draw = compute_draw(flow_hash, candidate.get_endpoint_id());
+        let excess = get_sign_mask(u64::from(candidate.get_max_draw()).wrapping_sub(draw.into()));
+        let rank = (candidate.compute_score(draw) * MAX_CANDIDATE_COUNT as u64 + offset as u64)
+            | hide_value(excess as usize) as u64 & EXCLUDED_BIT;
+        let is_lower = hide_value(get_sign_mask(rank.wrapping_sub(best)) as usize) as u64;
+        best ^= (best ^ rank) & is_lower;
+    }
+    match erase_bounds(best as usize) as u64 {
+        EXCLUDED_BIT.. => EndpointId::OUTSIDE,
+        best => (table.get_candidate(start, best as usize)).get_endpoint_id(),
+    }
+}
+
+#[inline(never)]
+fn is_guess_admitted(context: &XdpContext, segment: &Segment) -> bool {
+    let is_allowed = match segment.destination.is_ipv4 != 0 {
+        true => plain::get_packet::<true>(context, ETHERNET_HEADER_LENGTH)
+            .is_some_and(|packet| allows_guess(&packet)),
+        false => plain::get_packet::<false>(context, ETHERNET_HEADER_LENGTH)
+            .is_some_and(|packet| allows_guess(&packet)),
+    };
+    is_allowed
+        && (maps::get_holder_bucket(segment.bucket_index))
+            .is_some_and(|bucket| bucket.admit_guess(segment.entry, segment.now_nanos))
+}
+
+/// Parks the peer's packet, and turns its frame into the query to the holder in `segment`.
+#[inline(never)]
+fn query_candidate<const IS_IPV4: bool, const IS_INNER_IPV4: bool, const SUMMARY_LENGTH: usize>(
+    context: &XdpContext,
+    segment: &mut Segment,
+) -> Option<()> {
+    let packet = plain::get_packet::<IS_INNER_IPV4>(context, ETHERNET_HEADER_LENGTH)?;
+    let summary = SegmentSummary {
+        tuple: packet.tuple,
+        sequence: packet.get_sequence().0,
+        acknowledgment: Some(packet.get_acknowledgment().0),
+    };
+    let encoding: &mut [u8; SUMMARY_LENGTH] =
+        maps::get_record_buffer()?.datagram.first_chunk_mut()?;
+    summary.write(&mut encoding.as_mut_slice());
+    // The time makes an earlier answer about the same tuple useless. A slot's state has no room for the low bits.
+    let id =
+        mix_bits(segment.address_key.hash_tuple() ^ segment.now_nanos) << 2 | OFFLOADED_LOOKUP_BIT;
+    let query = Query {
+        id,
+        now_nanos: segment.now_nanos,
+        holder_id: segment.entry.get_holder_id(),
+        lane: segment.get_lane(),
+    };
+    let parked_range = (ETHERNET_HEADER_LENGTH, segment.length.into());
+    segment.action = queries::park_and_query::<IS_IPV4>(
+        context,
+        &query,
+        |_| Some(RingHeader::PLAIN),
+        parked_range,
+        PLAIN_QUERY_FRAME_TYPE,
+        encoding,
+    )?;
+    Some(())
+}
+
+/// Turns a datagram of one claim into the peer's frame that waits for it, and stores the claim's sender as
+/// `dispatch.peer_id`. If it returns `None`, the frame is unchanged.
+#[inline(never)]
+pub(super) fn handle_claim<const IS_IPV4: bool>(
+    context: &XdpContext,
+    dispatch: &mut Dispatch,
+) -> Option<()> {
+    const TRAILER_OFFSET: usize = PACKET_OFFSET + CLAIM_LENGTH;
+    let mut underlay = Underlay::<IS_IPV4>::load(context)?;
+    let mut input: &[u8] = underlay.get_payload(TRAILER_OFFSET + TRAILER_LENGTH)?;
+    let header = DatagramHeader::from_bytes(Field::read(&mut input).ok()?).ok()?;
+    let (frame, (id, claim)) = <((u8, u16), (u64, u8))>::read(&mut input).ok()?;
+    if frame != (PLAIN_ANSWER_FRAME_TYPE, CLAIM_LENGTH as u16)
+        || claim != 1
+        || input.len() != TRAILER_LENGTH
+        || !header.flags.contains(DatagramFlags::AUTHENTICATED)
+    {
+        return None;
+    }
+    let table = maps::get_recovery_table(get_worker_lane(header.lane))?;
+    let datagram: &mut Datagram = maps::get_record_buffer()?.datagram.first_chunk_mut()?;
+    underlay.copy_payload(datagram)?;
+    let mut lock = table.lock_slot(id, Phase::Parked)?;
+    let age_nanos = (dispatch.now_nanos).saturating_sub(lock.slot.time_nanos.load(Relaxed));
+    let parked = lock.get_datagram();
+    if parked.source.port != RingHeader::PLAIN.port
+        || age_nanos > MAX_PARKED_NANOS
+        || backups::authenticate(datagram, erase_bounds(TRAILER_OFFSET), dispatch).is_none()
+        || dispatch.peer_id.0 != parked.holder_id
+        || underlay::replace_with_packet(context, &parked.bytes, parked.length as usize).is_none()
+    {
+        lock.unlock(Phase::Parked);
+        return None;
+    }
+    (table.get_query_count(parked.holder_id)).fetch_add(u64::MAX, Relaxed);
+    backups::finish_recovery(dispatch, lock, age_nanos);
+    Some(())
+}

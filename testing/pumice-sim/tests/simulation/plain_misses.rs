@@ -1,0 +1,173 @@
+//! Many plain clients that send at once through a gateway that has not seen them.
+
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+
+use pumice_check::Micros;
+use pumice_gateway::Event;
+use pumice_sim::{BACKEND_PORT, End, FilterAction, ProcessId, SECOND, SERVICE};
+use pumice_wire::{Frame, InnerAddress, Packet};
+
+use crate::plain_site::Site;
+
+const MILLISECOND: Micros = SECOND / 1000;
+
+/// The flows' ends, each the client's and the backend's.
+fn open_flows(site: &mut Site, backends: &[ProcessId], flow_count: usize) -> Vec<[End; 2]> {
+    let cluster = &mut site.cluster;
+    cluster.run_for(2 * SECOND);
+    let openers = Vec::from_iter((0..flow_count).map(|_| {
+        cluster.run_for(SECOND / 5000);
+        cluster.start_connect(site.peer, 0, SERVICE)
+    }));
+    cluster.run_for(2 * SECOND);
+    let mut acceptors = HashMap::new();
+    for &process in backends {
+        for (index, log) in cluster
+            .get_endpoint(process)
+            .unwrap()
+            .flows
+            .iter()
+            .enumerate()
+        {
+            acceptors.insert(log.tuple.unwrap().destination, End { process, index });
+        }
+    }
+    let find_acceptor = |opener| acceptors[&cluster.get_flow(opener).tuple.unwrap().source];
+    Vec::from_iter(
+        openers
+            .into_iter()
+            .map(|opener| [opener, find_acceptor(opener)]),
+    )
+}
+
+/// Kills the first gateway, and has every client send. Returns when each request reached its backend.
+fn run_storm(site: &mut Site, flows: &[[End; 2]]) -> Vec<Micros> {
+    site.cluster.kill(site.gateways[0]);
+    site.route_through(1);
+    let (cluster, mut times) = (&mut site.cluster, vec![Micros::MAX; flows.len()]);
+    flows
+        .iter()
+        .for_each(|&[opener, _]| cluster.send(opener, b"request"));
+    for time in (1..=500).map(|step| step * 10 * MILLISECOND) {
+        cluster.run_for(10 * MILLISECOND);
+        for (slot, &[_, acceptor]) in times.iter_mut().zip(flows) {
+            if cluster.get_flow(acceptor).received == b"request" {
+                *slot = time.min(*slot);
+            }
+        }
+    }
+    times
+}
+
+/// 20 backends with 1,000 flows, of which the even ones have `weight` and the others 1.
+fn create_weighted_site(weight: u16) -> (Site, Vec<[End; 2]>) {
+    let mut site = Site::with_config(|cluster| {
+        cluster.network.is_recording = false;
+        cluster.gateway_config.cache_capacity = 100_000;
+    });
+    let backends = Vec::from_iter((1..=20).map(|id| site.cluster.add_backend(id)));
+    let address = InnerAddress {
+        ip: Ipv4Addr::UNSPECIFIED.into(),
+        port: BACKEND_PORT,
+    };
+    for (index, &backend) in backends.iter().enumerate() {
+        let weight = if index % 2 == 0 { weight } else { 1 };
+        (site.cluster).update_stack(backend, |stack, now| stack.set_weight(now, address, weight));
+    }
+    site.cluster.wait_until_ready();
+    let flows = open_flows(&mut site, &backends, 1000);
+    (site, flows)
+}
+
+/// Adds 20 backends with flows of their own, so that they are the best candidates of many earlier flows.
+fn double_backends(site: &mut Site) -> Vec<ProcessId> {
+    let backends = Vec::from_iter((21..=40).map(|id| site.cluster.add_backend(id)));
+    site.cluster.run_for(2 * SECOND);
+    for _ in 0..1000 {
+        site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.run_for(SECOND / 5000);
+    }
+    site.cluster.run_for(2 * SECOND);
+    backends
+}
+
+/// Routes the clients' packets to the second gateway, and has the backend of each of `flows` send. All is
+/// acknowledged within 2 s.
+fn run_push_storm(site: &mut Site, flows: &[[End; 2]]) {
+    site.route_through(1);
+    (flows.iter()).for_each(|&[_, acceptor]| site.cluster.send(acceptor, b"push"));
+    site.cluster.run_for(2 * SECOND);
+    for &[opener, _] in flows {
+        assert_eq!(site.cluster.get_flow(opener).received, b"push");
+    }
+    let rule = site.cluster.network.add_rule(|datagram| {
+        assert!(
+            !datagram.bytes.windows(4).any(|bytes| bytes == b"push"),
+            "a push is unacknowledged"
+        );
+        FilterAction::Pass
+    });
+    site.cluster.run_for(4 * SECOND);
+    site.cluster.network.remove_rule(rule);
+}
+
+#[test]
+fn first_query_reaches_the_holder_with_unequal_weights() {
+    let (mut site, flows) = create_weighted_site(4);
+    let times = run_storm(&mut site, &flows);
+    assert!(times.iter().all(|&time| time == 10 * MILLISECOND));
+    let query_count = site.cluster.sum_counters().get_event(Event::QuerySent);
+    assert!(
+        (1000..1020).contains(&query_count),
+        "query_count = {query_count}"
+    );
+}
+
+#[test]
+fn wrong_guess_costs_fewer_than_three_queries_and_shows_no_payload() {
+    let (mut site, flows) = create_weighted_site(1);
+    let new_backends = double_backends(&mut site);
+    let addresses = Vec::from_iter(new_backends.iter().map(|&id| site.cluster.get_address(id)));
+    site.cluster.network.add_rule(move |datagram| {
+        for frame in datagram
+            .iter_frames()
+            .filter(|_| addresses.contains(&datagram.destination))
+        {
+            if let Frame::Plain { packet, .. } = frame {
+                assert_eq!(Packet::parse(packet).unwrap().payload, b"");
+            }
+        }
+        FilterAction::Pass
+    });
+    run_push_storm(&mut site, &flows);
+    let counters = site.cluster.sum_counters();
+    let [guess_count, return_count, query_count] = [
+        Event::HolderGuessed,
+        Event::PacketReturned,
+        Event::QuerySent,
+    ]
+    .map(|event| counters.get_event(event));
+    // An ACK that is not guessed needs at least one query.
+    assert!(
+        guess_count > 900
+            && return_count > 300
+            && query_count < 3 * (return_count + 1000 - guess_count),
+        "guess_count = {guess_count}, return_count = {return_count}, query_count = {query_count}"
+    );
+    assert!(
+        run_storm(&mut site, &flows)
+            .iter()
+            .all(|&time| time < SECOND)
+    );
+}
+
+#[test]
+fn ack_that_a_crashed_candidate_has_lost_is_recovered_at_the_next_retransmission() {
+    let (mut site, flows) = create_weighted_site(1);
+    for backend in double_backends(&mut site).into_iter().take(2) {
+        site.cluster.kill(backend);
+    }
+    run_push_storm(&mut site, &flows);
+    assert!(site.cluster.sum_counters().get_event(Event::HolderGuessed) > 900);
+}
