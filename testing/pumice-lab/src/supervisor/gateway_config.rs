@@ -77,6 +77,60 @@ pub(super) fn write_gateway_config(
     config.max_batch_delay = cluster.max_batch_delay.unwrap_or(config.max_batch_delay);
     let config_path = directory.join(format!("gateway-{index}.toml"));
     config.validate(&config_path)?;
-    config.save(&config_path)?;
+    let defaults = NodeConfig {
+        plain: Some(PlainConfig::default()),
+        services: vec![toml::from_str("name = ''\naddress = '0.0.0.0:1'")?],
+        ..NodeConfig::default()
+    };
+    let mut document = toml::Value::try_from(&config)?;
+    remove_defaults(&mut document, &toml::Value::try_from(defaults)?);
+    std::fs::write(&config_path, toml::to_string(&document)?)?;
+    anyhow::ensure!(
+        document.try_into::<NodeConfig>()? == config,
+        "{} lacks a key that is not a default",
+        config_path.display()
+    );
     Ok((config, config_path))
+}
+
+/// Removes the keys of `value` that equal those of `defaults`, since an older gateway refuses a key that it
+/// does not know. The first item of an array in `defaults` has the defaults of every item.
+fn remove_defaults(value: &mut toml::Value, defaults: &toml::Value) {
+    match value {
+        toml::Value::Table(table) => table.retain(|key, value| {
+            let Some(default) = defaults.get(key) else {
+                return true;
+            };
+            // The presence of this table enables plain peers.
+            let is_needed = value != default || key == "plain";
+            remove_defaults(value, default);
+            is_needed
+        }),
+        toml::Value::Array(items) => {
+            if let Some(default) = defaults.get(0) {
+                items
+                    .iter_mut()
+                    .for_each(|item| remove_defaults(item, default));
+            }
+        }
+        _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_changed_keys_and_the_plain_table_remain() {
+        let parse = |text: &str| toml::Value::Table(text.parse().unwrap());
+        let defaults = parse(
+            "a = 1\nb = 1\nplain = { c = 1 }\ncache = { d = 1 }\nservices = [{ e = 1, f = 1 }]",
+        );
+        let mut value = parse(
+            "a = 1\nb = 2\nplain = { c = 1 }\ncache = { d = 1 }\nservices = [{ e = 1, f = 2 }]",
+        );
+        remove_defaults(&mut value, &defaults);
+        assert_eq!(value, parse("b = 2\nplain = {}\nservices = [{ f = 2 }]"));
+    }
 }
