@@ -8,7 +8,7 @@ use pumice_agent::{Stack, Trace};
 use pumice_check::{
     DEFAULT_MIN_RTO, IdentityRecord, Micros, NEVER, Outcome, Record, Role, UnknownSessionRecord,
 };
-use pumice_wire::{Credential, Datagram, EndpointId, Frame, Instant, SessionId, Transmit};
+use pumice_wire::{Credential, Datagram, EndpointId, Frame, Instant, SessionId, Transmit, ZoneId};
 use serde::{Deserialize, Serialize};
 
 use self::catch_up::CatchUp;
@@ -114,6 +114,12 @@ impl<'a> Host<'a> {
         let mut config = plan.get_agent_config(credential, start);
         let link = plan.get_link(id);
         config.is_plain_peer = link.is_plain;
+        let zone = plan
+            .schedule
+            .scenario()
+            .cluster
+            .find_zone_name(id.endpoint.target);
+        config.zone = zone.map_or_else(ZoneId::default, |name| ZoneId::from_name(&name));
         config.assume_nat = plan.has_nat(plan.get_socket(id));
         let tcp_config = pumice_tcp::Config {
             min_retransmission_timeout: link.min_rto,

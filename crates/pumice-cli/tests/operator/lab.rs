@@ -153,6 +153,19 @@ events = [
 }
 
 #[test]
+fn product_is_told_the_zones_so_most_bytes_stay_in_them() {
+    let _cores = CoreReservation::acquire();
+    let scenario = r#"
+duration = "2s"
+cluster = { gateways = 3, backends = 6, zones = 3, user_timeout = "5s" }
+flows = [{ name = "device", direction = "inbound", count = 300, stop = "500ms", interval = "200ms", request_bytes = 1000 }]"#;
+    let report = run_lab(create_directory(scenario).path(), "run scenario.toml", 0);
+    // Without zones it would be two thirds. Heartbeats always cross.
+    let fraction = report["cross_zone_fraction"].as_f64().unwrap();
+    assert!(fraction > 0.0 && fraction < 0.33, "fraction = {fraction}");
+}
+
+#[test]
 fn bad_scenario_exits_with_2() {
     let directory = create_directory(&SMALL_SCENARIO.replace("backends", "backend"));
     expect_exit(

@@ -176,6 +176,12 @@ impl Cluster {
         target.role.is_in_zone().then(|| target.index % self.zones)
     }
 
+    /// Returns the zone that the product is given for `target`. It has none if there is only one.
+    pub fn find_zone_name(&self, target: Target) -> Option<String> {
+        let zone = self.find_zone(target).filter(|_| self.zones > 1)?;
+        Some(format!("zone-{zone}"))
+    }
+
     /// Returns the index of the service that `target` serves, if it is a backend.
     pub fn find_service(&self, target: Target) -> Option<u32> {
         (target.role == Role::Backend).then(|| {

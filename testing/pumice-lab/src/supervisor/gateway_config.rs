@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use pumice_check::{Role, Target};
 use pumice_node::config::{
     AdminAddress, EgressConfig, NodeConfig, PlainConfig, Prefix, RouteConfig, ServiceConfig,
 };
@@ -37,6 +38,7 @@ pub(super) fn write_gateway_config(
             .collect(),
         workers: cluster.workers as usize,
         key_file: key_file.into(),
+        zone: cluster.find_zone_name(Target::new(Role::Gateway, index)),
         services: (plan.iter_services())
             .map(|(name, address)| ServiceConfig::new(name, address.into()))
             .collect(),

@@ -19,8 +19,6 @@ use super::{Context, Input};
 use crate::rotation::apply_rotation_step;
 use crate::{HostList, Placement};
 
-/// Each `pumice evict` waits about 200 ms for the other gateways.
-const MAX_CONCURRENT_EVICTIONS: usize = 64;
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the key file of this machine's gateways. It is a copy, since a rotation rewrites it.
@@ -74,8 +72,8 @@ impl Operator {
     fn run_event(&mut self, index: usize) -> anyhow::Result<()> {
         let event = self.placement.plan.schedule.events()[index].clone();
         match event.operation {
-            Operation::Command(Command::Evict { targets, .. }) => {
-                self.evict_targets(event.at, &targets)
+            Operation::Command(Command::Evict { targets, zone }) => {
+                self.evict_target(event.at, targets[0], zone.is_some())
             }
             Operation::Command(Command::Reconfigure(number)) => {
                 self.reconfigure_cluster(event.at, number)
@@ -86,38 +84,32 @@ impl Operator {
         .with_context(|| format!("the command of events[{}] failed", event.source_index))
     }
 
-    fn evict_targets(&self, time: Micros, targets: &[Target]) -> anyhow::Result<()> {
+    /// Evicts `target`, or with `is_whole_zone` its zone.
+    fn evict_target(
+        &self,
+        time: Micros,
+        target: Target,
+        is_whole_zone: bool,
+    ) -> anyhow::Result<()> {
         let Some(gateway) = self.select_gateway(time)? else {
             return Ok(());
         };
         let plan = &self.placement.plan;
-        let evict_target = |target: Target| {
-            let lifetime = (plan.timeline.find_latest_lifetime(target, time))
-                .with_context(|| format!("{target} has not run"))?;
-            let (option, value) = match target.role {
-                Role::Gateway => (
-                    "--gateway",
-                    plan.options.gateways[&target.index].data.to_string(),
-                ),
-                _ => ("--endpoint", lifetime.endpoint_id.0.to_string()),
-            };
-            self.run_pumice(gateway, &["evict", option, &value])
-                .map(drop)
+        let zone = plan.schedule.scenario().cluster.find_zone_name(target);
+        let (option, value) = match (zone.filter(|_| is_whole_zone), target.role) {
+            (Some(name), _) => ("--zone", name),
+            (None, Role::Gateway) => (
+                "--gateway",
+                plan.options.gateways[&target.index].data.to_string(),
+            ),
+            (None, _) => {
+                let lifetime = (plan.timeline.find_latest_lifetime(target, time))
+                    .with_context(|| format!("{target} has not run"))?;
+                ("--endpoint", lifetime.endpoint_id.0.to_string())
+            }
         };
-        targets
-            .chunks(MAX_CONCURRENT_EVICTIONS)
-            .try_for_each(|chunk| {
-                thread::scope(|scope| {
-                    let tasks = Vec::from_iter(
-                        chunk
-                            .iter()
-                            .map(|&target| scope.spawn(move || evict_target(target))),
-                    );
-                    tasks
-                        .into_iter()
-                        .try_for_each(|task| task.join().expect("an eviction does not panic"))
-                })
-            })
+        self.run_pumice(gateway, &["evict", option, &value])
+            .map(drop)
     }
 
     /// Adds a service, and removes the one that the previous change added.
