@@ -251,7 +251,7 @@ impl Controller {
             if (self.config_store.get_copy()).is_some_and(|copy| copy.len() <= MAX_BROADCAST_LENGTH)
             {
                 let entries = self.directory.registry.entries.iter_present();
-                let leased = entries.filter(|entry| entry.endpoint.is_leased(now));
+                let leased = entries.filter(|entry| entry.is_leased(now));
                 for endpoint_id in Vec::from_iter(leased.map(|entry| entry.endpoint.get_id())) {
                     self.offer_config(endpoint_id);
                 }

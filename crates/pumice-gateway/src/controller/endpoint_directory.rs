@@ -285,10 +285,9 @@ impl EndpointDirectory {
         let now = context.now;
         let entries = &self.registry.entries;
         let (mut leased_endpoint_count, mut shedding_endpoint_count) = (0, 0);
-        for Entry { endpoint, .. } in entries.iter_present() {
-            leased_endpoint_count += usize::from(endpoint.is_leased(now));
-            shedding_endpoint_count +=
-                usize::from(endpoint.is_leased(now) && endpoint.is_saturated(now));
+        for entry in entries.iter_present().filter(|entry| entry.is_leased(now)) {
+            leased_endpoint_count += 1;
+            shedding_endpoint_count += usize::from(entry.endpoint.is_saturated(now));
         }
         ControllerStatus {
             state,
@@ -320,7 +319,9 @@ impl EndpointDirectory {
         now: Instant,
         drained_ids: &BTreeSet<EndpointId>,
     ) -> impl Iterator<Item = EndpointStatus> {
-        self.registry.entries.values().map(move |entry| {
+        let mut entries = Vec::from_iter(self.registry.entries.values());
+        entries.sort_by_cached_key(|entry| entry.endpoint.get_id());
+        entries.into_iter().map(move |entry| {
             let mut status = entry.get_status(now);
             status.is_drained = is_drained(drained_ids, status.endpoint_id, entry.get_group_id());
             if status.is_drained {

@@ -187,7 +187,7 @@ impl KeyCoordinator {
             let has_reported = settled_at <= entry.report.proven_at;
             let has_old_credential = entry.report.secret_fingerprint != report.secrets[0];
             report.old_backup_count += old_backup_count;
-            report.leased_count += u32::from(entry.endpoint.is_leased(now));
+            report.leased_count += u32::from(entry.is_leased(now));
             report.reported_count += u32::from(has_reported);
             report.unreported_count += u32::from(!has_reported);
             for (is_listed, ids) in [
@@ -218,7 +218,7 @@ impl KeyCoordinator {
         let standby_secret = &context.policy.settings.keys.standby_secret;
         self.has_missed_activation = matches!(standby_secret, Some(StandbySecret::Next(_)))
             && (registry.entries.iter_present())
-                .filter(|entry| entry.endpoint.is_leased(context.now))
+                .filter(|entry| entry.is_leased(context.now))
                 .all(|entry| entry.report.secret_fingerprint != report.secrets[0]);
     }
 

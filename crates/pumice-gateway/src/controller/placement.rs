@@ -340,7 +340,7 @@ fn store_connection_counts(context: &Context<'_>, registry: &Registry) {
         return;
     }
     let entries = registry.entries.iter_present();
-    let leased = entries.filter(|entry| entry.endpoint.is_leased(context.now));
+    let leased = entries.filter(|entry| entry.is_leased(context.now));
     for offer in leased.flat_map(|entry| &entry.report.offers) {
         if let Some(count) = counts.get_mut(&offer.service_id) {
             *count += u64::from(offer.flow_count);

@@ -181,7 +181,7 @@ services = [{{ name = "echo", address = "{SERVICE_ADDRESS}", access = "public" }
             agent.wait_for_output("the agent is ready");
             let (ready_time, stall) = (start.elapsed(), stall.join().unwrap());
             println!(
-                "{}: exited after {exit_time:.0?}, ready after {ready_time:.0?}, longest exchange {stall:.0?}",
+                "{}: exited after {exit_time:.2?}, ready after {ready_time:.2?}, longest exchange {stall:.2?}",
                 program.display()
             );
         });

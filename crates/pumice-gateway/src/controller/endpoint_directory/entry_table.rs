@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
 use pumice_wire::{EndpointId, Instant};
 
 use super::registry::Entry;
@@ -9,7 +11,8 @@ use super::registry::Entry;
 /// An identifier has at most one entry.
 #[derive(Default)]
 pub(crate) struct EntryTable {
-    present: BTreeMap<EndpointId, Entry>,
+    /// Contiguous, so that a pass with cold caches runs at the speed of sequential memory.
+    present: IndexMap<EndpointId, Entry, FixedState>,
     departed: BTreeMap<EndpointId, Box<Entry>>,
     /// The keys of `departed`, by the `proven_at` of their reports.
     departure_order: BTreeSet<(Instant, EndpointId)>,
@@ -36,7 +39,7 @@ impl EntryTable {
         (self.present.get_mut(endpoint_id)).or_else(|| Some(self.departed.get_mut(endpoint_id)?))
     }
 
-    /// The entries that have not departed, in identifier order.
+    /// The entries that have not departed.
     pub fn iter_present(&self) -> impl Iterator<Item = &Entry> + Clone {
         self.present.values()
     }
@@ -45,15 +48,9 @@ impl EntryTable {
         self.present.values_mut()
     }
 
-    /// All entries, in identifier order.
+    /// All entries.
     pub fn values(&self) -> impl Iterator<Item = &Entry> {
-        let (mut present, mut departed) = (self.present.iter(), self.departed.iter().peekable());
-        let mut next_present = present.next();
-        std::iter::from_fn(move || {
-            let earlier = departed.next_if(|(id, _)| next_present.is_none_or(|own| *id < own.0));
-            (earlier.map(|(_, entry)| &**entry))
-                .or_else(|| Some(std::mem::replace(&mut next_present, present.next())?.1))
-        })
+        (self.present.values()).chain(self.departed.values().map(AsRef::as_ref))
     }
 
     /// The departed entry that was heard least recently.
@@ -73,7 +70,7 @@ impl EntryTable {
     }
 
     pub fn remove(&mut self, endpoint_id: &EndpointId) -> Option<Entry> {
-        self.present.remove(endpoint_id).or_else(|| {
+        self.present.swap_remove(endpoint_id).or_else(|| {
             let entry = self.departed.remove(endpoint_id)?;
             (self.departure_order).remove(&(entry.report.proven_at, *endpoint_id));
             Some(*entry)
@@ -93,10 +90,10 @@ mod tests {
             registry.mark_departed(EndpointId(id));
         }
         let get_id = |entry: &Entry| entry.endpoint.get_id().0;
-        let list_ids = |table: &EntryTable| Vec::from_iter(table.values().map(get_id));
-        assert_eq!(list_ids(&registry.entries), [1, 2, 3, 4, 5]);
+        let list_ids = |table: &EntryTable| BTreeSet::from_iter(table.values().map(get_id));
+        assert_eq!(list_ids(&registry.entries), [1, 2, 3, 4, 5].into());
         assert!(registry.entries.iter_present().map(get_id).eq([1, 4]));
         assert!(registry.reserve_entry(create_instant(10_000), 5));
-        assert_eq!(list_ids(&registry.entries), [1, 3, 4, 5]);
+        assert_eq!(list_ids(&registry.entries), [1, 3, 4, 5].into());
     }
 }

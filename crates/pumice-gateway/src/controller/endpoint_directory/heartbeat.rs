@@ -13,7 +13,7 @@ use pumice_wire::{
 use super::acks::{NonceIssuer, Receiver};
 use super::cluster_clock::ClusterClock;
 use super::pages::record_revoked_host;
-use super::registry::{Entry, Registry, Report};
+use super::registry::{Registry, Report};
 use super::service_bytes::ServiceBytes;
 use super::succession::ProcessOrder;
 use crate::backup_counts::BackupCounts;
@@ -324,21 +324,19 @@ impl HeartbeatRules<'_> {
         self.counters.add_events(Event::HeartbeatLost, lost_count);
         self.registry.assign_inner_addresses(&heartbeat.claims);
         self.effects.is_stored = true;
-        let Some(endpoint) =
-            (self.registry.directory.get(endpoint_id)).filter(|_| !heartbeat.is_goodbye)
+        let Some(entry) =
+            (self.registry.entries.get_mut(&endpoint_id)).filter(|_| !heartbeat.is_goodbye)
         else {
             return Ok(Some(self.accept_goodbye(sender)));
         };
-        endpoint.lease_end.advance(lease_end);
-        (endpoint.clock_offset_millis)
-            .store(self.cluster_clock.get_offset_millis(now), Ordering::Relaxed);
-        self.registry.changed_ids.push(endpoint_id);
         // `overdue_at` excludes the lease's credit. After it the backend keeps its flows, but placement
         // prefers other backends.
         let uncredited_end = issued_at + period * LEASE_PERIOD_COUNT;
-        (endpoint.overdue_at).advance(uncredited_end.min(now + period * 3 / 2));
-        let entry = self.registry.entries.get(&endpoint_id);
-        let verdict = match entry.is_some_and(Entry::must_raise_takeover_count) {
+        entry.renew_lease(lease_end, uncredited_end.min(now + period * 3 / 2));
+        (entry.endpoint.clock_offset_millis)
+            .store(self.cluster_clock.get_offset_millis(now), Ordering::Relaxed);
+        self.registry.changed_ids.push(endpoint_id);
+        let verdict = match entry.must_raise_takeover_count() {
             true => Verdict::RaiseCounter,
             false => Verdict::Accepted,
         };

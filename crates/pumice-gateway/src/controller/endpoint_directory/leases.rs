@@ -7,9 +7,7 @@ use pumice_wire::Verdict;
 use super::acks::Receiver;
 use super::registry::Registry;
 use crate::controller::context::{Context, LeaseSummary};
-use crate::controller::{
-    DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT, MAX_HEARTBEAT_RATE,
-};
+use crate::controller::{DirectoryEventKind, LEASE_PERIOD_COUNT, MAX_HEARTBEAT_RATE};
 
 /// The most challenges to an endpoint that does not answer, one for each lease check. After them it
 /// gets at most one in each lease.
@@ -50,12 +48,11 @@ pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> Le
     let (mut flow_count, mut has_new_lapse) = (0, false);
     let last_check_at = context.leases.checked_at;
     for entry in registry.entries.iter_present_mut() {
-        let (period, lease_end) = (entry.report.period, entry.endpoint.lease_end.load());
+        let (period, lease_end) = (entry.report.period, entry.get_lease_end());
         let is_recent = now - lease_end < period * LEASE_PERIOD_COUNT * LOST_LEASE_COUNT;
-        match entry.get_state(now) {
-            EndpointState::Departed => continue,
-            EndpointState::Leased => leased_count += 1,
-            EndpointState::Lapsed => {
+        match entry.is_leased(now) {
+            true => leased_count += 1,
+            false => {
                 lapsed_count += 1;
                 // An overload or a pause lets leases lapse, and a shorter period would add to the overload.
                 returning_count += u32::from(
@@ -101,6 +98,7 @@ pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> Le
             }
         }
     }
+    reminders.sort_unstable_by_key(|(receiver, _)| receiver.signer.endpoint_id);
     for endpoint_id in withdrawn_ids {
         registry.set_offers(endpoint_id, &[]);
     }

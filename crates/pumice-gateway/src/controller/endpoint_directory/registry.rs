@@ -70,6 +70,9 @@ impl Report {
 pub(crate) struct Entry {
     pub endpoint: Arc<Endpoint>,
     pub report: Report,
+    /// Copies of the fields of `endpoint`, so that a pass follows no pointer. See [`Self::renew_lease`].
+    lease_end: Instant,
+    overdue_at: Instant,
     /// The unsolicited challenges since the latest heartbeat.
     pub challenge_count: u8,
     /// When the latest challenge was due.
@@ -97,11 +100,31 @@ pub(crate) struct Entry {
 
 impl Entry {
     pub fn get_state(&self, now: Instant) -> EndpointState {
-        match (self.endpoint.is_departed, self.endpoint.is_leased(now)) {
+        match (self.endpoint.is_departed, self.is_leased(now)) {
             (true, _) => EndpointState::Departed,
             (false, true) => EndpointState::Leased,
             (false, false) => EndpointState::Lapsed,
         }
+    }
+
+    pub fn is_leased(&self, now: Instant) -> bool {
+        now < self.lease_end
+    }
+
+    pub fn get_lease_end(&self) -> Instant {
+        self.lease_end
+    }
+
+    pub fn get_overdue_at(&self) -> Instant {
+        self.overdue_at
+    }
+
+    /// Moves both times forward, for the workers too.
+    pub fn renew_lease(&mut self, lease_end: Instant, overdue_at: Instant) {
+        self.lease_end = self.lease_end.max(lease_end);
+        self.overdue_at = self.overdue_at.max(overdue_at);
+        self.endpoint.lease_end.advance(lease_end);
+        self.endpoint.overdue_at.advance(overdue_at);
     }
 
     pub fn get_status(&self, now: Instant) -> EndpointStatus {
@@ -123,7 +146,7 @@ impl Entry {
 
     /// For how long the endpoint has been out of lease.
     pub fn get_silence(&self, now: Instant) -> Duration {
-        now - self.endpoint.lease_end.load().max(self.report.proven_at)
+        now - self.lease_end.max(self.report.proven_at)
     }
 
     pub fn get_order(&self, now: Instant) -> ProcessOrder {
@@ -230,6 +253,8 @@ impl Registry {
         let endpoint = Arc::new(endpoint);
         self.directory.insert(Arc::clone(&endpoint));
         let entry = Entry {
+            lease_end: endpoint.lease_end.load(),
+            overdue_at: endpoint.overdue_at.load(),
             endpoint,
             report,
             challenge_count: 0,
@@ -289,7 +314,7 @@ impl Registry {
             .filter_map(|address| self.directory.find_by_inner_address(address))
             .filter(|holder| holder.get_id() != claims.endpoint_id)
             .filter_map(|holder| self.entries.get(&holder.get_id()))
-            .filter(move |entry| entry.endpoint.is_leased(now))
+            .filter(move |entry| entry.is_leased(now))
     }
 
     pub fn assign_inner_addresses(&mut self, claims: &Claims) {
@@ -315,8 +340,7 @@ impl Registry {
     /// Ends the lease of `endpoint_id` at `time`, and returns whether that is early. The endpoint may
     /// hold plain flows until `holder_timeout` after `time`.
     pub fn end_lease(&mut self, endpoint_id: EndpointId, time: Instant) -> bool {
-        let Some(entry) =
-            (self.entries.get(&endpoint_id)).filter(|entry| entry.endpoint.is_leased(time))
+        let Some(entry) = (self.entries.get(&endpoint_id)).filter(|entry| entry.is_leased(time))
         else {
             return false;
         };
@@ -444,7 +468,7 @@ impl Registry {
         }
         if self.entries.len() >= max_count {
             let mut candidates: Vec<_> = (self.entries.iter_present())
-                .filter(|entry| !entry.endpoint.is_leased(now))
+                .filter(|entry| !entry.is_leased(now))
                 .map(|entry| (entry.report.proven_at, entry.endpoint.get_id()))
                 .collect();
             candidates.sort_unstable();

@@ -137,7 +137,7 @@ impl RelayHints {
         let is_named = |id| ids_by_peers.values().any(|ids| ids.contains(&id));
         if !ids_by_peers.is_empty()
             && (registry.entries.iter_present())
-                .any(|entry| !entry.endpoint.is_leased(now) && !is_named(entry.endpoint.get_id()))
+                .any(|entry| !entry.is_leased(now) && !is_named(entry.endpoint.get_id()))
         {
             let other_addresses = Vec::from_iter(
                 (peers.iter())
@@ -165,7 +165,7 @@ fn list_partially_reachable(now: Instant, peers: &Peers, registry: &Registry) ->
     let mut leases = Vec::from_iter(
         (registry.entries.iter_present())
             .map(|entry| (usize::from(entry.report.answering_gateway_count), entry))
-            .filter(|(count, entry)| low_counts.contains(count) && entry.endpoint.is_leased(now))
+            .filter(|(count, entry)| low_counts.contains(count) && entry.is_leased(now))
             .map(|(count, entry)| (count, entry.endpoint.get_id())),
     );
     leases.sort_unstable();

@@ -12,9 +12,7 @@ use super::peers::Peers;
 use crate::GatewayConfig;
 use crate::controller::context::Context;
 use crate::controller::endpoint_directory::{Entry, Registry, Report};
-use crate::controller::{
-    CONTACT_PERIOD_COUNT, EndpointState, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT,
-};
+use crate::controller::{CONTACT_PERIOD_COUNT, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
 
 /// The fewest lapsed leases from which a gateway may conclude that peers see more than it does. Fewer
 /// are more likely failures of those endpoints.
@@ -165,15 +163,14 @@ impl Visibility {
         self.lapsed_answering_count = 0;
         for entry in registry.entries.iter_present_mut() {
             let (endpoint, report) = (&entry.endpoint, &entry.report);
-            match entry.get_state(now) {
-                EndpointState::Departed => continue,
-                EndpointState::Leased => {
+            match entry.is_leased(now) {
+                true => {
                     answering_count = answering_count.max(report.answering_gateway_count);
                     if usize::from(report.answering_gateway_count) > heard_count {
                         relayed_counts.push(RelayedCount::from_report(report));
                     }
                 }
-                EndpointState::Lapsed => {
+                false => {
                     let deadline = compute_lapse_deadline(entry);
                     self.lapse_deadlines.push(deadline);
                     let count = match report.answering_gateway_count {
@@ -189,8 +186,8 @@ impl Visibility {
                     }
                 }
             }
-            if endpoint.overdue_at.load() <= now + interval
-                && now < endpoint.lease_end.load() + report.period * 2
+            if entry.get_overdue_at() <= now + interval
+                && now < entry.get_lease_end() + report.period * 2
             {
                 late_backends.extend(
                     report

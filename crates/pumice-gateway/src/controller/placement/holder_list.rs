@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use indexmap::IndexMap;
 use pumice_wire::{EndpointId, Incarnation, Instant, ServiceId, Threshold, mix_bits};
 use smallvec::SmallVec;
 
@@ -147,14 +149,14 @@ impl Listings {
 #[derive(Default)]
 pub(super) struct HolderList {
     /// Each has the state with which it is in `listings`.
-    members: BTreeMap<(EndpointId, Incarnation), (Member, MemberState)>,
+    members: IndexMap<EndpointId, SmallVec<[(Member, MemberState); 1]>, FixedState>,
     listings: Listings,
     gateway_count: usize,
 }
 
 impl HolderList {
     pub fn iter(&self) -> impl Iterator<Item = &Member> {
-        self.members.values().map(|(member, _)| member)
+        self.members.values().flatten().map(|(member, _)| member)
     }
 
     /// The listing of the members that may offer `service_id`, or of all members.
@@ -181,8 +183,8 @@ impl HolderList {
         endpoint_id: EndpointId,
         members: impl Iterator<Item = Member>,
     ) {
-        let range = (endpoint_id, Incarnation(0))..=(endpoint_id, Incarnation(u32::MAX));
-        for (_, (member, state)) in self.members.extract_if(range, |_, _| true) {
+        let list = self.members.entry(endpoint_id).or_default();
+        for (member, state) in list.drain(..) {
             self.listings.apply(&member, state, Listing::remove_term);
         }
         for member in members {
@@ -193,14 +195,17 @@ impl HolderList {
                 draws.rotate_generations(now, period, member.reported_at);
             }
             self.listings.apply(&member, state, Listing::add_term);
-            (self.members).insert((endpoint_id, member.incarnation), (member, state));
+            list.push((member, state));
+        }
+        if list.is_empty() {
+            self.members.swap_remove(&endpoint_id);
         }
     }
 
     /// Applies the ends of leases and of `holder_timeout`, and the size of the cluster.
     pub fn advance_to(&mut self, now: Instant, gateway_count: usize) {
         self.gateway_count = gateway_count;
-        self.members.retain(|_, (member, state)| {
+        let mut update_member = |(member, state): &mut (Member, MemberState)| {
             let new_state = member.get_state(now, gateway_count);
             if new_state != Some(*state) {
                 self.listings.apply(member, *state, Listing::remove_term);
@@ -210,7 +215,15 @@ impl HolderList {
                 }
             }
             new_state.is_some()
-        });
+        };
+        let mut expired_ids = Vec::new();
+        for (&endpoint_id, list) in &mut self.members {
+            list.retain(&mut update_member);
+            expired_ids.extend(list.is_empty().then_some(endpoint_id));
+        }
+        for endpoint_id in expired_ids {
+            self.members.swap_remove(&endpoint_id);
+        }
         (self.listings.services).retain(|_, own| own.digest != 0 || !own.partial_hashes.is_empty());
     }
 }
