@@ -334,7 +334,7 @@ local frames = {
         define_suffix(1, { define_list(define_hex("filter_word", 8)) }),
         define_extensions({
             [1] = read_cluster_time, [2] = define_integer("takeover_count", 8), [4] = read_config_report,
-            [8] = read_key_counts, [10] = read_zone,
+            [8] = read_key_counts, [10] = read_zone, [11] = define_integer("watch_period_millis", 2),
         }),
         define_rest("padding", "bytes"),
     } },
@@ -467,6 +467,11 @@ local frames = {
         define_rest("page", "bytes"),
     } },
     [121] = { "ServiceDigests", { define_hex("process_id", 8), define_rest("service_digests", "bytes") } },
+    [135] = { "SuspectedEndpoints", {
+        define_repetition(define_group("suspicion", {
+            read_endpoint_id, read_incarnation, define_integer("due_uptime_millis", 8),
+        })),
+    } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -24,10 +24,11 @@ use pumice_wire::{
     ServiceId, Signer, Verdict, get_datagram_limit, is_heartbeat_datagram,
 };
 
-use self::context::{Context, LeaseSummary, borrow_context, send_to_peer};
+use self::context::{Context, LeaseSummary, borrow_context, encode_pages, send_to_peer};
 pub use self::endpoint_directory::{DirectoryEvent, DirectoryEventKind, compute_min_lease};
 use self::endpoint_directory::{
-    EndpointDirectory, FIRST_ID, Receiver, Verification, push_ack, send_directory_pages,
+    EndpointDirectory, FIRST_ID, Receiver, Verification, apply_suspicion, push_ack,
+    send_directory_pages,
 };
 use self::eviction::EvictionExchange;
 pub use self::eviction::{EvictedEndpoint, EvictedGateway, EvictionPreview};
@@ -45,8 +46,8 @@ use crate::policy::Policy;
 use crate::recovery_rate::{RateMeter, RecoveryRate};
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
 use crate::{
-    ClusterKeyReports, ClusterKeys, Counters, DropReason, GatewayConfig, KeyInUse, Lease, Secret,
-    Settings, SettingsError, Worker,
+    ClusterKeyReports, ClusterKeys, Counters, DropReason, Event, GatewayConfig, KeyInUse, Lease,
+    Secret, Settings, SettingsError, Worker,
 };
 
 pub(crate) const LEASE_PERIOD_COUNT: u32 = 3;
@@ -147,7 +148,7 @@ impl Controller {
                 state: membership.get_info().state,
                 first_lease_end: membership.get_visibility().first_lease_end,
                 has_partial_directory: false,
-                late_backends: BTreeSet::new(),
+                late_backends: Arc::default(),
                 config_current_since: Instant::ZERO,
                 knows_all_holders: false,
                 relay_groups: RelayGroups::default(),
@@ -327,6 +328,16 @@ impl Controller {
             } => self
                 .membership
                 .handle_relay_hints(context, data_address, endpoint_ids),
+            Frame::SuspectedEndpoints { mut suspicions } => {
+                while !suspicions.is_empty() {
+                    let (registry, suspicion) =
+                        (&mut self.directory.registry, Field::read(&mut suspicions)?);
+                    if let Some(receiver) = apply_suspicion(now, registry, suspicion) {
+                        self.counters.count_event(Event::EndpointSuspected);
+                        self.send_ack(now, &receiver, Verdict::Challenge, None);
+                    }
+                }
+            }
             Frame::SilentSockets { token, sockets } => {
                 // They count only during a transfer, so that a replay cannot revive a socket that has since moved.
                 if self.membership.get_catch_up().is_expected(token) {
@@ -468,7 +479,7 @@ impl Controller {
                 state: self.get_state(),
                 first_lease_end: visibility.first_lease_end,
                 has_partial_directory: visibility.has_partial_directory,
-                late_backends: visibility.late_backends.clone(),
+                late_backends: Arc::clone(&visibility.late_backends),
                 config_current_since: self.config_current_since,
                 knows_all_holders: self.completeness > Completeness::Partial,
                 relay_groups: Arc::clone(&relay_hints.groups),
@@ -818,6 +829,13 @@ impl Controller {
         let check = self.directory.check_leases(borrow_context!(self, now));
         for (receiver, verdict) in check.reminders {
             self.send_ack(now, &receiver, verdict, None);
+        }
+        (self.counters).add_events(Event::EndpointSuspected, check.suspicions.len());
+        for suspicions in &encode_pages(check.suspicions.into_iter()) {
+            for peer in self.membership.get_peers().iter() {
+                let frame = Frame::SuspectedEndpoints { suspicions };
+                send_to_peer(&mut self.outbox, &self.policy, peer.control_address, &frame);
+            }
         }
         self.leases = check.summary;
         if check.has_new_lapse {

@@ -125,6 +125,9 @@ labelled_enum! {
         Goodbye = "goodbye",
         /// An incarnation departed because another proved that it holds the address.
         AddressTakeover = "address_takeover",
+        /// This gateway or another watcher has missed an endpoint's heartbeat. It counts up to three times
+        /// for each watcher.
+        EndpointSuspected = "endpoint_suspected",
     }
 }
 

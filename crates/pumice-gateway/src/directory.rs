@@ -29,6 +29,10 @@ impl AtomicInstant {
         Instant::from_micros(self.0.load(Ordering::Acquire))
     }
 
+    pub fn store(&self, instant: Instant) {
+        self.0.store(instant.as_micros(), Ordering::Release);
+    }
+
     /// Moves the value forward to `instant`, and never back.
     pub fn advance(&self, instant: Instant) {
         self.0.fetch_max(instant.as_micros(), Ordering::AcqRel);

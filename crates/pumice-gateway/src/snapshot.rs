@@ -49,7 +49,7 @@ pub(crate) struct Snapshot {
     /// Whether another gateway may have an endpoint in lease that this one lacks.
     pub has_partial_directory: bool,
     /// The backends that may have just fallen silent here, and that a peer may still hear.
-    pub late_backends: BTreeSet<(ServiceId, EndpointId)>,
+    pub late_backends: Arc<BTreeSet<(ServiceId, EndpointId)>>,
     /// Since then, `policy` has had the latest generation that the gateway knows of. It is [`Instant::MAX`]
     /// while a later one is fetched.
     pub config_current_since: Instant,

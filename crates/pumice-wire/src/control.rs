@@ -211,6 +211,8 @@ wire_message! {
         pub takeover_count: u64 = 2,
         /// The sender's zone.
         pub zone: crate::ZoneId = 10,
+        /// Unless it is 0, the next heartbeat to this gateway follows within this time. See [`WatchPlan`](crate::WatchPlan).
+        pub watch_period_millis: u16 = 11,
     }
 }
 
@@ -281,6 +283,7 @@ impl Heartbeat {
             reserved_words: ArrayVec::new(),
             config: None,
             zone: crate::ZoneId::NONE,
+            watch_period_millis: 0,
         }
     }
 }

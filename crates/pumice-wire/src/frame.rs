@@ -354,6 +354,8 @@ frames! {
     /// Behind a [`Frame::DirectoryDigest`]: the same for the backends of each service, with the highest draws
     /// that the sender has recently seen them accept.
     ServiceDigests = 121 { process_id: u64, services: &'a [u8] }
+    /// Between control addresses: a watcher's [`Suspicion`](crate::Suspicion)s.
+    SuspectedEndpoints = 135 { suspicions: &'a [u8] }
     /// Between control addresses: the sender's [`ConfigSummary`](crate::ConfigSummary).
     ConfigSummary = 105 { body: &'a [u8] }
     /// Gateway to inside endpoint: if your copy still has `replaced_version`, fetch that of `gateway`.

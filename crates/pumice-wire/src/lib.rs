@@ -38,6 +38,7 @@ mod seal;
 mod segment;
 mod tcp_options;
 mod time;
+mod watch;
 
 #[cfg(feature = "std")]
 pub use address_claim::hash_underlay_address;
@@ -117,3 +118,4 @@ pub use segment::{
     Timestamps,
 };
 pub use time::Instant;
+pub use watch::{MAX_WATCHER_COUNT, Suspicion, WatchPlan};

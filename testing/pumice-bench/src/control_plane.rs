@@ -61,6 +61,9 @@ struct Arguments {
     /// Seconds of measurement
     #[arg(long, default_value_t = 30)]
     duration: u64,
+    /// Ask no gateway to be a watcher, as version 0.3
+    #[arg(long)]
+    no_watchers: bool,
     /// Threads that play the backends
     #[arg(long, default_value_t = 2)]
     threads: u32,

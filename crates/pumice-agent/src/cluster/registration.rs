@@ -2,6 +2,7 @@
 
 mod epoch;
 mod lease;
+mod watchers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -16,6 +17,7 @@ use rand::Rng;
 
 use self::epoch::Epoch;
 use self::lease::Lease;
+use self::watchers::assign_watchers;
 use super::discovery::{Gateway, GatewayKey, GatewayList};
 use super::link::Link;
 use crate::{AgentState, Identity, SavedOrder};
@@ -342,6 +344,11 @@ impl Registration {
             .leases
             .entry(key)
             .or_insert(Lease::new(now, ack.gateway));
+        // The watcher has probably restarted, and the other gateways may have too.
+        let has_watcher_forgotten = ack.verdict == Verdict::Challenge
+            && ack.echoed_uptime_millis != 0
+            && lease.is_accepted
+            && lease.promised_period.is_some();
         if ack.echoed_uptime_millis != 0 {
             lease.add_round_trip(now, round_trip?);
             lease.last_echoed_uptime_millis = ack.echoed_uptime_millis;
@@ -384,8 +391,8 @@ impl Registration {
         // The jitter keeps endpoints that started together from sending together.
         let interval = match ack.gateway.state {
             GatewayState::Starting => STARTING_INTERVAL.max(lease.get_min_interval()),
-            _ => lease
-                .period
+            _ => (lease.promised_period)
+                .map_or(lease.period, |period| period.min(lease.period))
                 .mul_f32(rng.random_range(MIN_PERIOD_SHARE..1.0)),
         };
         lease.next_heartbeat = lease.last_sent + interval;
@@ -422,6 +429,10 @@ impl Registration {
             Verdict::Revoked => return Some(AgentState::Revoked),
         }
         self.deadline = self.deadline.min(lease.next_heartbeat);
+        self.update_watchers(now);
+        if has_watcher_forgotten {
+            self.expedite_all_heartbeats(now);
+        }
         if matches!(ack.verdict, Verdict::Accepted | Verdict::Fenced) {
             self.epoch.fix_value();
         }
@@ -447,6 +458,11 @@ impl Registration {
             self.expedite_all_heartbeats(now);
         }
         None
+    }
+
+    fn update_watchers(&mut self, now: Instant) {
+        let endpoint = (self.claims.endpoint_id, self.zone);
+        self.deadline = (self.deadline).min(assign_watchers(now, &mut self.leases, endpoint));
     }
 
     /// Returns whether the takeover completes now.
@@ -497,6 +513,10 @@ impl Registration {
         horizon: Duration,
         user_timeout: Duration,
     ) {
+        // Reserves the extension's bytes.
+        heartbeat.watch_period_millis = (self.leases.values())
+            .any(|lease| lease.watch_period.is_some())
+            .into();
         heartbeat.shrink_to_fit();
         self.deadline = Instant::MAX;
         self.leases.retain(|&key, lease| {
@@ -530,6 +550,9 @@ impl Registration {
                 heartbeat.nonce_credit_millis =
                     (lease.get_nonce_credit(user_timeout).as_millis().try_into())
                         .unwrap_or(u32::MAX);
+                lease.promised_period = lease.watch_period;
+                heartbeat.watch_period_millis =
+                    (lease.watch_period).map_or(0, |period| period.as_millis() as u16);
                 let mut body = encode(&heartbeat);
                 body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
                 link.push_heartbeat(
@@ -553,5 +576,8 @@ impl Registration {
             self.deadline = self.deadline.min(lease.next_heartbeat);
             true
         });
+        if !self.is_leaving {
+            self.update_watchers(now);
+        }
     }
 }

@@ -13,6 +13,7 @@ mod silent_sockets;
 mod succession;
 #[cfg(test)]
 mod tests;
+mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -36,6 +37,7 @@ pub(super) use self::pages::{FIRST_ID, record_revoked_host, send_directory_pages
 pub(super) use self::registry::{Entry, Registry, Report};
 use self::service_bytes::ServiceBytes;
 use self::silent_sockets::SilentSockets;
+pub(super) use self::watches::apply_suspicion;
 use super::context::Context;
 use super::eviction::EvictionLog;
 use super::placement::is_drained;

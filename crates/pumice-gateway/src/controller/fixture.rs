@@ -115,6 +115,7 @@ impl Fixture {
                 arrived_at: time,
                 uptime_millis: 0,
                 sequence: 0,
+                watch_period_millis: 0,
                 period: PERIOD,
                 secret_fingerprint: secret.fingerprint,
                 precedence: Default::default(),

@@ -272,6 +272,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: None, backup, signature: &encode_body(signature) },
         Frame::Repair { backup, evidence: &encode_body((binding.network, (claim, signature))) },
         Frame::ServiceDigests { process_id: 9, services: &encode_body(((threshold.service_id, token), (0u8, ((1u32 << 16, 0u32), 60_000u32)))) },
+        Frame::SuspectedEndpoints { suspicions: &encode_body((endpoint_id, (0x0102_0304u32, 1000u64))) },
         Frame::FormerGateways { addresses: &encode_body((address, ipv6_address)) },
         Frame::Evictions {
             header: EvictionHeader { sender: address, zone: ZoneId::from_name("A"), cluster_time_millis: 1, digest: token, log_end: LogPosition { process_id: 2, sequence: 3 }, received: LogPosition { process_id: 4, sequence: 5 }, page_end: 3 },
@@ -407,6 +408,7 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         ..ConfigReport::default()
     });
     (heartbeat.cluster_time_millis, heartbeat.takeover_count) = (1, 1);
+    heartbeat.watch_period_millis = 1;
     heartbeat.shrink_to_fit();
     // An IPv6 header and a UDP header take 48 bytes.
     let length = 48 + overhead + encode(&heartbeat).len();

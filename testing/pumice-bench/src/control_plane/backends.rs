@@ -12,7 +12,7 @@ use pumice_testbed::scripted::{ScriptedBackend, create_segment_header};
 use pumice_wire::codec::Field;
 use pumice_wire::{
     Claims, Datagram, EndpointId, FlowHashKind, Frame, HeartbeatAck, LeaseNonce, Packet,
-    PacketBuilder, SegmentClaim, ServiceId, TcpFlags, Threshold, Verdict,
+    PacketBuilder, SegmentClaim, ServiceId, TcpFlags, Threshold, Verdict, WatchPlan, mix_bits,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -41,6 +41,16 @@ pub(super) struct GroupPlan<'a> {
     pub index: u32,
 }
 
+impl GroupPlan<'_> {
+    /// The watch period, if the gateway is one of the watchers of the backend `id`.
+    fn find_watch_period(&self, id: u32, gateway_index: u8, period: Duration) -> Option<Duration> {
+        let gateway_count = u32::from(self.arguments.gateways);
+        let plan = WatchPlan::new(period, gateway_count)?;
+        let rank = (mix_bits(id.into()) as u32 / 2 + u32::from(gateway_index)) % gateway_count;
+        (!self.arguments.no_watchers && (rank as usize) < plan.watcher_count).then_some(plan.period)
+    }
+}
+
 /// What one thread has seen of the first gateway during the measurement.
 #[derive(Default)]
 pub(super) struct GroupReport {
@@ -57,7 +67,10 @@ pub(super) struct GroupReport {
 struct Lease {
     nonce: LeaseNonce,
     period: Duration,
+    /// Present if the last heartbeat has asked the gateway to be a watcher.
+    watch_period: Option<Duration>,
     next_heartbeat_at: Instant,
+    sent_at: Instant,
     unanswered_since: Option<Instant>,
     retry_count: u32,
     accepted_at: Option<Instant>,
@@ -170,7 +183,9 @@ impl<'a> BackendGroup<'a> {
         let lease = Lease {
             nonce: LeaseNonce::default(),
             period: Duration::from_secs(1),
+            watch_period: None,
             next_heartbeat_at: now,
+            sent_at: now,
             unanswered_since: None,
             retry_count: 0,
             accepted_at: None,
@@ -225,7 +240,8 @@ impl<'a> BackendGroup<'a> {
             };
             let interval = FIRST_RETRY_INTERVAL * (1 << lease.retry_count.min(10));
             lease.next_heartbeat_at = now + interval.min(lease.period / 2);
-            lease.retry_count += 1;
+            (lease.sent_at, lease.retry_count) = (now, lease.retry_count + 1);
+            lease.watch_period = self.plan.find_watch_period(id, gateway_index, lease.period);
             lease.unanswered_since.get_or_insert_with(Instant::now);
             (self.timers).push(Reverse((lease.next_heartbeat_at, id, gateway_index)));
             self.send_heartbeat(id, gateway_index, false);
@@ -243,6 +259,8 @@ impl<'a> BackendGroup<'a> {
             max_draw: (u32::MAX / service_size).saturating_mul(CANDIDATE_COUNT),
         });
         (heartbeat.flow_count, heartbeat.socket_identity) = (FLOW_COUNT, id.into());
+        heartbeat.watch_period_millis =
+            (lease.watch_period).map_or(0, |own| own.as_millis() as u16);
         let answering = || (backend.leases.iter()).filter(|lease| lease.retry_count <= 1);
         heartbeat.answering_gateway_count = answering().count() as u8;
         heartbeat.max_leased_count = answering().fold(0, |max, own| max.max(own.leased_count));
@@ -306,9 +324,12 @@ impl<'a> BackendGroup<'a> {
         let lease = &mut backend.leases[usize::from(gateway_index)];
         (lease.nonce, lease.retry_count) = (ack.nonce, 0);
         lease.period = Duration::from_millis(ack.period_millis.into());
-        lease.next_heartbeat_at = match ack.verdict {
-            Verdict::Challenge => now,
-            _ => now + lease.period.mul_f32(self.rng.random_range(0.85..1.0)),
+        let is_new_watcher = lease.watch_period.is_none()
+            && (self.plan.find_watch_period(id, gateway_index, lease.period)).is_some();
+        let interval = lease.watch_period.unwrap_or(lease.period);
+        lease.next_heartbeat_at = match ack.verdict == Verdict::Challenge || is_new_watcher {
+            true => now,
+            false => lease.sent_at + interval.mul_f32(self.rng.random_range(0.85..1.0)),
         };
         (self.timers).push(Reverse((lease.next_heartbeat_at, id, gateway_index)));
         if ack.verdict != Verdict::Accepted {

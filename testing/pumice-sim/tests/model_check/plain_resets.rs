@@ -25,6 +25,8 @@ enum Rule {
     DigestIsOfOwnService,
     GatewayHasFullHistory,
     ClusterIsSettled,
+    /// A watcher may suspect a backend that runs.
+    SuspicionKeepsLease,
     /// The next three bound the flows of a silent backend.
     SynAcksAreRecorded,
     PeerBoundIsNewer,
@@ -119,6 +121,8 @@ enum Action {
     ReceiveRecentDraws,
     AdvanceWindow(usize),
     ToggleOtherServices,
+    /// The peer tells this gateway that the backend has missed a heartbeat.
+    ReceiveSuspicion,
     DrainPeer,
     KillPeer,
     RestartGateway,
@@ -249,6 +253,7 @@ impl Model for PlainResets {
         add_action(Action::ReceiveBound, leases[PEER] == Lease::Lapsed);
         add_action(Action::ReceiveRecentDraws, !state.is_peer_dead);
         add_action(Action::ToggleOtherServices, true);
+        add_action(Action::ReceiveSuspicion, leases == [Lease::Valid; 2]);
         add_action(Action::KillPeer, !state.is_peer_dead);
         add_action(
             Action::DrainPeer,
@@ -322,6 +327,11 @@ impl Model for PlainResets {
                     does_cover_flow: false,
                     is_too_short: true,
                 };
+            }
+            Action::ReceiveSuspicion => {
+                if self.omitted_rule == Some(Rule::SuspicionKeepsLease) {
+                    state.leases = [Lease::Unknown; 2];
+                }
             }
             Action::ToggleOtherServices => state.do_other_services_differ ^= true,
             Action::ReceiveBound => {
@@ -398,6 +408,7 @@ fn each_rule_for_a_plain_reset_is_needed() {
         DigestIsOfOwnService,
         GatewayHasFullHistory,
         ClusterIsSettled,
+        SuspicionKeepsLease,
         SynAcksAreRecorded,
         PeerBoundIsNewer,
         NoPeerLostSinceReport,

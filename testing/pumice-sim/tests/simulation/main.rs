@@ -48,4 +48,5 @@ mod trust;
 mod unanswered_heartbeats;
 mod unanswered_segments;
 mod wasted_resends;
+mod watchers;
 mod zones;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{GatewayInfo, Instant, LeaseNonce};
+use pumice_wire::{GatewayInfo, Instant, LeaseNonce, ZoneId};
 
 use super::LEASE_PERIOD_COUNT;
 
@@ -17,6 +17,10 @@ pub(super) struct Lease {
     pub is_listed: bool,
     pub nonce: LeaseNonce,
     pub period: Duration,
+    /// Present while the gateway is a watcher.
+    pub watch_period: Option<Duration>,
+    /// The `watch_period` of the last heartbeat, within which the gateway expects the next.
+    pub promised_period: Option<Duration>,
     pub next_heartbeat: Instant,
     pub last_sent: Instant,
     /// When `nonce` arrived.
@@ -42,7 +46,7 @@ pub(super) struct Lease {
     /// From the answer to the last heartbeat that was answered.
     pub leased_count: u32,
     pub host_failure_count: u16,
-    pub zone: pumice_wire::ZoneId,
+    pub zone: ZoneId,
     /// Whether the last answer had no cluster time, as those of version 0.3 do.
     pub lacks_cluster_time: bool,
 }
@@ -54,6 +58,8 @@ impl Lease {
             is_listed: false,
             nonce: LeaseNonce::default(),
             period: DEFAULT_PERIOD,
+            watch_period: None,
+            promised_period: None,
             next_heartbeat: now,
             last_sent: Instant::ZERO,
             last_answered: now,
@@ -78,6 +84,11 @@ impl Lease {
 
     pub fn is_valid(&self, now: Instant) -> bool {
         self.is_accepted && self.accepted_until > Some(now)
+    }
+
+    /// Whether the gateway answers, and is not of version 0.3.
+    pub fn can_watch(&self) -> bool {
+        self.unechoed_count <= 1 && !self.lacks_cluster_time
     }
 
     /// Records a round trip that ends `now`. A running process sends a heartbeat in each period, so

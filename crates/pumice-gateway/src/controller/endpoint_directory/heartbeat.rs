@@ -67,6 +67,7 @@ impl<'a> HeartbeatSender<'a> {
                 arrived_at: context.now,
                 uptime_millis: heartbeat.uptime_millis,
                 sequence: heartbeat.sequence,
+                watch_period_millis: heartbeat.watch_period_millis,
                 period: context.leases.heartbeat_period,
                 secret_fingerprint,
                 precedence: heartbeat.precedence,
@@ -567,6 +568,7 @@ impl HeartbeatRules<'_> {
         {
             let old = &entry.endpoint;
             (entry.challenge_count, entry.conflict_challenge_count) = (0, 0);
+            entry.late_check_count = 0;
             (entry.has_stale_heartbeat, entry.is_lapse_confirmed) = (false, false);
             entry.report.period = report.period;
             if old.address == sender.address {

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use pumice_wire::Verdict;
+use pumice_wire::{Suspicion, Verdict};
 
 use super::acks::Receiver;
 use super::registry::Registry;
+use super::watches::{WatchStep, check_watch};
 use crate::controller::context::{Context, LeaseSummary};
 use crate::controller::{DirectoryEventKind, LEASE_PERIOD_COUNT, MAX_HEARTBEAT_RATE};
 
@@ -32,6 +33,8 @@ pub(crate) struct LeaseCheck {
     pub summary: LeaseSummary,
     /// The unsolicited answers to send.
     pub reminders: Vec<(Receiver, Verdict)>,
+    /// What to tell the peers.
+    pub suspicions: Vec<Suspicion>,
     /// Whether a lease has lapsed since the previous pass.
     pub has_new_lapse: bool,
     /// The flows of the endpoints that count towards the horizon.
@@ -44,14 +47,23 @@ pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> Le
     let late_challenge_interval = (context.leases.get_lease_duration()).max(Duration::from_secs(
         (context.leases.lapsed_count / MAX_LATE_CHALLENGE_RATE).into(),
     ));
-    let (mut reminders, mut withdrawn_ids) = (Vec::new(), Vec::new());
+    let (mut reminders, mut withdrawn_ids, mut suspicions) = (Vec::new(), Vec::new(), Vec::new());
     let (mut flow_count, mut has_new_lapse) = (0, false);
     let last_check_at = context.leases.checked_at;
     for entry in registry.entries.iter_present_mut() {
         let (period, lease_end) = (entry.report.period, entry.get_lease_end());
         let is_recent = now - lease_end < period * LEASE_PERIOD_COUNT * LOST_LEASE_COUNT;
         match entry.is_leased(now) {
-            true => leased_count += 1,
+            true => {
+                leased_count += 1;
+                let step = check_watch(now, entry);
+                if let WatchStep::Suspect(suspicion) = step {
+                    suspicions.push(suspicion);
+                }
+                if step != WatchStep::Wait {
+                    reminders.push((Receiver::for_endpoint(&entry.endpoint), Verdict::Challenge));
+                }
+            }
             false => {
                 lapsed_count += 1;
                 // An overload or a pause lets leases lapse, and a shorter period would add to the overload.
@@ -115,6 +127,7 @@ pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> Le
     LeaseCheck {
         summary,
         reminders,
+        suspicions,
         has_new_lapse,
         flow_count,
     }

@@ -33,6 +33,7 @@ pub(crate) struct Report {
     pub arrived_at: Instant,
     pub uptime_millis: u64,
     pub sequence: u8,
+    pub watch_period_millis: u16,
     /// The period that the endpoint was last told.
     pub period: Duration,
     /// Of the cluster secret that issued the credential.
@@ -75,6 +76,8 @@ pub(crate) struct Entry {
     overdue_at: Instant,
     /// The unsolicited challenges since the latest heartbeat.
     pub challenge_count: u8,
+    /// The lease checks since then at which the heartbeat of a watched endpoint was late.
+    pub late_check_count: u8,
     /// When the latest challenge was due.
     pub challenged_at: Instant,
     /// Whether a heartbeat with an expired nonce has arrived since the latest accepted one.
@@ -125,6 +128,12 @@ impl Entry {
         self.overdue_at = self.overdue_at.max(overdue_at);
         self.endpoint.lease_end.advance(lease_end);
         self.endpoint.overdue_at.advance(overdue_at);
+    }
+
+    /// Makes new flows prefer other backends until the next [`Self::renew_lease`].
+    pub fn mark_overdue(&mut self, now: Instant) {
+        self.overdue_at = self.overdue_at.min(now);
+        self.endpoint.overdue_at.store(self.overdue_at);
     }
 
     pub fn get_status(&self, now: Instant) -> EndpointStatus {
@@ -258,6 +267,7 @@ impl Registry {
             endpoint,
             report,
             challenge_count: 0,
+            late_check_count: 0,
             challenged_at: Instant::ZERO,
             has_stale_heartbeat: false,
             is_lapse_confirmed: false,

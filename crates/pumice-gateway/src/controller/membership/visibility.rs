@@ -4,6 +4,7 @@
 //! may be the one that is cut off.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{EndpointId, GatewayState, Instant, ServiceId};
@@ -86,7 +87,7 @@ pub(crate) struct Visibility {
     /// Whether another gateway may have an endpoint in lease that this one lacks.
     pub has_partial_directory: bool,
     /// The backends that are overdue by the next pass, until peers' counts can show whether they run.
-    pub late_backends: BTreeSet<(ServiceId, EndpointId)>,
+    pub late_backends: Arc<BTreeSet<(ServiceId, EndpointId)>>,
 }
 
 impl Visibility {
@@ -156,7 +157,7 @@ impl Visibility {
                 .map(|report| report.arrived_at),
         );
         report_times.sort_unstable_by(|left, right| right.cmp(left));
-        let (mut late_backends, mut answering_count) = (BTreeSet::new(), 0);
+        let (mut late_backends, mut answering_count) = (Vec::new(), 0);
         // From the endpoints that have answers from more than `heard_count` gateways.
         let mut relayed_counts = Vec::new();
         self.lapse_deadlines.clear();
@@ -215,6 +216,7 @@ impl Visibility {
             let times = relayed_counts.iter().map(|count| count.reported_at);
             self.all_heard_at = times.max().unwrap_or(now).max(self.all_heard_at);
         }
+        let late_backends = Arc::new(BTreeSet::from_iter(late_backends));
         is_changed |= late_backends != self.late_backends;
         self.late_backends = late_backends;
         is_changed | self.compare_with_peers(context, peers, registry)

@@ -150,17 +150,27 @@ fn check_sweep(case: (bool, u64, u64), has_hints: bool, delay_seconds: u64) {
 }
 
 #[test]
+fn request_after_a_restart_of_many_gateways_does_not_wait_for_a_long_heartbeat_period() {
+    send_after_restarts::<16>();
+}
+
+#[test]
 #[should_panic(expected = "a request waited for a heartbeat")]
-fn known_issue_request_after_a_restart_of_all_gateways_does_not_wait_for_a_long_heartbeat_period() {
+fn known_issue_request_after_a_restart_of_few_gateways_does_not_wait_for_a_watch_period() {
+    send_after_restarts::<2>();
+}
+
+fn send_after_restarts<const GATEWAY_COUNT: usize>() {
     let mut cluster = TestCluster::new();
+    cluster.network.is_recording = false;
     // The period of a cluster with 12,000 inside endpoints.
     cluster.gateway_config.heartbeat_period = std::time::Duration::from_secs(6);
-    let mut gateways = cluster.add_gateways::<2>();
+    let mut gateways = cluster.add_gateways::<GATEWAY_COUNT>();
     cluster.add_backend(1);
     let device = cluster.add_device();
     cluster.run_for(30 * SECOND);
     let connections = open_flows(&mut cluster, device, SERVICE, 1);
-    let waits = [(); 6].map(|()| {
+    let waits = [(); 30].map(|()| {
         cluster.run_for(31 * SECOND);
         gateways = gateways.map(|gateway| cluster.restart_gateway(gateway));
         exchange_all(&mut cluster, &connections)
