@@ -47,3 +47,20 @@ A backend returns a plain segment that is not its own, and the stream stays inta
 had reached another host. The lab now records such a payload at the socket, and the plain simulator inspects every datagram.
 That found a leak at once: a gateway caches the backend to which it offers a SYN, and the first payload follows that entry even if
 the SYN was lost and another backend accepted its retransmission.
+
+## The input adapter, which is unchanged
+
+It makes one `write` for each frame: 19% of its time wakes the receive thread, and 14% is `tun_get_user`. Two adapters for each
+queue, split by sender, would double its capacity without reordering any flow. That is not built or measured.
+
+## Commands under load
+
+Evictions first ran in turn with the other commands. Each waits about 200 ms for its peers, so a zone of 16 processes took 4.3 s, and
+the delay counted in `reset_ms`. Each now has its own thread, and a zone takes one command.
+
+`reset_ms` counts from the eviction, so an idle flow of a backend that was replaced long ago adds its idle time: 30 s in
+`plain-site-tiny`. `reset_wait_ms` counts from the flow's first segment instead.
+
+`plain-site` with 10 gateways, 750 backends and 60,000 flows collapsed on ten cores of a machine whose load average was 150, with
+`opt-level = 1`. The trunk lost 151,146 datagrams, so its times say nothing about the product. It did count 122 violations of P2,
+and each listed one was a short plain flow's payload at another backend, as the lost SYNs above would cause.

@@ -151,15 +151,18 @@ impl Operator {
         }
         self.write_keys()?;
         let serving_gateways = self.iter_serving_gateways(time);
+        // One failure must not leave the later gateways with the old keys.
+        let mut result = Ok(());
         for gateway in serving_gateways.filter(|&gateway| self.is_local(gateway)) {
-            AdminClient::new(
+            let reload = AdminClient::new(
                 get_admin_address(&self.run_directory, gateway),
                 RELOAD_TIMEOUT,
             )
             .post_json::<serde_json::Value>("/reload", &())
-            .with_context(|| format!("gateway:{gateway} did not reload for the step `{step}`"))?;
+            .with_context(|| format!("gateway:{gateway} did not reload for the step `{step}`"));
+            result = result.and(reload.map(drop));
         }
-        Ok(())
+        result
     }
 
     fn write_keys(&self) -> anyhow::Result<()> {
