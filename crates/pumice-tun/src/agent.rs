@@ -268,9 +268,6 @@ impl TunAgent {
                 .join_all()
                 .map_err(TunError::describe("forward packets"))?;
         }
-        (self.host).exclude_gateways(
-            (self.path.bridge.lock().agent.iter_known_gateways()).map(|gateway| gateway.ip()),
-        );
         if self.host.is_repair_due(read_clock()) {
             self.repair_host();
         }

@@ -135,7 +135,7 @@ impl TunConfig {
         for route in &self.routes {
             let seeds = agent.seeds.iter().filter(|_| !is_restart);
             let mut gateways = seeds.chain(&agent.anycast);
-            // A default route takes only TCP, and so none of the agent's datagrams.
+            // The agent's datagrams keep their path, but connections to the gateway's host would not.
             if route.prefix_len() > 0
                 && let Some(gateway) = gateways.find(|gateway| route.contains(&gateway.ip()))
             {

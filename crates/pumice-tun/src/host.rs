@@ -36,12 +36,6 @@ pub(super) struct Repair {
 pub(super) struct HostSetup {
     device_name: String,
     settings: DeviceSettings,
-    /// `settings.routes` are these without `excluded_ips`.
-    configured_routes: Vec<IpNet>,
-    /// The gateways' addresses within `configured_routes`, in order.
-    excluded_ips: Vec<IpAddr>,
-    /// Whether the device may still have routes that contain one of `excluded_ips`.
-    is_exclusion_pending: bool,
     monitor: RoutingMonitor,
     monitor_readiness: ReadReadiness,
     /// The device that the queues are attached to, once a repair has found it.
@@ -59,18 +53,14 @@ impl HostSetup {
     pub fn new(config: &TunConfig, addresses: &[IpAddr]) -> io::Result<Self> {
         let mtu = config.endpoint.path_mtu;
         let monitor = RoutingMonitor::open()?;
-        let routes = Vec::from_iter(config.routes.iter().map(IpNet::trunc));
         Ok(Self {
             device_name: config.instance.device.clone(),
             settings: DeviceSettings {
                 mtu,
                 ipv4_mtu: get_max_segment_size(mtu, true) + IPV4_HEADERS_LENGTH,
                 addresses: addresses.to_vec(),
-                routes: routes.clone(),
+                routes: config.routes.iter().map(IpNet::trunc).collect(),
             },
-            configured_routes: routes,
-            excluded_ips: Vec::new(),
-            is_exclusion_pending: false,
             monitor_readiness: ReadReadiness::register(&monitor)?,
             monitor,
             device_index: None,
@@ -79,34 +69,6 @@ impl HostSetup {
             next_repair_time: Instant::ZERO,
             needs_repair: false,
         })
-    }
-
-    /// Leaves `gateway_ips` out of the routes from the next repair on, since the device would take the
-    /// agent's own datagrams. A default route takes only TCP.
-    pub fn exclude_gateways(&mut self, gateway_ips: impl Iterator<Item = IpAddr>) {
-        let is_routed = |ip: &IpAddr| {
-            (self.configured_routes.iter())
-                .any(|route| route.prefix_len() > 0 && route.contains(ip))
-        };
-        let mut ips = Vec::from_iter(gateway_ips.map(|ip| ip.to_canonical()).filter(is_routed));
-        ips.sort_unstable();
-        ips.dedup();
-        if ips != self.excluded_ips {
-            self.settings.routes.clear();
-            for &route in &self.configured_routes {
-                let ips = if route.prefix_len() > 0 {
-                    &ips[..]
-                } else {
-                    &[]
-                };
-                split_prefix(route, ips, &mut self.settings.routes);
-            }
-            (
-                self.excluded_ips,
-                self.is_exclusion_pending,
-                self.needs_repair,
-            ) = (ips, true, true);
-        }
     }
 
     /// Whether the host has changed since the last repair, or that repair has failed.
@@ -151,24 +113,16 @@ impl HostSetup {
                 Device::find(name)?.ok_or(io::ErrorKind::NotFound)?
             }
         };
-        if self.device_index.replace(device.get_index()).is_none() {
+        let is_first = self.device_index.replace(device.get_index()).is_none();
+        if is_first {
             device.delete_stale_routes(&self.settings)?;
         }
         if let (None, Some(alias)) = (device.get_alias(), &self.device_alias) {
             device.set_alias(alias)?;
         }
-        let mut change_count = device.apply_settings(&self.settings)?;
-        if self.is_exclusion_pending {
-            device.delete_routes(|prefix| {
-                let is_configured = self
-                    .configured_routes
-                    .iter()
-                    .any(|route| route.prefix_len() > 0 && route.contains(&prefix));
-                is_configured && !self.settings.routes.contains(&prefix)
-            })?;
-            tracing::info!(gateways = ?self.excluded_ips, "the routes leave out the gateways within them");
-            // No other program has caused these changes.
-            (self.is_exclusion_pending, change_count) = (false, 0);
+        let change_count = device.apply_settings(&self.settings)?;
+        if is_first {
+            device.delete_main_routes(&self.settings)?;
         }
         let addresses = list_host_addresses()?;
         let repair = Repair {
@@ -188,16 +142,7 @@ impl HostSetup {
     }
 }
 
-/// Appends to `parts` the fewest prefixes that cover `prefix` without `excluded_ips`.
-fn split_prefix(prefix: IpNet, excluded_ips: &[IpAddr], parts: &mut Vec<IpNet>) {
-    if !excluded_ips.iter().any(|ip| prefix.contains(ip)) {
-        parts.push(prefix);
-    } else if let Ok(halves) = prefix.subnets(prefix.prefix_len() + 1) {
-        halves.for_each(|half| split_prefix(half, excluded_ips, parts));
-    }
-}
-
-/// Whether the disjoint prefixes of `parts` cover most of `route`, as they do if they only leave out gateways.
+/// Whether the disjoint prefixes of `parts` cover most of `route`, as those of version 0.3.1 do around gateways.
 fn is_mostly_covered(route: &IpNet, parts: &[IpNet]) -> bool {
     let shares = (parts.iter().filter(|part| route.contains(*part)))
         .map(|part| 0.5_f64.powi((part.prefix_len() - route.prefix_len()).into()));
@@ -242,7 +187,7 @@ pub(super) fn check_conflicts(
         };
         return Err(TunError::AddressConflict(cause));
     }
-    // A restart must continue its flows, so it restores a replaced route as a repair would.
+    // A restart must continue its flows.
     if own_index.is_none()
         && let Some(route) =
             find_routed_prefix(routes).map_err(TunError::describe("list the host's routes"))?

@@ -234,7 +234,7 @@ fn agent_restores_the_default_limit_after_it_has_recreated_its_device() {
     let mut agent = network.start_agent(host, "deleted0", "--route 198.51.100.7");
     host.run("ip link delete deleted0");
     wait_until("the agent has recreated its device", || {
-        host.run("ip route").contains("deleted0")
+        host.run("ip route get 198.51.100.7").contains("deleted0")
     });
     agent.stop();
     assert_eq!(read_orphan_retries(host), "0");

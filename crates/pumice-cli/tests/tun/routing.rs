@@ -1,6 +1,6 @@
 //! The agent's routes and policy rules, and the host's connections that do not use them.
 
-use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 
 use pumice_testbed::{Namespace, TIMEOUT, set_timeouts, wait_until};
 use socket2::{Domain, Socket, Type};
@@ -197,22 +197,18 @@ fn route_that_would_shadow_a_static_route_is_refused() {
 }
 
 #[test]
-fn replaced_or_preceded_route_is_restored() {
+fn later_route_for_the_same_prefix_takes_no_connection() {
     let Some(network) = Network::start(&[]) else {
         return;
     };
-    let [agent, _backend_agent] = network.start_agents();
+    let _agents = network.start_agents();
     let listener = network.listen();
     for change in [
         "replace 192.0.2.0/24 via 10.9.1.1",
         "prepend 192.0.2.0/24 via 10.9.1.1 onlink dev eth0",
         "replace 2001:db8:2::1 via fd09:1::1 metric 1",
     ] {
-        let repair_count = agent.get_status().counters.host_repairs;
         network.client.run(&format!("ip route {change}"));
-        wait_until(change, || {
-            agent.get_status().counters.host_repairs > repair_count
-        });
         assert_services_work(&network, &listener);
     }
     (network.client).run("ip route replace 2001:db8:2::1 via fd09:1::1");
@@ -300,7 +296,7 @@ fn new_incarnation_resets_the_sockets_on_a_former_inner_address() {
 }
 
 #[test]
-fn route_leaves_out_a_gateway_that_is_learned_later() {
+fn datagrams_reach_a_gateway_within_a_route() {
     let Some(mut network) = Network::start(&[]) else {
         return;
     };
@@ -329,4 +325,33 @@ fn route_leaves_out_a_gateway_that_is_learned_later() {
         let route = network.client.run(&format!("ip route get {ip}"));
         assert!(route.contains("dev client0"), "{route}");
     }
+}
+
+#[test]
+fn routed_prefix_takes_only_tcp_and_yields_to_a_longer_prefix() {
+    let Some(network) = Network::start(&["ping"]) else {
+        return;
+    };
+    let (client, router) = (&network.client, &network.router);
+    for ip in ["198.18.0.1", "2001:db8:9::1"] {
+        router.run(&format!("ip address add {ip} dev lo"));
+    }
+    client.run("ip route add 198.18.0.128/25 via 10.9.1.1");
+    let options = "--route 198.18.0.0/24 --route 2001:db8:9::/64";
+    let agent = network.start_client_agent(options);
+    for ip in ["198.18.0.1", "2001:db8:9::1"] {
+        let server = router.call(|| UdpSocket::bind((ip, 0))).unwrap();
+        server.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let socket = client.call(|| UdpSocket::bind("[::]:0")).unwrap();
+        socket
+            .send_to(b"query", server.local_addr().unwrap())
+            .unwrap();
+        assert_eq!(server.recv(&mut [0; 8]).unwrap(), 5);
+        client.run(&format!("ping -c 1 -w 20 {ip}"));
+        let route = client.run(&format!("ip route get {ip} ipproto tcp dport 80"));
+        assert!(route.contains("dev client0"), "{route}");
+    }
+    let route = client.run("ip route get 198.18.0.129 ipproto tcp dport 80");
+    assert!(route.contains("dev eth0"), "{route}");
+    assert_eq!(agent.get_status().counters.host_repairs, 0);
 }

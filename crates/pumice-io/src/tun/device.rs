@@ -15,14 +15,13 @@ use netlink_packet_route::RouteNetlinkMessage::{
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteMetric, RouteProtocol, RouteScope,
-    RouteType,
+    RouteAddress, RouteAttribute, RouteMessage, RouteMetric, RouteProtocol, RouteScope, RouteType,
 };
 use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
 
 use super::netlink::Netlink;
 use super::policy_rules::{delete_rules, update_rules};
-use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
+use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, ROUTE_TABLE, get_family};
 use crate::socket::check_result;
 
 /// Packets that wait for the agent: the most that every kernel accepts. The agent cannot resend a
@@ -127,27 +126,15 @@ impl Device {
                 // A default route consists of policy rules.
                 .filter(|prefix| prefix.prefix_len() > 0)
             {
-                let route = self.build_source_route(settings, prefix, MAIN_TABLE, ip);
-                let name = format!("route {prefix}");
-                if let Some(rival) = self.find_rival_route(prefix) {
-                    // Among routes of one metric, a new one is the first for IPv4 and the last for IPv6.
-                    let obstacle = if ip.is_ipv4() { route.clone() } else { rival };
-                    if get_metric(&obstacle) == get_metric(&route) {
-                        requests.push((name.clone(), DelRoute(obstacle)));
-                    }
-                }
-                requests.push((name, NewRoute(route)));
+                let route = self.build_source_route(settings, prefix, ROUTE_TABLE, ip);
+                requests.push((format!("route {prefix}"), NewRoute(route)));
             }
         }
         let add_context =
             |name: &str, error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
         let mut change_count = 0;
         for (name, request) in requests {
-            let (flags, unchanged_code) = match request {
-                DelRoute(_) => (0, libc::ESRCH),
-                _ => (NLM_F_CREATE, libc::EEXIST),
-            };
-            let result = self.netlink.apply_change(request, flags, unchanged_code);
+            let result = (self.netlink).apply_change(request, NLM_F_CREATE, libc::EEXIST);
             change_count += usize::from(result.map_err(|error| add_context(&name, error))?);
         }
         let table = self.get_table();
@@ -167,13 +154,7 @@ impl Device {
             route.attributes.contains(&output_device)
                 && route.attributes.iter().any(is_former_source)
                 && (is_in_table(route, table)
-                    || is_in_table(route, MAIN_TABLE)
-                        && get_destination(route).is_some_and(|prefix| {
-                            settings
-                                .routes
-                                .iter()
-                                .any(|route| route.prefix_len() > 0 && route.contains(&prefix))
-                        }))
+                    || is_in_table(route, ROUTE_TABLE) && is_configured(route, settings))
         };
         for route in filter_routes(&mut self.netlink, is_stale)? {
             self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
@@ -192,17 +173,16 @@ impl Device {
         Ok(())
     }
 
-    /// Deletes the main table's routes to the device that satisfy `predicate`, with their policy rules.
-    /// It reads all of the host's routes.
-    pub fn delete_routes(&mut self, predicate: impl Fn(IpNet) -> bool) -> io::Result<()> {
+    /// Deletes the routes for `settings` that version 0.3.1 has put in the main table. It reads all of the
+    /// host's routes.
+    pub fn delete_main_routes(&mut self, settings: &DeviceSettings) -> io::Result<()> {
         let output_device = RouteAttribute::Oif(self.get_index());
         let routes = filter_routes(&mut self.netlink, |route| {
             route.attributes.contains(&output_device)
+                && route.header.protocol == RouteProtocol::Static
                 && is_in_table(route, MAIN_TABLE)
-                && get_destination(route).is_some_and(&predicate)
+                && is_configured(route, settings)
         })?;
-        let prefixes = Vec::from_iter(routes.iter().filter_map(get_destination));
-        delete_rules(&mut self.netlink, None, &prefixes)?;
         for route in routes {
             self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
         }
@@ -239,36 +219,6 @@ impl Device {
             route.attributes.contains(&output_device)
         })?;
         Ok(routes.iter().filter_map(get_destination).collect())
-    }
-
-    /// The main table's route for `prefix` that Linux uses, if that is another device's. It asks for
-    /// two addresses, since a dump at each repair would take seconds on a router.
-    fn find_rival_route(&mut self, prefix: IpNet) -> Option<RouteMessage> {
-        let output_device = RouteAttribute::Oif(self.get_index());
-        [prefix.network(), prefix.broadcast()]
-            .into_iter()
-            .find_map(|ip| {
-                let mut request = RouteMessage::default();
-                request.header.address_family = get_family(ip);
-                request.header.destination_prefix_length = prefix.max_prefix_len();
-                request.header.flags = RouteFlags::FibMatch | RouteFlags::LookupTable;
-                request.attributes = vec![RouteAttribute::Destination(ip.into())];
-                // The lookup fails if there is no route.
-                let NewRoute(route) = self
-                    .netlink
-                    .send_request(GetRoute(request), 0)
-                    .ok()?
-                    .pop()?
-                else {
-                    return None;
-                };
-                // Two agents with one prefix would displace each other for ever.
-                (get_destination(&route) == Some(prefix)
-                    && !resembles_agent_route(&route)
-                    && is_in_table(&route, MAIN_TABLE)
-                    && !route.attributes.contains(&output_device))
-                .then_some(route)
-            })
     }
 
     fn build_link(&self) -> LinkMessage {
@@ -358,15 +308,11 @@ pub(super) fn get_destination(route: &RouteMessage) -> Option<IpNet> {
     })
 }
 
-fn get_metric(route: &RouteMessage) -> u32 {
-    let metric = route
-        .attributes
-        .iter()
-        .find_map(|attribute| match attribute {
-            RouteAttribute::Priority(metric) => Some(*metric),
-            _ => None,
-        });
-    metric.unwrap_or(0)
+/// Whether the prefix of `route` is within one of `settings` other than a default route.
+fn is_configured(route: &RouteMessage, settings: &DeviceSettings) -> bool {
+    get_destination(route).is_some_and(|prefix| {
+        (settings.routes.iter()).any(|own| own.prefix_len() > 0 && own.contains(&prefix))
+    })
 }
 
 /// Whether `route` has the form of [`Device::build_source_route`]. Another agent's established flows

@@ -8,6 +8,7 @@ mod netlink;
 mod next_hop;
 mod next_hop_objects;
 mod policy_rules;
+mod prefix_rules;
 mod queue;
 mod resilient_routes;
 mod routes;

@@ -1,5 +1,6 @@
 //! The policy routing rules of a device, kept ahead of other tunnels' rules.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
@@ -11,16 +12,18 @@ use netlink_packet_route::rule::{
     RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange,
 };
 use netlink_packet_route::{AddressFamily, IpProtocol};
+use pumice_wire::Protocol;
 
 use super::netlink::Netlink;
+use super::prefix_rules::{build_prefix_rules, find_routed_prefix};
 use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
 
 /// Directly before the main table's rule. A rule that is added without a priority, as `wg-quick`
 /// does, takes the one below the lowest in use, so a fixed low priority would leave it no room.
 const DEFAULT_PRIORITY: u32 = 32_765;
 
-/// The source ports that a rule can select.
-const SOURCE_PORTS: RulePortRange = RulePortRange::new(1, u16::MAX - 1);
+/// The lowest and the highest port that a rule can select.
+pub(super) const ALL_PORTS: (u16, u16) = (1, u16::MAX - 1);
 
 /// No gateway forwards to these prefixes (RFC 3927, RFC 4291), so a default route leaves them to the host.
 const LINK_LOCAL_IPV4: IpNet = IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(169, 254, 0, 0)), 16);
@@ -33,7 +36,7 @@ const LINK_LOCAL_IPV6: IpNet =
 /// it then gets selects the address rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum DefaultRouteStep {
-    /// Skips the next two steps for a packet with a source port or a link-local destination. IPv6 rules
+    /// Skips the next two steps for a packet with a source port, or a link-local or routed destination. IPv6 rules
     /// cannot select the lack of a source address, so there it also skips them for a packet with one.
     Skip,
     /// Uses the table of a later rule for TCP, without its default route.
@@ -44,21 +47,58 @@ enum DefaultRouteStep {
     End,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Action {
+    Lookup,
+    /// Continues at the priority that is this much higher.
+    Skip(u32),
+    Nothing,
+    /// One that no agent uses.
+    Other,
+}
+
 /// The fields of a rule that the agent sets.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Rule {
-    priority: u32,
-    source: Option<IpNet>,
-    destination: Option<IpNet>,
-    table: u32,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Rule {
+    pub priority: u32,
+    pub source: Option<IpNet>,
+    pub destination: Option<IpNet>,
+    pub protocol: Option<Protocol>,
+    pub source_ports: Option<(u16, u16)>,
+    pub destination_ports: Option<(u16, u16)>,
+    pub action: Action,
+    pub table: u32,
+    /// The lookup ignores a route whose prefix is at most this long.
+    pub suppressed_length: Option<u32>,
     /// systemd-networkd deletes every rule that it did not add, unless its protocol is `kernel`.
-    has_kernel_protocol: bool,
-    default_route_step: Option<DefaultRouteStep>,
+    pub has_kernel_protocol: bool,
+}
+
+fn get_ip_protocol(protocol: Protocol, family: AddressFamily) -> IpProtocol {
+    IpProtocol::from(match (protocol, family) {
+        (Protocol::Icmp, AddressFamily::Inet6) => libc::IPPROTO_ICMPV6 as u8,
+        _ => protocol as u8,
+    })
 }
 
 impl Rule {
+    /// An agent's rule without selectors.
+    pub const OWN: Self = Self {
+        priority: 0,
+        source: None,
+        destination: None,
+        protocol: None,
+        source_ports: None,
+        destination_ports: None,
+        action: Action::Lookup,
+        table: 0,
+        suppressed_length: None,
+        has_kernel_protocol: true,
+    };
+
     fn from_message(message: &RuleMessage) -> Self {
-        let (mut rule, header) = (Self::default(), &message.header);
+        let (mut rule, header, mut target) = (Self::OWN, &message.header, 0);
+        rule.has_kernel_protocol = false;
         for attribute in &message.attributes {
             match *attribute {
                 RuleAttribute::Priority(priority) => rule.priority = priority,
@@ -66,93 +106,94 @@ impl Rule {
                 RuleAttribute::Destination(ip) => {
                     rule.destination = IpNet::new(ip, header.dst_len).ok()
                 }
+                RuleAttribute::IpProtocol(number) => {
+                    rule.protocol = ([Protocol::Tcp, Protocol::Udp, Protocol::Icmp].into_iter())
+                        .find(|&protocol| get_ip_protocol(protocol, header.family) == number)
+                }
+                RuleAttribute::SourcePortRange(ports) => {
+                    rule.source_ports = Some((ports.start, ports.end))
+                }
+                RuleAttribute::DestinationPortRange(ports) => {
+                    rule.destination_ports = Some((ports.start, ports.end))
+                }
                 RuleAttribute::Table(table) => rule.table = table,
+                RuleAttribute::Goto(priority) => target = priority,
+                RuleAttribute::SuppressPrefixLen(length) if length != u32::MAX => {
+                    rule.suppressed_length = Some(length)
+                }
                 RuleAttribute::Protocol(RouteProtocol::Kernel) => rule.has_kernel_protocol = true,
                 _ => {}
             }
         }
-        let is_tcp = (message.attributes).contains(&RuleAttribute::IpProtocol(IpProtocol::Tcp));
-        let skips_two_steps =
-            (message.attributes).contains(&RuleAttribute::Goto(rule.priority.saturating_add(3)));
-        rule.default_route_step = match rule.table {
-            _ if !rule.has_kernel_protocol => None,
-            _ if header.action == RuleAction::Nop => Some(DefaultRouteStep::End),
-            FIRST_TABLE.. if is_tcp => Some(DefaultRouteStep::UseDevice),
-            _ if is_tcp => Some(DefaultRouteStep::UseSpecificRoutes),
-            _ => skips_two_steps.then_some(DefaultRouteStep::Skip),
+        rule.action = match header.action {
+            RuleAction::ToTable => Action::Lookup,
+            RuleAction::Goto => Action::Skip(target.saturating_sub(rule.priority)),
+            RuleAction::Nop => Action::Nothing,
+            _ => Action::Other,
         };
         rule
     }
 
     fn build_message(self, family: AddressFamily) -> RuleMessage {
         let mut message = RuleMessage::default();
-        (message.header.family, message.header.action) = (family, RuleAction::ToTable);
-        message.attributes = vec![
-            RuleAttribute::Priority(self.priority),
-            RuleAttribute::Table(self.table),
-            RuleAttribute::Protocol(RouteProtocol::Kernel),
+        let (action, target) = match self.action {
+            Action::Lookup => (RuleAction::ToTable, None),
+            Action::Skip(distance) => (RuleAction::Goto, Some(self.priority + distance)),
+            Action::Nothing | Action::Other => (RuleAction::Nop, None),
+        };
+        (message.header.family, message.header.action) = (family, action);
+        message.header.src_len = self.source.map_or(0, |prefix| prefix.prefix_len());
+        message.header.dst_len = self.destination.map_or(0, |prefix| prefix.prefix_len());
+        let build_range = |(first, last)| RulePortRange::new(first, last);
+        let attributes = [
+            Some(RuleAttribute::Priority(self.priority)),
+            Some(RuleAttribute::Table(self.table)),
+            Some(RuleAttribute::Protocol(RouteProtocol::Kernel)),
+            target.map(RuleAttribute::Goto),
+            (self.source).map(|prefix| RuleAttribute::Source(prefix.addr())),
+            (self.destination).map(|prefix| RuleAttribute::Destination(prefix.addr())),
+            (self.protocol).map(|own| RuleAttribute::IpProtocol(get_ip_protocol(own, family))),
+            (self.source_ports.map(build_range)).map(RuleAttribute::SourcePortRange),
+            (self.destination_ports.map(build_range)).map(RuleAttribute::DestinationPortRange),
+            self.suppressed_length.map(RuleAttribute::SuppressPrefixLen),
         ];
-        let tcp = RuleAttribute::IpProtocol(IpProtocol::Tcp);
-        message.attributes.extend(match self.default_route_step {
-            Some(DefaultRouteStep::Skip) => {
-                message.header.action = RuleAction::Goto;
-                let ports = (self.destination.is_none()
-                    && self.source.is_none_or(|prefix| prefix.addr().is_ipv4()))
-                .then_some(RuleAttribute::SourcePortRange(SOURCE_PORTS));
-                Vec::from_iter(
-                    ports
-                        .into_iter()
-                        .chain([RuleAttribute::Goto(self.priority + 3)]),
-                )
-            }
-            Some(DefaultRouteStep::UseSpecificRoutes) if self.destination.is_none() => {
-                vec![tcp, RuleAttribute::SuppressPrefixLen(0)]
-            }
-            Some(DefaultRouteStep::UseSpecificRoutes | DefaultRouteStep::UseDevice) => vec![tcp],
-            Some(DefaultRouteStep::End) => {
-                message.header.action = RuleAction::Nop;
-                Vec::new()
-            }
-            None => Vec::new(),
-        });
-        if let Some(prefix) = self.source {
-            message.header.src_len = prefix.prefix_len();
-            message
-                .attributes
-                .push(RuleAttribute::Source(prefix.addr()));
-        }
-        if let Some(prefix) = self.destination {
-            message.header.dst_len = prefix.prefix_len();
-            message
-                .attributes
-                .push(RuleAttribute::Destination(prefix.addr()));
-        }
+        message.attributes = attributes.into_iter().flatten().collect();
         message
+    }
+
+    /// The step of a default route for which some agent may have added this rule.
+    fn find_default_route_step(&self) -> Option<DefaultRouteStep> {
+        match self.action {
+            _ if !self.has_kernel_protocol => None,
+            Action::Nothing => Some(DefaultRouteStep::End),
+            Action::Skip(3) => Some(DefaultRouteStep::Skip),
+            Action::Lookup => self.protocol.map(|_| match self.table {
+                FIRST_TABLE.. => DefaultRouteStep::UseDevice,
+                _ => DefaultRouteStep::UseSpecificRoutes,
+            }),
+            _ => None,
+        }
     }
 
     /// Whether some agent has added this rule for an inner address.
     fn is_address_rule(&self) -> bool {
-        self.table >= FIRST_TABLE && self.source.is_some() && self.default_route_step.is_none()
+        self.table >= FIRST_TABLE
+            && self.source.is_some()
+            && self.find_default_route_step().is_none()
     }
 
     /// Whether this rule is part of the default route through `table`, in a list of `rules`.
     fn is_default_route_rule(&self, rules: &[(Self, RuleMessage)], table: u32) -> bool {
-        self.default_route_step.is_some_and(|step| {
+        self.find_default_route_step().is_some_and(|step| {
             rules.iter().any(|(last, _)| {
-                (last.table, last.default_route_step) == (table, Some(DefaultRouteStep::UseDevice))
+                (last.table, last.find_default_route_step())
+                    == (table, Some(DefaultRouteStep::UseDevice))
                     && last.priority.checked_add(step as u32)
                         == self
                             .priority
                             .checked_add(DefaultRouteStep::UseDevice as u32)
             })
         })
-    }
-
-    /// The prefix for which some agent has added this rule, if one has.
-    fn get_routed_prefix(&self) -> Option<IpNet> {
-        self.destination
-            .filter(|_| self.table == MAIN_TABLE && self.has_kernel_protocol)
-            .filter(|_| self.default_route_step.is_none())
     }
 }
 
@@ -197,7 +238,7 @@ fn choose_priority(rules: &[(Rule, RuleMessage)], settings: &DeviceSettings) -> 
         message.header.flags.contains(RuleFlags::Invert) || is_source_matched && !has_other_selector
     };
     (rules.iter().filter(can_match))
-        .filter(|(rule, _)| !rule.is_address_rule() && rule.default_route_step.is_none())
+        .filter(|(rule, _)| !rule.is_address_rule() && rule.find_default_route_step().is_none())
         .map(|(rule, _)| rule.priority.saturating_sub(1))
         .filter(|priority| *priority > min_priority)
         .fold(DEFAULT_PRIORITY, u32::min)
@@ -222,53 +263,70 @@ fn list_later_lookups(rules: &[(Rule, RuleMessage)], priority: u32) -> Vec<(Opti
         .filter(|(rule, _)| (priority..=DEFAULT_PRIORITY).contains(&rule.priority))
         .filter(|(_, message)| message.header.action == RuleAction::ToTable)
         // A gateway on this host has a table for the packets that it forwards.
-        .filter(|(rule, _)| rule.table < FIRST_TABLE)
+        .filter(|(rule, _)| rule.table < FIRST_TABLE && find_routed_prefix(rule).is_none())
         .filter_map(get_lookup)
         .chain([(None, MAIN_TABLE)])
         .collect()
 }
 
 /// The rules of a default route for `address_rule`, each after those that it relies on. They leave
-/// the more specific routes of `lookups` their connections.
+/// `routed_prefixes` and the more specific routes of `lookups` their connections.
 fn build_default_route_rules(
     address_rule: Rule,
     is_ipv4: bool,
-    lookups: impl Iterator<Item = (Option<IpNet>, u32)>,
+    routed_prefixes: impl Iterator<Item = IpNet>,
+    lookups: &[(Option<IpNet>, u32)],
 ) -> Vec<Rule> {
     use DefaultRouteStep::{End, Skip, UseDevice, UseSpecificRoutes};
-    let no_source = is_ipv4.then(|| IpNet::from(IpAddr::from(Ipv4Addr::UNSPECIFIED)));
-    let build_rule = |step, source, (destination, table)| Rule {
+    let build_rule = |step, action| Rule {
         priority: address_rule.priority.saturating_sub(3) + step as u32,
-        source,
-        destination,
-        table,
-        has_kernel_protocol: true,
-        default_route_step: Some(step),
+        source: (is_ipv4 && step != End).then(|| IpAddr::from(Ipv4Addr::UNSPECIFIED).into()),
+        action,
+        ..Rule::OWN
     };
-    let link_local = if is_ipv4 {
-        LINK_LOCAL_IPV4
-    } else {
-        LINK_LOCAL_IPV6
-    };
+    let skip = build_rule(Skip, Action::Skip(3));
     let mut rules = vec![
-        build_rule(End, None, (None, 0)),
-        build_rule(Skip, no_source, (None, 0)),
-        build_rule(Skip, no_source, (Some(link_local), 0)),
+        build_rule(End, Action::Nothing),
+        Rule {
+            source_ports: Some(ALL_PORTS),
+            ..skip
+        },
     ];
+    let link_local = match is_ipv4 {
+        true => LINK_LOCAL_IPV4,
+        false => LINK_LOCAL_IPV6,
+    };
+    // Priorities end at 0, so the first step could also jump over the rules of those prefixes.
+    let routed_prefixes = routed_prefixes.filter(|_| address_rule.priority > 3);
+    rules.extend(routed_prefixes.chain([link_local]).map(|prefix| Rule {
+        destination: Some(prefix),
+        ..skip
+    }));
     if !is_ipv4 {
         // A rule for `::/0` would also match the lack of an address.
-        rules.extend([0, 1 << 127].map(|bits| {
-            let half = IpNet::new_assert(Ipv6Addr::from_bits(bits).into(), 1);
-            build_rule(Skip, Some(half), (None, 0))
+        rules.extend([0, 1 << 127].map(|bits| Rule {
+            source: Some(IpNet::new_assert(Ipv6Addr::from_bits(bits).into(), 1)),
+            ..skip
         }));
     }
-    for lookup in lookups {
-        let rule = build_rule(UseSpecificRoutes, no_source, lookup);
+    let protocol = Some(Protocol::Tcp);
+    for &(destination, table) in lookups {
+        let rule = Rule {
+            destination,
+            protocol,
+            table,
+            suppressed_length: destination.is_none().then_some(0),
+            ..build_rule(UseSpecificRoutes, Action::Lookup)
+        };
         if !rules.contains(&rule) {
             rules.push(rule);
         }
     }
-    rules.push(build_rule(UseDevice, no_source, (None, address_rule.table)));
+    rules.push(Rule {
+        protocol,
+        table: address_rule.table,
+        ..build_rule(UseDevice, Action::Lookup)
+    });
     rules
 }
 
@@ -279,16 +337,17 @@ fn delete_in_safe_order<'a>(
     rules: impl Iterator<Item = &'a (Rule, RuleMessage)>,
 ) -> io::Result<()> {
     let mut rules = Vec::from_iter(rules);
-    rules.sort_by_key(|(rule, _)| rule.default_route_step != Some(DefaultRouteStep::UseDevice));
+    rules.sort_by_key(|(rule, _)| {
+        rule.find_default_route_step() != Some(DefaultRouteStep::UseDevice)
+    });
     for (_, message) in rules {
         netlink.apply_change(DelRule(message.clone()), 0, libc::ENOENT)?;
     }
     Ok(())
 }
 
-/// Sends packets from the device's addresses to `table`. Where another program's rule precedes the
-/// main table, it also sends the device's routed prefixes to the main table. Returns the number of
-/// rules added.
+/// Sends packets from the device's addresses to `table`, and those for its routes to the device. Returns the
+/// number of rules added.
 pub(super) fn update_rules(
     netlink: &mut Netlink<RouteNetlinkMessage>,
     settings: &DeviceSettings,
@@ -300,45 +359,34 @@ pub(super) fn update_rules(
         let mut rules = all_rules.clone();
         rules.retain(|(_, message)| message.header.family == family);
         let priority = choose_priority(&rules, settings);
-        let base = Rule {
-            priority,
-            table: MAIN_TABLE,
-            has_kernel_protocol: true,
-            ..Rule::default()
-        };
         let address_rule = Rule {
+            priority,
             source,
             table,
-            ..base
+            ..Rule::OWN
         };
         let has_default_route = settings.routes.contains(&IpNet::new_assert(ip, 0).trunc());
         // Priorities end at 0, so the first step of a default route could jump over the address rule.
         let is_skipped = has_default_route && ip.is_ipv6() && priority <= 3;
-        let mut expected_rules: Vec<_> = (settings.routes.iter())
-            .filter(|prefix| get_family(prefix.addr()) == family && prefix.prefix_len() > 0)
-            .filter(|_| priority < DEFAULT_PRIORITY)
-            .map(|prefix| Rule {
-                destination: Some(*prefix),
-                ..base
-            })
-            .chain([Rule {
-                priority: if is_skipped { 0 } else { priority },
-                ..address_rule
-            }])
-            .collect();
+        let mut expected_rules = vec![Rule {
+            priority: if is_skipped { 0 } else { priority },
+            ..address_rule
+        }];
+        let prefix_rules = build_prefix_rules(settings, family, expected_rules[0].priority);
         if has_default_route {
-            let lookups = (expected_rules.iter().filter_map(Rule::get_routed_prefix))
-                .map(|prefix| (Some(prefix), MAIN_TABLE))
-                .chain(list_later_lookups(&rules, priority.saturating_sub(1)));
-            let default_route_rules =
-                build_default_route_rules(address_rule, ip.is_ipv4(), lookups);
-            expected_rules.extend(default_route_rules);
+            let known_rules = rules.iter().map(|(rule, _)| rule).chain(&prefix_rules);
+            expected_rules.extend(build_default_route_rules(
+                address_rule,
+                ip.is_ipv4(),
+                BTreeSet::from_iter(known_rules.filter_map(find_routed_prefix)).into_iter(),
+                &list_later_lookups(&rules, priority.saturating_sub(1)),
+            ));
         }
         let mut has_added_lookup = false;
         for expected in &expected_rules {
             let is_missing = rules.iter().all(|(rule, _)| rule != expected);
             let is_lookup =
-                expected.default_route_step == Some(DefaultRouteStep::UseSpecificRoutes);
+                expected.find_default_route_step() == Some(DefaultRouteStep::UseSpecificRoutes);
             // A new rule is the last of its priority, so the later lookups are added again.
             if is_missing || is_lookup && has_added_lookup {
                 let message = expected.build_message(family);
@@ -352,15 +400,42 @@ pub(super) fn update_rules(
         }
         let obsolete_rules = rules.iter().filter(|(rule, _)| {
             let is_own = rule.is_address_rule() && rule.source == source
-                || rule.is_default_route_rule(&rules, table)
-                || rule
-                    .get_routed_prefix()
-                    .is_some_and(|prefix| settings.routes.contains(&prefix));
+                || rule.is_default_route_rule(&rules, table);
             is_own && !expected_rules.contains(rule)
         });
         delete_in_safe_order(netlink, obsolete_rules)?;
+        added_count += update_prefix_rules(netlink, family, &prefix_rules)?;
     }
     Ok(added_count)
+}
+
+/// Adds all of `expected_rules` anew, unless they follow the address rules of their priority in order.
+fn update_prefix_rules(
+    netlink: &mut Netlink<RouteNetlinkMessage>,
+    family: AddressFamily,
+    expected_rules: &[Rule],
+) -> io::Result<usize> {
+    let Some(&Rule { priority, .. }) = expected_rules.first() else {
+        return Ok(0);
+    };
+    let mut rules = list_rules(netlink)?;
+    rules.retain(|(_, message)| message.header.family == family);
+    let mut later_rules = (rules.iter().rev().map(|(rule, _)| rule))
+        .take_while(|rule| !(rule.is_address_rule() && rule.priority == priority));
+    if (expected_rules.iter().rev()).all(|expected| later_rules.any(|rule| rule == expected)) {
+        return Ok(0);
+    }
+    for rule in expected_rules {
+        netlink.apply_change(
+            NewRule(rule.build_message(family)),
+            NLM_F_CREATE,
+            libc::EEXIST,
+        )?;
+    }
+    let prefixes = BTreeSet::from_iter(expected_rules.iter().filter_map(find_routed_prefix));
+    rules.retain(|(rule, _)| find_routed_prefix(rule).is_some_and(|own| prefixes.contains(&own)));
+    delete_in_safe_order(netlink, rules.iter())?;
+    Ok(expected_rules.len())
 }
 
 /// Deletes the rules that [`update_rules`] has added for `table` and `routes`.
@@ -372,9 +447,7 @@ pub(super) fn delete_rules(
     let rules = list_rules(netlink)?;
     let own_rules = rules.iter().filter(|(rule, _)| {
         table.is_some_and(|table| rule.table == table || rule.is_default_route_rule(&rules, table))
-            || rule
-                .get_routed_prefix()
-                .is_some_and(|prefix| routes.contains(&prefix))
+            || find_routed_prefix(rule).is_some_and(|prefix| routes.contains(&prefix))
     });
     delete_in_safe_order(netlink, own_rules)
 }

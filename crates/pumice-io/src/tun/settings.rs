@@ -7,6 +7,8 @@ use netlink_packet_route::AddressFamily;
 
 /// A device's routing table has this number plus the device's index.
 pub(super) const FIRST_TABLE: u32 = 0x5055_0000;
+/// The routed prefixes of all agents of a host, so that the longest of them matches.
+pub(super) const ROUTE_TABLE: u32 = FIRST_TABLE - 1;
 pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 
 /// The expected configuration of a device.
@@ -18,7 +20,7 @@ pub struct DeviceSettings {
     pub ipv4_mtu: u16,
     /// At most one of each IP version. Every packet from one to another host uses the device.
     pub addresses: Vec<IpAddr>,
-    /// The prefixes, without host bits, that the main table routes through the device.
+    /// The prefixes, without host bits, whose connections use the device.
     pub routes: Vec<IpNet>,
 }
 
