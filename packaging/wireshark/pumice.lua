@@ -199,6 +199,13 @@ local read_config_report = define_list(define_group("configuration", {
     read_config_version, read_secret,
     define_list(define_group("retired entry", { define_hex("retired_id", 8), define_integer("flow_count", 4) })),
 }))
+local read_packet_info = define_group("packet info", {
+    define_integer("fragment_length", 2), define_integer("is_internal", 1),
+})
+local read_generation = define_integer("mapping_generation", 8)
+local read_flow = define_group("flow", {
+    define_integer("ip_protocol", 1), define_address("source"), define_address("destination"),
+})
 local read_page_index = define_integer("page_index", 2)
 
 local function read_padding(cursor, tree)
@@ -472,6 +479,20 @@ local frames = {
             read_endpoint_id, read_incarnation, define_integer("due_uptime_millis", 8),
         })),
     } },
+    [150] = { "Part", {
+        define_hex("part.frame_id", 8), define_integer("part.frame_type", 1), define_integer("part.offset", 4),
+        define_integer("part.is_last", 1), define_rest("part.bytes", "bytes"),
+    } },
+    [151] = { "DatagramForward", { read_link_token, read_packet_info, read_packet } },
+    [152] = { "DatagramDirect", {
+        read_link_token, read_port, define_integer("reply_seconds", 4), read_packet_info, read_packet,
+    } },
+    [153] = { "DatagramRelay", { define_list(read_ip), read_packet_info, read_packet } },
+    [154] = { "MappingRequest", { read_flow } },
+    [155] = { "MappingAnswer", { read_flow, define_list(define_group("grant", {
+        read_ip, read_port, read_port, read_generation, define_integer("cache_seconds", 2),
+    })) } },
+    [156] = { "MappingRevoked", { read_flow, read_generation } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -5,6 +5,7 @@ mod backups;
 mod closing;
 mod cluster;
 mod config_exchange;
+mod datagrams;
 mod discovery;
 mod first_bytes;
 mod flows;
@@ -39,6 +40,7 @@ pub use self::saved_cookies::CookieOffer;
 use crate::backup_store::KeyUsages;
 use crate::cluster::host::LOCAL_HOST;
 use crate::cluster::{Arrival, ClusterClient};
+use crate::datagram::DatagramTable;
 use crate::failover::{DestinationDelays, ResendBudget};
 use crate::flow_table::FlowTable;
 use crate::former_sessions::FormerSessions;
@@ -117,6 +119,7 @@ pub struct Agent {
 
     pub(crate) flows: FlowTable,
     pub(crate) plain: PlainTable,
+    datagrams: DatagramTable,
     /// By flow index: the gateways that replace the anycast address.
     unicast_fallbacks: std::collections::BTreeMap<u32, unicast_fallback::UnicastFallback>,
     /// By flow index, for the flows that have had a loss through the gateway of an outside peer with `anycast`.
@@ -218,6 +221,7 @@ impl Agent {
             replacement_scan: timers::Scan::default(),
             cluster: ClusterClient::new(now, &config, &identity, rng.random()),
             handshake_packet: Vec::new(),
+            datagrams: DatagramTable::new(key_rng.random()),
 
             rng,
             random_mask: 0,
@@ -271,6 +275,8 @@ impl Agent {
             is_evicted_from_start: (self.cluster.registration.as_ref())
                 .is_some_and(|state| state.is_evicted_from_start()),
             counters: self.counters,
+            mapping_count: self.datagrams.count_mappings(),
+            datagram_counters: self.datagrams.get_counters(),
         }
     }
 

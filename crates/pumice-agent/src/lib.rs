@@ -8,6 +8,7 @@ mod agent;
 mod backup_store;
 mod cluster;
 mod config;
+mod datagram;
 mod device_bindings;
 mod error;
 mod failover;
@@ -31,6 +32,7 @@ pub use agent::{
 };
 pub use cluster::link::{Trace, Transmit};
 pub use config::AgentConfig;
+pub use datagram::{DatagramCounters, DatagramNotice, SavedMapping};
 pub use error::{ConnectError, FlowError, ListenError};
 pub use flow::{Ending, FlowId, FlowInfo};
 pub use listeners::Listener;

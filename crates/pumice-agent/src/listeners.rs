@@ -64,7 +64,11 @@ impl Listeners {
         (self.entries.iter_mut()).find(|entry| entry.listener.address == address)
     }
 
-    fn iter_services(&self) -> impl Iterator<Item = ServiceId> {
+    pub fn has_port(&self, port: u16) -> bool {
+        (self.entries.iter()).any(|entry| entry.listener.address.port == port)
+    }
+
+    pub fn iter_services(&self) -> impl Iterator<Item = ServiceId> {
         (self.entries.iter()).filter_map(|entry| entry.listener.service)
     }
 

@@ -282,6 +282,11 @@ impl Stack {
         &self.agent
     }
 
+    /// The agent, for its calls about UDP and ping. The stack makes all others.
+    pub fn get_agent_mut(&mut self) -> &mut Agent {
+        &mut self.agent
+    }
+
     /// See [`Agent::replace_config_copy`].
     pub fn replace_config_copy(
         &mut self,

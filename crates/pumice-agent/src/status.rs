@@ -85,4 +85,8 @@ pub struct Status {
     pub is_evicted_from_start: bool,
     /// The totals.
     pub counters: Counters,
+    /// Outbound flows of UDP and ping.
+    pub mapping_count: usize,
+    /// The totals of UDP and ping.
+    pub datagram_counters: crate::DatagramCounters,
 }

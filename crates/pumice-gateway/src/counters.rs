@@ -103,6 +103,18 @@ labelled_enum! {
         HolderGuessed = "holder_guessed",
         /// A plain peer was sent an RST, because no endpoint holds its flow.
         UnclaimedSegmentReset = "unclaimed_segment_reset",
+        /// A UDP or ICMP packet was sent on, to an endpoint or to a peer.
+        ConnectionlessForwarded = "connectionless_forwarded",
+        /// Such a packet, or a fragment, was passed to another gateway or worker.
+        ConnectionlessRelayed = "connectionless_relayed",
+        /// The last missing fragment of a peer's packet arrived.
+        PacketReassembled = "packet_reassembled",
+        /// A host was granted public ports for a UDP or ping flow.
+        MappingGranted = "mapping_granted",
+        /// A ping to a service or egress address was answered.
+        EchoAnswered = "echo_answered",
+        /// A UDP datagram was answered with "port unreachable".
+        PortUnreachableSent = "port_unreachable_sent",
         /// A heartbeat registered an endpoint or renewed its lease.
         HeartbeatAccepted = "heartbeat_accepted",
         /// A gap in an endpoint's sequence numbers showed a lost heartbeat.
@@ -158,7 +170,7 @@ labelled_enum! {
         Malformed = "malformed",
         /// Its protocol version is unknown.
         UnsupportedVersion = "unsupported_version",
-        /// Its inner packet is not plain TCP.
+        /// Its IP packet has options, or a protocol or ICMP type that is not carried.
         UnsupportedPacket = "unsupported_packet",
         /// Its inner packet has no session option.
         MissingOption = "missing_option",
@@ -216,6 +228,14 @@ labelled_enum! {
         Oversized = "oversized",
         /// It is for a plain peer, from an address and port that its endpoint may not use.
         ForbiddenSource = "forbidden_source",
+        /// A fragment or a part of it did not arrive in time, overlapped another, or found no room.
+        Incomplete = "incomplete",
+        /// It is for a UDP service that has no backend, or whose `access`, `allowed_sources` or `limits` exclude it.
+        DatagramRefused = "datagram_refused",
+        /// It is UDP or ICMP, beyond the share that those have while TCP flows wait for their recovery.
+        DatagramShed = "datagram_shed",
+        /// It is a ping beyond the rate that a worker answers.
+        IcmpRate = "icmp_rate",
     }
 }
 

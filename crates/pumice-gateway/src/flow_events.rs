@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Instant, IpFields, SegmentHeader, TcpFlags, Tuple};
+use pumice_wire::{Instant, IpFields, Protocol, SegmentHeader, TcpFlags, Tuple};
 
 use crate::Session;
 use crate::record::{Record, Side};
@@ -19,6 +19,8 @@ const MAX_DEFERRAL_COUNT: usize = 1 << 16;
 pub struct FlowEvent {
     /// What happened.
     pub kind: FlowEventKind,
+    /// The flow's protocol. One other than TCP has only [`FlowEventKind::Opened`], which repeats while it sends.
+    pub protocol: Protocol,
     /// The flow.
     pub session: Session,
 }
@@ -135,6 +137,7 @@ impl FlowEvents {
         {
             self.pending.push(FlowEvent {
                 kind,
+                protocol: Protocol::Tcp,
                 session: *session,
             });
         }

@@ -11,6 +11,7 @@ mod balancer;
 mod config;
 mod controller;
 mod counters;
+mod datagram;
 mod digests;
 mod directory;
 mod draw_scan;
@@ -49,6 +50,7 @@ pub use controller::{
     compute_min_lease,
 };
 pub use counters::{Counters, DropReason, Event, get_refusal_label, get_reset_label};
+pub use datagram::{Affinity, DatagramService};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
 pub use keys::{
     ClusterKeys, Secret, StandbySecret, format_fingerprint, issue_credential,
@@ -69,6 +71,8 @@ pub use settings::{
     Access, Algorithm, Balancing, DISCOVERY_TIMEOUT, GatewayConfig, OutsideRoute, Service,
     Settings, SettingsError, SharedConfig,
 };
-pub use statistics::{BackendCounts, CONNECTED, FlowSample, ResultName, TrafficStatistics};
+pub use statistics::{
+    BackendCounts, CONNECTED, DATAGRAM_FAMILY, FlowSample, ResultName, TrafficStatistics,
+};
 pub use wake::WakeDatagram;
 pub use worker::{OffloadedQuery, Prediction, QueriedMiss, RecoveredSession, Worker, WorkerGauges};

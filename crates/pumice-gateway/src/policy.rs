@@ -4,11 +4,13 @@ use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::HashMap;
 use pumice_wire::{
-    Credential, Datagram, DatagramToken, EndpointId, Incarnation, InnerAddress, MacKey, ServiceId,
-    Signer,
+    Credential, Datagram, DatagramToken, EndpointId, FlowKey, Incarnation, InnerAddress, MacKey,
+    Protocol, RefuseReason, ServiceId, Signer, Tuple,
 };
 
+use crate::PortBlock;
 use crate::config::{ConfigStore, Owner, RetiredIndex};
+use crate::datagram::DatagramPolicy;
 use crate::keys::{KeyedHasher, PLACEMENT_CONTEXT};
 use crate::limits::Limiter;
 use crate::plain::EgressTable;
@@ -34,7 +36,8 @@ pub(crate) struct Policy {
     /// The tokens of the first and the last of `secrets`. Endpoints are given the first.
     pub priority_tokens: [DatagramToken; 2],
     /// The limits on flows to outside servers.
-    outbound_limiter: Limiter,
+    pub outbound_limiter: Limiter,
+    pub datagrams: DatagramPolicy,
     services: HashMap<InnerAddress, ServicePolicy>,
     routes: PrefixMap<SocketAddr>,
     /// Sorted, so IPv4 addresses come first.
@@ -50,7 +53,7 @@ pub(crate) struct ServicePolicy {
 }
 
 impl ServicePolicy {
-    fn new(service: &Service, hasher: KeyedHasher) -> Self {
+    pub fn new(service: &Service, hasher: KeyedHasher) -> Self {
         Self {
             service_id: service.service_id,
             limiter: Limiter::new(service.limits, hasher, hasher.hash(&service.address)),
@@ -93,8 +96,15 @@ impl Policy {
         }));
         // Acceptors count a source by this hash, so it outlasts a rotation.
         let source_hasher = (settings.keys.hash_secret).derive_hasher("pumice v2 source");
+        let (retired, generation) = (store.build_retired_index(), store.get_version().generation);
         Self {
-            retired: store.build_retired_index(),
+            datagrams: DatagramPolicy::new(
+                &settings,
+                retired.iter_plain_prefixes(),
+                generation,
+                source_hasher,
+            ),
+            retired,
             revision: store.get_revision(),
             priority_tokens: [&secrets[0], &secrets[secrets.len() - 1]]
                 .map(|accepted| accepted.secret.derive_priority_token()),
@@ -189,6 +199,40 @@ impl Policy {
                 .flatten()
                 .filter_map(|(owner, is_reset)| (!is_reset).then_some(owner)),
         )
+    }
+
+    /// The inner addresses of the hosts that may send the connectionless `flow` from its public address. Unlike
+    /// a TCP flow, it ends when its rule no longer lists its protocol.
+    pub fn iter_mapping_owners(&self, flow: &FlowKey) -> impl Iterator<Item = IpAddr> + use<'_> {
+        let (address, peer) = (flow.tuple.source, flow.tuple.destination);
+        let current = (self.egress.has_protocol(address.ip, flow.protocol))
+            .then(|| self.egress.find_owner(address, peer));
+        let retired = self
+            .retired
+            .iter_owners(address, peer)
+            .filter_map(|entry| match entry {
+                (Owner::Host(inner_ip), false) => Some(inner_ip),
+                _ => None,
+            });
+        current.flatten().into_iter().chain(retired)
+    }
+
+    /// The ports of the first egress rule that takes a new flow with `protocol` and the inner `tuple`.
+    pub fn find_egress_block(
+        &self,
+        protocol: Protocol,
+        tuple: &Tuple,
+    ) -> Result<Option<PortBlock>, RefuseReason> {
+        match self
+            .egress
+            .find_rule(protocol, tuple.source.ip, tuple.destination)
+        {
+            Some((rule, _)) if rule.is_draining => Err(RefuseReason::NoRoute),
+            Some((_, range)) if self.retired.is_range_blocked(range) => {
+                Err(RefuseReason::EgressConflict)
+            }
+            result => Ok(result.and_then(|(_, range)| range.find_block(tuple.source.ip))),
+        }
     }
 
     /// The services whose backends may hold a plain flow between `address` and `peer`.

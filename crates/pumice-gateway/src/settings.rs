@@ -48,6 +48,8 @@ impl DerefMut for Settings {
 pub struct SharedConfig {
     /// The service addresses. One service may have several.
     pub services: Vec<Service>,
+    /// The addresses of UDP services, whose identifiers are not among those of `services`.
+    pub datagram_services: Vec<crate::DatagramService>,
     /// The source addresses of translated flows, of either IP version.
     pub public_addresses: Vec<IpAddr>,
     /// The source ports of translated flows.
@@ -153,6 +155,12 @@ pub enum SettingsError {
     InvalidPorts,
     #[error("service address {0} is listed twice")]
     DuplicateService(InnerAddress),
+    #[error("the UDP service at {0} has the name of a TCP service; give it a name of its own")]
+    MixedProtocols(InnerAddress),
+    #[error(
+        "the UDP service at {0} has no connections to count; use `limits.rate` and `limits.rate_per_source`, which count datagrams"
+    )]
+    DatagramConnectionLimit(InnerAddress),
     #[error("route prefix {0} is listed twice")]
     DuplicateRoute(IpNet),
     #[error("public address {0} is listed twice")]
@@ -215,6 +223,7 @@ impl Default for SharedConfig {
     fn default() -> Self {
         Self {
             services: Vec::new(),
+            datagram_services: Vec::new(),
             public_addresses: Vec::new(),
             public_ports: 1024..=u16::MAX,
             routes: Vec::new(),
@@ -244,11 +253,15 @@ impl SharedConfig {
         (service_id.and_then(|id| self.balancing.get(&id)?.holder_timeout)).unwrap_or(default)
     }
 
+    /// The service addresses of both protocols.
+    pub fn iter_all_services(&self) -> impl Iterator<Item = &Service> + Clone {
+        (self.services.iter()).chain(self.datagram_services.iter().map(|own| &own.service))
+    }
+
     /// The addresses that plain peers send to. Some may repeat.
     pub fn iter_plain_prefixes(&self) -> impl Iterator<Item = IpNet> + Clone {
         let services = self
-            .services
-            .iter()
+            .iter_all_services()
             .map(|service| service.address.ip.into());
         services.chain(
             self.egress_rules
@@ -278,6 +291,7 @@ impl SharedConfig {
         }
         validate_egress(self)?;
         let services = self.services.iter().map(|service| service.address);
+        crate::datagram::validate_datagram_services(self)?;
         let prefixes = self.routes.iter().map(|route| route.prefix.trunc());
         let public_addresses = self.public_addresses.iter().copied();
         check_unique(services.clone()).map_err(SettingsError::DuplicateService)?;

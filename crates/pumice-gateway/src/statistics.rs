@@ -19,6 +19,9 @@ pub type ResultName = (&'static str, &'static str);
 /// The result of a completed handshake.
 pub const CONNECTED: ResultName = ("event", "accept_forwarded");
 
+/// The family of the results of a UDP service's datagrams. Their label is `forwarded`, or that of a refusal.
+pub const DATAGRAM_FAMILY: &str = "datagram";
+
 /// The handshakes of one backend.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BackendCounts {

@@ -1,6 +1,8 @@
 //! The data path of one thread.
 
 mod answers;
+mod datagram_inbound;
+mod datagram_outbound;
 mod dispatch;
 mod enrollment;
 #[cfg(feature = "fault-injection")]
@@ -81,7 +83,7 @@ pub struct WorkerGauges {
     pub recovery_count: usize,
     /// The packets that wait for them.
     pub held_packet_count: usize,
-    /// The memory of those packets.
+    /// The memory of those packets, and of incomplete ones.
     pub held_bytes: usize,
 }
 
@@ -100,6 +102,7 @@ struct WorkerState {
     /// `None` without a forwarder outside the worker.
     miss_copies: Option<MissCopies>,
     plain: PlainState,
+    datagrams: datagram_inbound::DatagramState,
     list_watches: ListWatches,
     outbox: Outbox,
     wake_datagrams: Vec<crate::WakeDatagram>,
@@ -158,6 +161,7 @@ impl Worker {
                 holders,
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
             ),
+            datagrams: datagram_inbound::DatagramState::new(seed),
             list_watches: ListWatches::new(config.get_worker_share(MAX_LIST_WATCH_COUNT)),
             wake_datagrams: Vec::new(),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu))
@@ -212,6 +216,7 @@ impl Worker {
         }
         turn.handle_overdue_requests(MAX_TIMERS_PER_TURN);
         turn.handle_lookup_ticks(4 * MAX_TIMERS_PER_TURN);
+        turn.handle_datagram_timeouts(MAX_TIMERS_PER_TURN);
         turn.answer_list_watches();
         let evicted_count = self.state.cache.sweep(now);
         self.state
@@ -229,6 +234,7 @@ impl Worker {
             self.state.admission.get_deadline(),
             self.state.recoveries.get_deadline(),
             self.state.plain.lookups.get_deadline(),
+            self.state.datagrams.get_deadline(),
             self.state.cache.get_deadline(),
             self.state.list_watches.get_deadline(),
         ];
@@ -308,7 +314,9 @@ impl Worker {
             cache_bytes: self.state.cache.get_allocated_bytes(),
             recovery_count: self.state.recoveries.len() + self.state.plain.lookups.len(),
             held_packet_count: held_packets.get_packet_count() + self.state.plain.lookups.len(),
-            held_bytes: held_packets.get_used_bytes() + self.state.plain.lookups.get_used_bytes(),
+            held_bytes: held_packets.get_used_bytes()
+                + self.state.datagrams.get_used_bytes()
+                + self.state.plain.lookups.get_used_bytes(),
         }
     }
 

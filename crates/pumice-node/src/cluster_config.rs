@@ -81,7 +81,7 @@ async fn publish_config(node: &Node) -> Result<(), RequestError> {
         (
             controller.get_config_version(),
             controller.get_settings().shared.clone(),
-            Vec::from_iter(controller.iter_plain_prefixes()),
+            crate::runtime::list_transit_prefixes(controller),
         )
     });
     let (version, shared, prefixes) = copies.await?;

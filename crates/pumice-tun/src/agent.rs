@@ -18,7 +18,7 @@ use crate::data_path::{DataPath, Output, Threads};
 use crate::former_addresses::FormerAddresses;
 use crate::host::{HostSetup, check_conflicts};
 use crate::records::{ClusterRecord, MAX_SAVED_GATEWAYS};
-use crate::socket_checks::{TICK_INTERVAL, check_sockets, leave_cluster};
+use crate::socket_checks::{TICK_INTERVAL, check_sockets, check_udp_sockets, leave_cluster};
 use crate::{TunConfig, TunCounters, TunError, TunListener, queries, setup};
 
 /// A running agent. Dropping it leaves the device and the state file for a successor.
@@ -77,12 +77,15 @@ impl TunAgent {
             addresses.clone(),
         )?;
 
-        let opened = setup::open_device(&config, &addresses, &mut bridge).and_then(|device| {
-            Ok((
-                device,
-                queries::bind_query_socket(&instance.get_socket_path())?,
-            ))
-        });
+        let lookup_interval = resolver.get_lookup_interval();
+        let opened =
+            setup::open_device(&config, &addresses, &mut bridge, lookup_interval.is_some())
+                .and_then(|device| {
+                    Ok((
+                        device,
+                        queries::bind_query_socket(&instance.get_socket_path())?,
+                    ))
+                });
         let ((queues, host, diagnostics), query_socket) = opened.inspect_err(|_| {
             if old_device.is_none() {
                 // The first error is the one to report.
@@ -114,11 +117,12 @@ impl TunAgent {
             config.max_batch_delay,
         )
         .map_err(TunError::describe("create an eventfd"))?;
-        let local_addresses = (config.listeners.iter()).flat_map(|listener| {
-            addresses
-                .iter()
-                .map(|ip| SocketAddr::new(*ip, listener.port))
-        });
+        let local_addresses = (config.listeners.iter().filter(|own| own.protocol.is_tcp()))
+            .flat_map(|listener| {
+                addresses
+                    .iter()
+                    .map(|ip| SocketAddr::new(*ip, listener.port))
+            });
         let mut tasks = JoinSet::new();
         tasks.spawn(queries::serve_queries(
             query_socket,
@@ -128,7 +132,6 @@ impl TunAgent {
         tasks.spawn(leave_for_other_claims(&credential_watcher, path.clone()));
         tasks.spawn(follow_credential(credential_watcher, path.clone()));
         let lookup_trigger = resolver.get_trigger();
-        let lookup_interval = resolver.get_lookup_interval();
         tasks.spawn(follow_seeds(resolver, path.clone()));
         for name in (config.listeners.iter()).filter_map(|listener| listener.service.clone()) {
             let path = path.clone();
@@ -199,7 +202,9 @@ impl TunAgent {
                     now + self.config.drain_timeout
                 });
                 self.is_draining = true;
-                if signal_count > 1 || status.active_flow_count == 0 || deadline <= now {
+                let is_drained = status.active_flow_count == 0
+                    && !self.path.bridge.lock().agent.is_serving_datagrams(now);
+                if signal_count > 1 || is_drained || deadline <= now {
                     break Ok(());
                 }
             }
@@ -268,6 +273,10 @@ impl TunAgent {
                 .join_all()
                 .map_err(TunError::describe("forward packets"))?;
         }
+        (self.host).exempt_own_datagrams(
+            self.path.bridge.lock().iter_gateway_addresses(),
+            self.lookup_interval.is_some(),
+        );
         if self.host.is_repair_due(read_clock()) {
             self.repair_host();
         }
@@ -286,6 +295,7 @@ impl TunAgent {
             self.lookup_trigger.request_lookup_if_needed(&bridge.agent);
         });
         check_sockets(&self.path, &mut self.diagnostics, &mut self.output)?;
+        check_udp_sockets(&self.path, &mut self.diagnostics, &mut self.output);
         let device_name = &self.config.instance.device;
         (self.former_addresses).demote_unused(read_clock(), device_name, &self.path);
         self.next_tick_time = read_clock() + TICK_INTERVAL;
@@ -331,8 +341,17 @@ impl TunAgent {
             if current.replace(offer) != Some(offer) {
                 let address = setup::get_listener_address(listener.port);
                 self.path.update_bridge(&mut self.output, |bridge, now, _| {
-                    bridge.agent.set_healthy(now, address, offer.is_healthy);
-                    bridge.agent.set_weight(now, address, offer.weight);
+                    if listener.protocol.is_tcp() {
+                        bridge.agent.set_healthy(now, address, offer.is_healthy);
+                        bridge.agent.set_weight(now, address, offer.weight);
+                    } else {
+                        (bridge.agent).set_datagram_offer(
+                            now,
+                            address,
+                            offer.weight,
+                            offer.is_healthy,
+                        );
+                    }
                 });
             }
         }

@@ -4,6 +4,7 @@
 mod aborts;
 mod accept;
 mod ack_prompts;
+mod datagrams;
 mod inbound;
 mod inherited_timeouts;
 mod lifecycle;
@@ -45,7 +46,7 @@ pub struct TunCounters {
     pub local_source_rejections: u64,
     /// Times that the device, or its addresses, routes or rules, had to be restored.
     pub host_repairs: u64,
-    /// Packets from the kernel that were dropped because they are not plain TCP.
+    /// Packets from the kernel that were dropped because they are malformed, have IP options, or are of a protocol that is not carried.
     pub unsupported_packets: u64,
     /// Datagrams and packets that the kernel did not take.
     pub write_errors: u64,
@@ -125,6 +126,8 @@ pub(super) struct Bridge {
     segment_limits: SegmentLimits,
     held_segments: accept::HeldSegments,
     saved_cookies: SavedCookies,
+    /// The slot of each saved mapping, by its inner flow.
+    mapping_slots: std::collections::HashMap<pumice_wire::FlowKey, u32>,
     connections: Connections,
     /// The slots that share a tuple with another, until the sockets have shown which are live.
     pub conflicting_slots: Vec<SavedSlot>,
@@ -157,6 +160,7 @@ impl Bridge {
             device_addresses: inner_addresses.clone(),
             inner_addresses,
             saved_cookies: SavedCookies::default(),
+            mapping_slots: Default::default(),
             connections: Connections::default(),
             conflicting_slots: Vec::new(),
             checks: BTreeSet::new(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use pumice_agent::AgentConfig;
+use pumice_wire::Protocol;
 
 use super::TunError;
 use super::state_file::StateFile;
@@ -51,6 +52,8 @@ impl TunInstance {
 pub struct TunListener {
     /// The port on which a program listens, at an inner address or a wildcard.
     pub port: u16,
+    /// TCP, or UDP for a service.
+    pub protocol: Protocol,
     /// The service that it is a backend of. An outside server has none.
     pub service: Option<String>,
     /// Its weight and its health check.
@@ -66,6 +69,8 @@ pub struct TunConfig {
     pub instance: TunInstance,
     /// Destinations whose connections go through the cluster.
     pub routes: Vec<IpNet>,
+    /// The protocols that `routes` take. Only an inside endpoint carries others than TCP.
+    pub route_protocols: Vec<Protocol>,
     /// The ports that accept flows.
     pub listeners: Vec<TunListener>,
     /// The device's queues, from 1 to 64. Four about double the throughput of several flows and
@@ -99,6 +104,12 @@ impl TunConfig {
         Ok(addresses)
     }
 
+    /// Whether the agent carries any UDP or ICMP.
+    pub(super) fn has_datagrams(&self) -> bool {
+        let protocols = self.listeners.iter().map(|listener| &listener.protocol);
+        !protocols.chain(&self.route_protocols).all(Protocol::is_tcp)
+    }
+
     /// A seed within a route is allowed if `is_restart`: it may be a gateway that was added since the first start.
     pub(super) fn validate_settings(
         &self,
@@ -112,6 +123,9 @@ impl TunConfig {
                 "queues: expected 1 to 64, found {}",
                 self.queue_count
             ));
+        }
+        if agent.credential.is_none() && !self.route_protocols.iter().all(Protocol::is_tcp) {
+            return fail("route protocols: UDP and ICMP need a credential, since only an inside endpoint carries them".into());
         }
         if agent.credential.is_none() && !self.listeners.is_empty() {
             let has_port = self

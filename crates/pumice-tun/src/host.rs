@@ -1,9 +1,9 @@
 //! Creating the device, and keeping it and its routing as configured.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::future::poll_fn;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -11,7 +11,7 @@ use pumice_io::tun::{
     Device, DeviceSettings, RoutingMonitor, TunQueue, find_routed_prefix, list_host_addresses,
 };
 use pumice_io::{ReadReadiness, read_clock};
-use pumice_wire::{Instant, get_max_segment_size};
+use pumice_wire::{Instant, Protocol, get_max_segment_size};
 
 use crate::{TunConfig, TunError};
 
@@ -20,6 +20,7 @@ const REPAIR_INTERVAL: Duration = Duration::from_millis(200);
 /// The delay from a notification to its repair. A command such as `ip address flush` makes several
 /// changes, and those that follow a repair would wait for [`REPAIR_INTERVAL`].
 const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
+const DNS_PORT: u16 = 53;
 /// IPv4 and TCP headers without options.
 const IPV4_HEADERS_LENGTH: u16 = 40;
 
@@ -36,6 +37,8 @@ pub(super) struct Repair {
 pub(super) struct HostSetup {
     device_name: String,
     settings: DeviceSettings,
+    /// Whether no repair has succeeded since `settings` changed.
+    has_new_settings: bool,
     monitor: RoutingMonitor,
     monitor_readiness: ReadReadiness,
     /// The device that the queues are attached to, once a repair has found it.
@@ -60,7 +63,11 @@ impl HostSetup {
                 ipv4_mtu: get_max_segment_size(mtu, true) + IPV4_HEADERS_LENGTH,
                 addresses: addresses.to_vec(),
                 routes: config.routes.iter().map(IpNet::trunc).collect(),
+                protocols: config.route_protocols.clone(),
+                has_datagrams: config.has_datagrams(),
+                exempt_ports: BTreeSet::new(),
             },
+            has_new_settings: true,
             monitor_readiness: ReadReadiness::register(&monitor)?,
             monitor,
             device_index: None,
@@ -69,6 +76,31 @@ impl HostSetup {
             next_repair_time: Instant::ZERO,
             needs_repair: false,
         })
+    }
+
+    /// Leaves the UDP ports of `gateways` on their former path from the next repair on, since the routes would
+    /// take the agent's own datagrams. If it `has_named_seeds`, it also leaves out the host's name servers.
+    pub fn exempt_own_datagrams(
+        &mut self,
+        gateways: impl Iterator<Item = SocketAddr>,
+        has_named_seeds: bool,
+    ) {
+        if !self.settings.protocols.contains(&Protocol::Udp) {
+            return;
+        }
+        let ports = &mut self.settings.exempt_ports;
+        let old_count = ports.len();
+        if old_count == 0 && has_named_seeds {
+            ports.extend(
+                read_name_servers()
+                    .into_iter()
+                    .map(|ip| (Some(ip), DNS_PORT)),
+            );
+        }
+        ports.extend(gateways.map(|gateway| (None, gateway.port())));
+        if ports.len() > old_count {
+            (self.has_new_settings, self.needs_repair) = (true, true);
+        }
     }
 
     /// Whether the host has changed since the last repair, or that repair has failed.
@@ -120,7 +152,11 @@ impl HostSetup {
         if let (None, Some(alias)) = (device.get_alias(), &self.device_alias) {
             device.set_alias(alias)?;
         }
-        let change_count = device.apply_settings(&self.settings)?;
+        let mut change_count = device.apply_settings(&self.settings, self.has_new_settings)?;
+        if std::mem::take(&mut self.has_new_settings) {
+            // No other program has caused these changes.
+            change_count = 0;
+        }
         if is_first {
             device.delete_main_routes(&self.settings)?;
         }
@@ -140,6 +176,17 @@ impl HostSetup {
         self.needs_repair = false;
         Ok(repair)
     }
+}
+
+/// The name servers of the host and of systemd-resolved. Without them, an agent that knows no live gateway
+/// could not look up its seeds.
+fn read_name_servers() -> Vec<IpAddr> {
+    let texts = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"]
+        .map(|path| std::fs::read_to_string(path).unwrap_or_default());
+    (texts.iter().flat_map(|text| text.lines()))
+        .filter_map(|line| line.strip_prefix("nameserver")?.trim().parse().ok())
+        .filter(|ip: &IpAddr| !ip.is_loopback())
+        .collect()
 }
 
 /// Whether the disjoint prefixes of `parts` cover most of `route`, as those of version 0.3.1 do around gateways.

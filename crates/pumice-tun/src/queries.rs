@@ -64,6 +64,9 @@ pub struct TunStatus {
     pub flows: usize,
     /// Flows that have not ended.
     pub active_flows: usize,
+    /// Outbound flows of UDP and ping.
+    #[serde(default)]
+    pub mappings: usize,
     /// Accepted SYNs whose final ACK has not arrived.
     pub handshakes: usize,
     /// Data addresses of the gateways that flows may use.
@@ -217,6 +220,7 @@ fn build_status(bridge: &Bridge) -> TunStatus {
         incarnation: bridge.agent.get_incarnation().to_string(),
         flows: status.flow_count,
         active_flows: status.active_flow_count,
+        mappings: status.mapping_count,
         handshakes: status.handshake_count,
         gateways: bridge.agent.iter_gateways().collect(),
         resends: status.counters.resend_count,

@@ -13,7 +13,7 @@ use pumice_io::tun::{
     Device, SocketDiagnostics, SocketFinder, TunQueue, find_former_device_index,
     get_namespace_cookie,
 };
-use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
+use pumice_wire::{EndpointId, InnerAddress, Instant, Protocol, ServiceId};
 
 use crate::bridge::Bridge;
 use crate::host::HostSetup;
@@ -109,13 +109,18 @@ pub(super) fn create_bridge(
     let was_healthy = saved
         .and_then(|_| state_file.read_cluster())
         .is_some_and(|cluster| cluster.is_healthy);
+    agent.set_outbound_protocols(&config.route_protocols);
     for listener in &config.listeners {
         let settings = Listener {
             address: get_listener_address(listener.port),
             service: listener.service.as_deref().map(ServiceId::from_name),
             weight: listener.offer.read_initial_weight(was_healthy),
         };
-        agent.listen(now, settings).map_err(|error| {
+        let result = match listener.protocol {
+            Protocol::Tcp => agent.listen(now, settings),
+            _ => agent.listen_for_datagrams(now, settings),
+        };
+        result.map_err(|error| {
             let name = listener.service.as_deref().unwrap_or("listener");
             TunError::InvalidSetting(format!("{name} on port {}: {error}", listener.port))
         })?;
@@ -203,6 +208,7 @@ pub(super) fn open_device(
     config: &TunConfig,
     addresses: &[IpAddr],
     bridge: &mut Bridge,
+    has_named_seeds: bool,
 ) -> Result<(Vec<TunQueue>, HostSetup, SocketDiagnostics), TunError> {
     let (name, now) = (&config.instance.device, read_clock());
     // Sockets with `SO_BINDTODEVICE` need the index of a deleted device, which may be taken by now.
@@ -218,6 +224,7 @@ pub(super) fn open_device(
     let queues = queues.map_err(TunError::describe(action))?;
     let mut host = HostSetup::new(config, addresses)
         .map_err(TunError::describe("monitor the host's routing"))?;
+    host.exempt_own_datagrams(bridge.iter_gateway_addresses(), has_named_seeds);
     let repair = host
         .repair(now, &queues)
         .map_err(TunError::describe(format!("configure {name}")))?;

@@ -1,9 +1,11 @@
 //! Asking the kernel whether the sockets of flows still exist.
 
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
 use pumice_io::read_clock;
 use pumice_io::tun::{SocketDiagnostics, SocketState};
+use pumice_wire::InnerAddress;
 
 use crate::TunError;
 use crate::connection::SocketLocation;
@@ -40,6 +42,33 @@ pub(super) fn leave_cluster(
         check_sockets(path, diagnostics, &mut output)?;
     }
     Ok(())
+}
+
+/// Ends the idle outbound UDP flows whose sockets are closed.
+pub(super) fn check_udp_sockets(
+    path: &DataPath,
+    diagnostics: &mut SocketDiagnostics,
+    output: &mut Output,
+) {
+    if !path.bridge.lock().agent.has_idle_mappings() {
+        return;
+    }
+    // Keeping every mapping instead would exhaust the host's ports.
+    let addresses = diagnostics.list_udp_addresses().unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot list UDP sockets with sock_diag; idle mappings end although their sockets may be open");
+        Default::default()
+    });
+    path.update_bridge(output, |bridge, now, _| {
+        bridge.agent.end_idle_mappings(now, |socket| {
+            [
+                socket.ip,
+                Ipv4Addr::UNSPECIFIED.into(),
+                Ipv6Addr::UNSPECIFIED.into(),
+            ]
+            .iter()
+            .any(|&ip| addresses.contains(&InnerAddress { ip, ..socket }))
+        })
+    });
 }
 
 /// Runs every check that is due.

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pumice_agent::SavedMapping;
 use pumice_wire::codec::{Field, read_bytes};
 use pumice_wire::{Backup, MAX_CONFIG_COPY_LENGTH};
 use rustix::fs::OFlags;
@@ -24,6 +25,8 @@ const SLOT_LENGTH: usize = 512;
 const MAGIC: [u8; 4] = *b"PUMA";
 /// That of a [`CookieRecord`]. An earlier release takes such a slot for a damaged one, and frees it.
 const COOKIE_MAGIC: [u8; 4] = *b"PUMC";
+/// That of a [`SavedMapping`], which an earlier release frees too.
+const MAPPING_MAGIC: [u8; 4] = *b"PUMM";
 const VERSION: u16 = 1;
 const IDENTITY_SLOT: u32 = 0;
 /// Every flow needs the identity, so its slot has a copy here, with another checksum.
@@ -48,6 +51,7 @@ pub(super) struct StateFile {
     free_slots: Vec<u32>,
     /// Those that [`Self::read_flows`] has passed, with their slots.
     cookie_records: Vec<(u32, CookieRecord)>,
+    mappings: Vec<(u32, SavedMapping)>,
     /// The copy of the cluster configuration has a file of its own: `CRC-32 (4) | copy`. As the query
     /// socket, it is beside the configured path, not beside a symbolic link's target.
     copy_path: PathBuf,
@@ -95,6 +99,7 @@ impl StateFile {
             slot_count: FIRST_FLOW_SLOT,
             free_slots: Vec::new(),
             cookie_records: Vec::new(),
+            mappings: Vec::new(),
             copy_path: path.with_added_extension("config"),
             config_copy: Arc::default(),
             copy_retry_at: None,
@@ -144,12 +149,15 @@ impl StateFile {
         let mut lost_count = 0;
         self.free_slots.clear();
         self.cookie_records.clear();
+        self.mappings.clear();
         for slot in FIRST_FLOW_SLOT..self.slot_count {
             reader.read_exact(&mut bytes)?;
             if bytes == [0; SLOT_LENGTH] {
                 self.free_slots.push(slot);
             } else if let Some(record) = decode_slot(COOKIE_MAGIC, &mut bytes) {
                 self.cookie_records.push((slot, record));
+            } else if let Some(mapping) = decode_slot(MAPPING_MAGIC, &mut bytes) {
+                self.mappings.push((slot, mapping));
             } else if !decode_slot(MAGIC, &mut bytes)
                 .filter(|((flow, _), _): &((FlowRecord, _), _)| flow.tuple.has_one_family())
                 .is_some_and(|((flow, backup), trailer)| restore(slot, flow, backup, trailer))
@@ -204,6 +212,15 @@ impl StateFile {
 
     pub fn write_cookies(&self, slot: u32, record: &CookieRecord) -> io::Result<()> {
         self.write_slot(COOKIE_MAGIC, slot, record)
+    }
+
+    /// The mappings that the last [`Self::read_flows`] has found, with their slots.
+    pub fn take_mappings(&mut self) -> Vec<(u32, SavedMapping)> {
+        std::mem::take(&mut self.mappings)
+    }
+
+    pub fn write_mapping(&self, slot: u32, mapping: &SavedMapping) -> io::Result<()> {
+        self.write_slot(MAPPING_MAGIC, slot, mapping)
     }
 
     pub fn clear_flow(&mut self, slot: u32) -> io::Result<()> {
@@ -459,6 +476,34 @@ mod tests {
         let file = StateFile::open(&path).unwrap();
         assert_eq!(file.read_identity(), new_file.read_identity());
         assert_eq!(file.read_cluster(), Some(cluster));
+    }
+
+    #[test]
+    fn released_mapping_slot_is_read_and_written_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state");
+        let parse_address = |text: &str| text.parse::<std::net::SocketAddr>().unwrap().into();
+        let tuple = pumice_wire::Tuple {
+            source: parse_address("10.0.0.7:5000"),
+            destination: parse_address("198.51.100.1:5684"),
+        };
+        let mapping = SavedMapping {
+            flow: pumice_wire::FlowKey {
+                protocol: pumice_wire::Protocol::Udp,
+                tuple,
+            },
+            public: parse_address("203.0.113.1:1024"),
+            generation: 3,
+        };
+        let slot_bytes = include_bytes!("../../../golden/v3/mapping-slot.bin");
+        assert_eq!(&encode_slot(MAPPING_MAGIC, &mapping), slot_bytes);
+        let mut file = create_file(&path, 0);
+        (file
+            .file
+            .write_all_at(slot_bytes, get_offset(FIRST_FLOW_SLOT)))
+        .unwrap();
+        assert_eq!(file.read_flows(|_, _, _, _| true).unwrap(), 0);
+        assert_eq!(file.take_mappings(), [(FIRST_FLOW_SLOT, mapping)]);
     }
 
     #[test]

@@ -367,6 +367,25 @@ frames! {
     ConfigPage = 108 { header: crate::PageHeader, bytes: &'a [u8] }
     /// Between control addresses: consecutive [`Eviction`](crate::Eviction) values that the receiver may lack.
     Evictions = 130 { header: crate::EvictionHeader, entries: &'a [u8] }
+    /// A part of a frame that exceeds a datagram.
+    Part = 150 { header: crate::PartHeader, bytes: &'a [u8] }
+    /// Between a gateway and an inside endpoint: a whole UDP or ICMP packet as its peer sends or receives it.
+    DatagramForward = 151 { token: LinkToken, info: crate::PacketInfo, packet: &'a [u8] }
+    /// Gateway to backend: such a packet of a client, which has been placed without a lookup.
+    DatagramDirect = 152 { token: LinkToken, offer: crate::DirectOffer, info: crate::PacketInfo, packet: &'a [u8] }
+    /// Between data addresses: a fragment to reassemble, or a packet whose receiver the sender cannot reach.
+    DatagramRelay = 153 {
+        /// The inner address of the packet's sender, if that is an inside endpoint.
+        inside_ip: Option<core::net::IpAddr>,
+        info: crate::PacketInfo,
+        packet: &'a [u8],
+    }
+    /// Inside endpoint to gateway: from which public ports may I send this flow?
+    MappingRequest = 154 { flow: crate::FlowKey }
+    /// The answer to a [`Frame::MappingRequest`]. It has no grant if the flow is refused.
+    MappingAnswer = 155 { flow: crate::FlowKey, grant: Option<crate::PortGrant> }
+    /// Gateway to inside endpoint: this generation of the configuration forbids the public `flow`.
+    MappingRevoked = 156 { flow: crate::FlowKey, generation: u64 }
 }
 
 impl<'a> Frame<'a> {
@@ -415,6 +434,8 @@ impl<'a> Frame<'a> {
                 | Self::Plain { .. }
                 | Self::PlainDeadline { .. }
                 | Self::PlainReturn { .. }
+                | Self::DatagramForward { .. }
+                | Self::DatagramDirect { .. }
                 | Self::Unreachable { .. }
                 | Self::Queued { .. }
                 | Self::Redirect { .. }

@@ -15,6 +15,9 @@ mod config_copy;
 mod config_report;
 mod control;
 mod datagram;
+mod datagram_flow;
+#[cfg(feature = "std")]
+mod datagram_packet;
 #[cfg(feature = "std")]
 mod device_key;
 mod error;
@@ -22,11 +25,15 @@ mod eviction;
 pub mod extensions;
 mod frame;
 #[cfg(feature = "std")]
+mod frame_parts;
+#[cfg(feature = "std")]
 mod group;
 mod holder_table;
 mod horizon;
 mod icmp;
 mod identifiers;
+#[cfg(feature = "std")]
+mod ip;
 mod key_report;
 #[cfg(feature = "std")]
 mod outbox;
@@ -34,6 +41,10 @@ mod packet;
 mod plain;
 mod plain_table;
 mod reasons;
+#[cfg(feature = "std")]
+mod reassembly;
+#[cfg(feature = "std")]
+mod recent_map;
 mod seal;
 mod segment;
 mod tcp_options;
@@ -70,6 +81,9 @@ pub use datagram::{
     Frames, HEADER_LENGTH, PROTOCOL_VERSION, TRAILER_LENGTH, Trailer, get_datagram_limit,
     get_max_segment_size,
 };
+pub use datagram_flow::{DirectOffer, FlowKey, PacketInfo, PartHeader, PortGrant, Protocol};
+#[cfg(feature = "std")]
+pub use datagram_packet::{DatagramPacket, PacketKind, Unreachable, build_datagram_packet};
 #[cfg(feature = "std")]
 pub use device_key::DeviceKey;
 pub use error::ParseError;
@@ -79,6 +93,8 @@ pub use frame::{
     MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, PROBE_FRAME_TYPE,
     QUERY_FRAME_TYPE, SourceQuota,
 };
+#[cfg(feature = "std")]
+pub use frame_parts::FrameParts;
 #[cfg(feature = "std")]
 pub use group::{
     Enrollment, EnrollmentError, EnrollmentSecret, GroupClaims, GroupCredential,
@@ -92,6 +108,8 @@ pub use icmp::IcmpError;
 pub use identifiers::{
     EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple, ZoneId,
 };
+#[cfg(feature = "std")]
+pub use ip::{Fragment, FragmentKey, IpPacket, join_fragments};
 pub use key_report::{
     BackupKey, DERIVED_KEY_ID, KeyFingerprint, KeyReport, KeySummary, MAX_REPORTED_KEYS,
     MAX_UNREPORTED_IDS,
@@ -112,6 +130,10 @@ pub use plain_table::{
     AddressKey, Candidate, CandidateList, Grant, GrantScope, MAX_CANDIDATE_COUNT, PlainTable,
 };
 pub use reasons::{DenyReason, RefuseReason, RejectReason, ResetCause};
+#[cfg(feature = "std")]
+pub use reassembly::{Piece, REASSEMBLY_TIMEOUT, Reassembler};
+#[cfg(feature = "std")]
+pub use recent_map::RecentMap;
 pub use seal::{SEAL_OVERHEAD, SealError, SealingKey};
 pub use segment::{
     MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,

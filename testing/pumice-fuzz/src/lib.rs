@@ -3,6 +3,7 @@
 //! `fuzz/run` drives them with libFuzzer, and this crate's tests with seeded random input.
 
 mod cluster;
+mod datagrams;
 mod files;
 mod plain;
 mod state_file;
@@ -44,6 +45,7 @@ targets! {
     "gateway": cluster::run_against_gateways, create_random_corpus;
     "agent": cluster::run_against_endpoints, create_random_corpus;
     "plain": plain::run_as_plain_client, create_random_corpus;
+    "datagram": datagrams::run_packets, datagrams::create_corpus;
     "outsider": cluster::run_as_outsider, create_random_corpus;
 }
 

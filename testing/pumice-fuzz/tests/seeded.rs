@@ -52,5 +52,6 @@ seeded_tests! {
     authenticated_frames_never_panic_a_gateway: "gateway", 200;
     authenticated_frames_never_panic_an_endpoint: "agent", 200;
     plain_client_never_harms_the_flows_of_others: "plain", 300;
+    udp_and_icmp_packets_never_panic_a_gateway_or_a_host: "datagram", 500;
     device_never_harms_the_flows_of_others: "outsider", 200;
 }

@@ -161,6 +161,7 @@ impl Agent {
                     .complete_offer(now, &credential.claims, offer);
             }
         }
+        offers.extend(self.datagrams.listeners.get_offers(|_| 0));
         let heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,

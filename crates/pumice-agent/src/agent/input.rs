@@ -160,6 +160,11 @@ impl Agent {
                 public_ip,
                 port_range,
             } => self.handle_plain_grant(arrival.now, nonce, public_ip, port_range),
+            Frame::Part { .. }
+            | Frame::DatagramForward { .. }
+            | Frame::DatagramDirect { .. }
+            | Frame::MappingAnswer { .. }
+            | Frame::MappingRevoked { .. } => self.handle_datagram_frame(arrival, &frame),
             Frame::Syn { .. } => self.handle_syn(arrival, &frame, deliver),
             Frame::Accept {
                 nonce,

@@ -49,6 +49,7 @@ impl Agent {
             self.replacement_scan.deadline,
             self.quotas.get_deadline(),
             self.plain.get_deadline(),
+            self.datagrams.get_deadline(),
             (self.plain.refresh_times.peek()).map(|&Reverse((deadline, _))| deadline),
         ];
         cluster_deadlines
@@ -118,6 +119,7 @@ impl Agent {
         self.probe_full_sources(now);
         self.resend_plain_syn_acks(now);
         self.send_refresh_acks(now);
+        self.handle_datagram_timeouts(now);
         if is_due(self.keepalive.deadline) {
             self.send_keepalives(now);
         }

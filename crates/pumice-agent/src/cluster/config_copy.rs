@@ -37,6 +37,11 @@ pub(crate) trait FlowSource {
     /// It is absent once the flow has ended.
     fn find_addresses(&self, id: FlowId) -> Option<FlowAddresses>;
 
+    /// The public tuples of the outbound UDP and ping flows. A reset order ends them through the gateways.
+    fn iter_mapped_tuples(&self) -> impl Iterator<Item = Tuple> {
+        std::iter::empty()
+    }
+
     /// Whether a SYN cookie may still open a flow of `service_id` on `address`. Its client is established.
     fn has_valid_cookie(&self, now: Instant, address: InnerAddress, service_id: ServiceId) -> bool;
 }
@@ -48,6 +53,8 @@ struct RetiredEntry {
     retired_at: Instant,
     /// Its flows when they were last listed, without those that have ended.
     flow_ids: Option<Vec<FlowId>>,
+    /// Its UDP and ping flows at the latest count.
+    mapping_count: usize,
     /// Whether they were listed after the fence and the last SYN cookie. Later flows are of another entry.
     is_final: bool,
     /// Whether this endpoint has carried out the selector's reset order.
@@ -139,6 +146,7 @@ impl ConfigCopy {
             ordered_selectors.extend(is_ordered.then(|| selector.clone()));
             let old = old_entries.remove(&selector.id);
             let entry = RetiredEntry {
+                mapping_count: old.as_ref().map_or(0, |old| old.mapping_count),
                 selector,
                 retired_at: old.as_ref().map_or(now, |old| old.retired_at),
                 is_reset: is_ordered || old.as_ref().is_some_and(|old| old.is_reset),
@@ -187,6 +195,15 @@ impl ConfigCopy {
                 entry.flow_ids = Some(new_ids.remove(entry_id).unwrap_or_default());
                 entry.is_final = is_closed(entry);
             }
+            let is_counted = entry.selector.kind == FlowKind::Egress && !entry.is_reset;
+            let mappings = (flows.iter_mapped_tuples().take_while(|_| is_counted)).map(|tuple| {
+                FlowAddresses {
+                    kind: FlowKind::Egress,
+                    service_id: None,
+                    tuple,
+                }
+            });
+            entry.mapping_count = (mappings.filter(|flow| is_match(&entry.selector, flow))).count();
             if let Some(ids) = &mut entry.flow_ids {
                 ids.retain(|&id| {
                     (flows.find_addresses(id)).is_some_and(|flow| is_match(&entry.selector, &flow))
@@ -201,8 +218,9 @@ impl ConfigCopy {
         let counts = self.retired.iter().map(|(&id, entry)| RetiredCount {
             id,
             flow_count: (entry.flow_ids.as_ref())
-                .filter(|ids| entry.is_final || !ids.is_empty())
-                .map_or(RetiredCount::UNKNOWN, |ids| ids.len() as u32),
+                .map(|ids| (ids.len() + entry.mapping_count) as u32)
+                .filter(|&count| entry.is_final || count > 0)
+                .unwrap_or(RetiredCount::UNKNOWN),
         });
         let counts = counts.filter(|count| count.flow_count > 0);
         self.report.flow_counts = counts.take(MAX_RETIRED_COUNTS).collect();

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Backup, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH, Frame, Instant,
-    IpFields, LinkToken, MacKey, Outbox, PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET,
-    PacketBuilder, Route, Signer, TcpFlags,
+    Backup, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH, Frame, FrameParts,
+    Instant, IpFields, LinkToken, MacKey, Outbox, PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE,
+    PLAIN_PACKET_OFFSET, PacketBuilder, Route, Signer, TcpFlags,
 };
 
 use super::nat_keepalive::AnycastCheck;
@@ -127,6 +127,22 @@ impl Link {
             ..self.get_route(target)
         };
         self.outbox.push_frame(&route, frame);
+    }
+
+    /// Sends a frame of any length. Toward `anycast` it shares no datagram, since a gateway that relays one for
+    /// the sake of another frame would duplicate it.
+    pub fn push_divisible_frame(
+        &mut self,
+        target: Target,
+        parts: &mut FrameParts,
+        frame: &Frame<'_>,
+    ) {
+        let mut route = Route {
+            signer: self.signer.as_ref(),
+            ..self.get_route(target)
+        };
+        route.is_bundled &= self.anycast != Some(target.address);
+        parts.push_frame(&mut self.outbox, &route, frame);
     }
 
     /// Answers a query. Like a packet, the answer is alone in its datagram if the gateway asks for that,

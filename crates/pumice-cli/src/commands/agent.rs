@@ -9,7 +9,7 @@ use pumice::StartError;
 use pumice_config::ConfigDuration;
 use pumice_node::config::Prefix;
 use pumice_tun::{TunAgent, TunConfig, TunError, TunInstance, TunListener, remove_instance};
-use pumice_wire::EnrollmentError;
+use pumice_wire::{EnrollmentError, Protocol};
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
@@ -38,9 +38,18 @@ pub struct Arguments {
     #[arg(long = "route", short, value_name = "PREFIX", value_parser = parse_prefix,
           required_unless_present_any = ["services", "ports"])]
     routes: Vec<Prefix>,
-    /// Be a backend of the service NAME, with the local server on PORT. Repeatable
+    /// The protocols that --route takes: any of tcp, udp and icmp. The others keep their former path
+    #[arg(
+        long,
+        value_name = "LIST",
+        value_delimiter = ',',
+        default_value = "tcp",
+        requires = "routes"
+    )]
+    route_protocols: Vec<Protocol>,
+    /// Be a backend of the service NAME, with the local server on PORT or udp/PORT. Repeatable
     #[arg(long = "service", short, value_name = "NAME=PORT", value_parser = parse_service)]
-    services: Vec<(String, NonZeroU16)>,
+    services: Vec<(String, Protocol, NonZeroU16)>,
     /// Be the outside server on this port of --inner-address, which the gateways route to --bind
     #[arg(long = "accept", value_name = "PORT", conflicts_with = "services")]
     ports: Vec<NonZeroU16>,
@@ -115,10 +124,14 @@ fn parse_batch_delay(text: &str) -> Result<ConfigDuration, &'static str> {
         .ok_or("expected a duration from 0s to 5ms")
 }
 
-fn parse_service(text: &str) -> Result<(String, NonZeroU16), &'static str> {
-    text.split_once('=')
-        .and_then(|(name, port)| Some((name.trim().to_owned(), port.trim().parse().ok()?)))
-        .ok_or("expected NAME=PORT with a port from 1 to 65535, such as db=5432")
+fn parse_service(text: &str) -> Result<(String, Protocol, NonZeroU16), &'static str> {
+    let parse_parts = |(name, port): (&str, &str)| {
+        let (protocol, port) = port.split_once('/').unwrap_or(("tcp", port));
+        let protocol = (protocol.parse().ok()).filter(|&own| own != Protocol::Icmp)?;
+        Some((name.trim().to_owned(), protocol, port.trim().parse().ok()?))
+    };
+    (text.split_once('=').and_then(parse_parts))
+        .ok_or("expected NAME=PORT with a port from 1 to 65535, such as db=5432 or dns=udp/53")
 }
 
 pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -197,14 +210,22 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
             .iter()
             .map(|prefix| prefix.to_canonical())
             .collect(),
+        route_protocols: Vec::from_iter(std::collections::BTreeSet::from_iter(
+            arguments.route_protocols,
+        )),
         listeners: Vec::new(),
         queue_count: arguments.queues,
         max_batch_delay: arguments.max_batch_delay.0,
         drain_timeout: arguments.drain_timeout.0,
     };
     let addresses = config.get_inner_addresses()?;
-    let services = (arguments.services.into_iter()).map(|(name, port)| (Some(name), port));
-    for (service, port) in services.chain(arguments.ports.iter().map(|port| (None, *port))) {
+    let services =
+        (arguments.services.into_iter()).map(|(name, protocol, port)| (Some(name), protocol, port));
+    let ports = arguments
+        .ports
+        .iter()
+        .map(|&port| (None, Protocol::Tcp, port));
+    for (service, protocol, port) in services.chain(ports) {
         let ip = addresses.first().ok_or_else(|| {
             ArgumentError::from_cause(
                 "--service needs --credential, and --accept needs --inner-address",
@@ -213,6 +234,7 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
         let server = SocketAddr::new(*ip, port.get()).into();
         config.listeners.push(TunListener {
             port: port.get(),
+            protocol,
             service,
             offer: arguments.offer.clone().build_offer(&server, Vec::new()),
         });

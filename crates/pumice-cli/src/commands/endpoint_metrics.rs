@@ -62,6 +62,7 @@ fn build_scrape((status, statistics): (Status, Statistics)) -> Scrape {
         ),
         ("agent_flows", status.active_flow_count),
         ("agent_gateways", status.gateway_count),
+        ("agent_mappings", status.mapping_count),
     ] {
         scrape.add_gauge(name, [], value as f64);
     }
@@ -79,6 +80,18 @@ fn build_scrape((status, statistics): (Status, Statistics)) -> Scrape {
         ("unroutable", counters.unroutable_count),
     ] {
         scrape.add_counter("agent_drops", [("reason", reason.into())], count as f64);
+    }
+    let datagrams = status.datagram_counters;
+    for (result, count) in [
+        ("sent", datagrams.sent_count),
+        ("delivered", datagrams.delivered_count),
+        ("filtered", datagrams.filtered_count),
+        ("unmapped", datagrams.unmapped_count),
+        ("refused", datagrams.refused_count),
+        ("exhausted", datagrams.exhausted_count),
+        ("incomplete", datagrams.incomplete_count),
+    ] {
+        scrape.add_counter("agent_datagrams", [("result", result.into())], count as f64);
     }
     for (address, counts) in statistics.gateways {
         for (name, count) in [
@@ -122,9 +135,11 @@ fn build_scrape((status, statistics): (Status, Statistics)) -> Scrape {
 fn find_help(name: &str) -> &'static str {
     match name {
         "agent_connections" => "Handshakes begun, by the acceptor's inner address.",
+        "agent_datagrams" => "UDP and ICMP packets, by what became of them.",
         "agent_drops" => "Frames and segments dropped, by reason.",
         "agent_flows" => "Flows that have not ended.",
         "agent_gateways" => "Known gateways.",
+        "agent_mappings" => "Outbound flows of UDP and ping.",
         "agent_migrations" => "Proofs of a new underlay address.",
         "agent_moves" => "Unanswered flows that left a gateway.",
         "agent_ready" => "1 while the cluster serves this endpoint.",

@@ -39,6 +39,9 @@ pub struct Arguments {
     /// The opener is a TCP client without an agent
     #[arg(long, conflicts_with_all = ["public", "endpoint", "underlay"])]
     plain: bool,
+    /// `tcp`, `udp` or `icmp`
+    #[arg(long, default_value_t, conflicts_with = "underlay")]
+    protocol: pumice_wire::Protocol,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -58,6 +61,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         endpoint: arguments.endpoint,
         underlay: arguments.underlay,
         plain: arguments.plain,
+        protocol: arguments.protocol,
     };
     let explanation = match arguments.admin.create_client()?.fetch_explanation(&query) {
         // Status 1 would read as a refusal of the connection.

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// The other party's address. Flows to different destinations may share a public port
     #[arg(long, value_name = "IP:PORT")]
     destination: Option<SocketAddr>,
+    /// `tcp`, `udp`, or `icmp` for a ping, whose identifier counts as its port
+    #[arg(long, default_value_t)]
+    protocol: pumice_wire::Protocol,
     /// The time, in RFC 3339 with its offset from UTC [default: now]
     #[arg(long, value_name = "TIME")]
     at: Option<Timestamp>,
@@ -39,7 +42,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let history = TupleHistory::load(&arguments.paths, arguments.public)?;
+    let mut history = TupleHistory::load(&arguments.paths, arguments.public)?;
+    history.retain_protocol(arguments.protocol);
     if history.damaged_line_count > 0 {
         eprintln!(
             "warning: {} lines name {} and are not valid records",

@@ -192,3 +192,40 @@ fn tshark_finds_frames_inner_packets_and_checksums_valid() {
         (1, 1)
     );
 }
+
+#[test]
+fn tshark_reads_the_golden_frames_of_udp_and_ping() {
+    if !check_requirements(&["tshark", "text2pcap"]) {
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let [text_path, capture] =
+        ["frames.txt", "capture.pcap"].map(|name| directory.path().join(name));
+    let expected_types = Vec::from_iter((150..=156).map(|number| number.to_string()));
+    let lines = include_str!("../../../../golden/v3/frames.txt")
+        .lines()
+        .filter_map(|line| {
+            let (number, datagram) = line.strip_prefix("type-")?.split_once(' ')?;
+            expected_types
+                .contains(&number.into())
+                .then(|| format!("{datagram}\n"))
+        });
+    std::fs::write(&text_path, String::from_iter(lines)).unwrap();
+    let mut command = Command::new("text2pcap");
+    command
+        .args(["-q", "-u", "7400,7400", "-r", "^(?<data>[0-9a-f]+)$"])
+        .args([&text_path, &capture]);
+    assert!(command.output().unwrap().status.success());
+    let fields = [
+        "pumice.frame.type",
+        "pumice.mapping_generation",
+        "pumice.frame.extension",
+        "_ws.lua.error",
+    ];
+    let [types, generations, extensions, errors] = extract_fields(&capture, fields);
+    assert_eq!(
+        (types, generations),
+        (expected_types, vec!["3".into(), "4".into()])
+    );
+    assert_eq!((extensions.len(), errors.len()), (0, 0));
+}

@@ -68,3 +68,17 @@ fn flow_log_names_the_holder() {
         "flow-log --public 203.0.113.7:25962 --at 2027-01-08T07:13:54.372Z flow-log.jsonl";
     expect_exit(directory.path(), arguments, 0, "127.0.0.1:36057");
 }
+
+#[test]
+fn flow_log_names_the_holder_of_a_udp_port_only_for_udp() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/v3");
+    let arguments =
+        "flow-log --public 203.0.113.16:25216 --at 2027-01-10T07:50:09Z udp-flow-log.jsonl";
+    expect_exit(
+        &directory,
+        &format!("{arguments} --protocol udp"),
+        0,
+        "endpoint 3",
+    );
+    expect_exit(&directory, arguments, 1, "no flow had");
+}

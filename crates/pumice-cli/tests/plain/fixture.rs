@@ -58,6 +58,7 @@ pub struct Site {
     pub router: Namespace,
     pub gateway_hosts: Vec<Namespace>,
     extra_config: String,
+    edit_config: fn(String) -> String,
     directory: TempDir,
 }
 
@@ -76,6 +77,15 @@ impl Site {
 
     /// `extra_config` continues the `[plain]` table.
     pub fn start_with(programs: &[&str], extra_config: &str) -> Option<Self> {
+        Self::start_edited(programs, extra_config, |config| config)
+    }
+
+    /// Every gateway has the file that `edit_config` returns.
+    pub fn start_edited(
+        programs: &[&str],
+        extra_config: &str,
+        edit_config: fn(String) -> String,
+    ) -> Option<Self> {
         if !check_requirements(programs) {
             return None;
         }
@@ -103,6 +113,7 @@ impl Site {
             router,
             gateway_hosts,
             extra_config: extra_config.into(),
+            edit_config,
             directory: tempfile::tempdir().unwrap(),
         };
         site.run_pumice("init");
@@ -132,7 +143,7 @@ impl Site {
 
     /// Starts an empty gateway, and gives it its share of the routes once it is ready.
     pub fn start_gateway(&mut self, index: usize) {
-        self.start_edited_gateway(index, |config| config);
+        self.start_edited_gateway(index, self.edit_config);
     }
 
     /// Like [`Self::start_gateway`], with the file that `edit_config` returns.
@@ -242,7 +253,7 @@ impl Site {
     /// Starts `pumice` with `command` as endpoint `id`, and waits until every gateway has accepted it.
     pub fn add_inside_host(&self, id: usize, command: &str) -> InsideHost {
         self.run_pumice(&format!(
-            "credential issue --id {id} --address 10.0.0.{id} --address fd00::{id} --service web --output {id}.credential"
+            "credential issue --id {id} --address 10.0.0.{id} --address fd00::{id} --service web --service udp --output {id}.credential"
         ));
         let seeds = Vec::from_iter(
             (0..GATEWAY_COUNT).map(|index| format!("{}:7400", get_gateway_ip(index))),

@@ -23,3 +23,6 @@ mod slow_server;
 #[path = "../tun/streams.rs"]
 #[allow(dead_code, reason = "the TUN agent's tests use the rest")]
 mod streams;
+mod udp;
+mod udp_fixture;
+mod udp_programs;

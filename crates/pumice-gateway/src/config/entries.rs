@@ -14,12 +14,14 @@ use serde::{Deserialize, Serialize};
 use super::{ConfigChange, encode_json};
 use crate::plain::validate_egress_rules;
 use crate::{
-    Access, Algorithm, Balancing, BlockAllocation, Limits, OutsideRoute, Service, SettingsError,
-    SharedConfig,
+    Access, Affinity, Algorithm, Balancing, BlockAllocation, DatagramService, Limits, OutsideRoute,
+    Service, SettingsError, SharedConfig,
 };
 
 /// No file has this entry. It follows from `egress` and from its own former value.
 const BLOCKS_KEY: &str = "egress_blocks";
+
+const UDP_KEY_PREFIX: &str = "udp/";
 
 /// The new value of each entry that differs, or `None` for one that is removed.
 pub(super) type Patch = BTreeMap<String, Option<String>>;
@@ -51,6 +53,9 @@ struct ServiceEntry {
     fails_closed: bool,
     #[serde(skip_serializing_if = "is_default")]
     holder_timeout_millis: Option<u64>,
+    /// Present for UDP, whose key is `services[udp/ADDRESS]`.
+    #[serde(skip_serializing_if = "is_default")]
+    affinity: Option<Affinity>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -72,7 +77,11 @@ impl Entries {
                 encode_json(&shared.outbound_limits),
             ),
         ]);
-        for service in &shared.services {
+        let datagram_services =
+            (shared.datagram_services.iter()).map(|own| (&own.service, Some(own.affinity)));
+        for (service, affinity) in
+            (shared.services.iter().map(|own| (own, None))).chain(datagram_services)
+        {
             let name = shared.service_names.get(&service.service_id);
             let balancing = shared.get_balancing(service.service_id);
             let entry = ServiceEntry {
@@ -85,9 +94,11 @@ impl Entries {
                 slow_start_millis: balancing.slow_start.as_millis() as u64,
                 fails_closed: balancing.fails_closed,
                 holder_timeout_millis: (balancing.holder_timeout).map(|own| own.as_millis() as u64),
+                affinity,
             };
             let address = SocketAddr::from(service.address);
-            entries.insert(format!("services[{address}]"), encode_json(&entry));
+            let prefix = affinity.map_or("", |_| UDP_KEY_PREFIX);
+            entries.insert(format!("services[{prefix}{address}]"), encode_json(&entry));
         }
         for OutsideRoute { prefix, underlay } in &shared.routes {
             entries.insert(format!("routes[{}]", prefix.trunc()), encode_json(underlay));
@@ -193,6 +204,7 @@ fn decode_entry(
         (BLOCKS_KEY, "") => shared.egress_blocks = Some(serde_json::from_str(value)?),
         ("outbound_limits", "") => shared.outbound_limits = serde_json::from_str(value)?,
         ("services", address) => {
+            let address = address.strip_prefix(UDP_KEY_PREFIX).unwrap_or(address);
             add_service(shared, address.parse()?, serde_json::from_str(value)?)
         }
         ("routes", prefix) => shared.routes.push(OutsideRoute {
@@ -220,13 +232,17 @@ fn add_service(shared: &mut SharedConfig, address: SocketAddr, entry: ServiceEnt
     if entry.id.is_none() {
         shared.service_names.insert(service_id, entry.name);
     }
-    shared.services.push(Service {
+    let service = Service {
         service_id,
         address: address.into(),
         access: entry.access,
         allowed_sources: entry.allowed_sources,
         limits: entry.limits,
-    });
+    };
+    match entry.affinity {
+        Some(affinity) => (shared.datagram_services).push(DatagramService { service, affinity }),
+        None => shared.services.push(service),
+    }
 }
 
 /// Every address of `prefix`, unlike [`IpNet::hosts`].
@@ -238,4 +254,20 @@ pub(crate) fn iter_addresses(prefix: &IpNet) -> impl Iterator<Item = IpAddr> + u
 /// The entries in which `old` and `new` differ.
 pub(crate) fn list_changes(old: &SharedConfig, new: &SharedConfig) -> Vec<ConfigChange> {
     Entries::from_shared(old).list_changes(&Entries::from_shared(new))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn released_entries_for_udp_are_read_and_written_unchanged() {
+        let text = include_str!("../../../../golden/v3/udp-entries.json");
+        let entries: super::Entries = serde_json::from_str(text).unwrap();
+        let shared = entries.to_shared().unwrap();
+        assert_eq!(
+            (shared.services.len(), shared.datagram_services.len()),
+            (1, 1)
+        );
+        assert_eq!(shared.egress_rules[0].protocols.len(), 3);
+        assert_eq!(super::Entries::from_shared(&shared), entries);
+    }
 }

@@ -164,6 +164,8 @@ impl RetiredEntry {
 /// The resources of the current entries of a configuration.
 pub(super) struct Coverage {
     services: BTreeMap<SocketAddr, ServiceId>,
+    /// A UDP service without affinity holds no flow, so it is never retired.
+    datagram_addresses: Vec<InnerAddress>,
     reservations: Vec<Reservation>,
 }
 
@@ -194,6 +196,12 @@ impl Coverage {
         Self {
             services: (services.map(|service| (service.address.into(), service.service_id)))
                 .collect(),
+            datagram_addresses: Vec::from_iter(
+                shared
+                    .datagram_services
+                    .iter()
+                    .map(|own| own.service.address),
+            ),
             reservations: list_reservations(shared),
         }
     }
@@ -274,7 +282,8 @@ impl Coverage {
                     }
                 }
                 if let Some(blocks) = retired.get_blocks() {
-                    let addresses = self.services.keys().map(|&address| address.into());
+                    let addresses = (self.services.keys().map(|&address| address.into()))
+                        .chain(self.datagram_addresses.iter().copied());
                     (overlap.service_addresses)
                         .extend(addresses.filter(|&address| blocks.find_owner(address).is_some()));
                 }

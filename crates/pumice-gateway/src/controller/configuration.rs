@@ -135,6 +135,19 @@ impl Controller {
         self.policy.settings.iter_plain_prefixes().chain(retired)
     }
 
+    /// Those of [`Self::iter_plain_prefixes`] that may carry UDP.
+    pub fn iter_udp_prefixes(&self) -> impl Iterator<Item = IpNet> {
+        let (settings, retired) = (&self.policy.settings, &self.policy.retired);
+        let rules = (settings.egress_rules.iter())
+            .filter(|rule| rule.protocols.contains(&pumice_wire::Protocol::Udp));
+        (settings
+            .datagram_services
+            .iter()
+            .map(|own| own.service.address.ip.into()))
+        .chain(rules.flat_map(|rule| rule.public.iter().copied()))
+        .chain(retired.iter_ranges().map(|(range, _)| range.public))
+    }
+
     /// The blocks of the current egress rules, and then the retired ones.
     pub fn iter_block_ranges(&self) -> impl Iterator<Item = &BlockRange> {
         let current = self.policy.egress.iter_ranges().map(|(_, range)| range);

@@ -335,5 +335,8 @@ impl EndpointDirectory {
 }
 
 fn collect_service_ids(settings: &Settings) -> BTreeSet<ServiceId> {
-    (settings.services.iter().map(|service| service.service_id)).collect()
+    (settings
+        .iter_all_services()
+        .map(|service| service.service_id))
+    .collect()
 }

@@ -4,10 +4,11 @@ mod allocation;
 mod block_range;
 mod table;
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
-use pumice_wire::{InnerAddress, is_routable};
+use pumice_wire::{InnerAddress, Protocol, is_routable};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use allocation::BlockAllocation;
@@ -53,6 +54,12 @@ pub struct EgressRule {
     /// The number of ports in a block.
     #[serde(default, skip_serializing_if = "BlockSize::is_equal_share")]
     pub block_size: BlockSize,
+    /// The protocols of its flows. A host's block serves each of them.
+    #[serde(
+        default = "EgressRule::get_default_protocols",
+        skip_serializing_if = "EgressRule::is_tcp_only"
+    )]
+    pub protocols: BTreeSet<Protocol>,
 }
 
 /// How many ports an [`EgressRule`] gives a host.
@@ -153,6 +160,8 @@ mod prefix_list {
 pub enum EgressError {
     #[error("expected at most {MAX_RULE_COUNT} rules")]
     TooManyRules,
+    #[error("`protocols` needs at least one of `tcp`, `udp` and `icmp`")]
+    NoProtocol,
     #[error("`inner` and `public` each need at least one prefix")]
     EmptyList,
     #[error(
@@ -192,7 +201,17 @@ impl EgressRule {
             is_draining: false,
             is_exclusive: false,
             block_size: BlockSize::EqualShare,
+            protocols: Self::get_default_protocols(),
         }
+    }
+
+    /// The `protocols` of a rule that names none.
+    pub fn get_default_protocols() -> BTreeSet<Protocol> {
+        [Protocol::Tcp].into()
+    }
+
+    fn is_tcp_only(protocols: &BTreeSet<Protocol>) -> bool {
+        *protocols == Self::get_default_protocols()
     }
 
     /// Whether a new flow that it matches goes no further, to a later rule.
@@ -241,6 +260,9 @@ pub(crate) fn validate_egress_rules(rules: &[EgressRule]) -> Result<(), EgressEr
     if rules.len() > MAX_RULE_COUNT {
         return Err(EgressError::TooManyRules);
     }
+    if rules.iter().any(|rule| rule.protocols.is_empty()) {
+        return Err(EgressError::NoProtocol);
+    }
     rules.iter().try_for_each(EgressRule::validate_prefixes)?;
     let mut prefixes = Vec::from_iter(rules.iter().flat_map(|rule| rule.public.iter().copied()));
     prefixes.sort_by_key(|prefix| (prefix.network(), prefix.prefix_len()));
@@ -270,7 +292,7 @@ pub(crate) fn validate_egress(shared: &SharedConfig) -> Result<(), EgressError> 
     let list_ports = PrefixMap::from_iter(
         list_rules.flat_map(|rule| rule.public.iter().map(|&prefix| (prefix, &rule.ports))),
     );
-    let mut addresses = shared.services.iter().map(|service| service.address);
+    let mut addresses = shared.iter_all_services().map(|service| service.address);
     let overlapping_address = addresses.find(|&address| {
         table.find_port_owner(address).is_some()
             || (list_ports.find_longest_match(address.ip))

@@ -147,6 +147,10 @@ impl<'a> Turn<'a> {
             Frame::PlainAnswer { lookup_id, claim } => {
                 self.handle_plain_answer(input, lookup_id, claim)
             }
+            Frame::Part { .. }
+            | Frame::DatagramForward { .. }
+            | Frame::DatagramRelay { .. }
+            | Frame::MappingRequest { .. } => self.handle_datagram_frame(input, &frame),
             Frame::Backup { backup } => self.handle_backup(input, backup),
             Frame::Deny {
                 session_id,

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use pumice_wire::{EndpointId, InnerAddress, Instant, RefuseReason, Tuple};
+use pumice_wire::{EndpointId, FlowKey, InnerAddress, Instant, RefuseReason, Tuple};
 
 use super::placement::Failure;
 use super::{Turn, Worker};
@@ -101,6 +101,43 @@ impl Worker {
                 Prediction::Offered(backend.get_locator(), address)
             }
             Err(failure) => failure.into(),
+        }
+    }
+
+    /// What this worker would now do with a packet of the connectionless `flow`, whose sender is `sender_id`.
+    pub fn predict_datagram(
+        &mut self,
+        now: Instant,
+        flow: FlowKey,
+        sender_id: EndpointId,
+    ) -> Prediction {
+        let turn = self.start_turn(now);
+        let (snapshot, tuple) = (turn.snapshot, flow.tuple);
+        let client = Client {
+            ip: tuple.source.ip,
+            is_inside: sender_id.is_inside(),
+        };
+        match (
+            snapshot.policy.datagrams.find_service(&flow),
+            snapshot.directory.get(sender_id),
+        ) {
+            (_, None) if client.is_inside => Prediction::Redirected,
+            (Some(service), _) if !service.limiter.would_admit(now, client) => {
+                Prediction::Refused(RefuseReason::LimitReached)
+            }
+            (Some(service), _) => (turn.place_datagram(service, &tuple, client)).map_or_else(
+                Prediction::from,
+                |(backend, port)| {
+                    let ip = backend.credential.claims.get_address_for(client.ip);
+                    let ip = ip.unwrap_or(tuple.destination.ip);
+                    Prediction::Offered(backend.get_locator(), InnerAddress { ip, port })
+                },
+            ),
+            (None, Some(host)) => (turn.find_mapping_block(host, &flow))
+                .map_or_else(Prediction::Refused, |block| {
+                    Prediction::Granted(block.ip, *block.ports.start(), *block.ports.end())
+                }),
+            (None, None) => Prediction::Refused(RefuseReason::NoRoute),
         }
     }
 

@@ -37,13 +37,23 @@ impl PlainState {
             output_lengths: Vec::new(),
         }
     }
+
+    /// Queues an IP packet for a plain peer.
+    pub fn push_packet(&mut self, bytes: &[u8]) {
+        self.output_bytes.extend_from_slice(bytes);
+        self.output_lengths.push((bytes.len(), Instant::MAX));
+    }
 }
 
 impl Worker {
     /// Handles one IP packet that was routed to a service or egress address. Any `bytes` are safe.
     pub fn handle_plain_packet(&mut self, now: Instant, bytes: &[u8]) {
         let arrival = Arrival::new(now, false);
-        if let Err(reason) = self.start_turn(now).handle_peer_packet(bytes, arrival) {
+        let result = match pumice_wire::DatagramPacket::is_connectionless(bytes) {
+            true => self.start_turn(now).handle_outside_packet(bytes),
+            false => self.start_turn(now).handle_peer_packet(bytes, arrival),
+        };
+        if let Err(reason) = result {
             self.state.counters.count_drop(reason);
         }
     }
@@ -360,8 +370,21 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
+    /// The endpoint that `token` names, if `input` is from it. Otherwise a peer gateway gets the frame.
+    #[inline]
+    pub(super) fn find_token_sender(
+        &self,
+        input: &mut Input<'a>,
+        token: LinkToken,
+    ) -> Result<&'a Endpoint, DropReason> {
+        let endpoint = (self.snapshot.find_sender(self.now, token.endpoint_id))
+            .filter(|own| own.link_token == token && own.address == input.source.address);
+        input.needs_relay |= endpoint.is_none();
+        endpoint.ok_or(DropReason::Unauthenticated)
+    }
+
     /// The endpoint that `token` names and its side of the flow, if it may send packets with `tuple`.
-    /// A peer gateway gets the frame if it may know the endpoint. An entry that is reset passes only an RST.
+    /// An entry that is reset passes only an RST.
     #[inline]
     fn authorize_sender(
         &self,
@@ -370,13 +393,7 @@ impl<'a> Turn<'a> {
         tuple: &Tuple,
         is_reset: bool,
     ) -> Result<(&'a Endpoint, Side), DropReason> {
-        let (policy, source) = (&self.snapshot.policy, input.source.address);
-        let Some(endpoint) = (self.snapshot.find_sender(self.now, token.endpoint_id))
-            .filter(|endpoint| endpoint.link_token == token && endpoint.address == source)
-        else {
-            input.needs_relay = true;
-            return Err(DropReason::Unauthenticated);
-        };
+        let (policy, endpoint) = (&self.snapshot.policy, self.find_token_sender(input, token)?);
         let claims = &endpoint.credential.claims;
         let (address, peer) = (tuple.source, tuple.destination);
         let owner = (policy.iter_owners(address, peer))
@@ -421,7 +438,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Logs a segment that `endpoint` sent with `tuple`. A peer's FIN or RST is not logged, since
-    /// anyone can forge one. The inner port is 0 because only the endpoint knows it.
+    /// anyone can forge one.
     fn log_plain_flow(
         &mut self,
         kind: FlowEventKind,
@@ -429,9 +446,19 @@ impl<'a> Turn<'a> {
         side: Side,
         tuple: Tuple,
     ) {
-        if !self.state.flow_events.is_enabled() {
-            return;
+        if self.state.flow_events.is_enabled() {
+            let session = self.describe_plain_flow(endpoint, side, tuple);
+            self.state.flow_events.push(kind, &session);
         }
+    }
+
+    /// The flow on which `endpoint` sends `tuple`. The inner port is 0 because only the endpoint knows it.
+    pub(super) fn describe_plain_flow(
+        &self,
+        endpoint: &Endpoint,
+        side: Side,
+        tuple: Tuple,
+    ) -> Session {
         let ip: Option<IpAddr> = endpoint.credential.claims.get_address_for(tuple.source.ip);
         let inner = InnerAddress {
             ip: ip.unwrap_or(tuple.source.ip),
@@ -449,7 +476,7 @@ impl<'a> Turn<'a> {
             Side::Opener => (inner_tuple, tuple, inside, outside),
             Side::Acceptor => (tuple.reverse(), inner_tuple.reverse(), outside, inside),
         };
-        let session = Session {
+        Session {
             session_id: SessionId(
                 self.snapshot
                     .policy
@@ -462,7 +489,6 @@ impl<'a> Turn<'a> {
             acceptor,
             address_counter: AddressCounter::INITIAL,
             flags: SessionFlags::empty(),
-        };
-        self.state.flow_events.push(kind, &session);
+        }
     }
 }

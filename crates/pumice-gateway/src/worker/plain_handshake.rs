@@ -3,8 +3,8 @@
 use std::net::IpAddr;
 
 use pumice_wire::{
-    EndpointId, FlowHashKind, Frame, PacketBuilder, PlainOffer, RefuseReason, RejectReason,
-    SegmentHeader, SequenceNumber, TcpFlags, Threshold, Tuple, compute_draw,
+    EndpointId, FlowHashKind, Frame, PacketBuilder, PlainOffer, Protocol, RefuseReason,
+    RejectReason, SegmentHeader, SequenceNumber, TcpFlags, Threshold, Tuple, compute_draw,
 };
 
 use super::Turn;
@@ -326,12 +326,6 @@ impl<'a> Turn<'a> {
         {
             return Ok(None);
         }
-        match policy.egress.find_rule(tuple.source.ip, destination) {
-            Some((rule, _)) if rule.is_draining => Err(Failure::Refused(RefuseReason::NoRoute)),
-            Some((_, range)) if policy.retired.is_range_blocked(range) => {
-                Err(Failure::Refused(RefuseReason::EgressConflict))
-            }
-            result => Ok(result.and_then(|(_, range)| range.find_block(tuple.source.ip))),
-        }
+        (policy.find_egress_block(Protocol::Tcp, tuple)).map_err(Failure::Refused)
     }
 }

@@ -204,6 +204,15 @@ fn every_frame_type_has_its_bytes() {
         hears_all_holders: true,
         awaited_ids: Default::default(),
     });
+    let flow = pumice_wire::FlowKey {
+        protocol: pumice_wire::Protocol::Udp,
+        tuple,
+    };
+    let udp_packet = pumice_wire::build_datagram_packet(&flow, b"query");
+    let udp_token = pumice_wire::LinkToken {
+        endpoint_id,
+        secret: token,
+    };
     #[rustfmt::skip]
     let frames = [
         Frame::Packet { packet },
@@ -278,6 +287,13 @@ fn every_frame_type_has_its_bytes() {
             header: EvictionHeader { sender: address, zone: ZoneId::from_name("A"), cluster_time_millis: 1, digest: token, log_end: LogPosition { process_id: 2, sequence: 3 }, received: LogPosition { process_id: 4, sequence: 5 }, page_end: 3 },
             entries: &[EvictionTarget::Endpoint(endpoint_id), EvictionTarget::Gateway(address), EvictionTarget::Zone(ZoneId(6))].map(|target| encode_body(Eviction { target, ordered_at_millis: 8, min_epoch: 7 })).concat(),
         },
+        Frame::Part { header: pumice_wire::PartHeader { frame_id: 9, frame_type: 151, offset: 700, is_last: true }, bytes: &[1, 2, 3] },
+        Frame::DatagramForward { token: udp_token, info: pumice_wire::PacketInfo { fragment_length: 1500, is_internal: true }, packet: &udp_packet },
+        Frame::DatagramDirect { token: udp_token, offer: pumice_wire::DirectOffer { port: 53, reply_seconds: 5 }, info: Default::default(), packet: &udp_packet },
+        Frame::DatagramRelay { inside_ip: Some(tuple.source.ip), info: Default::default(), packet: &udp_packet },
+        Frame::MappingRequest { flow },
+        Frame::MappingAnswer { flow, grant: Some(pumice_wire::PortGrant { public_ip: tuple.source.ip, port_range: (1024, 2047), generation: 3, cache_seconds: 60 }) },
+        Frame::MappingRevoked { flow, generation: 4 },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -96,13 +96,17 @@ impl Device {
     }
 
     /// Brings the device up, and adds the addresses, routes and policy rules that it lacks. Returns
-    /// the number of changes.
-    pub fn apply_settings(&mut self, settings: &DeviceSettings) -> io::Result<usize> {
+    /// the number of changes. If `settings` may differ from the last ones, `is_changed` deletes their rules.
+    pub fn apply_settings(
+        &mut self,
+        settings: &DeviceSettings,
+        is_changed: bool,
+    ) -> io::Result<usize> {
         let mut requests = Vec::new();
         let mut link = self.build_link();
         (link.header.flags, link.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
         link.attributes = vec![
-            LinkAttribute::Mtu(settings.mtu.into()),
+            LinkAttribute::Mtu(settings.get_raised_mtu().unwrap_or(settings.mtu).into()),
             LinkAttribute::TxQueueLen(QUEUE_LENGTH),
         ];
         if !self.link.header.flags.contains(LinkFlags::Up)
@@ -138,11 +142,11 @@ impl Device {
             change_count += usize::from(result.map_err(|error| add_context(&name, error))?);
         }
         let table = self.get_table();
-        let rule_count = update_rules(&mut self.netlink, settings, table);
+        let rule_count = update_rules(&mut self.netlink, settings, table, is_changed);
         Ok(change_count + rule_count.map_err(|error| add_context("policy rule", error))?)
     }
 
-    /// Deletes the routes that would give new connections an address of an earlier configuration.
+    /// Deletes the routes that would give new connections the address or the MTU of an earlier configuration.
     /// It reads all of the host's routes.
     pub fn delete_stale_routes(&mut self, settings: &DeviceSettings) -> io::Result<()> {
         let (output_device, table) = (RouteAttribute::Oif(self.get_index()), self.get_table());
@@ -152,7 +156,8 @@ impl Device {
                     if settings.addresses.iter().all(|ip| *source != (*ip).into()))
             };
             route.attributes.contains(&output_device)
-                && route.attributes.iter().any(is_former_source)
+                && (route.attributes.iter().any(is_former_source)
+                    || has_segment_size(route) != settings.has_datagrams)
                 && (is_in_table(route, table)
                     || is_in_table(route, ROUTE_TABLE) && is_configured(route, settings))
         };
@@ -269,13 +274,13 @@ impl Device {
             RouteAttribute::Destination(prefix.network().into()),
             RouteAttribute::Oif(self.get_index()),
         ];
-        if prefix.addr().is_ipv4() {
-            route
-                .attributes
-                .push(RouteAttribute::Metrics(vec![RouteMetric::Mtu(
-                    settings.ipv4_mtu.into(),
-                )]));
-        }
+        let metrics = match (settings.get_raised_mtu(), prefix) {
+            (Some(_), IpNet::V4(_)) => Some(RouteMetric::AdvMss(u32::from(settings.ipv4_mtu) - 40)),
+            (Some(_), IpNet::V6(_)) => Some(RouteMetric::AdvMss(u32::from(settings.mtu) - 60)),
+            (None, IpNet::V4(_)) => Some(RouteMetric::Mtu(settings.ipv4_mtu.into())),
+            (None, IpNet::V6(_)) => None,
+        };
+        (route.attributes).extend(metrics.map(|metric| RouteAttribute::Metrics(vec![metric])));
         route
     }
 }
@@ -305,6 +310,13 @@ pub(super) fn get_destination(route: &RouteMessage) -> Option<IpNet> {
             _ => return None,
         };
         IpNet::new(ip, route.header.destination_prefix_length).ok()
+    })
+}
+
+fn has_segment_size(route: &RouteMessage) -> bool {
+    route.attributes.iter().any(|attribute| {
+        matches!(attribute, RouteAttribute::Metrics(metrics)
+            if metrics.iter().any(|metric| matches!(metric, RouteMetric::AdvMss(_))))
     })
 }
 

@@ -17,6 +17,7 @@ mod socket_diagnostics;
 mod transient_device;
 
 pub use conntrack::list_translated_tuples;
+pub use device::transit::TransitPrefixes;
 pub use device::{
     Device, HostAddress, RoutingMonitor, find_routed_prefix, get_namespace_cookie,
     list_host_addresses,

@@ -15,7 +15,7 @@ use netlink_packet_route::{AddressFamily, IpProtocol};
 use pumice_wire::Protocol;
 
 use super::netlink::Netlink;
-use super::prefix_rules::{build_prefix_rules, find_routed_prefix};
+use super::prefix_rules::{build_prefix_rules, find_routed_prefix, iter_exemptions};
 use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
 
 /// Directly before the main table's rule. A rule that is added without a priority, as `wg-quick`
@@ -30,6 +30,11 @@ const LINK_LOCAL_IPV4: IpNet = IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(169, 2
 const LINK_LOCAL_IPV6: IpNet =
     IpNet::new_assert(IpAddr::V6(Ipv6Addr::from_bits(0xfe80 << 112)), 10);
 
+/// With the broadcast address.
+const MULTICAST_IPV4: IpNet = IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(224, 0, 0, 0)), 3);
+const MULTICAST_IPV6: IpNet = IpNet::new_assert(IpAddr::V6(Ipv6Addr::from_bits(0xff << 120)), 8);
+const DEFAULT_EPHEMERAL_PORTS: (u16, u16) = (32_768, 60_999);
+
 /// The rules of a default route, at four consecutive priorities that end with the address rule's. A
 /// route in the main table would also take the agent's datagrams, other UDP, and the replies of the
 /// host's own servers. Only `connect` routes without a source address, and the device's address that
@@ -39,9 +44,9 @@ enum DefaultRouteStep {
     /// Skips the next two steps for a packet with a source port, or a link-local or routed destination. IPv6 rules
     /// cannot select the lack of a source address, so there it also skips them for a packet with one.
     Skip,
-    /// Uses the table of a later rule for TCP, without its default route.
+    /// Uses the table of a later rule for the carried protocols, without its default route.
     UseSpecificRoutes,
-    /// Uses the device's table for TCP.
+    /// Uses the device's table for them.
     UseDevice,
     /// The target of the first step, which Linux would ignore without one.
     End,
@@ -272,6 +277,7 @@ fn list_later_lookups(rules: &[(Rule, RuleMessage)], priority: u32) -> Vec<(Opti
 /// The rules of a default route for `address_rule`, each after those that it relies on. They leave
 /// `routed_prefixes` and the more specific routes of `lookups` their connections.
 fn build_default_route_rules(
+    settings: &DeviceSettings,
     address_rule: Rule,
     is_ipv4: bool,
     routed_prefixes: impl Iterator<Item = IpNet>,
@@ -284,24 +290,37 @@ fn build_default_route_rules(
         action,
         ..Rule::OWN
     };
+    let has_udp = settings.protocols.contains(&Protocol::Udp);
     let skip = build_rule(Skip, Action::Skip(3));
     let mut rules = vec![
         build_rule(End, Action::Nothing),
         Rule {
+            // A UDP socket has its port before it is routed.
+            protocol: has_udp.then_some(Protocol::Tcp),
             source_ports: Some(ALL_PORTS),
             ..skip
         },
     ];
+    let (any_prefix, multicast) = match is_ipv4 {
+        true => (IpNet::V4(Default::default()), MULTICAST_IPV4),
+        false => (IpNet::V6(Default::default()), MULTICAST_IPV6),
+    };
+    rules.extend(iter_exemptions(settings, any_prefix, skip));
     let link_local = match is_ipv4 {
         true => LINK_LOCAL_IPV4,
         false => LINK_LOCAL_IPV6,
     };
     // Priorities end at 0, so the first step could also jump over the rules of those prefixes.
     let routed_prefixes = routed_prefixes.filter(|_| address_rule.priority > 3);
-    rules.extend(routed_prefixes.chain([link_local]).map(|prefix| Rule {
-        destination: Some(prefix),
-        ..skip
-    }));
+    rules.extend(
+        routed_prefixes
+            .chain([link_local])
+            .chain(settings.has_datagrams.then_some(multicast))
+            .map(|prefix| Rule {
+                destination: Some(prefix),
+                ..skip
+            }),
+    );
     if !is_ipv4 {
         // A rule for `::/0` would also match the lack of an address.
         rules.extend([0, 1 << 127].map(|bits| Rule {
@@ -309,8 +328,11 @@ fn build_default_route_rules(
             ..skip
         }));
     }
-    let protocol = Some(Protocol::Tcp);
-    for &(destination, table) in lookups {
+    let protocols = settings.protocols.iter().copied().map(Some);
+    for (protocol, &(destination, table)) in protocols
+        .clone()
+        .flat_map(|own| lookups.iter().map(move |lookup| (own, lookup)))
+    {
         let rule = Rule {
             destination,
             protocol,
@@ -322,12 +344,24 @@ fn build_default_route_rules(
             rules.push(rule);
         }
     }
-    rules.push(Rule {
+    rules.extend(protocols.map(|protocol| Rule {
         protocol,
+        // The replies of a server on a wildcard address have no source address either.
+        source_ports: (protocol == Some(Protocol::Udp)).then(read_ephemeral_ports),
         table: address_rule.table,
         ..build_rule(UseDevice, Action::Lookup)
-    });
+    }));
     rules
+}
+
+/// The ports that Linux gives to unbound sockets of both IP versions.
+fn read_ephemeral_ports() -> (u16, u16) {
+    let text =
+        std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    match Vec::from_iter(text.split_whitespace().map(str::parse::<u16>))[..] {
+        [Ok(first), Ok(last)] => (first.min(ALL_PORTS.1), last.min(ALL_PORTS.1)),
+        _ => DEFAULT_EPHEMERAL_PORTS,
+    }
 }
 
 /// Deletes `rules`, which are in the order of their priorities. A default route's `UseDevice` must not
@@ -352,6 +386,7 @@ pub(super) fn update_rules(
     netlink: &mut Netlink<RouteNetlinkMessage>,
     settings: &DeviceSettings,
     table: u32,
+    is_changed: bool,
 ) -> io::Result<usize> {
     let (all_rules, mut added_count) = (list_rules(netlink)?, 0);
     for &ip in &settings.addresses {
@@ -376,6 +411,7 @@ pub(super) fn update_rules(
         if has_default_route {
             let known_rules = rules.iter().map(|(rule, _)| rule).chain(&prefix_rules);
             expected_rules.extend(build_default_route_rules(
+                settings,
                 address_rule,
                 ip.is_ipv4(),
                 BTreeSet::from_iter(known_rules.filter_map(find_routed_prefix)).into_iter(),
@@ -404,16 +440,18 @@ pub(super) fn update_rules(
             is_own && !expected_rules.contains(rule)
         });
         delete_in_safe_order(netlink, obsolete_rules)?;
-        added_count += update_prefix_rules(netlink, family, &prefix_rules)?;
+        added_count += update_prefix_rules(netlink, family, &prefix_rules, is_changed)?;
     }
     Ok(added_count)
 }
 
-/// Adds all of `expected_rules` anew, unless they follow the address rules of their priority in order.
+/// Adds all of `expected_rules` anew, unless they follow the address rules of their priority in order. Other rules
+/// for their prefixes count only if `is_changed`, since two agents would replace each other's for ever.
 fn update_prefix_rules(
     netlink: &mut Netlink<RouteNetlinkMessage>,
     family: AddressFamily,
     expected_rules: &[Rule],
+    is_changed: bool,
 ) -> io::Result<usize> {
     let Some(&Rule { priority, .. }) = expected_rules.first() else {
         return Ok(0);
@@ -422,7 +460,11 @@ fn update_prefix_rules(
     rules.retain(|(_, message)| message.header.family == family);
     let mut later_rules = (rules.iter().rev().map(|(rule, _)| rule))
         .take_while(|rule| !(rule.is_address_rule() && rule.priority == priority));
-    if (expected_rules.iter().rev()).all(|expected| later_rules.any(|rule| rule == expected)) {
+    let is_complete =
+        (expected_rules.iter().rev()).all(|expected| later_rules.any(|rule| rule == expected));
+    let prefixes = BTreeSet::from_iter(expected_rules.iter().filter_map(find_routed_prefix));
+    rules.retain(|(rule, _)| find_routed_prefix(rule).is_some_and(|own| prefixes.contains(&own)));
+    if is_complete && !(is_changed && rules.len() > expected_rules.len()) {
         return Ok(0);
     }
     for rule in expected_rules {
@@ -432,8 +474,6 @@ fn update_prefix_rules(
             libc::EEXIST,
         )?;
     }
-    let prefixes = BTreeSet::from_iter(expected_rules.iter().filter_map(find_routed_prefix));
-    rules.retain(|(rule, _)| find_routed_prefix(rule).is_some_and(|own| prefixes.contains(&own)));
     delete_in_safe_order(netlink, rules.iter())?;
     Ok(expected_rules.len())
 }

@@ -29,7 +29,13 @@ pub(super) fn build_prefix_rules(
     prefixes.sort_by_key(|&prefix| (Reverse(prefix.prefix_len()), prefix));
     prefixes.dedup();
     // `ip route get` asks for UDP without ports, and should show the path of a connection.
-    let bypasses = [(Protocol::Udp, Some(ALL_PORTS)), (Protocol::Icmp, None)];
+    let other_protocols = [
+        (Protocol::Tcp, None),
+        (Protocol::Udp, Some(ALL_PORTS)),
+        (Protocol::Icmp, None),
+    ]
+    .into_iter()
+    .filter(|(protocol, _)| !settings.protocols.contains(protocol));
     let mut rules = Vec::new();
     for prefix in prefixes {
         let base = Rule {
@@ -37,12 +43,20 @@ pub(super) fn build_prefix_rules(
             destination: Some(prefix),
             ..Rule::OWN
         };
-        rules.extend(bypasses.iter().map(|&(protocol, destination_ports)| Rule {
+        let skip = Rule {
             action: Action::Skip(1),
-            protocol: Some(protocol),
-            destination_ports,
             ..base
-        }));
+        };
+        rules.extend(
+            other_protocols
+                .clone()
+                .map(|(protocol, destination_ports)| Rule {
+                    protocol: Some(protocol),
+                    destination_ports,
+                    ..skip
+                }),
+        );
+        rules.extend(iter_exemptions(settings, prefix, skip));
         let lookups = [(MAIN_TABLE, prefix.prefix_len().into()), (ROUTE_TABLE, 0)];
         rules.extend(lookups.map(|(table, length)| Rule {
             table,
@@ -51,6 +65,24 @@ pub(super) fn build_prefix_rules(
         }));
     }
     rules
+}
+
+/// Copies of `skip` for the agent's own datagrams to `prefix`, if the routes take UDP.
+pub(super) fn iter_exemptions(
+    settings: &DeviceSettings,
+    prefix: IpNet,
+    skip: Rule,
+) -> impl Iterator<Item = Rule> {
+    let has_udp = settings.protocols.contains(&Protocol::Udp);
+    (settings.exempt_ports.iter())
+        .filter(move |(ip, _)| has_udp && ip.is_none_or(|ip| prefix.contains(&ip)))
+        .map(move |&(ip, port)| Rule {
+            // The rules of a prefix are recognized by their destination.
+            destination: skip.destination.or(ip.map(IpNet::from)),
+            protocol: Some(Protocol::Udp),
+            destination_ports: Some((port.min(ALL_PORTS.1), port.min(ALL_PORTS.1))),
+            ..skip
+        })
 }
 
 /// The prefix for which some agent has added `rule`, if one has. Version 0.3.1 had only a lookup of the main table.

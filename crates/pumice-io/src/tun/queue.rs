@@ -14,6 +14,7 @@ const NEEDS_CHECKSUM: u8 = 1;
 const GSO_NONE: u8 = 0;
 const GSO_TCP_IPV4: u8 = 1;
 const GSO_TCP_IPV6: u8 = 4;
+const GSO_UDP: u8 = 5;
 const TCP_CHECKSUM_OFFSET: u16 = 16;
 
 /// Describes a TCP packet whose checksum field holds only the sum of the pseudo-header.
@@ -73,6 +74,18 @@ impl TunQueue {
         // A user namespace may have no mapping for root.
         let user_id = rustix::process::geteuid().as_raw().cast_signed();
         device.user(0).or_else(|_| device.user(user_id))?;
+        if has_offloads {
+            // tun-rs also enables the segmentation of UDP, with which one packet stands for several datagrams.
+            let offloads = libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6;
+            // SAFETY: the argument is a value, not a pointer.
+            check_result(unsafe {
+                libc::ioctl(
+                    device.as_raw_fd(),
+                    libc::TUNSETOFFLOAD,
+                    libc::c_ulong::from(offloads),
+                )
+            })?;
+        }
         device.persist()?;
         device.set_nonblocking(true)?;
         Ok(Self(device.as_fd().try_clone_to_owned()?.into()))
@@ -121,9 +134,11 @@ impl TunQueue {
     /// Reads one IP packet, or `None` if none is queued. Its TCP checksum may be incomplete, and
     /// it may be up to 64 KiB long whatever the MTU.
     pub fn read_packet<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        Ok(self
-            .read_bytes(buffer)?
-            .and_then(|length| buffer.get(OFFLOAD_HEADER_LENGTH..length)))
+        Ok(self.read_bytes(buffer)?.and_then(|length| match buffer[1] {
+            // It was queued while the device was being opened, and must not pass for one datagram.
+            GSO_UDP => Some(&[][..]),
+            _ => buffer.get(OFFLOAD_HEADER_LENGTH..length),
+        }))
     }
 
     /// Reads one packet with its offload header, if the queue has them, and returns the length.

@@ -1,9 +1,11 @@
 //! The configuration that a device's routes and policy rules both derive from.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
 use netlink_packet_route::AddressFamily;
+use pumice_wire::Protocol;
 
 /// A device's routing table has this number plus the device's index.
 pub(super) const FIRST_TABLE: u32 = 0x5055_0000;
@@ -22,6 +24,22 @@ pub struct DeviceSettings {
     pub addresses: Vec<IpAddr>,
     /// The prefixes, without host bits, whose connections use the device.
     pub routes: Vec<IpNet>,
+    /// The protocols that `routes` take.
+    pub protocols: Vec<Protocol>,
+    /// Whether the device carries any UDP or ICMP, so that it takes packets of [`DATAGRAM_MTU`].
+    pub has_datagrams: bool,
+    /// The UDP destination ports that keep their former path, at one address or at all: those that the agent uses.
+    pub exempt_ports: BTreeSet<(Option<IpAddr>, u16)>,
+}
+
+/// That of Ethernet, which programs assume. QUIC needs at least 1,228 bytes without fragmentation.
+pub(super) const DATAGRAM_MTU: u16 = 1500;
+
+impl DeviceSettings {
+    /// The MTU of the device and its routes, if it is raised for datagrams. TCP then keeps its segment size.
+    pub(super) fn get_raised_mtu(&self) -> Option<u16> {
+        self.has_datagrams.then_some(self.mtu.max(DATAGRAM_MTU))
+    }
 }
 
 pub(super) fn get_family(ip: IpAddr) -> AddressFamily {

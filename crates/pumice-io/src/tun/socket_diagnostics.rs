@@ -1,13 +1,14 @@
 //! Which tuples have a TCP socket in the kernel (`sock_diag(7)`).
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use netlink_packet_core::NLM_F_DUMP;
 use netlink_packet_sock_diag::SockDiagMessage;
 use netlink_packet_sock_diag::constants::{
-    AF_INET, AF_INET6, IPPROTO_TCP, TCP_CLOSE_WAIT, TCP_CLOSING, TCP_FIN_WAIT1, TCP_FIN_WAIT2,
-    TCP_LAST_ACK, TCP_LISTEN, TCP_SYN_RECV, TCP_TIME_WAIT,
+    AF_INET, AF_INET6, IPPROTO_TCP, IPPROTO_UDP, TCP_CLOSE_WAIT, TCP_CLOSING, TCP_FIN_WAIT1,
+    TCP_FIN_WAIT2, TCP_LAST_ACK, TCP_LISTEN, TCP_SYN_RECV, TCP_TIME_WAIT,
 };
 use netlink_packet_sock_diag::inet::{
     ExtensionFlags, InetRequest, InetResponse, SocketId, StateFlags, Timer, nlas::Nla,
@@ -196,6 +197,25 @@ impl SocketDiagnostics {
     /// reset, and finds a connection in a tracking zone that is new, for which it may read the whole table.
     pub fn find_open_translated_connection(&mut self, tuple: &Tuple) -> SocketState {
         self.tracker.find_translated(tuple, true)
+    }
+
+    /// The local addresses of all UDP sockets. That of a wildcard socket is unspecified.
+    pub fn list_udp_addresses(&mut self) -> io::Result<BTreeSet<InnerAddress>> {
+        let mut addresses = Vec::new();
+        for id in [SocketId::new_v4(), SocketId::new_v6()] {
+            let mut request = build_request(StateFlags::all(), ExtensionFlags::empty(), id);
+            if let SockDiagMessage::InetRequest(request) = &mut request {
+                request.protocol = IPPROTO_UDP;
+            }
+            (self.finder.netlink).send_requests([request], NLM_F_DUMP, |reply| match reply {
+                Ok(SockDiagMessage::InetResponse(socket)) => {
+                    addresses.push(Ok(convert_response(&socket).tuple.source))
+                }
+                Ok(_) => {}
+                Err(error) => addresses.push(Err(error)),
+            })?;
+        }
+        addresses.into_iter().collect()
     }
 
     /// All sockets that have received a segment. It fails on a kernel without TCP

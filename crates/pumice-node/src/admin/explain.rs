@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pumice_gateway::{Algorithm, Locator, OutsideRoute, Prediction};
 use pumice_io::read_clock;
-use pumice_wire::{EndpointId, RefuseReason, Tuple};
+use pumice_wire::{EndpointId, Protocol, RefuseReason, Tuple};
 use serde::{Deserialize, Serialize};
 
 use super::cluster::collect_cluster;
@@ -36,6 +36,9 @@ pub struct ExplainQuery {
     /// Whether the opener is a TCP client without an agent. Earlier versions refuse the parameter.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub plain: bool,
+    /// The flow's protocol. Earlier versions refuse the parameter.
+    #[serde(default, skip_serializing_if = "Protocol::is_tcp")]
+    pub protocol: Protocol,
 }
 
 /// The body of `/explain`.
@@ -89,8 +92,14 @@ pub(super) async fn get_explanation(
     }
     let opener_id = EndpointId(query.endpoint.unwrap_or(0));
     let (cluster, config) = (collect_cluster(&node).await?, node.get_config());
-    let algorithm = find_algorithm(query.destination, &config);
-    let service = (config.services.iter()).find(|service| service.address == query.destination);
+    if !query.protocol.is_tcp() {
+        return Ok(Json(
+            super::explain_datagram::explain_datagram(&node, &query, tuple).await?,
+        ));
+    }
+    let service = (config.services.iter())
+        .find(|own| own.protocol.is_tcp() && own.address == query.destination);
+    let algorithm = service.map(|service| find_algorithm(&service.name, &config));
     let needs_underlay = !opener_id.is_inside() && !query.plain && query.underlay.is_none();
     let error_message = if query.plain && (opener_id.is_inside() || query.underlay.is_some()) {
         Some("expected `plain` without `underlay` and `endpoint`")
@@ -201,20 +210,11 @@ pub(super) async fn get_explanation(
     Ok(Json(Explanation { outcome, reasons }))
 }
 
-/// The algorithm of the service at `destination`, if there is one.
-fn find_algorithm(destination: SocketAddr, config: &NodeConfig) -> Option<Algorithm> {
-    let name = &(config
-        .services
-        .iter()
-        .find(|service| service.address == destination))?
-    .name;
+/// The algorithm of the service `name`.
+fn find_algorithm(name: &str, config: &NodeConfig) -> Algorithm {
     let mut entries =
         (config.services.iter()).filter(|service| service.name.eq_ignore_ascii_case(name));
-    Some(
-        entries
-            .find_map(|service| service.algorithm)
-            .unwrap_or_default(),
-    )
+    (entries.find_map(|service| service.algorithm)).unwrap_or_default()
 }
 
 fn describe_algorithm(algorithm: Algorithm) -> String {

@@ -8,6 +8,7 @@ mod config;
 mod error;
 mod eviction;
 mod explain;
+mod explain_datagram;
 mod flows;
 mod metrics;
 mod operations;

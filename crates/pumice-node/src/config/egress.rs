@@ -32,7 +32,18 @@ pub struct EgressConfig {
     /// Whether no later rule takes its flows while it drains.
     #[serde(default, skip_serializing_if = "is_default")]
     pub exclusive: bool,
+    /// If present, the protocols that the rule carries instead of only TCP.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub protocols: Option<Vec<ProtocolName>>,
 }
+
+/// A protocol, written in any letter case.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ProtocolName(
+    #[serde(deserialize_with = "pumice_config::deserialize_ignoring_case")]
+    pub  pumice_wire::Protocol,
+);
 
 impl EgressConfig {
     /// A rule for every destination, with all unprivileged ports.
@@ -58,6 +69,10 @@ impl EgressConfig {
                 .map(|configs| configs.iter().map(convert_destination).collect()),
             is_draining: self.draining,
             is_exclusive: self.exclusive,
+            protocols: (self.protocols.as_ref())
+                .map_or_else(EgressRule::get_default_protocols, |names| {
+                    names.iter().map(|name| name.0).collect()
+                }),
             block_size: match (self.ports_per_host, &self.inner, &self.public) {
                 (Some(size), ..) => BlockSize::Fixed(size),
                 (None, PrefixList::One(_), PrefixList::One(_)) => BlockSize::EqualShare,
@@ -93,6 +108,8 @@ impl From<&EgressRule> for EgressConfig {
                 .map(|destinations| destinations.iter().map(convert_destination).collect()),
             draining: rule.is_draining,
             exclusive: rule.is_exclusive,
+            protocols: (rule.protocols != EgressRule::get_default_protocols())
+                .then(|| rule.protocols.iter().copied().map(ProtocolName).collect()),
         }
     }
 }

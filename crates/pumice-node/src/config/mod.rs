@@ -183,6 +183,20 @@ pub struct ServiceConfig {
     pub name: String,
     /// The inner address (VIP) and port that clients connect to.
     pub address: SocketAddr,
+    /// TCP or UDP. One address may have a service of each, under two names.
+    #[serde(
+        default,
+        deserialize_with = "pumice_config::deserialize_ignoring_case",
+        skip_serializing_if = "is_default"
+    )]
+    pub protocol: pumice_wire::Protocol,
+    /// What keeps a UDP client's datagrams at one backend. A UDP service needs it.
+    #[serde(
+        default,
+        deserialize_with = "deserialize_option_ignoring_case",
+        skip_serializing_if = "is_default"
+    )]
+    pub affinity: Option<pumice_gateway::Affinity>,
     /// Who may connect to `address`. Without it, only inside endpoints may, and loading warns.
     #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
     pub access: Option<Access>,
@@ -210,6 +224,8 @@ impl ServiceConfig {
         Self {
             name: name.into(),
             address,
+            protocol: Default::default(),
+            affinity: None,
             access: Some(Access::Public),
             allowed_sources: None,
             limits: Limits::default(),

@@ -51,7 +51,9 @@ impl NodeConfig {
 pub(crate) fn convert_settings_error(path: &Path, error: SettingsError) -> ConfigError {
     let key = match error {
         SettingsError::SharedTuples { key, .. } => key,
-        SettingsError::DuplicateService(_) => "services",
+        SettingsError::DuplicateService(_)
+        | SettingsError::MixedProtocols(_)
+        | SettingsError::DatagramConnectionLimit(_) => "services",
         SettingsError::OutboundConnectionLimit => "outbound_limits.connections",
         SettingsError::Egress(_) => "egress",
         SettingsError::DuplicateRoute(_) => "routes",

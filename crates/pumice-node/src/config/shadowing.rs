@@ -39,9 +39,14 @@ pub(crate) fn iter_shadowed_rules(
     let scopes = Vec::from_iter(rules.iter().map(Scope::new));
     (rules.iter().enumerate()).filter_map(move |(index, rule)| {
         let scope = scopes[index].as_ref()?;
-        let earlier_scopes = Vec::from_iter(scopes[..index].iter().flatten());
+        let is_covered = |protocol| {
+            let earlier_scopes = scopes[..index].iter().flatten();
+            scope.is_covered(&Vec::from_iter(
+                earlier_scopes.filter(|own| own.protocols.contains(protocol)),
+            ))
+        };
         // An empty list of destinations is a deliberate way to match nothing.
-        (!scope.destinations.is_empty() && scope.is_covered(&earlier_scopes))
+        (!scope.destinations.is_empty() && scope.protocols.iter().all(is_covered))
             .then_some(ShadowedRule { index, rule })
     })
 }
@@ -62,6 +67,7 @@ pub(crate) fn check_new_shadowing(
 /// The flows that a rule matches.
 struct Scope {
     hosts: Vec<IpNet>,
+    protocols: BTreeSet<pumice_wire::Protocol>,
     destinations: Vec<(RangeInclusive<u16>, Vec<IpNet>)>,
 }
 
@@ -72,6 +78,7 @@ impl Scope {
         rule.takes_new_flows().then(|| Self {
             hosts: IpNet::aggregate(&rule.inner),
             destinations: rule.list_destinations(),
+            protocols: rule.protocols,
         })
     }
 

@@ -6,8 +6,8 @@ use std::path::Path;
 
 use ipnet::IpNet;
 use pumice_config::{ConfigError, PortRange, load_text, parse_toml};
-use pumice_gateway::{Balancing, Limits, OutsideRoute, Service, SharedConfig};
-use pumice_wire::{EndpointId, ServiceId};
+use pumice_gateway::{Balancing, DatagramService, Limits, OutsideRoute, Service, SharedConfig};
+use pumice_wire::{EndpointId, Protocol, ServiceId};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -104,7 +104,7 @@ impl SharedKeys {
     /// Checks the keys, and converts them. `path` names their file in errors.
     pub fn build_config(&self, path: &Path) -> Result<SharedConfig, ConfigError> {
         self.validate(path)?;
-        let services = self.services.iter().map(|service| Service {
+        let build_service = |service: &ServiceConfig| Service {
             service_id: ServiceId::from_name(&service.name),
             address: service.address.into(),
             limits: service.limits,
@@ -112,6 +112,13 @@ impl SharedKeys {
             allowed_sources: (service.allowed_sources.as_ref()).map(|prefixes| {
                 Vec::from_iter(prefixes.iter().map(|prefix| prefix.to_canonical()))
             }),
+        };
+        let tcp_services = self.services.iter().filter(|own| own.protocol.is_tcp());
+        let datagram_services = self.services.iter().filter_map(|service| {
+            Some(DatagramService {
+                affinity: service.affinity?,
+                service: build_service(service),
+            })
         });
         let service_names = self.services.iter().map(|service| {
             let name = service.name.to_ascii_lowercase();
@@ -123,7 +130,8 @@ impl SharedKeys {
         });
         let convert_ids = |ids: &[u32]| ids.iter().copied().map(EndpointId).collect();
         let config = SharedConfig {
-            services: services.collect(),
+            services: tcp_services.map(build_service).collect(),
+            datagram_services: datagram_services.collect(),
             service_names: service_names.collect(),
             public_addresses: (self.public.addresses.iter())
                 .flat_map(Prefix::iter_addresses)
@@ -218,12 +226,17 @@ impl From<&SharedConfig> for SharedKeys {
     fn from(config: &SharedConfig) -> Self {
         let convert_prefixes =
             |prefixes: &Vec<IpNet>| prefixes.iter().copied().map(Prefix).collect();
-        let mut services = Vec::from_iter(config.services.iter().map(|service| {
+        let datagram_services =
+            (config.datagram_services.iter()).map(|own| (&own.service, Some(own.affinity)));
+        let services = (config.services.iter().map(|own| (own, None))).chain(datagram_services);
+        let mut services = Vec::from_iter(services.map(|(service, affinity)| {
             let balancing = config.get_balancing(service.service_id);
             let name = config.service_names.get(&service.service_id);
             ServiceConfig {
                 name: name.cloned().unwrap_or_default(),
                 address: service.address.into(),
+                protocol: affinity.map_or(Protocol::Tcp, |_| Protocol::Udp),
+                affinity,
                 access: Some(service.access),
                 allowed_sources: service.allowed_sources.as_ref().map(convert_prefixes),
                 limits: service.limits,
@@ -233,7 +246,7 @@ impl From<&SharedConfig> for SharedKeys {
                 holder_timeout: balancing.holder_timeout.map(Into::into),
             }
         }));
-        services.sort_by_key(|service| service.address);
+        services.sort_by_key(|service| (service.address, service.protocol));
         let mut routes = Vec::from_iter(config.routes.iter().map(|route| RouteConfig {
             prefix: Prefix(route.prefix),
             via: route.underlay,

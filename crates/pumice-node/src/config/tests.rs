@@ -121,6 +121,46 @@ fn each_invalid_value_names_its_key_and_cause() {
             "outbound_limits.connections",
             "connections_per_source",
         ),
+        (
+            "plain = {}\nservices = [{name = 'dns', address = '192.0.2.1:53', protocol = 'udp'}]",
+            "services[0].affinity",
+            "needs `affinity = \"none\"`",
+        ),
+        (
+            "plain = {}\nservices = [{name = 'dns', address = '192.0.2.1:53', protocol = 'udp', affinity = 'tuple'}]",
+            "services[0].affinity",
+            "`none`",
+        ),
+        (
+            "services = [{name = 'dns', address = '192.0.2.1:53', affinity = 'none'}]",
+            "services[0].affinity",
+            "needs `protocol",
+        ),
+        (
+            "plain = {}\nservices = [{name = 'dns', address = '192.0.2.1:53', protocol = 'icmp'}]",
+            "services[0].protocol",
+            "`tcp` or `udp`",
+        ),
+        (
+            "services = [{name = 'dns', address = '192.0.2.1:53', protocol = 'udp', affinity = 'none'}]",
+            "services",
+            "`[plain]`",
+        ),
+        (
+            "plain = {}\nservices = [{name = 'dns', address = '192.0.2.1:53', protocol = 'udp', affinity = 'none'}, {name = 'dns', address = '192.0.2.1:53'}]",
+            "services",
+            "a name of its own",
+        ),
+        (
+            "plain = {}\nservices = [{name = 'dns', address = '192.0.2.1:53', protocol = 'udp', affinity = 'none', limits.connections = 1}]",
+            "services",
+            "count datagrams",
+        ),
+        (
+            "plain = {}\negress = [{inner = '10.0.0.1', public = '192.0.2.9', protocols = []}]",
+            "egress",
+            "at least one of",
+        ),
         ("workers = 0", "workers", "1 to 255"),
         ("worker = 2", "worker", "unknown field"),
         ("path_mtu = 576", "path_mtu", "1280 to 9000"),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use pumice_config::{ConfigDuration, ConfigError, ConfigSize, PATH_MTU_RANGE};
 use pumice_io::MAX_WORKER_COUNT;
+use pumice_wire::Protocol;
 
 use super::{AdminAddress, NodeConfig, SharedKeys};
 use crate::membership::MAX_MEMBER_COUNT;
@@ -174,6 +175,13 @@ impl NodeConfig {
                 plain.holder_timeout,
                 Duration::from_secs(1).into()..=MAX_TIMEOUT,
             ),
+            None if self
+                .services
+                .iter()
+                .any(|service| !service.protocol.is_tcp()) =>
+            {
+                refuse("services", "UDP services need a `[plain]` table")
+            }
             None if self.egress.is_empty() => Ok(()),
             None => refuse("egress", "egress rules need a `[plain]` table"),
         }
@@ -255,6 +263,19 @@ impl SharedKeys {
             let key = format!("services[{index}].address");
             check_unicast(&key, service.address.ip())?;
             check_port(&key, service.address)?;
+            let key = format!("services[{index}].affinity");
+            match (service.protocol, service.affinity) {
+                (Protocol::Icmp, _) => refuse(
+                    format!("services[{index}].protocol"),
+                    "expected `tcp` or `udp`",
+                )?,
+                (Protocol::Tcp, Some(_)) => refuse(key, "it needs `protocol = \"udp\"`")?,
+                (Protocol::Udp, None) => refuse(
+                    key,
+                    "a UDP service needs `affinity = \"none\"`, with which a client's datagrams may move to another backend when the backends change; no other affinity is supported",
+                )?,
+                _ => {}
+            }
             if let Some(slow_start) = service.slow_start {
                 let key = format!("services[{index}].slow_start");
                 check_range(&key, slow_start, Duration::ZERO.into()..=MAX_TIMEOUT)?;

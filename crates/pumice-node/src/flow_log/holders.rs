@@ -385,6 +385,7 @@ mod tests {
     fn create_record(millis: i64, event: FlowEventKind, endpoint_id: u32) -> Record {
         let address = SocketAddr::from(([192, 0, 2, 1], 80));
         Record {
+            protocol: Default::default(),
             version: FormatVersion,
             time: Timestamp::from_millisecond(millis).unwrap(),
             event,

@@ -12,6 +12,7 @@ mod writer;
 use jiff::Timestamp;
 use pumice_config::FormatVersion;
 use pumice_gateway::FlowEventKind;
+use pumice_wire::Protocol;
 use serde::{Deserialize, Serialize};
 
 pub use holders::{AddressProof, Holder, Relation};
@@ -31,6 +32,9 @@ struct Record {
     /// Marks the `recovered` record of a migration. Earlier readers skip a field, but no event.
     /// It is absent in the records of earlier releases, which logged no migration.
     migrated: Option<bool>,
+    /// Absent for TCP.
+    #[serde(default, skip_serializing_if = "Protocol::is_tcp")]
+    protocol: Protocol,
     flow: FlowDescription,
 }
 

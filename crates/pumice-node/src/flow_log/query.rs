@@ -56,6 +56,11 @@ impl TupleHistory {
         Ok(history)
     }
 
+    /// Keeps only the records of `protocol`. Each protocol has ports of its own.
+    pub fn retain_protocol(&mut self, protocol: pumice_wire::Protocol) {
+        self.records.retain(|record| record.protocol == protocol);
+    }
+
     fn read_directory(
         &mut self,
         path: &Path,

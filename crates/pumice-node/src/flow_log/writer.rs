@@ -152,13 +152,14 @@ impl FlowLogWriter {
                 time,
                 event: event.kind,
                 migrated: Some(event.kind == FlowEventKind::Migrated),
+                protocol: event.protocol,
                 flow: (&event.session).into(),
             };
             serde_json::to_writer(&mut self.buffer, &record)
                 .expect("a record has only string keys");
             self.buffer.push(b'\n');
             self.record_count += 1;
-            has_new_flow |= event.kind == FlowEventKind::Opened;
+            has_new_flow |= event.kind == FlowEventKind::Opened && event.protocol.is_tcp();
         }
         has_new_flow
     }
@@ -377,7 +378,11 @@ mod tests {
             address_counter: AddressCounter(0),
             flags: SessionFlags::empty(),
         };
-        FlowEvent { kind, session }
+        FlowEvent {
+            kind,
+            protocol: Default::default(),
+            session,
+        }
     }
 
     /// The opener at the present time, and when it proved that address.

@@ -18,12 +18,19 @@ pub(crate) struct TrafficTotals {
 
 impl TrafficTotals {
     pub(crate) fn add_statistics(&mut self, statistics: &TrafficStatistics, config: &NodeConfig) {
-        let names = BTreeMap::from_iter(
-            (config.services.iter())
-                .map(|service| (Some(InnerAddress::from(service.address)), &service.name)),
-        );
+        let names = BTreeMap::from_iter((config.services.iter()).map(|service| {
+            (
+                (
+                    Some(InnerAddress::from(service.address)),
+                    service.protocol.is_tcp(),
+                ),
+                &service.name,
+            )
+        }));
         for ((destination, result), count) in &statistics.result_counts {
-            if let Some(name) = names.get(destination) {
+            if let Some(name) =
+                names.get(&(*destination, result.0 != pumice_gateway::DATAGRAM_FAMILY))
+            {
                 *self
                     .service_counts
                     .entry((name.to_ascii_lowercase(), *result))

@@ -29,7 +29,7 @@ pub use cleanup::clean_up_host;
 pub(crate) use control_loop::ControlLoop;
 pub(crate) use event_loop::{EventLoop, ExitSender, LoopHandle, LoopProgress, RequestError};
 use plain_routes::PlainRoutes;
-pub(crate) use plain_routes::check_plain_prefixes;
+pub(crate) use plain_routes::{check_plain_prefixes, list_transit_prefixes};
 pub(crate) use socket_io::SocketCounters;
 pub(crate) use worker_loop::WorkerLoop;
 
@@ -155,11 +155,7 @@ impl Node {
         let plain_routes = (config.plain.as_ref())
             .map(|plain| {
                 check_plain_prefixes(Some(plain), file_prefixes.iter().copied())?;
-                PlainRoutes::start(
-                    plain,
-                    controller.iter_plain_prefixes().collect(),
-                    exit_sender,
-                )
+                PlainRoutes::start(plain, list_transit_prefixes(&controller), exit_sender)
             })
             .transpose()
             .map_err(|error| ConfigError::for_key(config_path, "plain", error))?;

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_io::tun::{Device, RoutingMonitor, list_host_addresses};
+use pumice_io::tun::{Device, RoutingMonitor, TransitPrefixes, list_host_addresses};
 use pumice_io::{Waker, read_clock, wait_readable};
 use tokio::sync::watch;
 
@@ -27,7 +27,7 @@ impl PlainRoutes {
     /// Routes `prefixes` to the device, and starts the thread.
     pub(super) fn start(
         config: &PlainConfig,
-        prefixes: Vec<IpNet>,
+        prefixes: TransitPrefixes,
         exit_sender: &ExitSender,
     ) -> io::Result<Self> {
         let (sender, failure) = watch::channel(None);
@@ -48,7 +48,7 @@ impl PlainRoutes {
     }
 
     /// Routes `prefixes` instead of the former ones. After a failure, the thread keeps trying.
-    pub(crate) async fn set_prefixes(&self, prefixes: Vec<IpNet>) -> Result<(), RequestError> {
+    pub(crate) async fn set_prefixes(&self, prefixes: TransitPrefixes) -> Result<(), RequestError> {
         let apply_prefixes = |state: &mut RouteLoop| {
             if state.prefixes != prefixes {
                 state.prefixes = prefixes;
@@ -57,6 +57,14 @@ impl PlainRoutes {
             }
         };
         self.thread.call(apply_prefixes).await
+    }
+}
+
+/// The prefixes of the configuration that `controller` has in force.
+pub(crate) fn list_transit_prefixes(controller: &pumice_gateway::Controller) -> TransitPrefixes {
+    TransitPrefixes {
+        all: controller.iter_plain_prefixes().collect(),
+        with_udp: controller.iter_udp_prefixes().collect(),
     }
 }
 
@@ -101,7 +109,7 @@ pub(crate) fn check_plain_prefixes(
 
 struct RouteLoop {
     config: PlainConfig,
-    prefixes: Vec<IpNet>,
+    prefixes: TransitPrefixes,
     monitor: RoutingMonitor,
     failure: watch::Sender<Option<String>>,
 }
@@ -110,7 +118,7 @@ impl RouteLoop {
     /// Calls `change` with the device, its name and the prefixes in force.
     fn change_routes<T>(
         &mut self,
-        change: fn(&mut Device, &str, &[IpNet]) -> io::Result<T>,
+        change: fn(&mut Device, &str, &TransitPrefixes) -> io::Result<T>,
     ) -> io::Result<T> {
         let mut device = Device::find(&self.config.device)?.ok_or(io::ErrorKind::NotFound)?;
         change(&mut device, &self.config.device, &self.prefixes)
@@ -144,7 +152,8 @@ impl EventLoop for RouteLoop {
         let start = read_clock();
         // A host setting that fails one prefix must not stop the repair of the others' routes.
         let result = self.repair_routes();
-        let host_result = check_plain_prefixes(Some(&self.config), self.prefixes.iter().copied());
+        let host_result =
+            check_plain_prefixes(Some(&self.config), self.prefixes.all.iter().copied());
         self.record_result(host_result.and(result));
         let interval = ((read_clock() - start) * CHECK_TIME_DIVISOR).max(MIN_CHECK_INTERVAL);
         wait_readable([waker.as_fd()], Some(interval))?;

@@ -30,12 +30,12 @@ impl Bridge {
             self.agent.set_bundling_forced(true);
         }
         while let count @ 1.. = packets.len().min(BATCH_LENGTH) {
-            let parsed: Vec<_> = packets
-                .by_ref()
-                .take(count)
-                .flat_map(Packet::parse)
-                .collect();
-            self.counters.unsupported_packets += (count - parsed.len()) as u64;
+            let mut parsed = Vec::with_capacity(count);
+            for bytes in packets.by_ref().take(count) {
+                let result = (Packet::parse(bytes).map(|packet| parsed.push(packet)))
+                    .or_else(|_| self.agent.send_ip_packet(now, bytes));
+                self.counters.unsupported_packets += u64::from(result.is_err());
+            }
             if self.connections.needs_prefetch() {
                 let tuples: ArrayVec<_, BATCH_LENGTH> =
                     parsed.iter().map(|packet| packet.tuple).collect();

@@ -88,6 +88,7 @@ impl Bridge {
             true
         })?;
         drop(tuples);
+        self.restore_mappings(now)?;
         self.saved_cookies =
             SavedCookies::restore(now, &mut self.state_file, &mut self.agent, lost_count > 0)?;
         let mut restored_ids = Vec::new();

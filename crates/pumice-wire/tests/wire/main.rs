@@ -1,5 +1,6 @@
 //! Tests of the wire formats.
 
+mod datagram_packets;
 mod datagrams;
 mod packets;
 

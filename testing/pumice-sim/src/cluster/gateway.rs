@@ -185,6 +185,17 @@ impl Process for Gateway {
                 worker.drain_plain_packets(
                     || now,
                     |bytes| {
+                        // No emulated peer has UDP, so a network rule takes such a packet as it is.
+                        if pumice_wire::DatagramPacket::is_connectionless(bytes) {
+                            let ip = pumice_wire::IpPacket::parse(bytes)
+                                .expect("a worker sends valid packets");
+                            let destination = (ip.destination, PLAIN_PEER_PORT).into();
+                            return outbox.push(Datagram::new(
+                                self.data_address,
+                                destination,
+                                bytes,
+                            ));
+                        }
                         let packet = Packet::parse(bytes).expect("a worker sends valid packets");
                         let mut datagram = Datagram::new(
                             self.data_address,

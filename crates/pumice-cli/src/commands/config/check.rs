@@ -155,7 +155,7 @@ fn check_gateway(path: &Path) -> Result<String, ConfigError> {
     let settings = config.load_settings(path)?;
     Ok(format!(
         "services: {}, public addresses: {}, routes: {}, keys: {}",
-        settings.services.len(),
+        settings.iter_all_services().count(),
         settings.public_addresses.len(),
         settings.routes.len(),
         Vec::from_iter(KeyNames::new(&settings.keys).iter_labels()).join(" "),

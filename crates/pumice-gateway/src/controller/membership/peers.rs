@@ -265,7 +265,7 @@ impl Peers {
         is_filling: bool,
         has_healthy_backend: impl Fn(BalancerKey) -> bool,
     ) -> bool {
-        let keys = (context.policy.settings.services.iter()).map(|service| BalancerKey {
+        let keys = (context.policy.settings.iter_all_services()).map(|service| BalancerKey {
             service_id: service.service_id,
             is_ipv4: service.address.ip.is_ipv4(),
         });

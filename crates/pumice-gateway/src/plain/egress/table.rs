@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use hashbrown::HashMap;
 use ipnet::IpNet;
-use pumice_wire::InnerAddress;
+use pumice_wire::{InnerAddress, Protocol};
 
 use super::{BlockRange, EgressRule, is_routable};
 use crate::SharedConfig;
@@ -83,12 +83,13 @@ impl EgressTable {
     /// The first rule that takes a new flow from the host `inner_ip` to `peer`, with the range of that host.
     pub fn find_rule(
         &self,
+        protocol: Protocol,
         inner_ip: IpAddr,
         peer: InnerAddress,
     ) -> Option<(&EgressRule, &BlockRange)> {
         let rules = self.rules.iter().filter(|own| own.rule.takes_new_flows());
         rules
-            .filter(|own| own.allows_destination(peer))
+            .filter(|own| own.rule.protocols.contains(&protocol) && own.allows_destination(peer))
             .find_map(|own| {
                 Some((
                     &own.rule,
@@ -120,6 +121,11 @@ impl EgressTable {
     /// The host whose block has `address`, toward any destination.
     pub fn find_port_owner(&self, address: InnerAddress) -> Option<IpAddr> {
         self.find_by_public_ip(address.ip)?.find_owner(address)
+    }
+
+    /// Whether the rule with the public address `ip` lists `protocol`.
+    pub fn has_protocol(&self, ip: IpAddr, protocol: Protocol) -> bool {
+        (self.find_by_public_ip(ip)).is_some_and(|own| own.rule.protocols.contains(&protocol))
     }
 
     pub fn has_public_ip(&self, ip: IpAddr) -> bool {

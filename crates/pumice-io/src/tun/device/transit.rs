@@ -8,6 +8,9 @@
 //! | 32760 | from the device | skip to 32763, so that egress flows reach the other ports of a service's IP address |
 //! | 32761 | TCP and ICMP | look up [`TRANSIT_TABLE`] |
 //! | 32762 | forwarded ones | look up [`DISCARD_TABLE`]; the main table would return them to the router |
+//!
+//! For a prefix that carries UDP, that table has a route to the device instead of a black hole. No rule could
+//! select its ports, which fragments lack.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -31,9 +34,19 @@ pub(in crate::tun) const DISCARD_TABLE: u32 = FIRST_TABLE + 1;
 const FIRST_PRIORITY: u32 = 32_760;
 const LAST_PRIORITY: u32 = FIRST_PRIORITY + 3;
 
+/// The addresses that plain peers send to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransitPrefixes {
+    /// Each gets TCP and ICMP.
+    pub all: Vec<IpNet>,
+    /// Those of `all` that get UDP too.
+    pub with_udp: BTreeSet<IpNet>,
+}
+
 impl Device {
-    /// Brings up a device without addresses, which is called `name`, and routes exactly `prefixes` to it.
-    pub fn set_transit_routes(&mut self, name: &str, prefixes: &[IpNet]) -> io::Result<()> {
+    /// Brings up a device without addresses, which is called `name`, and routes exactly `transit` to it.
+    pub fn set_transit_routes(&mut self, name: &str, transit: &TransitPrefixes) -> io::Result<()> {
+        let prefixes = &transit.all;
         let mut link = self.build_link();
         (link.header.flags, link.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
         link.attributes = vec![
@@ -46,8 +59,15 @@ impl Device {
         // A host without IPv6 must still get the IPv4 routes.
         let mut result = Ok(());
         for &prefix in prefixes {
-            for output_index in [Some(self.get_index()), None] {
-                let route = NewRoute(build_route(prefix, output_index));
+            for (table, has_device) in [
+                (TRANSIT_TABLE, true),
+                (DISCARD_TABLE, transit.with_udp.contains(&prefix)),
+            ] {
+                let route = NewRoute(build_route(
+                    prefix,
+                    table,
+                    has_device.then_some(self.get_index()),
+                ));
                 let flags = NLM_F_CREATE | NLM_F_REPLACE;
                 result = result.and(self.netlink.apply_change(route, flags, 0).map(drop));
             }
@@ -61,7 +81,12 @@ impl Device {
 
     /// Restores what [`Self::set_transit_routes`] has set, and returns whether something was missing. A
     /// prefix may remain with another running gateway, since the two would displace each other for ever.
-    pub fn repair_transit_routes(&mut self, name: &str, prefixes: &[IpNet]) -> io::Result<bool> {
+    pub fn repair_transit_routes(
+        &mut self,
+        name: &str,
+        transit: &TransitPrefixes,
+    ) -> io::Result<bool> {
+        let prefixes = &transit.all;
         let routes = filter_routes(&mut self.netlink, is_transit_route)?;
         // A starting gateway's device is up before it has routes, so the links are read second.
         let mut devices = vec![RouteAttribute::Oif(self.get_index())];
@@ -75,7 +100,8 @@ impl Device {
             }
         })?;
         let routed = collect_prefixes(&routes, |route| {
-            (devices.iter()).any(|device| route.attributes.contains(device))
+            is_in_table(route, TRANSIT_TABLE)
+                && (devices.iter()).any(|device| route.attributes.contains(device))
         });
         let discarded = collect_prefixes(&routes, |route| is_in_table(route, DISCARD_TABLE));
         if self.link.header.flags.contains(LinkFlags::Up)
@@ -83,7 +109,7 @@ impl Device {
         {
             return self.add_transit_rules(name, prefixes);
         }
-        self.set_transit_routes(name, prefixes).map(|()| true)
+        self.set_transit_routes(name, transit).map(|()| true)
     }
 
     /// Deletes the device, which is called `name`, and the routes and rules that no other gateway uses.
@@ -179,12 +205,9 @@ fn collect_prefixes(
     routes.filter_map(get_destination).collect()
 }
 
-/// A route of [`TRANSIT_TABLE`] to the device `output_index`, or else one of [`DISCARD_TABLE`].
-fn build_route(prefix: IpNet, output_index: Option<u32>) -> RouteMessage {
-    let (table, kind) = match output_index {
-        Some(_) => (TRANSIT_TABLE, RouteType::Unicast),
-        None => (DISCARD_TABLE, RouteType::BlackHole),
-    };
+/// A route of `table` to the device `output_index`, or else a black hole.
+fn build_route(prefix: IpNet, table: u32, output_index: Option<u32>) -> RouteMessage {
+    let kind = output_index.map_or(RouteType::BlackHole, |_| RouteType::Unicast);
     let mut route = RouteMessage::default();
     route.header.address_family = get_family(prefix.addr());
     route.header.destination_prefix_length = prefix.prefix_len();

@@ -93,6 +93,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "differing_setting" => {
             "1 for each shared key that differs, with the gateways that have each value."
         }
+        "service_datagrams" => "Datagrams of a UDP service's clients: `forwarded`, or why not.",
         "service_flows" => "Flows that the backends of a service report while in lease.",
         "uptime_seconds" => "Time since the start.",
         "workers" => "Forwarding threads.",

@@ -1,0 +1,105 @@
+//! The calls of a transport that carries UDP and ping. Only an inside endpoint has them.
+
+use pumice_wire::{Frame, InnerAddress, Instant, ParseError, Protocol};
+
+use super::{Agent, Arrival};
+use crate::cluster::DropReason;
+use crate::datagram::{DatagramTable, Uplink};
+use crate::{DatagramNotice, ListenError, Listener, SavedMapping};
+
+impl Agent {
+    /// Lets the host open flows of those `protocols` that are not TCP.
+    pub fn set_outbound_protocols(&mut self, protocols: &[Protocol]) {
+        self.datagrams.outbound_protocols = protocols.to_vec();
+    }
+
+    /// Offers a UDP service. The port of `listener` may also have a TCP listener of another service.
+    pub fn listen_for_datagrams(
+        &mut self,
+        now: Instant,
+        listener: Listener,
+    ) -> Result<(), ListenError> {
+        if (self.listeners.iter_services()).any(|service| Some(service) == listener.service) {
+            return Err(ListenError::ServiceInUse);
+        }
+        let claims = self.config.credential.as_ref().map(|own| &own.claims);
+        self.datagrams.listeners.insert(listener, claims)?;
+        self.set_datagram_offer(now, listener.address, listener.weight, true);
+        Ok(())
+    }
+
+    /// Sets the weight and the health of the UDP listener on `address`.
+    pub fn set_datagram_offer(
+        &mut self,
+        now: Instant,
+        address: InnerAddress,
+        weight: u16,
+        is_healthy: bool,
+    ) {
+        self.datagrams.listeners.set_weight(address, weight);
+        self.datagrams.listeners.set_healthy(address, is_healthy);
+        if let Some(registration) = &mut self.cluster.registration {
+            registration.expedite_all_heartbeats(now);
+        }
+    }
+
+    /// Sends an IP packet of the host that is UDP, ICMP or a fragment of either.
+    pub fn send_ip_packet(&mut self, now: Instant, bytes: &[u8]) -> Result<(), ParseError> {
+        let (table, mut uplink) = self.open_uplink(now).ok_or(ParseError::UnsupportedPacket)?;
+        table.handle_host_packet(&mut uplink, bytes)
+    }
+
+    /// The next notice about UDP and ping.
+    pub fn poll_datagram_notice(&mut self) -> Option<DatagramNotice> {
+        self.datagrams.notices.pop_front()
+    }
+
+    /// Continues a predecessor's outbound flow, and returns whether it is valid.
+    pub fn restore_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
+        self.datagrams.restore_mapping(now, mapping)
+    }
+
+    /// Whether [`Self::end_idle_mappings`] is due.
+    pub fn has_idle_mappings(&self) -> bool {
+        self.datagrams.has_idle_flows()
+    }
+
+    /// Ends the idle outbound UDP flows from each inner address that has no open socket.
+    pub fn end_idle_mappings(
+        &mut self,
+        now: Instant,
+        is_socket_open: impl Fn(InnerAddress) -> bool,
+    ) {
+        self.datagrams.end_idle_flows(now, is_socket_open);
+    }
+
+    /// Whether a client's datagram has arrived so recently that a drain must wait.
+    pub fn is_serving_datagrams(&self, now: Instant) -> bool {
+        self.datagrams.is_serving(now)
+    }
+
+    pub(super) fn handle_datagram_frame(
+        &mut self,
+        arrival: &Arrival,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        let (table, mut uplink) = (self.open_uplink(arrival.now)).ok_or(DropReason::Unexpected)?;
+        table.handle_frame(&mut uplink, arrival, frame)
+    }
+
+    pub(super) fn handle_datagram_timeouts(&mut self, now: Instant) {
+        if let Some((table, mut uplink)) = self.open_uplink(now) {
+            table.handle_timeout(&mut uplink);
+        }
+    }
+
+    fn open_uplink(&mut self, now: Instant) -> Option<(&mut DatagramTable, Uplink<'_>)> {
+        let uplink = Uplink {
+            now,
+            token: self.plain.token.filter(|_| !self.cluster.is_silenced())?,
+            claims: &self.config.credential.as_ref()?.claims,
+            cluster: &mut self.cluster,
+        };
+        Some((&mut self.datagrams, uplink))
+    }
+}

@@ -1,0 +1,331 @@
+//! The source NAT of a host's UDP and ping (RFC 4787 and RFC 5508).
+//!
+//! A socket has one public port for all destinations of one grant, and receives from any port of the addresses
+//! to which it has sent. A DNS or NTP query has a port only toward its server, and only briefly.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use pumice_wire::{FlowKey, InnerAddress, Instant, PortGrant, Protocol, Tuple, wire_struct};
+use rand::Rng;
+
+/// The least that RFC 4787 allows. A flow outlasts it while its socket is open.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Without a socket, as behind the host's own NAT, received packets prolong a flow only this far.
+const MAX_RECEIVE_ONLY_DURATION: Duration = Duration::from_secs(300);
+/// The least that RFC 5508 allows.
+const ECHO_TIMEOUT: Duration = Duration::from_secs(60);
+/// With [`IDLE_TIMEOUT`], 4,032 ports would carry only 33 queries a second.
+const QUERY_PORTS: [u16; 2] = [53, 123];
+const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+const ANSWERED_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// These take 40 MB, and 64 MB of a state file. Beyond it, new flows are refused.
+const MAX_FLOW_COUNT: usize = 1 << 17;
+/// An open socket keeps at most this many idle flows, so that one with ever new peers cannot fill the table.
+const MAX_IDLE_FLOWS_PER_SOCKET: usize = 1024;
+/// After this many random ports that are taken, the search continues in order.
+const RANDOM_ATTEMPT_COUNT: u32 = 16;
+/// Bounds the cost of a packet while a large block is exhausted.
+const MAX_ATTEMPT_COUNT: u32 = 4096;
+
+wire_struct! {
+    /// What a successor needs to continue an outbound flow.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct SavedMapping {
+        /// From the host's socket to the peer.
+        pub flow: FlowKey,
+        /// The source address that the peer sees.
+        pub public: InnerAddress,
+        /// The generation of the configuration that has granted it.
+        pub generation: u64,
+    }
+}
+
+impl SavedMapping {
+    /// The flow as the peer sees it.
+    pub fn get_outer_flow(&self) -> FlowKey {
+        with_source(self.flow, self.public)
+    }
+
+    /// Whether the flow lasts long enough to be saved.
+    pub(super) fn is_persistent(&self) -> bool {
+        !is_query(&self.flow)
+    }
+}
+
+#[derive(Debug)]
+struct Entry {
+    mapping: SavedMapping,
+    sent_time: Instant,
+    received_time: Instant,
+    /// The queries sent, less the answers received.
+    unanswered_count: u8,
+    /// Its time in `Mappings::timers`, which is not after its deadline.
+    timer: Instant,
+}
+
+impl Entry {
+    fn get_deadline(&self) -> Instant {
+        let (flow, latest_time) = (&self.mapping.flow, self.sent_time.max(self.received_time));
+        match flow.protocol {
+            _ if is_query(flow) && self.unanswered_count == 0 => {
+                (latest_time + ANSWERED_QUERY_TIMEOUT).min(self.sent_time + QUERY_TIMEOUT)
+            }
+            _ if is_query(flow) => self.sent_time + QUERY_TIMEOUT,
+            Protocol::Udp => {
+                // Whole seconds let one list of the host's sockets serve many flows.
+                let time =
+                    (latest_time + IDLE_TIMEOUT).min(self.sent_time + MAX_RECEIVE_ONLY_DURATION);
+                Instant::from_micros(time.as_micros().next_multiple_of(1_000_000))
+            }
+            _ => self.sent_time + ECHO_TIMEOUT,
+        }
+    }
+}
+
+/// Queries are ordered apart from other flows, whose ports they do not occupy.
+type Key = (bool, FlowKey);
+
+#[derive(Debug, Default)]
+pub(super) struct Mappings {
+    /// By inner flow.
+    entries: BTreeMap<Key, Entry>,
+    /// The socket of each outer flow.
+    sockets: BTreeMap<Key, InnerAddress>,
+    timers: BTreeSet<(Instant, FlowKey)>,
+    /// The inner flows that end unless their socket is open.
+    idle_flows: BTreeSet<FlowKey>,
+}
+
+impl Mappings {
+    pub fn count_flows(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn iter_outer_tuples(&self) -> impl Iterator<Item = Tuple> {
+        self.sockets.keys().map(|(_, flow)| flow.tuple)
+    }
+
+    /// Records a packet of the inner `flow`, and returns its outer flow if it has a mapping.
+    pub fn record_sent(&mut self, now: Instant, flow: &FlowKey) -> Option<FlowKey> {
+        let entry = self.entries.get_mut(&get_key(*flow))?;
+        (entry.sent_time, entry.unanswered_count) = (now, entry.unanswered_count.saturating_add(1));
+        Some(entry.mapping.get_outer_flow())
+    }
+
+    /// The public address from which the host may refuse a packet that a socket was sent in reverse of `flow`.
+    pub fn find_public_address(&self, flow: &FlowKey) -> Option<InnerAddress> {
+        let entry = (self.entries.get(&get_key(*flow)))
+            .or_else(|| Some(self.entries.range(get_peer_range(*flow)).next()?.1));
+        entry.map(|entry| entry.mapping.public)
+    }
+
+    /// The socket that may receive a packet in reverse of `outer_flow`.
+    pub fn find_socket(&self, outer_flow: &FlowKey) -> Option<InnerAddress> {
+        let mut sockets = self.sockets.range(get_peer_range(*outer_flow));
+        sockets.next().map(|(_, &socket)| socket)
+    }
+
+    /// Records a packet in reverse of the inner `flow`.
+    pub fn record_received(&mut self, now: Instant, flow: &FlowKey) {
+        if let Some(entry) = self.entries.get_mut(&get_key(*flow)) {
+            entry.received_time = now;
+            entry.unanswered_count = entry.unanswered_count.saturating_sub(1);
+            if entry.get_deadline() < entry.timer {
+                self.schedule_flow(*flow);
+            }
+        }
+    }
+
+    /// Maps the new inner `flow` to a port of `grant`, unless none is free or the table is full.
+    pub fn open_flow(
+        &mut self,
+        now: Instant,
+        flow: FlowKey,
+        grant: &PortGrant,
+        rng: &mut impl Rng,
+    ) -> Option<SavedMapping> {
+        let ports = grant.port_range.0..=grant.port_range.1;
+        let siblings = (!is_query(&flow)).then(|| self.entries.range(get_source_range(flow)));
+        let public = (siblings.into_iter().flatten())
+            .map(|(_, entry)| entry.mapping.public)
+            .find(|public| public.ip == grant.public_ip && ports.contains(&public.port))
+            .or_else(|| self.find_free_port(flow, grant, rng))?;
+        let mapping = SavedMapping {
+            flow,
+            public,
+            generation: grant.generation,
+        };
+        self.insert_mapping(now, mapping).then_some(mapping)
+    }
+
+    fn find_free_port(
+        &self,
+        flow: FlowKey,
+        grant: &PortGrant,
+        rng: &mut impl Rng,
+    ) -> Option<InnerAddress> {
+        let (first_port, last_port) = grant.port_range;
+        let port_count = u32::from(last_port.checked_sub(first_port)?) + 1;
+        let attempt_count = MAX_ATTEMPT_COUNT.min(RANDOM_ATTEMPT_COUNT + port_count);
+        let mut offset = 0;
+        (0..attempt_count).find_map(|attempt| {
+            let is_random = attempt < RANDOM_ATTEMPT_COUNT;
+            offset = match is_random {
+                true => rng.random_range(0..port_count),
+                false => (offset + 1) % port_count,
+            };
+            let mut port = first_port + offset as u16;
+            // RTP and RTCP rely on the parity of a port (RFC 4787, REQ-4).
+            if is_random && flow.protocol == Protocol::Udp && !is_query(&flow) {
+                port = (port & !1 | flow.tuple.source.port & 1).clamp(first_port, last_port);
+            }
+            let public = InnerAddress {
+                ip: grant.public_ip,
+                port,
+            };
+            (self.find_port_owner(with_source(flow, public)).is_none()).then_some(public)
+        })
+    }
+
+    fn find_port_owner(&self, outer_flow: FlowKey) -> Option<InnerAddress> {
+        let mut owners = self.sockets.range(get_source_range(outer_flow));
+        owners.next().map(|(_, &socket)| socket)
+    }
+
+    /// Adds `mapping`, and returns whether it is valid, conflicts with no other, and found room.
+    pub fn insert_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
+        let (flow, outer_flow) = (mapping.flow, mapping.get_outer_flow());
+        if self.entries.len() >= MAX_FLOW_COUNT
+            || !(flow.tuple.has_one_family() && outer_flow.tuple.has_one_family())
+            || self.entries.contains_key(&get_key(flow))
+            || (self.find_port_owner(outer_flow)).is_some_and(|owner| owner != flow.tuple.source)
+        {
+            return false;
+        }
+        let entry = Entry {
+            mapping,
+            sent_time: now,
+            received_time: now,
+            unanswered_count: 0,
+            timer: Instant::ZERO,
+        };
+        self.entries.insert(get_key(flow), entry);
+        self.sockets.insert(get_key(outer_flow), flow.tuple.source);
+        self.schedule_flow(flow);
+        true
+    }
+
+    /// Ends the mapping of `outer_flow`, if a generation before `generation` has granted it.
+    pub fn revoke_flow(&mut self, outer_flow: FlowKey, generation: u64) -> Option<SavedMapping> {
+        let flow = with_source(outer_flow, *self.sockets.get(&get_key(outer_flow))?);
+        (self.entries.get(&get_key(flow))).filter(|entry| entry.mapping.generation < generation)?;
+        self.remove_flow(flow)
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|&(time, _)| time)
+    }
+
+    /// Ends a flow whose timeout has passed, unless it may have a socket. Those wait for [`Self::end_idle_flows`].
+    pub fn poll_expired(&mut self, now: Instant) -> Option<SavedMapping> {
+        while self.get_deadline()? <= now {
+            let (_, flow) = self.timers.pop_first()?;
+            if self.entries.get(&get_key(flow))?.get_deadline() > now {
+                self.schedule_flow(flow);
+            } else if flow.protocol == Protocol::Udp && !is_query(&flow) {
+                self.idle_flows.insert(flow);
+            } else {
+                return self.remove_flow(flow);
+            }
+        }
+        None
+    }
+
+    pub fn has_idle_flows(&self) -> bool {
+        !self.idle_flows.is_empty()
+    }
+
+    /// Ends the idle flows whose socket is closed, and restarts the timers of the others.
+    pub fn end_idle_flows(
+        &mut self,
+        now: Instant,
+        is_socket_open: impl Fn(InnerAddress) -> bool,
+    ) -> Vec<SavedMapping> {
+        let mut ended_mappings = Vec::new();
+        for flow in std::mem::take(&mut self.idle_flows) {
+            let mut siblings = self.entries.range(get_source_range(flow));
+            let is_kept = is_socket_open(flow.tuple.source)
+                && siblings.nth(MAX_IDLE_FLOWS_PER_SOCKET).is_none();
+            match self.entries.get_mut(&get_key(flow)) {
+                Some(entry) if entry.get_deadline() > now => {}
+                Some(entry) if is_kept => entry.sent_time = now,
+                _ => ended_mappings.extend(self.remove_flow(flow)),
+            }
+            self.schedule_flow(flow);
+        }
+        ended_mappings
+    }
+
+    fn schedule_flow(&mut self, flow: FlowKey) {
+        if let Some(entry) = self.entries.get_mut(&get_key(flow)) {
+            self.timers.remove(&(entry.timer, flow));
+            entry.timer = entry.get_deadline();
+            self.timers.insert((entry.timer, flow));
+        }
+    }
+
+    fn remove_flow(&mut self, flow: FlowKey) -> Option<SavedMapping> {
+        let Entry { mapping, timer, .. } = self.entries.remove(&get_key(flow))?;
+        self.sockets.remove(&get_key(mapping.get_outer_flow()));
+        self.timers.remove(&(timer, flow));
+        self.idle_flows.remove(&flow);
+        Some(mapping)
+    }
+}
+
+fn is_query(flow: &FlowKey) -> bool {
+    flow.protocol == Protocol::Udp && QUERY_PORTS.contains(&flow.tuple.destination.port)
+}
+
+fn get_key(flow: FlowKey) -> Key {
+    (is_query(&flow), flow)
+}
+
+fn with_source(flow: FlowKey, source: InnerAddress) -> FlowKey {
+    flow.with_tuple(Tuple {
+        source,
+        ..flow.tuple
+    })
+}
+
+/// The flows that share the source port of `flow`.
+fn get_source_range(flow: FlowKey) -> RangeInclusive<Key> {
+    let last_ip = Ipv6Addr::from_bits(u128::MAX);
+    get_range(flow, Ipv4Addr::UNSPECIFIED.into()..=last_ip.into())
+}
+
+/// Those of them that go to the IP address of its destination.
+fn get_peer_range(flow: FlowKey) -> RangeInclusive<Key> {
+    get_range(flow, flow.tuple.destination.ip..=flow.tuple.destination.ip)
+}
+
+/// A query shares its port with no other flow.
+fn get_range(flow: FlowKey, ips: RangeInclusive<IpAddr>) -> RangeInclusive<Key> {
+    let build_key = |ip, port| {
+        let tuple = Tuple {
+            destination: InnerAddress { ip, port },
+            ..flow.tuple
+        };
+        (false, flow.with_tuple(tuple))
+    };
+    match is_query(&flow) {
+        true => get_key(flow)..=get_key(flow),
+        false => build_key(*ips.start(), 0)..=build_key(*ips.end(), u16::MAX),
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests;

@@ -1,0 +1,123 @@
+use std::net::SocketAddr;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+pub const GRANT: PortGrant = PortGrant {
+    public_ip: IpAddr::V4(Ipv4Addr::new(203, 0, 113, 1)),
+    port_range: (1024, 1039),
+    generation: 1,
+    cache_seconds: 60,
+};
+
+/// A UDP flow from `port` to `peer_port` of the peer with the number `peer`.
+pub fn create_flow(port: u16, peer: u8, peer_port: u16) -> FlowKey {
+    FlowKey {
+        protocol: Protocol::Udp,
+        tuple: Tuple {
+            source: SocketAddr::from(([10, 0, 0, 1], port)).into(),
+            destination: SocketAddr::from(([198, 51, 100, peer], peer_port)).into(),
+        },
+    }
+}
+
+fn get_time(seconds: u64) -> Instant {
+    Instant::ZERO + Duration::from_secs(seconds)
+}
+
+/// Opens `flow` at time 0, and sends its first packet.
+fn open_flow(mappings: &mut Mappings, flow: FlowKey) -> Option<SavedMapping> {
+    let mut rng = ChaCha8Rng::seed_from_u64(mappings.count_flows() as u64);
+    let mapping = mappings.open_flow(Instant::ZERO, flow, &GRANT, &mut rng)?;
+    mappings.record_sent(Instant::ZERO, &flow);
+    Some(mapping)
+}
+
+#[test]
+fn socket_has_one_port_of_its_parity_and_receives_only_from_its_peers_addresses() {
+    let mut mappings = Mappings::default();
+    let [first, second] =
+        [1, 2].map(|peer| open_flow(&mut mappings, create_flow(5001, peer, 9)).unwrap());
+    assert_eq!((first.public, first.public.port % 2), (second.public, 1));
+    let find_socket =
+        |peer, port| mappings.find_socket(&with_source(create_flow(0, peer, port), first.public));
+    assert_eq!(find_socket(2, 10), Some(first.flow.tuple.source));
+    assert_eq!((find_socket(3, 9), find_socket(1, 53)), (None, None));
+}
+
+#[test]
+fn exhausted_block_refuses_new_sockets_but_not_queries_or_new_peers() {
+    let mut mappings = Mappings::default();
+    for (peer, peer_port) in [(1, 9), (1, 53), (2, 53)] {
+        let ports = BTreeSet::from_iter((0..17).filter_map(|port| {
+            Some(
+                open_flow(&mut mappings, create_flow(port, peer, peer_port))?
+                    .public
+                    .port,
+            )
+        }));
+        assert!(ports.into_iter().eq(1024..=1039));
+    }
+    assert!(open_flow(&mut mappings, create_flow(0, 2, 9)).is_some());
+    assert_eq!(mappings.count_flows(), 49);
+}
+
+#[test]
+fn query_ends_one_second_after_its_last_answer() {
+    let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, 53));
+    let mapping = open_flow(&mut mappings, flow);
+    mappings.record_sent(get_time(0), &flow);
+    mappings.record_received(get_time(0), &flow);
+    assert_eq!(mappings.poll_expired(get_time(2)), None);
+    mappings.record_received(get_time(2), &flow);
+    assert_eq!(mappings.poll_expired(get_time(3)), mapping);
+    let mapping = open_flow(&mut mappings, flow);
+    assert_eq!(mappings.poll_expired(get_time(4)), None);
+    assert_eq!(mappings.poll_expired(get_time(5)), mapping);
+}
+
+#[test]
+fn idle_flow_ends_only_after_its_socket_has_closed() {
+    let mut mappings = Mappings::default();
+    let mapping = open_flow(&mut mappings, create_flow(5000, 1, 9)).unwrap();
+    let mut run_timers = |seconds, is_open| {
+        assert_eq!(mappings.poll_expired(get_time(seconds)), None);
+        mappings.end_idle_flows(get_time(seconds), |_| is_open)
+    };
+    assert_eq!(run_timers(119, false), []);
+    assert_eq!(run_timers(120, true), []);
+    assert_eq!(run_timers(100_000, true), []);
+    assert_eq!(run_timers(100_120, false), [mapping]);
+    assert_eq!((mappings.count_flows(), mappings.get_deadline()), (0, None));
+}
+
+#[test]
+fn peer_prolongs_a_flow_without_a_socket_for_five_minutes() {
+    let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, 9));
+    open_flow(&mut mappings, flow);
+    let end_seconds = (1..1000).find(|&seconds| {
+        mappings.record_received(get_time(seconds), &flow);
+        mappings.poll_expired(get_time(seconds));
+        !(mappings.end_idle_flows(get_time(seconds), |_| false)).is_empty()
+    });
+    assert_eq!(end_seconds, Some(300));
+}
+
+#[test]
+fn only_a_later_generation_revokes_a_mapping() {
+    let mut mappings = Mappings::default();
+    let mapping = open_flow(&mut mappings, create_flow(5000, 1, 9)).unwrap();
+    let results =
+        [1, 2].map(|generation| mappings.revoke_flow(mapping.get_outer_flow(), generation));
+    assert_eq!(results, [None, Some(mapping)]);
+}
+
+#[test]
+fn restored_mapping_cannot_take_the_port_of_another_socket() {
+    let mut mappings = Mappings::default();
+    let mapping = open_flow(&mut mappings, create_flow(5000, 1, 9)).unwrap();
+    let flow = create_flow(5002, 2, 9);
+    assert!(!mappings.insert_mapping(Instant::ZERO, SavedMapping { flow, ..mapping }));
+}

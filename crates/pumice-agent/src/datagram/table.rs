@@ -1,0 +1,445 @@
+//! Translates the packets of UDP and ping between a host and the gateways.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use pumice_wire::{
+    Claims, DatagramPacket, FlowKey, FragmentKey, Frame, FrameParts, InnerAddress, Instant,
+    IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
+    REASSEMBLY_TIMEOUT, Reassembler, Tuple, Unreachable, hash_tuple, join_fragments,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::gateway_probes::GatewayProbes;
+use super::grants::{Grants, RequestTimeout};
+use super::mappings::Mappings;
+use super::reply_records::{Placement, ReplyRecords};
+use super::{DatagramCounters, DatagramNotice, SavedMapping};
+use crate::cluster::discovery::GatewayKey;
+use crate::cluster::host::LOCAL_HOST;
+use crate::cluster::link::Target;
+use crate::cluster::{Arrival, ClusterClient, DropReason};
+use crate::listeners::Listeners;
+
+/// A draining backend stays this long after its latest datagram, for the reply and for lagging gateways.
+const DRAIN_DELAY: Duration = Duration::from_secs(2);
+/// A packet goes through its first choice if this many gateways are all silent.
+const MAX_CANDIDATE_COUNT: usize = 64;
+
+/// An inside endpoint's identity and its access to the gateways, for one call.
+pub(crate) struct Uplink<'a> {
+    pub now: Instant,
+    pub token: LinkToken,
+    pub claims: &'a Claims,
+    pub cluster: &'a mut ClusterClient,
+}
+
+#[derive(Debug)]
+pub(crate) struct DatagramTable {
+    /// Those of which the host may open flows.
+    pub outbound_protocols: Vec<Protocol>,
+    pub listeners: Listeners,
+    pub notices: VecDeque<DatagramNotice>,
+    parts: FrameParts,
+    counters: DatagramCounters,
+    mappings: Mappings,
+    grants: Grants,
+    replies: ReplyRecords,
+    probes: GatewayProbes,
+    /// The host's own fragments.
+    fragments: Reassembler<FragmentKey>,
+    drain_end: Instant,
+    rng: ChaCha8Rng,
+}
+
+impl DatagramTable {
+    pub fn new(seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        Self {
+            outbound_protocols: Vec::new(),
+            listeners: Listeners::default(),
+            notices: VecDeque::new(),
+            parts: FrameParts::new(rng.random()),
+            counters: DatagramCounters::default(),
+            mappings: Mappings::default(),
+            grants: Grants::new(),
+            replies: ReplyRecords::new(),
+            probes: GatewayProbes::default(),
+            fragments: Reassembler::new(REASSEMBLY_TIMEOUT),
+            drain_end: Instant::ZERO,
+            rng,
+        }
+    }
+
+    pub fn get_counters(&self) -> DatagramCounters {
+        self.counters
+    }
+
+    pub fn count_mappings(&self) -> usize {
+        self.mappings.count_flows()
+    }
+
+    /// The public tuples of the outbound flows.
+    pub fn iter_outer_tuples(&self) -> impl Iterator<Item = Tuple> {
+        self.mappings.iter_outer_tuples()
+    }
+
+    pub fn is_serving(&self, now: Instant) -> bool {
+        now < self.drain_end
+    }
+
+    pub fn restore_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
+        self.outbound_protocols.contains(&mapping.flow.protocol)
+            && self.mappings.insert_mapping(now, mapping)
+    }
+
+    /// Handles an IP packet of the host, which may be a fragment.
+    pub fn handle_host_packet(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        bytes: &[u8],
+    ) -> Result<(), ParseError> {
+        let Some((key, piece)) = IpPacket::parse(bytes)?.build_piece() else {
+            return self.handle_whole_packet(uplink, bytes, 0);
+        };
+        self.fragments.drop_expired(uplink.now);
+        match self.fragments.insert_piece(uplink.now, key, piece) {
+            Some(pieces) => {
+                let (bytes, fragment_length) = join_fragments(&pieces)?;
+                self.handle_whole_packet(uplink, &bytes, fragment_length)
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn handle_whole_packet(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        bytes: &[u8],
+        fragment_length: u16,
+    ) -> Result<(), ParseError> {
+        let packet = DatagramPacket::parse(bytes)?;
+        if !packet.has_offloaded_checksum() {
+            packet.verify_checksum()?;
+        }
+        let (now, flow, source) = (uplink.now, packet.flow, packet.flow.tuple.source);
+        let is_server = flow.protocol == Protocol::Udp && self.listeners.has_port(source.port);
+        let route = match packet.kind {
+            _ if is_server => (self.replies.use_record(now, &flow.tuple))
+                .map(|record| (record.get_outer_tuple(&flow.tuple), Some(record.placement))),
+            PacketKind::Error => (self.mappings.find_public_address(&flow)).map(|source| {
+                let tuple = Tuple {
+                    source,
+                    ..flow.tuple
+                };
+                (tuple, None)
+            }),
+            PacketKind::EchoReply => None,
+            _ => match self.mappings.record_sent(now, &flow) {
+                Some(outer_flow) => Some((outer_flow.tuple, None)),
+                None if self.may_open_flow(uplink, &flow) => {
+                    return self.open_flow(uplink, &packet, fragment_length);
+                }
+                None => None,
+            },
+        };
+        let Some((tuple, placement)) = route else {
+            self.counters.unmapped_count += 1;
+            return Ok(());
+        };
+        let mut bytes = packet.translate(&tuple);
+        if packet.kind == PacketKind::Error {
+            bytes = DatagramPacket::parse(&bytes)?.shorten_error()?;
+        }
+        let gateway = placement.map_or(GatewayKey::NONE, |own| own.gateway);
+        let frame = Frame::DatagramForward {
+            token: uplink.token,
+            info: PacketInfo {
+                fragment_length,
+                is_internal: placement.is_some_and(|own| own.is_internal),
+            },
+            packet: &bytes,
+        };
+        self.counters.sent_count += u64::from(self.send_frame(uplink, &tuple, gateway, &frame));
+        Ok(())
+    }
+
+    /// A misrouted datagram of the agent itself would return to it for ever.
+    fn may_open_flow(&self, uplink: &Uplink<'_>, flow: &FlowKey) -> bool {
+        let (source_ip, destination) = (flow.tuple.source.ip, flow.tuple.destination.into());
+        let gateways = &uplink.cluster.hosts[LOCAL_HOST as usize].gateways;
+        self.outbound_protocols.contains(&flow.protocol)
+            && uplink.claims.get_address_for(source_ip) == Some(source_ip)
+            && uplink.cluster.link.anycast != Some(destination)
+            && gateways.get_address(GatewayKey::from_address(destination)) != Some(destination)
+    }
+
+    fn open_flow(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        packet: &DatagramPacket<'_>,
+        fragment_length: u16,
+    ) -> Result<(), ParseError> {
+        let generation = uplink.cluster.config_copy.get_report().version.generation;
+        let pending = (packet.ip.bytes.to_vec(), fragment_length);
+        if let Some(grant) = self.grants.find_grant(uplink.now, &packet.flow, generation) {
+            return self.map_flow(uplink, packet.flow, Some(grant), &[pending]);
+        }
+        let is_held = self.grants.hold_packet(uplink.now, packet.flow, pending);
+        self.counters.exhausted_count += u64::from(!is_held);
+        self.send_requests(uplink);
+        Ok(())
+    }
+
+    /// Sends the first `packets` of `flow` from a port of `grant`, or refuses them.
+    fn map_flow(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        flow: FlowKey,
+        grant: Option<PortGrant>,
+        packets: &[(Vec<u8>, u16)],
+    ) -> Result<(), ParseError> {
+        let mapping = grant
+            .and_then(|grant| (self.mappings).open_flow(uplink.now, flow, &grant, &mut self.rng));
+        let Some(mapping) = mapping else {
+            self.counters.refused_count += u64::from(grant.is_none());
+            self.counters.exhausted_count += u64::from(grant.is_some());
+            let error =
+                DatagramPacket::parse(&packets[0].0)?.build_unreachable(Unreachable::Prohibited);
+            self.notices.push_back(DatagramNotice::Deliver(error));
+            return Ok(());
+        };
+        (self.notices).extend((mapping.is_persistent()).then_some(DatagramNotice::Save(mapping)));
+        (packets.iter())
+            .try_for_each(|(bytes, length)| self.handle_whole_packet(uplink, bytes, *length))
+    }
+
+    /// Handles a frame about UDP or ping, which is authenticated if its type requires that.
+    pub fn handle_frame(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        arrival: &Arrival,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        match *frame {
+            Frame::DatagramForward { token, .. } | Frame::DatagramDirect { token, .. }
+                if token != uplink.token =>
+            {
+                return Err(DropReason::Unauthenticated);
+            }
+            Frame::DatagramForward { info, packet, .. } => {
+                self.receive_packet(uplink, packet, info.fragment_length, None)?
+            }
+            Frame::DatagramDirect {
+                offer,
+                info,
+                packet,
+                ..
+            } => {
+                let placement = Placement {
+                    offer,
+                    gateway: arrival.key,
+                    is_internal: info.is_internal,
+                };
+                self.receive_packet(uplink, packet, info.fragment_length, Some(placement))?;
+            }
+            Frame::MappingAnswer { flow, grant } => {
+                let packets = self.grants.handle_answer(uplink.now, &flow, grant);
+                self.map_flow(uplink, flow, grant, &packets.ok_or(DropReason::Unexpected)?)?;
+            }
+            Frame::MappingRevoked { flow, generation } => {
+                let mapping = self.mappings.revoke_flow(flow, generation);
+                self.remove_saved_mapping(mapping.ok_or(DropReason::Unexpected)?);
+            }
+            Frame::Part { header, bytes } => {
+                let sender = arrival.sender.address;
+                match self.parts.insert_part(uplink.now, sender, header, bytes) {
+                    Some(_) if header.frame_type == frame.get_type() => {
+                        return Err(DropReason::Malformed);
+                    }
+                    Some(body) => self.handle_frame(
+                        uplink,
+                        arrival,
+                        &Frame::parse(header.frame_type, &body)?,
+                    )?,
+                    None => {}
+                }
+            }
+            _ => return Err(DropReason::Unexpected),
+        }
+        Ok(())
+    }
+
+    /// Delivers a peer's packet. `placement` is present for a client's.
+    fn receive_packet(
+        &mut self,
+        uplink: &Uplink<'_>,
+        bytes: &[u8],
+        fragment_length: u16,
+        placement: Option<Placement>,
+    ) -> Result<(), ParseError> {
+        let packet = DatagramPacket::parse(bytes)?;
+        packet.verify_checksum()?;
+        let inner_tuple = match placement {
+            Some(placement) => self.admit_client_packet(uplink, &packet, placement),
+            None => self.admit_peer_packet(uplink.now, &packet),
+        };
+        let Some(tuple) = inner_tuple else {
+            self.counters.filtered_count += 1;
+            return Ok(());
+        };
+        self.counters.delivered_count += 1;
+        let bytes = packet.translate(&tuple);
+        if fragment_length == 0 {
+            self.notices.push_back(DatagramNotice::Deliver(bytes));
+        } else {
+            // A host that forwards the packet, as to a container, does not fragment IPv6.
+            IpPacket::parse(&bytes)?.split_packet(fragment_length, self.rng.random(), |fragment| {
+                (self.notices).push_back(DatagramNotice::Deliver(fragment.to_vec()));
+            });
+        }
+        Ok(())
+    }
+
+    fn admit_client_packet(
+        &mut self,
+        uplink: &Uplink<'_>,
+        packet: &DatagramPacket<'_>,
+        placement: Placement,
+    ) -> Option<Tuple> {
+        let (now, tuple) = (uplink.now, &packet.flow.tuple);
+        let server = InnerAddress {
+            ip: uplink.claims.get_address_for(tuple.destination.ip)?,
+            port: Some(placement.offer.port).filter(|&port| self.listeners.has_port(port))?,
+        };
+        match (packet.flow.protocol, packet.kind) {
+            (Protocol::Udp, PacketKind::Error) => self.replies.find_inner_tuple(now, tuple, server),
+            (Protocol::Udp, _) => {
+                self.drain_end = now + DRAIN_DELAY;
+                (self.replies).insert_record(now, tuple, server, placement)
+            }
+            _ => None,
+        }
+    }
+
+    /// An error neither prolongs nor ends a mapping (RFC 4787, REQ-12).
+    fn admit_peer_packet(&mut self, now: Instant, packet: &DatagramPacket<'_>) -> Option<Tuple> {
+        let tuple = Tuple {
+            destination: self.mappings.find_socket(&packet.flow.reverse())?,
+            ..packet.flow.tuple
+        };
+        if matches!(packet.kind, PacketKind::Udp | PacketKind::EchoReply) {
+            (self.mappings).record_received(now, &packet.flow.with_tuple(tuple.reverse()));
+        }
+        (packet.kind != PacketKind::EchoRequest).then_some(tuple)
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadlines = [
+            self.mappings.get_deadline(),
+            self.grants.get_deadline(),
+            self.fragments.get_deadline(),
+            self.parts.incomplete_frames.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn handle_timeout(&mut self, uplink: &mut Uplink<'_>) {
+        while let Some(mapping) = self.mappings.poll_expired(uplink.now) {
+            self.remove_saved_mapping(mapping);
+        }
+        self.send_requests(uplink);
+        self.fragments.drop_expired(uplink.now);
+        self.parts.incomplete_frames.drop_expired(uplink.now);
+        self.counters.incomplete_count +=
+            self.fragments.take_dropped_count() + self.parts.incomplete_frames.take_dropped_count();
+    }
+
+    pub fn has_idle_flows(&self) -> bool {
+        self.mappings.has_idle_flows()
+    }
+
+    pub fn end_idle_flows(&mut self, now: Instant, is_socket_open: impl Fn(InnerAddress) -> bool) {
+        for mapping in self.mappings.end_idle_flows(now, is_socket_open) {
+            self.remove_saved_mapping(mapping);
+        }
+    }
+
+    fn remove_saved_mapping(&mut self, mapping: SavedMapping) {
+        (self.notices)
+            .extend((mapping.is_persistent()).then_some(DatagramNotice::Remove(mapping.flow)));
+    }
+
+    fn send_requests(&mut self, uplink: &mut Uplink<'_>) {
+        while let Some(timeout) = self.grants.poll_timeout(uplink.now) {
+            let RequestTimeout::Send(flow) = timeout else {
+                self.counters.refused_count += 1;
+                continue;
+            };
+            // Another gateway may answer what one that is running ignores.
+            let gateways = &uplink.cluster.hosts[LOCAL_HOST as usize].gateways;
+            let gateway = gateways.select_best(self.rng.random());
+            self.send_frame(
+                uplink,
+                &flow.tuple,
+                gateway,
+                &Frame::MappingRequest { flow },
+            );
+        }
+    }
+
+    /// Sends `frame` of the flow with `tuple`, through `preferred_gateway` if that is usable. Returns false if no
+    /// gateway is known.
+    fn send_frame(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        tuple: &Tuple,
+        preferred_gateway: GatewayKey,
+        frame: &Frame<'_>,
+    ) -> bool {
+        let target = self.select_target(uplink, hash_tuple(0, tuple) as u32, preferred_gateway);
+        if let Some(target) = target {
+            (uplink.cluster.link).push_divisible_frame(target, &mut self.parts, frame);
+        }
+        target.is_some()
+    }
+
+    fn select_target(
+        &mut self,
+        Uplink { now, cluster, .. }: &mut Uplink<'_>,
+        flow_hash: u32,
+        preferred_gateway: GatewayKey,
+    ) -> Option<Target> {
+        let host = &cluster.hosts[LOCAL_HOST as usize];
+        if let Some(address) = cluster.link.anycast {
+            return Some(Target::for_flow(
+                address,
+                host.anycast_lane_count,
+                flow_hash,
+            ));
+        }
+        let mut key = match host.gateways.is_usable(preferred_gateway) {
+            true => preferred_gateway,
+            false => host.gateways.select_best(flow_hash),
+        };
+        let first_target = host.gateways.get_target(key, flow_hash);
+        for _ in 0..host.gateways.get_list().len().min(MAX_CANDIDATE_COUNT) {
+            let gateways = &cluster.hosts[LOCAL_HOST as usize].gateways;
+            let target = gateways.get_target(key, flow_hash)?;
+            let verdict =
+                (self.probes).check_gateway(*now, key, |time| gateways.is_heard_after(key, time));
+            let is_selected = !verdict.is_silent && gateways.is_usable(key);
+            if !is_selected {
+                key = gateways.select_successor(flow_hash, key);
+            }
+            if verdict.should_probe {
+                cluster.send_probe(*now, LOCAL_HOST, target.address);
+            }
+            if is_selected {
+                return Some(target);
+            }
+        }
+        first_target
+    }
+}

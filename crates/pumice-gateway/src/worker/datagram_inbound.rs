@@ -1,0 +1,380 @@
+//! Forwards UDP and ICMP packets toward inside endpoints, and answers those for the cluster itself.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use pumice_wire::{
+    DatagramPacket, DirectOffer, EndpointId, FlowKey, FragmentKey, Frame, FrameParts, Instant,
+    IpPacket, PacketInfo, PacketKind, Piece, RecentMap, RefuseReason, Route, Tuple, Unreachable,
+    is_routable, join_fragments, mix_bits,
+};
+
+use super::Turn;
+use super::placement::Failure;
+use crate::balancer::Backend;
+use crate::counters::REFUSAL_LABELS;
+use crate::datagram::Fragments;
+use crate::directory::Endpoint;
+use crate::limits::Client;
+use crate::policy::ServicePolicy;
+use crate::scheduler::Class;
+use crate::snapshot::BalancerKey;
+use crate::statistics::DATAGRAM_FAMILY;
+use crate::token_bucket::TokenBucket;
+use crate::{Algorithm, DropReason, Event};
+
+/// A backend translates its server's replies for this long after a flow's latest datagram.
+const REPLY_SECONDS: u32 = 5;
+/// The echo replies that a worker sends in a second, and separately its errors.
+const ICMP_RATE: u32 = 1000;
+/// The outside packets that a worker takes in a second while TCP flows wait for their recovery.
+const BACKLOG_PACKET_RATE: u32 = 20_000;
+/// The flows that a worker remembers having logged. Beyond it, it logs them more often.
+const LOGGED_FLOW_CAPACITY: usize = 1 << 16;
+/// A busy flow gets a record at this interval, since no packet marks its end.
+pub(super) const LOG_INTERVAL: Duration = Duration::from_secs(120);
+
+/// A worker's state for UDP and ping. Losing it loses only incomplete packets.
+pub(super) struct DatagramState {
+    pub parts: FrameParts,
+    pub logged_flows: RecentMap<(FlowKey, EndpointId), ()>,
+    /// Makes the identifications of IPv6 fragments.
+    pub fragment_counter: u64,
+    fragments: Fragments,
+    echo_budget: TokenBucket,
+    error_budget: TokenBucket,
+    backlog_budget: TokenBucket,
+}
+
+impl DatagramState {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            parts: FrameParts::new(mix_bits(seed)),
+            logged_flows: RecentMap::new(LOGGED_FLOW_CAPACITY),
+            fragment_counter: mix_bits(!seed),
+            fragments: Fragments::new(),
+            echo_budget: TokenBucket::default(),
+            error_budget: TokenBucket::default(),
+            backlog_budget: TokenBucket::default(),
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadlines = [
+            self.fragments.get_deadline(),
+            self.parts.incomplete_frames.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.fragments.get_used_bytes() + self.parts.incomplete_frames.get_used_bytes()
+    }
+}
+
+/// How a whole packet has reached this worker.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PacketOrigin {
+    /// The inner address of the endpoint that has sent it, if one has.
+    pub inside_ip: Option<IpAddr>,
+    pub info: PacketInfo,
+    pub is_relayed: bool,
+}
+
+impl<'a> Turn<'a> {
+    /// Handles a connectionless packet, or a fragment of one, that a router has sent here.
+    pub(super) fn handle_outside_packet(&mut self, bytes: &[u8]) -> Result<(), DropReason> {
+        let state = &mut *self.state;
+        if (state.scheduler.has_backlog()
+            || state.scheduler.get_oldest_time(Class::Lookup).is_some())
+            && !(state.datagrams.backlog_budget).try_acquire(self.now, BACKLOG_PACKET_RATE)
+        {
+            return Err(DropReason::DatagramShed);
+        }
+        let ip = IpPacket::parse(bytes)?;
+        if !self.snapshot.policy.datagrams.is_own_ip(ip.destination) {
+            return Err(DropReason::UnknownDestination);
+        }
+        let Some((key, piece)) = ip.build_piece() else {
+            return self.admit_outside_packet(bytes, 0);
+        };
+        let pieces = (state.datagrams.fragments.arrived).insert_piece(self.now, key, piece);
+        self.admit_fragments(pieces)
+    }
+
+    /// Handles the packet of a peer gateway's [`Frame::DatagramRelay`].
+    pub(super) fn handle_relayed_packet(
+        &mut self,
+        bytes: &[u8],
+        origin: PacketOrigin,
+    ) -> Result<(), DropReason> {
+        match IpPacket::parse(bytes)?.build_piece() {
+            Some((key, piece)) => self.gather_fragment(key, piece),
+            None => self.route_inward(&DatagramPacket::parse(bytes)?, origin),
+        }
+    }
+
+    fn gather_fragment(&mut self, key: FragmentKey, piece: Piece) -> Result<(), DropReason> {
+        let pieces = (self.state.datagrams.fragments).gather_piece(self.now, key, piece);
+        self.admit_fragments(pieces)
+    }
+
+    fn admit_fragments(&mut self, pieces: Option<Vec<Piece>>) -> Result<(), DropReason> {
+        let Some(pieces) = pieces else {
+            return Ok(());
+        };
+        let (bytes, fragment_length) = join_fragments(&pieces)?;
+        self.count_event(Event::PacketReassembled);
+        self.admit_outside_packet(&bytes, fragment_length)
+    }
+
+    /// Moves up to `max_count` incomplete packets to their workers, and drops those that have stayed incomplete.
+    pub(super) fn handle_datagram_timeouts(&mut self, max_count: usize) {
+        for _ in 0..max_count {
+            let arrived = &mut self.state.datagrams.fragments.arrived;
+            let Some((key, pieces)) = arrived.pop_expired(self.now) else {
+                break;
+            };
+            let route = self.find_gathering_route(&key);
+            for piece in pieces {
+                if let Some(route) = &route {
+                    self.send_relayed_packet(route, &piece.bytes, PacketOrigin::default());
+                } else if let Err(reason) = self.gather_fragment(key, piece) {
+                    self.state.counters.count_drop(reason);
+                }
+            }
+        }
+        let DatagramState {
+            parts, fragments, ..
+        } = &mut self.state.datagrams;
+        parts.incomplete_frames.drop_expired(self.now);
+        for _ in 0..fragments.drop_expired(self.now) + parts.incomplete_frames.take_dropped_count()
+        {
+            self.state.counters.count_drop(DropReason::Incomplete);
+        }
+    }
+
+    /// The route to the worker that gathers the fragments of `key`, unless that is this one.
+    fn find_gathering_route(&self, key: &FragmentKey) -> Option<Route<'a>> {
+        let (hasher, config) = (&self.snapshot.policy.placement_hasher, &self.state.config);
+        let hash = hasher.hash(key);
+        let address = (self.snapshot.gateway_list.gateways.iter())
+            .filter(|gateway| gateway.state == pumice_wire::GatewayState::Ready)
+            .map(|gateway| gateway.data_address)
+            .max_by_key(|&address| hasher.hash(&(hash, address)))
+            .unwrap_or(config.data_address);
+        let lane = hash as u8;
+        ((address, lane % config.worker_count) != (config.data_address, self.state.lane))
+            .then(|| self.get_peer_route(address, lane))
+    }
+
+    fn admit_outside_packet(
+        &mut self,
+        bytes: &[u8],
+        fragment_length: u16,
+    ) -> Result<(), DropReason> {
+        let packet = DatagramPacket::parse(bytes)?;
+        packet.verify_checksum()?;
+        let (flow, source) = (&packet.flow, packet.flow.tuple.source);
+        // The cluster's own packets never leave it, and a forged one could make two servers answer each other.
+        let is_forged = self.has_inside_receiver(&flow.reverse()) && self.has_inside_receiver(flow)
+            || (self.snapshot.directory.find_by_inner_address(source.ip)).is_some()
+                && self.snapshot.policy.datagrams.find_service(flow).is_some();
+        if is_forged || !is_routable(source.ip) {
+            return Err(DropReason::ForbiddenSource);
+        }
+        let origin = PacketOrigin {
+            info: PacketInfo {
+                fragment_length,
+                is_internal: false,
+            },
+            ..PacketOrigin::default()
+        };
+        self.route_inward(&packet, origin)
+    }
+
+    /// Whether `flow` goes to a UDP service, or to a port that an egress rule gives a host for it.
+    pub(super) fn has_inside_receiver(&self, flow: &FlowKey) -> bool {
+        let policy = &self.snapshot.policy;
+        policy.datagrams.find_service(flow).is_some()
+            || policy.iter_mapping_owners(&flow.reverse()).next().is_some()
+    }
+
+    /// Handles a verified packet for a service, egress or inner address.
+    pub(super) fn route_inward(
+        &mut self,
+        packet: &DatagramPacket<'_>,
+        origin: PacketOrigin,
+    ) -> Result<(), DropReason> {
+        let (snapshot, flow) = (self.snapshot, &packet.flow);
+        if packet.kind == PacketKind::EchoRequest {
+            if !(self.state.datagrams.echo_budget).try_acquire(self.now, ICMP_RATE) {
+                return Err(DropReason::IcmpRate);
+            }
+            self.count_event(Event::EchoAnswered);
+            return self.send_answer(&packet.build_echo_reply(), origin);
+        } else if let Some(service) = snapshot.policy.datagrams.find_service(flow) {
+            return self.forward_to_service(service, packet, origin);
+        }
+        let inner_ip = origin.info.is_internal.then_some(flow.tuple.destination.ip);
+        // Several entries account for a port only after conflicting changes, and each host filters.
+        let mut owners = snapshot.policy.iter_mapping_owners(&flow.reverse());
+        let Some(inner_ip) = inner_ip.or_else(|| owners.next()) else {
+            return self.refuse_packet(packet, origin, DropReason::UnknownDestination);
+        };
+        let host = snapshot.directory.find_by_inner_address(inner_ip);
+        let Some(host) = host.filter(|host| host.is_leased(self.now)) else {
+            return self.relay_to_peer(packet, origin);
+        };
+        let frame = Frame::DatagramForward {
+            token: host.link_token,
+            info: origin.info,
+            packet: packet.ip.bytes,
+        };
+        self.forward_to_endpoint(host, &frame);
+        Ok(())
+    }
+
+    fn forward_to_service(
+        &mut self,
+        service: &ServicePolicy,
+        packet: &DatagramPacket<'_>,
+        origin: PacketOrigin,
+    ) -> Result<(), DropReason> {
+        let tuple = &packet.flow.tuple;
+        let client = Client {
+            ip: origin.inside_ip.unwrap_or(tuple.source.ip),
+            is_inside: origin.inside_ip.is_some(),
+        };
+        let result = self
+            .place_datagram(service, tuple, client)
+            .and_then(|placement| {
+                (service
+                    .limiter
+                    .try_admit(self.now, client)
+                    .then_some(placement))
+                .ok_or(Failure::Refused(RefuseReason::LimitReached))
+            });
+        let label = match result {
+            Ok(_) => "forwarded",
+            Err(Failure::Refused(reason)) => REFUSAL_LABELS[reason as usize],
+            Err(Failure::Unreachable) => return self.relay_to_peer(packet, origin),
+        };
+        (self.state.statistics).count_result(Some(tuple.destination), (DATAGRAM_FAMILY, label));
+        let (backend, port) = match result {
+            Ok(placement) => placement,
+            Err(Failure::Refused(RefuseReason::LimitReached)) => {
+                return Err(DropReason::DatagramRefused);
+            }
+            Err(_) => return self.refuse_packet(packet, origin, DropReason::DatagramRefused),
+        };
+        let frame = Frame::DatagramDirect {
+            token: backend.link_token,
+            offer: DirectOffer {
+                port,
+                reply_seconds: REPLY_SECONDS,
+            },
+            info: origin.info,
+            packet: packet.ip.bytes,
+        };
+        self.forward_to_endpoint(backend, &frame);
+        Ok(())
+    }
+
+    /// The backend and its port for the datagrams of `client` with `tuple`. Gateways with equal views agree.
+    pub(super) fn place_datagram(
+        &self,
+        service: &ServicePolicy,
+        tuple: &Tuple,
+        client: Client,
+    ) -> Result<(&'a Endpoint, u16), Failure> {
+        let snapshot = self.snapshot;
+        let key = BalancerKey {
+            service_id: service.service_id,
+            is_ipv4: tuple.source.ip.is_ipv4(),
+        };
+        if !service.allows_opener(client.is_inside, client.ip) {
+            return Err(Failure::Refused(RefuseReason::AccessDenied));
+        } else if snapshot.remote_services.contains(&key) {
+            return Err(Failure::Unreachable);
+        }
+        let Some(balancer) = snapshot.balancers.get(&key) else {
+            return Err(match snapshot.is_directory_complete(self.now) {
+                true => Failure::Refused(RefuseReason::NoBackend),
+                false => Failure::Unreachable,
+            });
+        };
+        let hasher = &snapshot.policy.placement_hasher;
+        let flow_hash = match balancer.algorithm {
+            Algorithm::SourceAffinity => hasher.hash(&tuple.source.ip),
+            _ => hasher.hash(tuple),
+        };
+        let select_backend = |backend: &Backend, allows_overdue| {
+            let endpoint = (snapshot.directory).get_leased(self.now, backend.endpoint_id)?;
+            // A host's kernel drops a packet that comes from one of its own addresses.
+            let inner_ip = endpoint.credential.claims.get_address_for(client.ip);
+            let is_usable = ![inner_ip, Some(endpoint.address.ip())]
+                .contains(&Some(tuple.source.ip))
+                && (allows_overdue || self.now < endpoint.overdue_at.load());
+            is_usable.then_some((endpoint, backend.port))
+        };
+        ([false, true].into_iter())
+            .find_map(|allows_overdue| {
+                balancer.pick(flow_hash, |own| select_backend(own, allows_overdue))
+            })
+            .ok_or(Failure::Unreachable)
+    }
+
+    /// Drops `packet` for `reason`, and answers a UDP datagram with "port unreachable". A gateway whose
+    /// configuration may be behind does not, since the error fails a connected socket's next call.
+    fn refuse_packet(
+        &mut self,
+        packet: &DatagramPacket<'_>,
+        origin: PacketOrigin,
+        reason: DropReason,
+    ) -> Result<(), DropReason> {
+        if packet.kind == PacketKind::Udp
+            && self.snapshot.has_current_config(self.now)
+            && (self.snapshot.policy.datagrams).is_own_ip(packet.ip.destination)
+            && (self.state.datagrams.error_budget).try_acquire(self.now, ICMP_RATE)
+        {
+            self.count_event(Event::PortUnreachableSent);
+            self.send_answer(&packet.build_unreachable(Unreachable::Port), origin)?;
+        }
+        Err(reason)
+    }
+
+    /// Sends the gateway's own answer to a packet from `origin`.
+    fn send_answer(&mut self, bytes: &[u8], origin: PacketOrigin) -> Result<(), DropReason> {
+        self.route_outward(&DatagramPacket::parse(bytes)?, origin)
+    }
+
+    fn relay_to_peer(
+        &mut self,
+        packet: &DatagramPacket<'_>,
+        origin: PacketOrigin,
+    ) -> Result<(), DropReason> {
+        let source = packet.flow.tuple.source;
+        let route = (self.select_peer_route(source.into(), source.port as u8))
+            .filter(|_| !origin.is_relayed)
+            .ok_or(DropReason::ReceiverUnreachable)?;
+        self.send_relayed_packet(&route, packet.ip.bytes, origin);
+        Ok(())
+    }
+
+    fn send_relayed_packet(&mut self, route: &Route<'_>, packet: &[u8], origin: PacketOrigin) {
+        let frame = Frame::DatagramRelay {
+            inside_ip: origin.inside_ip,
+            info: origin.info,
+            packet,
+        };
+        (self.state.datagrams.parts).push_frame(&mut self.state.outbox, route, &frame);
+        self.count_event(Event::ConnectionlessRelayed);
+    }
+
+    fn forward_to_endpoint(&mut self, endpoint: &'a Endpoint, frame: &Frame<'_>) {
+        let route = self.get_inside_route(endpoint);
+        (self.state.datagrams.parts).push_frame(&mut self.state.outbox, &route, frame);
+        self.count_event(Event::ConnectionlessForwarded);
+    }
+}

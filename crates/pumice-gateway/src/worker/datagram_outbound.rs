@@ -1,0 +1,221 @@
+//! Handles the frames of inside endpoints about UDP and ping: grants public ports, and sends packets on.
+
+use pumice_wire::{
+    DatagramPacket, FlowKey, Frame, LinkToken, PacketInfo, PacketKind, PortGrant, Protocol,
+    RefuseReason, is_routable,
+};
+
+use super::Turn;
+use super::datagram_inbound::{LOG_INTERVAL, PacketOrigin};
+use super::input::{Input, Sender};
+use crate::directory::Endpoint;
+use crate::limits::Client;
+use crate::record::Side;
+use crate::{DropReason, Event, FlowEvent, FlowEventKind, FlowLogMode, Limits, PortBlock};
+
+/// A host drops its cached grants earlier when it learns of another configuration.
+const GRANT_CACHE_SECONDS: u16 = 60;
+/// The ports of a host's own inner address, from which it reaches the cluster's addresses.
+const INTERNAL_PORTS: std::ops::RangeInclusive<u16> = 1024..=u16::MAX;
+
+impl<'a> Turn<'a> {
+    /// Handles a frame about UDP or ping, or a part of one.
+    pub(super) fn handle_datagram_frame(
+        &mut self,
+        input: &mut Input<'a>,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        match (frame, input.sender) {
+            _ if self.state.config.holder_timeout.is_none() => Err(DropReason::UnexpectedFrame),
+            (
+                &Frame::DatagramForward {
+                    token,
+                    info,
+                    packet,
+                },
+                _,
+            ) => self.forward_inside_packet(input, token, info, packet),
+            (&Frame::MappingRequest { flow }, Sender::Inside(host)) => {
+                self.answer_request(host, flow)
+            }
+            (
+                &Frame::DatagramRelay {
+                    inside_ip,
+                    info,
+                    packet,
+                },
+                Sender::Gateway,
+            ) => {
+                let origin = PacketOrigin {
+                    inside_ip,
+                    info,
+                    is_relayed: true,
+                };
+                self.handle_relayed_packet(packet, origin)
+            }
+            (&Frame::Part { header, bytes }, Sender::Inside(_) | Sender::Gateway)
+                if header.frame_type != frame.get_type() =>
+            {
+                let parts = &mut self.state.datagrams.parts;
+                match parts.insert_part(self.now, input.source.address, header, bytes) {
+                    Some(body) => {
+                        self.handle_datagram_frame(input, &Frame::parse(header.frame_type, &body)?)
+                    }
+                    None => Ok(()),
+                }
+            }
+            (_, Sender::Anonymous | Sender::Unverified) => Err(DropReason::Unauthenticated),
+            _ => Err(DropReason::UnexpectedFrame),
+        }
+    }
+
+    /// A gateway that cannot decide stays silent, and the host asks another.
+    fn answer_request(&mut self, host: &'a Endpoint, flow: FlowKey) -> Result<(), DropReason> {
+        if self.state.flow_events.mode == FlowLogMode::Blocked {
+            return Err(DropReason::FlowLogBlocked);
+        } else if !host.is_leased(self.now) || !self.snapshot.has_current_config(self.now) {
+            return Err(DropReason::ReceiverUnreachable);
+        }
+        let policy = &self.snapshot.policy;
+        let client = Client::new(host.get_locator(), flow.tuple.source.ip);
+        let result = self.find_mapping_block(host, &flow).and_then(|block| {
+            (policy.datagrams.is_internal(&flow)
+                || policy.outbound_limiter.try_admit(self.now, client))
+            .then_some(block)
+            .ok_or(RefuseReason::LimitReached)
+        });
+        match result {
+            Ok(_) => self.count_event(Event::MappingGranted),
+            Err(reason) => self.state.counters.count_refusal(reason),
+        }
+        // A rate counts the requests, so under one each flow must make its own.
+        let is_cached = policy.settings.outbound_limits == Limits::default();
+        let grant = result.ok().map(|block| PortGrant {
+            public_ip: block.ip,
+            port_range: block.ports.into_inner(),
+            generation: policy.datagrams.generation,
+            cache_seconds: if is_cached { GRANT_CACHE_SECONDS } else { 0 },
+        });
+        self.send_frame(
+            &self.get_inside_route(host),
+            &Frame::MappingAnswer { flow, grant },
+        );
+        Ok(())
+    }
+
+    /// The ports from which `host` may send the new `flow`, whose source is its inner address.
+    pub(super) fn find_mapping_block(
+        &self,
+        host: &Endpoint,
+        flow: &FlowKey,
+    ) -> Result<PortBlock, RefuseReason> {
+        let (policy, ip) = (&self.snapshot.policy, flow.tuple.source.ip);
+        let claims = &host.credential.claims;
+        if claims.get_address_for(flow.tuple.destination.ip) != Some(ip) || flow.protocol.is_tcp() {
+            Err(RefuseReason::Forbidden)
+        } else if policy.datagrams.is_internal(flow) {
+            let ports = INTERNAL_PORTS;
+            Ok(PortBlock { ip, ports })
+        } else {
+            policy
+                .find_egress_block(flow.protocol, &flow.tuple)?
+                .ok_or(RefuseReason::NoRoute)
+        }
+    }
+
+    fn forward_inside_packet(
+        &mut self,
+        input: &mut Input<'a>,
+        token: LinkToken,
+        mut info: PacketInfo,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let endpoint = self.find_token_sender(input, token)?;
+        let packet = DatagramPacket::parse(bytes)?;
+        let Some(side) = self.authorize_packet(endpoint, &packet) else {
+            if self.snapshot.has_current_config(self.now) {
+                let frame = Frame::MappingRevoked {
+                    flow: packet.flow,
+                    generation: self.snapshot.policy.datagrams.generation,
+                };
+                self.send_frame(&self.get_inside_route(endpoint), &frame);
+            }
+            return Err(DropReason::ForbiddenSource);
+        };
+        if packet.kind != PacketKind::Error && self.state.flow_events.is_enabled() {
+            self.log_datagram_flow(endpoint, side, packet.flow);
+        }
+        let inside_ip = endpoint.credential.claims.get_address_for(packet.ip.source);
+        if side == Side::Opener {
+            info.is_internal = inside_ip == Some(packet.ip.source)
+                && self.snapshot.policy.datagrams.is_internal(&packet.flow);
+        }
+        let origin = PacketOrigin {
+            inside_ip,
+            info,
+            is_relayed: false,
+        };
+        self.route_outward(&packet, origin)
+    }
+
+    /// The side of its flow on which `endpoint` may send `packet`.
+    fn authorize_packet(&self, endpoint: &Endpoint, packet: &DatagramPacket<'_>) -> Option<Side> {
+        let (policy, claims) = (&self.snapshot.policy, &endpoint.credential.claims);
+        let (flow, source_ip) = (&packet.flow, packet.flow.tuple.source.ip);
+        if packet.ip.source != source_ip
+            || !is_routable(packet.ip.destination)
+            || flow.protocol == Protocol::Icmp && packet.kind != PacketKind::EchoRequest
+        {
+            return None;
+        } else if let Some(service) = policy.datagrams.find_service(&flow.reverse()) {
+            return (claims.services.contains(&service.service_id)).then_some(Side::Acceptor);
+        }
+        let inner_ip = claims.get_address_for(source_ip)?;
+        let is_allowed = source_ip == inner_ip && policy.datagrams.is_internal(flow)
+            || policy.iter_mapping_owners(flow).any(|ip| ip == inner_ip);
+        is_allowed.then_some(Side::Opener)
+    }
+
+    /// Sends an authorized packet to its peer. One for the cluster or an inside client stays inside (RFC 4787, REQ-9).
+    pub(super) fn route_outward(
+        &mut self,
+        packet: &DatagramPacket<'_>,
+        origin: PacketOrigin,
+    ) -> Result<(), DropReason> {
+        let snapshot = self.snapshot;
+        if origin.info.is_internal || self.has_inside_receiver(&packet.flow) {
+            return self.route_inward(packet, origin);
+        }
+        let state = &mut *self.state;
+        let mut identification = 0;
+        if origin.info.fragment_length > 0 {
+            let counter = &mut state.datagrams.fragment_counter;
+            *counter = counter.wrapping_add(1);
+            identification = snapshot
+                .policy
+                .cookie_hasher
+                .hash(&(*b"fragment", *counter)) as u32;
+        }
+        (packet.ip).split_packet(origin.info.fragment_length, identification, |bytes| {
+            state.plain.push_packet(bytes);
+        });
+        self.count_event(Event::ConnectionlessForwarded);
+        Ok(())
+    }
+
+    fn log_datagram_flow(&mut self, endpoint: &Endpoint, side: Side, flow: FlowKey) {
+        let (logged_flows, key) = (
+            &mut self.state.datagrams.logged_flows,
+            (flow, endpoint.get_id()),
+        );
+        if logged_flows.get(self.now, &key).is_none() {
+            logged_flows.insert(self.now, key, (), LOG_INTERVAL);
+            let event = FlowEvent {
+                kind: FlowEventKind::Opened,
+                protocol: flow.protocol,
+                session: self.describe_plain_flow(endpoint, side, flow.tuple),
+            };
+            self.state.flow_events.pending.push(event);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! What gateways and inside endpoints exchange about UDP and ping. `docs/udp.md` describes the design.
+
+use core::fmt;
+use core::net::IpAddr;
+
+use crate::{Tuple, wire_enum, wire_struct};
+
+wire_enum! {
+    /// A transport, with its IPv4 protocol number.
+    #[derive(Default, PartialOrd, Ord)]
+    #[cfg_attr(
+        feature = "serde",
+        derive(serde::Serialize, serde::Deserialize),
+        serde(rename_all = "lowercase")
+    )]
+    pub enum Protocol {
+        /// TCP.
+        #[default]
+        Tcp = 6,
+        /// UDP.
+        Udp = 17,
+        /// ICMP or ICMPv6 echo.
+        Icmp = 1,
+    }
+}
+
+impl Protocol {
+    /// Whether this is TCP, which stored formats omit.
+    pub fn is_tcp(&self) -> bool {
+        *self == Self::Tcp
+    }
+
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Tcp => "tcp",
+            Self::Udp => "udp",
+            Self::Icmp => "icmp",
+        }
+    }
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.get_name())
+    }
+}
+
+impl core::str::FromStr for Protocol {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        ([Self::Tcp, Self::Udp, Self::Icmp].into_iter())
+            .find(|protocol| text.trim().eq_ignore_ascii_case(protocol.get_name()))
+            .ok_or("expected `tcp`, `udp` or `icmp`")
+    }
+}
+
+wire_struct! {
+    /// One direction of a connectionless flow.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    pub struct FlowKey {
+        /// UDP or ICMP.
+        pub protocol: Protocol,
+        /// The addresses. The identifier of an echo counts as the port of the end that sends requests.
+        pub tuple: Tuple,
+    }
+}
+
+impl FlowKey {
+    /// The key of the opposite direction.
+    #[must_use]
+    pub const fn reverse(self) -> Self {
+        self.with_tuple(self.tuple.reverse())
+    }
+
+    /// The key with this one's protocol and `tuple`.
+    #[must_use]
+    pub const fn with_tuple(self, tuple: Tuple) -> Self {
+        Self { tuple, ..self }
+    }
+}
+
+wire_struct! {
+    /// What a frame says about its UDP or ICMP packet.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct PacketInfo {
+        /// The length of the longest fragment in which it has arrived, or 0.
+        pub fragment_length: u16,
+        /// Whether its client is an inside host at its inner address. A gateway that does not know that host
+        /// would otherwise send the reply to an outside one.
+        pub is_internal: bool,
+    }
+}
+
+wire_struct! {
+    /// How a backend delivers a datagram that a gateway has placed without a lookup.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct DirectOffer {
+        /// The inner port that the server has bound.
+        pub port: u16,
+        /// How long the backend translates replies after the flow's latest datagram.
+        pub reply_seconds: u32,
+    }
+}
+
+wire_struct! {
+    /// The public ports from which a host may send to one destination.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct PortGrant {
+        /// The public address.
+        pub public_ip: IpAddr,
+        /// The lowest and the highest port.
+        pub port_range: (u16, u16),
+        /// The generation of the gateway's configuration.
+        pub generation: u64,
+        /// How long the host may use the grant for further flows.
+        pub cache_seconds: u16,
+    }
+}
+
+wire_struct! {
+    /// The position of a [`Frame::Part`](crate::Frame::Part) in a frame that exceeds a datagram.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct PartHeader {
+        /// The sender's name for the whole frame.
+        pub frame_id: u64,
+        /// The type of the whole frame.
+        pub frame_type: u8,
+        /// The offset in its body.
+        pub offset: u32,
+        /// Whether the part ends that body.
+        pub is_last: bool,
+    }
+}
