@@ -232,6 +232,8 @@ pub(super) struct Connection {
     pub has_ack_timer: bool,
     /// Whether the kernel's socket was sent a reset in TIME_WAIT.
     is_time_wait_reset: bool,
+    /// Whether an earlier socket on the tuple was.
+    is_old_socket_reset: bool,
     /// The last one that the kernel has sent.
     unacknowledged_segment: Option<UnacknowledgedSegment>,
     /// Those sent before it, within [`KEPT_WINDOW_LENGTH`]. One may stand for several on the wire.
@@ -286,6 +288,7 @@ impl Connection {
             repeated_byte: None,
             has_ack_timer: false,
             is_time_wait_reset: false,
+            is_old_socket_reset: false,
             unacknowledged_segment: None,
             earlier_segments: Vec::new(),
             is_gap_reported: false,
@@ -913,6 +916,30 @@ impl Connection {
             TcpFlags::RST | TcpFlags::ACK,
         );
         self.write_to_kernel(&reset, &[], output);
+        true
+    }
+
+    /// Ends the earlier socket that has answered the SYN with `ack`, unless that was tried. TIME_WAIT may ignore a
+    /// reset (RFC 1337), but always yields to a SYN above its numbers, whose request the second reset then ends.
+    pub fn try_end_old_socket(&mut self, ack: &SegmentHeader, output: &mut Coalescer) -> bool {
+        if std::mem::replace(&mut self.is_old_socket_reset, true) {
+            return false;
+        }
+        // The reset for the answer to this SYN must be outside the window of the real one.
+        let sequence = [1 << 20, 1 << 21].map(|distance| ack.acknowledgment + distance);
+        let is_near = sequence[0] + 1 - SequenceNumber(self.handshake.syn.sequence) < 1 << 20;
+        let sequence = sequence[usize::from(is_near)];
+        for (sequence, flags) in [
+            (ack.acknowledgment, TcpFlags::RST),
+            (sequence, TcpFlags::SYN),
+            (sequence + 1, TcpFlags::RST),
+        ] {
+            self.write_to_kernel(
+                &build_header(sequence, SequenceNumber(0), flags),
+                &[],
+                output,
+            );
+        }
         true
     }
 

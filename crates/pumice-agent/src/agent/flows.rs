@@ -162,6 +162,9 @@ impl Agent {
             Phase::Established => self.quotas.validate_flow(index),
             _ => self.quotas.remove_flow(index),
         }
+        if matches!(phase, Phase::Ended { .. }) && !self.config.is_plain_peer {
+            self.plain.release_port(index);
+        }
         self.flows.set_phase(index, phase);
     }
 

@@ -393,6 +393,7 @@ impl Agent {
             // A server can answer one copy of a SYN with a cookie and another without, and then takes
             // neither final ACK. So the first copy has TCP's initial timeout (RFC 6298, 2.1).
             if !flow.window.is_known {
+                flow.splice_syn(header);
                 (self.flows[index].resend_timer).set_deadline(now + FIRST_RESEND_INTERVAL);
             }
             return self.push_plain_segment(now, index, target, header, [&[], &[]]);

@@ -168,7 +168,7 @@ impl Agent {
     }
 
     /// No TCP sees such a segment, since another endpoint may hold its connection.
-    fn handle_unclaimed_segment(
+    pub(super) fn handle_unclaimed_segment(
         &mut self,
         arrival: &Arrival,
         segment: PlainSegment<'_>,
@@ -206,7 +206,7 @@ impl Agent {
     }
 
     /// Whether `segment` acknowledges the FIN of a connection that has closed in both directions.
-    fn has_tombstone(&self, segment: &SegmentSummary) -> bool {
+    pub(super) fn has_tombstone(&self, segment: &SegmentSummary) -> bool {
         segment.acknowledgment.is_some_and(|number| {
             self.tombstones.contains(
                 self.plain
@@ -422,6 +422,9 @@ impl Agent {
     /// Frees the outer tuple of the flow at `index`, if it is a plain one.
     pub(super) fn expire_plain_flow(&mut self, index: u32) {
         let has_handshake = (self.plain.get(index)).is_some_and(|flow| flow.handshake.is_some());
+        if !self.config.is_plain_peer {
+            self.plain.release_port(index);
+        }
         let Some(PlainFlow { record, window, .. }) = self.plain.remove(index) else {
             return;
         };

@@ -19,9 +19,10 @@ use crate::failover::{
 impl Agent {
     /// Handles the expired resend timer of the flow at `index`.
     pub(super) fn handle_resend_timeout(&mut self, now: Instant, index: u32) {
-        if let Some(deadline) = (self.plain.get(index))
-            .and_then(|plain| self.find_copy_deadline(now, index, plain.window.send_unacknowledged))
-        {
+        if let Some(deadline) = (self.plain.get(index)).and_then(|plain| {
+            let sequence = plain.window.send_unacknowledged - plain.get_sequence_offset();
+            self.find_copy_deadline(now, index, sequence)
+        }) {
             // The timer rounds down to milliseconds.
             return (self.flows[index].resend_timer)
                 .set_deadline(deadline + Duration::from_millis(1));

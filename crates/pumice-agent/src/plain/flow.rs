@@ -10,6 +10,7 @@ use pumice_wire::{
 
 use super::cookies::COOKIE_WINDOW_SCALE;
 use super::duplicate_acks::DuplicateAcks;
+use super::port_pools::FinalNumbers;
 use super::sequence_window::SequenceWindow;
 use crate::failover::ReturnRoute;
 
@@ -17,8 +18,9 @@ use crate::failover::ReturnRoute;
 const RECORD_VERSION: u8 = 0x81;
 
 wire_struct! {
-    /// The differences between a cookie's SYN-ACK and the one that the transport made later.
-    #[derive(Clone, Copy, Debug)]
+    /// The differences between the transport's SYN or SYN-ACK and the peer's copy of it: a cookie, or a SYN
+    /// that continues the numbers of an earlier connection.
+    #[derive(Clone, Copy, Debug, Default)]
     pub(crate) struct Splice {
         sequence_offset: u32,
         timestamp_offset: u32,
@@ -106,6 +108,10 @@ pub(crate) struct PlainFlow {
     pub ip_fields: IpFields,
     last_window: u16,
     last_timestamps: Option<Timestamps>,
+    /// The sequence number and timestamp of a SYN that continues an earlier connection, until its answer.
+    pub syn_numbers: Option<Box<FinalNumbers>>,
+    /// Whether they come from the server's ACK. Anyone can forge that, so a flow takes only one.
+    pub has_learned_numbers: bool,
 }
 
 impl PlainFlow {
@@ -123,6 +129,8 @@ impl PlainFlow {
             ip_fields: IpFields::default(),
             last_window: 0,
             last_timestamps: None,
+            syn_numbers: None,
+            has_learned_numbers: false,
         }
     }
 
@@ -158,16 +166,49 @@ impl PlainFlow {
         self.record_sent(cookie_syn_ack, 0);
     }
 
+    /// The numbers that a later connection on the tuple must exceed.
+    pub fn get_final_numbers(&self) -> Option<FinalNumbers> {
+        self.window.is_known.then(|| FinalNumbers {
+            send_next: self.window.get_send_limit(),
+            timestamp: self.last_timestamps.map(|last| last.value),
+        })
+    }
+
+    /// Makes the next SYN the first of a connection that continues above `numbers`, by a secret `gap`.
+    pub fn continue_after(&mut self, numbers: FinalNumbers, gap: u32) {
+        self.window = SequenceWindow::default();
+        self.syn_numbers = Some(Box::new(FinalNumbers {
+            send_next: numbers.send_next + 1 + gap,
+            timestamp: numbers.timestamp.map(|value| value.wrapping_add(1)),
+        }));
+    }
+
+    /// Takes the transport's `syn`, before it is translated.
+    pub fn splice_syn(&mut self, syn: &SegmentHeader) {
+        if let Some(numbers) = &self.syn_numbers {
+            let timestamps = numbers.timestamp.zip(syn.timestamps);
+            self.record.splice = Some(Splice {
+                sequence_offset: numbers.send_next - syn.sequence,
+                timestamp_offset: timestamps
+                    .map_or(0, |(value, own)| value.wrapping_sub(own.value)),
+                ..Splice::default()
+            });
+        }
+    }
+
+    /// What the peer's numbering adds to the transport's sequence numbers.
+    #[inline]
+    pub fn get_sequence_offset(&self) -> u32 {
+        (self.record.splice).map_or(0, |splice| splice.sequence_offset)
+    }
+
     /// Restores the sequence window from numbers of the transport.
     pub fn restore_window(
         &mut self,
         in_flight: Range<SequenceNumber>,
         receive_next: SequenceNumber,
     ) {
-        let offset = self
-            .record
-            .splice
-            .map_or(0, |splice| splice.sequence_offset);
+        let offset = self.get_sequence_offset();
         (self.window).restore(
             in_flight.start + offset..in_flight.end + offset,
             receive_next,

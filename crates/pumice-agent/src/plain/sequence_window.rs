@@ -62,6 +62,12 @@ impl SequenceWindow {
         }
     }
 
+    /// The end of all that the connection may have sent.
+    #[inline]
+    pub fn get_send_limit(&self) -> SequenceNumber {
+        self.send_next + self.unseen_length
+    }
+
     /// The highest sequence and acknowledgment numbers of `direction`.
     #[inline]
     pub fn get_highest_numbers(&self, direction: Direction) -> [SequenceNumber; 2] {
@@ -76,10 +82,7 @@ impl SequenceWindow {
         let is_within = |number: u32, first: SequenceNumber, last| {
             SequenceNumber(number) - first <= last - first
         };
-        let (oldest, newest) = (
-            self.send_unacknowledged,
-            self.send_next + self.unseen_length,
-        );
+        let (oldest, newest) = (self.send_unacknowledged, self.get_send_limit());
         let expected = self.last_acknowledgment;
         let is_sequence_near = || {
             is_within(

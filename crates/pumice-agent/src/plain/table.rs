@@ -14,14 +14,12 @@ use pumice_wire::{
 use super::cookies::MAX_COOKIE_AGE;
 use super::failover_scan::FailoverScan;
 use super::path_mtu_cache::PathMtuCache;
+use super::port_pools::PortPools;
 use super::thresholds::Thresholds;
 use super::{CookieJar, PlainFlow};
 use crate::FlowId;
 use crate::flow_table::INDEX_SHARD_COUNT;
 use crate::tombstones::Tombstones;
-
-/// Destinations share this many port cursors (RFC 6056, algorithm 4).
-const PORT_CURSOR_COUNT: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct PlainTable {
@@ -45,7 +43,7 @@ pub(crate) struct PlainTable {
     hash_seed: u64,
     /// When to resend each SYN-ACK. An entry outlives its handshake by up to one interval.
     resend_times: BinaryHeap<Reverse<(Instant, FlowId)>>,
-    port_cursors: Vec<u32>,
+    pub port_pools: PortPools,
     /// The number of flows ever added.
     insertion_count: u64,
 }
@@ -67,7 +65,7 @@ impl PlainTable {
             by_tuple: HashIndex::new(INDEX_SHARD_COUNT),
             hash_seed: key.compute_hash(&[]),
             resend_times: BinaryHeap::new(),
-            port_cursors: Vec::new(),
+            port_pools: PortPools::new(key.compute_hash(&[])),
             insertion_count: 0,
         }
     }
@@ -171,25 +169,30 @@ impl PlainTable {
         })
     }
 
-    /// `tuple` with the next free source port of `ports`. Each destination cycles through the ports,
-    /// so that the server has left TIME-WAIT before one is reused.
-    pub fn allocate_port(&mut self, tuple: Tuple, ports: RangeInclusive<u16>) -> Option<Tuple> {
-        self.port_cursors.resize(PORT_CURSOR_COUNT, 0);
-        let hash = hash_tuple(self.hash_seed, &tuple);
-        (0..ports.len()).find_map(|_| {
-            let cursor = &mut self.port_cursors[hash as usize % PORT_CURSOR_COUNT];
-            *cursor = cursor.wrapping_add(1);
-            let port =
-                ports.start() + (((hash >> 32) + u64::from(*cursor)) % ports.len() as u64) as u16;
-            let tuple = Tuple {
-                source: InnerAddress {
-                    port,
-                    ..tuple.source
-                },
-                ..tuple
-            };
-            self.find(&tuple).is_none().then_some(tuple)
+    /// `tuple` with a source port of `block`. If a flow has that tuple, `has_ended` holds for its index.
+    pub fn find_port(
+        &mut self,
+        now: Instant,
+        (tuple, block): (Tuple, RangeInclusive<u16>),
+        has_ended: impl Fn(u32) -> bool,
+    ) -> Option<Tuple> {
+        let (by_tuple, flows, hash_seed) = (&self.by_tuple, &self.flows, self.hash_seed);
+        self.port_pools.find_port(now, tuple, block, |tuple| {
+            (by_tuple.iter_values(hash_tuple(hash_seed, tuple)))
+                .filter_map(|index| Some((index, flows[index as usize].as_ref()?)))
+                .all(|(index, flow)| flow.record.outer_tuple != *tuple || has_ended(index))
         })
+    }
+
+    /// Records that the flow at `index` has ended, if it is an outbound one.
+    pub fn release_port(&mut self, index: u32) {
+        if let Some(flow) = self
+            .get(index)
+            .filter(|flow| flow.record.threshold.is_none())
+        {
+            let (outer_tuple, numbers) = (flow.record.outer_tuple, flow.get_final_numbers());
+            self.port_pools.release_port(outer_tuple, numbers);
+        }
     }
 
     pub fn schedule_resend(&mut self, time: Instant, id: FlowId) {

@@ -15,6 +15,7 @@ mod ip_fields;
 mod outbound;
 mod path_mtu;
 mod pauses;
+mod port_reuse;
 mod programs;
 mod restarts;
 mod restored_sockets;

@@ -295,7 +295,12 @@ impl Bridge {
             (Stage::Offered, TcpFlags::RST) if is_syn_answered => {
                 self.reject_connection(now, id, RejectReason::NotListening, output);
             }
-            (Stage::Offered, _) => return false,
+            (Stage::Offered, _) => {
+                if header.flags != TcpFlags::ACK || !connection.try_end_old_socket(header, output) {
+                    return false;
+                }
+                self.write_syn(id, output);
+            }
             // If the kernel had two copies of the first SYN, the SYN-ACK that was passed on is that of the
             // request which `add_timestamps` has reset.
             (Stage::Accepting, TcpFlags::SYN)

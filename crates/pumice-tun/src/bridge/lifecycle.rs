@@ -96,7 +96,13 @@ impl Bridge {
                     self.save_flow(now, id);
                 }
                 NoticeKind::BackupReplaced => self.rewrite_flow(now, id),
-                NoticeKind::Expired => self.remove_connection(id),
+                NoticeKind::Expired => {
+                    // A later flow has taken the public port. TIME_WAIT would use up the local ports instead.
+                    if connection.stage == Stage::Closed && connection.handshake.is_opener {
+                        connection.try_end_time_wait(output);
+                    }
+                    self.remove_connection(id)
+                }
             }
         }
     }

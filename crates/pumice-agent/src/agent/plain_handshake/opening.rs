@@ -2,13 +2,20 @@
 
 use std::net::IpAddr;
 
-use pumice_wire::{InnerAddress, Instant, Nonce, RefuseReason, TcpFlags, Tuple};
+use pumice_wire::{InnerAddress, Instant, Nonce, RefuseReason, SegmentHeader, TcpFlags, Tuple};
 
 use super::{
     Agent, Arrival, Deliver, DropReason, FIRST_RESEND_INTERVAL, FlowError, MAX_DOUBLING_COUNT,
     Phase, PlainSegment,
 };
-use crate::FlowId;
+use crate::plain::FinalNumbers;
+use crate::{Ending, FlowId};
+
+/// The size of the secret distance from a former connection's numbers. It is small, so that the sequence numbers
+/// of a busy port take long to wrap.
+const GAP_BITS: u32 = 16;
+/// The same for numbers that a forger may have chosen, and must not be able to guess the result of.
+const LEARNED_GAP_BITS: u32 = 30;
 
 impl Agent {
     /// Turns an opening flow into a plain one, from a free port of this host's block.
@@ -29,9 +36,21 @@ impl Agent {
             return Err(DropReason::Unexpected);
         }
         self.record_handshake_duration(now, index);
-        match self.plain.allocate_port(tuple, ports.0..=ports.1) {
+        let has_ended = |index| !self.flows[index].is_active();
+        match (self.plain).find_port(now, (tuple, ports.0..=ports.1), has_ended) {
             Some(outer_tuple) => {
+                if let Some((old_index, _)) = self.plain.find(&outer_tuple) {
+                    // Only a flow with a deadline leaves a tombstone.
+                    self.end_flow(
+                        now,
+                        self.flows[old_index].get_id(old_index),
+                        Ending::Aborted,
+                    );
+                }
                 self.open_plain_flow(index, outer_tuple);
+                if let Some(numbers) = self.plain.port_pools.take_port(outer_tuple) {
+                    self.continue_numbers(index, numbers, GAP_BITS);
+                }
                 if let Phase::Opening { dscp, .. } = self.flows[index].phase {
                     self.set_dscp(self.flows[index].get_id(index), dscp);
                 }
@@ -40,6 +59,30 @@ impl Agent {
             None => self.fail_flow(index, FlowError::Refused(RefuseReason::PortsExhausted)),
         }
         Ok(())
+    }
+
+    /// Starts the opening flow at `index` above the `numbers` of an earlier connection on its tuple.
+    fn continue_numbers(&mut self, index: u32, numbers: FinalNumbers, gap_bits: u32) {
+        let hash = (self.plain.cookies.key).compute_hash(&numbers.send_next.0.to_be_bytes());
+        if let Some(flow) = self.plain.get_mut(index) {
+            flow.continue_after(numbers, (hash >> (u64::BITS - gap_bits)) as u32);
+        }
+    }
+
+    /// Repeats the SYN above the numbers of the forgotten connection that has answered it with `ack`. If that is
+    /// in TIME-WAIT, it may ignore a reset (RFC 1337).
+    fn learn_numbers(&mut self, index: u32, ack: &SegmentHeader) {
+        let numbers = FinalNumbers {
+            send_next: ack.acknowledgment,
+            timestamp: ack.timestamps.map(|peer| peer.echo),
+        };
+        if let Some(flow) = self.plain.get_mut(index)
+            && !(flow.syn_numbers.as_ref()).is_some_and(|own| own.is_after(&numbers))
+            && !std::mem::replace(&mut flow.has_learned_numbers, true)
+        {
+            self.continue_numbers(index, numbers, LEARNED_GAP_BITS);
+            self.request_resend(index);
+        }
     }
 
     /// Handles a server's segment in SYN-SENT (RFC 9293, 3.10.7.3).
@@ -56,13 +99,18 @@ impl Agent {
             .get(index)
             .map(|flow| flow.window)
             .unwrap_or_default();
-        if !window.is_known
+        if header.flags.contains(TcpFlags::FIN) && self.has_tombstone(&segment.get_summary()) {
+            return self.handle_unclaimed_segment(arrival, segment, deliver);
+        } else if !window.is_known
             || !header.flags.contains(TcpFlags::ACK)
             || header.acknowledgment != window.send_next
         {
             // The server still has an earlier connection on this tuple, which only this host can have held.
             let reset = header.build_reset_reply().ok_or(DropReason::Unexpected)?;
             self.push_plain_reply(arrival.sender, segment.packet.tuple.reverse(), &reset);
+            if header.flags == TcpFlags::ACK && window.is_known && !self.config.is_plain_peer {
+                self.learn_numbers(index, header);
+            }
         } else if header.flags.contains(TcpFlags::RST) {
             self.fail_flow(index, FlowError::Refused(RefuseReason::NotListening));
         } else if header.flags.contains(TcpFlags::SYN) {
@@ -70,7 +118,7 @@ impl Agent {
             self.flows[index].has_session = true;
             self.store_plain_record(index);
             if let Some(plain) = self.plain.get_mut(index) {
-                plain.final_ack_sequence = Some(window.send_next);
+                (plain.final_ack_sequence, plain.syn_numbers) = (Some(window.send_next), None);
             }
             let id = self.flows[index].get_id(index);
             (self.plain).schedule_resend(arrival.now + FIRST_RESEND_INTERVAL, id);
