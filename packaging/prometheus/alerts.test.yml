@@ -239,6 +239,42 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'pumice_egress_block_use_ratio{job="pumice", instance="a", rule="203.0.113.32/32"}'
+        values: '0.9x20'
+    alert_rule_test:
+      - alertname: PumiceEgressBlockNearlyFull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: 'pumice', rule: '203.0.113.32/32', severity: warning}
+            exp_annotations:
+              summary: "A host uses most of its ports of the egress rule 203.0.113.32/32 toward one server."
+  - interval: 1m
+    input_series:
+      - series: 'pumice_egress_block_use_ratio{job="pumice", instance="a", rule="203.0.113.32/32"}'
+        values: '0.5x20'
+    alert_rule_test:
+      - {alertname: PumiceEgressBlockNearlyFull, eval_time: 20m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - series: 'pumice_egress_recent_refusals{job="pumice", instance="a", rule="203.0.113.32/32"}'
+        values: '3x20'
+    alert_rule_test:
+      - alertname: PumiceEgressRefusals
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: 'pumice', rule: '203.0.113.32/32', severity: critical}
+            exp_annotations:
+              summary: "Connections of the egress rule 203.0.113.32/32 find no free port."
+  - interval: 1m
+    input_series:
+      - series: 'pumice_egress_recent_refusals{job="pumice", instance="a", rule="203.0.113.32/32"}'
+        values: '0x20'
+    alert_rule_test:
+      - {alertname: PumiceEgressRefusals, eval_time: 20m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
       - series: 'pumice_flow_log_blocked_workers{job="pumice", instance="a"}'
         values: '1x20'
     alert_rule_test:

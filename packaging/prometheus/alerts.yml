@@ -50,7 +50,7 @@ groups:
         annotations:
           summary: "The gateways differ in {{ $labels.key }}: {{ $labels.sides }}."
       - alert: PumiceProblem
-        expr: max by (job, kind, subject) (pumice_problem{kind!~"settings_differ|no_backend|silent_gateway"}) > 0
+        expr: max by (job, kind, subject) (pumice_problem{kind!~"settings_differ|no_backend|silent_gateway|egress_ports_exhausted"}) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -84,6 +84,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Flows to {{ $labels.destination }} use most of the public pool. Add public addresses."
+      - alert: PumiceEgressBlockNearlyFull
+        expr: max by (job, rule) (pumice_egress_block_use_ratio) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A host uses most of its ports of the egress rule {{ $labels.rule }} toward one server."
+      - alert: PumiceEgressRefusals
+        expr: max by (job, rule) (pumice_egress_recent_refusals) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Connections of the egress rule {{ $labels.rule }} find no free port."
       - alert: PumiceSheddingConnections
         expr: pumice_workers_overloaded + pumice_workers_congested > 0
         for: 1m

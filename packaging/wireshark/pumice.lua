@@ -191,6 +191,10 @@ local read_key_usage = define_group("key usage", { read_key_id, define_integer("
 local read_key_counts = define_list(define_group("key count", {
     read_key_id, define_hex("counted_key_check", 2), define_integer("key_backup_count", 4),
 }))
+local read_egress_uses = define_list(define_group("egress use", {
+    read_ip, define_address("server"), define_integer("egress_flow_count", 4), define_integer("max_port_count", 2),
+    define_integer("refusal_count", 4),
+}))
 local read_key = define_group("key", { read_key_id, define_hex("fingerprint", 8) })
 local read_key_summary = define_group("keys", { define_integer("oldest_key_id", 2), read_key })
 
@@ -342,6 +346,7 @@ local frames = {
         define_extensions({
             [1] = read_cluster_time, [2] = define_integer("takeover_count", 8), [4] = read_config_report,
             [8] = read_key_counts, [10] = read_zone, [11] = define_integer("watch_period_millis", 2),
+            [16] = read_egress_uses,
         }),
         define_rest("padding", "bytes"),
     } },

@@ -5,6 +5,7 @@
 
 mod cookies;
 mod duplicate_acks;
+mod egress_usage;
 mod failover_scan;
 mod flow;
 mod path_mtu_cache;

@@ -59,8 +59,8 @@ pub use keys::{
 pub use limits::Limits;
 pub use offload::{FinSource, Lease};
 pub use plain::{
-    BlockAllocation, BlockRange, BlockSize, Destination, EgressError, EgressRule, HolderCache,
-    HolderSlots, PortBlock, ProgramTable, ProgramTableMemory,
+    BlockAllocation, BlockRange, BlockSize, BlockUse, Destination, EgressError, EgressRule,
+    EgressStatus, HolderCache, HolderSlots, PortBlock, ProgramTable, ProgramTableMemory,
 };
 pub use pool_use::OfferCounts;
 pub use pumice_wire::ConfigVersion;

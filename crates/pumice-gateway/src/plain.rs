@@ -11,9 +11,12 @@ mod program_table;
 
 pub(crate) use accepted_draws::{AcceptedDraws, DrawBound, ServiceDraws};
 pub use egress::{
-    BlockAllocation, BlockRange, BlockSize, Destination, EgressError, EgressRule, PortBlock,
+    BlockAllocation, BlockRange, BlockSize, BlockUse, Destination, EgressError, EgressRule,
+    EgressStatus, PortBlock,
 };
-pub(crate) use egress::{EgressTable, intersect_ports, validate_egress, validate_egress_rules};
+pub(crate) use egress::{
+    EgressTable, intersect_ports, summarize_egress, validate_egress, validate_egress_rules,
+};
 pub use holder_cache::{HolderCache, HolderSlots};
 pub(crate) use holder_index::{FlowHashes, HolderIndex};
 pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Step};

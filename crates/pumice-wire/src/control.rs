@@ -205,6 +205,8 @@ wire_message! {
         pub config: Option<crate::ConfigReport> = 4,
         /// The backups of `key_usages` by key check, for the first keys.
         pub key_counts: ArrayVec<(BackupKey, u32), MAX_KEY_COUNTS> = 8,
+        /// The sender's fullest blocks of public ports.
+        pub egress_uses: ArrayVec<crate::EgressUse, { crate::MAX_EGRESS_USES }> = 16,
         /// The sender's reading of the cluster time. Only version 0.3 omits it.
         pub cluster_time_millis: u64 = 1,
         /// Orders the copies of one incarnation.
@@ -221,8 +223,9 @@ pub const HANDOVER_MARK: u64 = 1;
 
 impl Heartbeat {
     /// Makes the heartbeat fit the smallest datagram, which only one with many services exceeds. It omits the
-    /// response times, and then replaces a service's two thresholds by one that covers every tuple.
+    /// egress uses and the response times, and then replaces a service's two thresholds by one that covers every tuple.
     pub fn shrink_to_fit(&mut self) {
+        while self.get_length() > MAX_HEARTBEAT_LENGTH && self.egress_uses.pop().is_some() {}
         if self.get_length() > MAX_HEARTBEAT_LENGTH {
             (self.offers.iter_mut()).for_each(|offer| offer.response_times = None);
         }
@@ -271,6 +274,7 @@ impl Heartbeat {
             offers: ArrayVec::new(),
             key_usages: ArrayVec::new(),
             key_counts: ArrayVec::new(),
+            egress_uses: ArrayVec::new(),
             thresholds: ArrayVec::new(),
             socket_identity: 0,
             answering_gateway_count: 0,

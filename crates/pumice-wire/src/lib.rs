@@ -20,6 +20,7 @@ mod datagram_flow;
 mod datagram_packet;
 #[cfg(feature = "std")]
 mod device_key;
+mod egress_use;
 mod error;
 mod eviction;
 pub mod extensions;
@@ -86,6 +87,7 @@ pub use datagram_flow::{DirectOffer, FlowKey, PacketInfo, PartHeader, PortGrant,
 pub use datagram_packet::{DatagramPacket, PacketKind, Unreachable, build_datagram_packet};
 #[cfg(feature = "std")]
 pub use device_key::DeviceKey;
+pub use egress_use::{EgressUse, MAX_EGRESS_USES};
 pub use error::ParseError;
 pub use eviction::{Eviction, EvictionHeader, EvictionTarget, LogPosition};
 pub use frame::{

@@ -168,6 +168,7 @@ impl Agent {
             offers,
             key_usages: self.key_usages.get_report(),
             key_counts: self.key_usages.list_key_counts(),
+            egress_uses: self.plain.egress_usage.build_report(now),
             thresholds: self.plain.thresholds.build_report(now),
             socket_identity: self.config.socket_identity,
             handover_mark: pumice_wire::HANDOVER_MARK,

@@ -112,6 +112,8 @@ pub(crate) struct PlainFlow {
     pub syn_numbers: Option<Box<FinalNumbers>>,
     /// Whether they come from the server's ACK. Anyone can forge that, so a flow takes only one.
     pub has_learned_numbers: bool,
+    /// Whether an outbound flow has ended, so that another may take its public port.
+    pub is_port_released: bool,
 }
 
 impl PlainFlow {
@@ -131,6 +133,7 @@ impl PlainFlow {
             last_timestamps: None,
             syn_numbers: None,
             has_learned_numbers: false,
+            is_port_released: false,
         }
     }
 

@@ -12,6 +12,7 @@ use pumice_wire::{
 };
 
 use super::cookies::MAX_COOKIE_AGE;
+use super::egress_usage::EgressUsage;
 use super::failover_scan::FailoverScan;
 use super::path_mtu_cache::PathMtuCache;
 use super::port_pools::PortPools;
@@ -44,6 +45,7 @@ pub(crate) struct PlainTable {
     /// When to resend each SYN-ACK. An entry outlives its handshake by up to one interval.
     resend_times: BinaryHeap<Reverse<(Instant, FlowId)>>,
     pub port_pools: PortPools,
+    pub egress_usage: EgressUsage,
     /// The number of flows ever added.
     insertion_count: u64,
 }
@@ -65,6 +67,7 @@ impl PlainTable {
             by_tuple: HashIndex::new(INDEX_SHARD_COUNT),
             hash_seed: key.compute_hash(&[]),
             resend_times: BinaryHeap::new(),
+            egress_usage: EgressUsage::new(key.compute_hash(&[])),
             port_pools: PortPools::new(key.compute_hash(&[])),
             insertion_count: 0,
         }
@@ -112,8 +115,9 @@ impl PlainTable {
         self.insertion_count += 1;
         let hash = (self.cookies.key).compute_hash(&self.insertion_count.to_be_bytes());
         flow.ip_fields.identification = hash as u16;
-        if let Some(threshold) = flow.record.threshold {
-            self.thresholds.add_flow(threshold);
+        match flow.record.threshold {
+            Some(threshold) => self.thresholds.add_flow(threshold),
+            None => self.egress_usage.add_flow(flow.record.outer_tuple),
         }
         self.handshake_count += usize::from(flow.handshake.is_some());
         let length = self.flows.len().max(index as usize + 1);
@@ -187,10 +191,13 @@ impl PlainTable {
     /// Records that the flow at `index` has ended, if it is an outbound one.
     pub fn release_port(&mut self, index: u32) {
         if let Some(flow) = self
-            .get(index)
+            .get_mut(index)
             .filter(|flow| flow.record.threshold.is_none())
         {
             let (outer_tuple, numbers) = (flow.record.outer_tuple, flow.get_final_numbers());
+            if !std::mem::replace(&mut flow.is_port_released, true) {
+                self.egress_usage.remove_flow(outer_tuple);
+            }
             self.port_pools.release_port(outer_tuple, numbers);
         }
     }

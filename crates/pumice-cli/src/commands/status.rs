@@ -165,6 +165,22 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
         services,
     )?;
     writeln!(output)?;
+    if !cluster.egress_rules.is_empty() {
+        let header = [
+            "EGRESS",
+            "STATE",
+            "HOSTS",
+            "PORTS",
+            "REFUSED/MIN",
+            "FULLEST BLOCK",
+        ];
+        write_table(
+            &mut output,
+            header,
+            cluster.egress_rules.iter().map(format_egress_rule),
+        )?;
+        writeln!(output)?;
+    }
     if !cluster.retired_entries.is_empty() {
         write_retired_entries(&mut output, &cluster.retired_entries, arguments.limit)?;
         writeln!(output)?;
@@ -218,6 +234,29 @@ fn write_zones(output: &mut impl Write, cluster: &ClusterStatus) -> io::Result<(
     });
     write_table(output, ["ZONE", "GATEWAYS", "ENDPOINTS", "FLOWS"], rows)?;
     writeln!(output)
+}
+
+fn format_egress_rule(rule: &pumice_gateway::EgressStatus) -> [String; 6] {
+    let block = rule.fullest_block.map(|block| {
+        let (port_count, block_size) = (block.port_count, block.block_size);
+        format!(
+            "{port_count}/{block_size} {} to {}",
+            block.host, block.server
+        )
+    });
+    [
+        format_list(&rule.public),
+        if rule.is_draining {
+            "draining"
+        } else {
+            "active"
+        }
+        .into(),
+        rule.host_count.to_string(),
+        rule.flow_count.to_string(),
+        rule.refusal_count.to_string(),
+        block.unwrap_or_else(|| "-".into()),
+    ]
 }
 
 fn format_gateway(entry: &GatewayEntry) -> [String; 13] {

@@ -155,12 +155,14 @@ fn alert_rules_name_only_metrics_that_exist() {
                 .iter()
                 .any(|end| text.contains(&format!("\n{word}{end}")))
     }));
-    // These have no series without a conflict or a difference. Their own tests wait for them.
+    // These have no series without a conflict, a difference or an egress rule. Their own tests wait for them.
     assert_eq!(
         missing_names,
         [
             "pumice_destination_pool_use_estimate_ratio",
-            "pumice_differing_setting"
+            "pumice_differing_setting",
+            "pumice_egress_block_use_ratio",
+            "pumice_egress_recent_refusals"
         ]
         .into()
     );

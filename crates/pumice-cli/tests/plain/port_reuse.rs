@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-use pumice_testbed::{Namespace, set_timeouts, wait_until};
+use pumice_testbed::{Namespace, set_timeouts, wait_for_value, wait_until};
 use socket2::{Domain, Socket, Type};
 
 use crate::fixture::*;
@@ -13,7 +13,7 @@ const BLOCK_SIZE: usize = 16;
 
 /// Its hosts have [`BLOCK_SIZE`] ports each.
 fn start_site(has_timestamps: bool) -> Option<Site> {
-    let site = Site::start(&["nft", "nstat", "ss"])?;
+    let site = Site::start(&["curl", "nft", "nstat", "ss"])?;
     let rule = format!("public = \"198.51.100.0/31\", ports_per_host = {BLOCK_SIZE}");
     for index in 0..2 {
         assert!(
@@ -155,4 +155,51 @@ fn plain_client_with_lower_numbers_passes_the_time_wait_of_a_tun_backend() {
         });
     }
     assert_eq!(read_counter(&site.peer, "TcpExtTCPSynRetrans"), 0);
+}
+
+#[test]
+fn full_block_refuses_and_every_gateway_reports_it() {
+    let Some(site) = start_site(true) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let host = add_tun_client(&site, 1);
+    let connect = || EchoConnection::open(&host.namespace, SERVERS[0]);
+    let mut connections = Vec::from_iter((0..BLOCK_SIZE).map(|_| connect().unwrap()));
+    for _ in 0..3 {
+        assert_eq!(
+            connect().unwrap_err().kind(),
+            std::io::ErrorKind::ConnectionRefused
+        );
+    }
+    let wait_for_row = |index: usize, expected: &str| {
+        wait_for_value("the status has the rule", || {
+            let status = site.run_pumice(&format!("status --config {index}.toml"));
+            let words = Vec::from_iter(status.split_whitespace()).join(" ");
+            words.contains(expected).then_some(status)
+        })
+    };
+    for index in 0..2 {
+        let row = "198.51.100.0/31 active 1 16 3 16/16 10.0.0.1 to 10.9.1.2:8000";
+        let status = wait_for_row(index, row);
+        assert!(
+            status.contains("problem: egress_ports_exhausted 198.51.100.0/31"),
+            "{status}"
+        );
+    }
+    let command_line = "curl --silent --unix-socket 0.sock http://localhost/metrics";
+    let metrics = site
+        .start_program(&site.router, command_line)
+        .wait_for_success();
+    for (name, value) in [
+        ("ports_in_use", 16),
+        ("block_use_ratio", 1),
+        ("recent_refusals", 3),
+    ] {
+        let line = format!("pumice_egress_{name}{{rule=\"198.51.100.0/31\"}} {value}");
+        assert!(metrics.contains(&line), "{line}");
+    }
+    connections.truncate(4);
+    wait_for_row(0, "198.51.100.0/31 active 1 4 3 4/16");
+    connect().unwrap();
 }

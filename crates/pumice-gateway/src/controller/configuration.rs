@@ -148,6 +148,16 @@ impl Controller {
         .chain(retired.iter_ranges().map(|(range, _)| range.public))
     }
 
+    /// The use of each current egress rule. It takes one pass over the directory.
+    pub fn list_egress_statuses(&self, now: Instant) -> Vec<crate::EgressStatus> {
+        let entries = self.directory.registry.entries.iter_present();
+        let reports = (entries.filter(|entry| entry.endpoint.is_leased(now))).flat_map(|entry| {
+            let claims = &entry.endpoint.credential.claims;
+            (entry.report.egress_uses.iter()).map(move |report| (claims, report))
+        });
+        crate::plain::summarize_egress(&self.policy.egress, reports)
+    }
+
     /// The blocks of the current egress rules, and then the retired ones.
     pub fn iter_block_ranges(&self) -> impl Iterator<Item = &BlockRange> {
         let current = self.policy.egress.iter_ranges().map(|(_, range)| range);

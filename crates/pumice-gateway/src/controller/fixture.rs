@@ -127,6 +127,7 @@ impl Fixture {
                 flow_count: 0,
                 offers: Vec::new(),
                 backup_counts: Default::default(),
+                egress_uses: Vec::new(),
                 thresholds: Vec::new(),
             };
             registry.insert(endpoint, report);

@@ -2,6 +2,7 @@
 
 mod allocation;
 mod block_range;
+mod status;
 mod table;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub use allocation::BlockAllocation;
 pub(crate) use block_range::intersect_ports;
 pub use block_range::{BlockRange, PortBlock};
+pub(crate) use status::summarize_egress;
+pub use status::{BlockUse, EgressStatus};
 pub(crate) use table::EgressTable;
 
 use crate::SharedConfig;

@@ -425,6 +425,19 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
     });
     (heartbeat.cluster_time_millis, heartbeat.takeover_count) = (1, 1);
     heartbeat.watch_period_millis = 1;
+    let ip = std::net::Ipv6Addr::LOCALHOST.into();
+    let egress_use = pumice_wire::EgressUse {
+        public_ip: ip,
+        server: pumice_wire::InnerAddress { ip, port: 1 },
+        flow_count: 1,
+        max_port_count: 1,
+        refusal_count: 1,
+    };
+    heartbeat.egress_uses = [egress_use; pumice_wire::MAX_EGRESS_USES].into();
+    assert_eq!(
+        Heartbeat::read(&mut &*encode(&heartbeat)).as_ref(),
+        Ok(&heartbeat)
+    );
     heartbeat.shrink_to_fit();
     // An IPv6 header and a UDP header take 48 bytes.
     let length = 48 + overhead + encode(&heartbeat).len();

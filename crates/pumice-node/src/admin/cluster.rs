@@ -35,6 +35,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
             ),
             Vec::from_iter(controller.iter_endpoints(read_clock())),
             controller.get_config_status(read_clock()),
+            controller.list_egress_statuses(read_clock()),
         )
     });
     let (
@@ -45,6 +46,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         (key_names, backup_keys),
         endpoints,
         config_status,
+        egress_rules,
     ) = copies.await?;
     // After a reload, this gateway's latest summary still has the old keys.
     let config = node.get_config();
@@ -90,6 +92,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         reporter,
         gateways: gateways.into_iter().map(describe_gateway).collect(),
         services,
+        egress_rules,
         endpoints,
         retired_entries: config_status.retired.clone(),
         problems: Vec::new(),

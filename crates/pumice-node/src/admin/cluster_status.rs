@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use pumice_gateway::{ConfigVersion, RetiredStatus};
+use pumice_gateway::{ConfigVersion, EgressStatus, RetiredStatus};
 use pumice_wire::{EndpointId, GatewayInfo};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,9 @@ pub struct ClusterStatus {
     pub gateways: Vec<GatewayEntry>,
     /// The configured services, by name.
     pub services: Vec<ServiceEntry>,
+    /// The egress rules, in order.
+    #[serde(default)]
+    pub egress_rules: Vec<EgressStatus>,
     /// The directory, by identifier.
     pub endpoints: Vec<EndpointEntry>,
     /// The entries of former generations that still serve established flows.

@@ -54,6 +54,7 @@ pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Scrape,
     }
     scrape.add_backend_pool_use(&cluster, &config.public);
     scrape.add_destination_pool_use(offer_counts.into_iter().flatten());
+    scrape.add_egress_use(&cluster.egress_rules);
     scrape.add_traffic(&node.traffic.lock());
     Ok(scrape)
 }

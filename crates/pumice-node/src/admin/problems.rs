@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pumice_gateway::{ConfigStatus, format_fingerprint};
+use pumice_gateway::{ConfigStatus, EgressStatus, format_fingerprint};
 use pumice_wire::{EndpointId, KeyReport};
 
 use super::cluster_status::ClusterStatus;
@@ -26,6 +26,7 @@ pub(super) fn find_problems(
         iter_shadowed_rules(&config.egress)
             .map(|rule| Problem::new(ProblemKind::ShadowedEgressRule, rule.format_key(), rule)),
     );
+    problems.extend(cluster.egress_rules.iter().filter_map(find_exhausted_block));
     problems.extend(find_differing_key_files(cluster, key_reports));
     for entry in &cluster.gateways {
         if entry.is_silent() {
@@ -69,6 +70,19 @@ pub(super) fn find_problems(
     problems.sort_by_cached_key(|problem| (problem.kind, problem.subject.clone()));
     problems.dedup_by(|left, right| left.kind == right.kind && left.subject == right.subject);
     problems
+}
+
+fn find_exhausted_block(rule: &EgressStatus) -> Option<Problem> {
+    let block = rule.fullest_block.filter(|block| block.refusal_count > 0)?;
+    let detail = format!(
+        "{} connections of the last minute found no free port, {} of them from {}, whose {} ports were all in use toward {}",
+        rule.refusal_count, block.refusal_count, block.host, block.block_size, block.server
+    );
+    Some(Problem::new(
+        ProblemKind::EgressPortsExhausted,
+        rule.public.first()?,
+        detail,
+    ))
 }
 
 /// Compares each backend's upper quartile with the typical backend's maximum, so that a service

@@ -66,6 +66,8 @@ pub enum ProblemKind {
     PacketLoss,
     /// A destination uses every public address and port.
     PortsExhausted,
+    /// A host has recently used its whole block of an egress rule toward one server.
+    EgressPortsExhausted,
     /// A backend rejects connections because nothing listens on its port.
     NotListening,
     /// A backend answers SYNs much later than the others.

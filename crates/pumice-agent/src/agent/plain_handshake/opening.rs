@@ -56,7 +56,10 @@ impl Agent {
                 }
                 self.request_resend(index);
             }
-            None => self.fail_flow(index, FlowError::Refused(RefuseReason::PortsExhausted)),
+            None => {
+                (self.plain.egress_usage).record_refusal(now, ip, tuple.destination);
+                self.fail_flow(index, FlowError::Refused(RefuseReason::PortsExhausted));
+            }
         }
         Ok(())
     }

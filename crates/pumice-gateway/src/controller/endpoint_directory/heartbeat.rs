@@ -80,6 +80,7 @@ impl<'a> HeartbeatSender<'a> {
                 offers: heartbeat.offers.to_vec(),
                 backup_counts: BackupCounts::from_heartbeat(heartbeat),
                 thresholds: heartbeat.thresholds.to_vec(),
+                egress_uses: heartbeat.egress_uses.to_vec(),
             },
         })
     }

@@ -48,6 +48,7 @@ pub(crate) struct Report {
     /// The offers as they were reported, with their counts.
     pub offers: Vec<ServiceOffer>,
     pub backup_counts: BackupCounts,
+    pub egress_uses: Vec<pumice_wire::EgressUse>,
     pub thresholds: Vec<Threshold>,
 }
 

@@ -128,6 +128,17 @@ impl EgressTable {
         (self.find_by_public_ip(ip)).is_some_and(|own| own.rule.protocols.contains(&protocol))
     }
 
+    /// The index of the rule that gives the host `inner_ip` a block on `public_ip`, with the range of that host.
+    pub fn find_range(&self, inner_ip: IpAddr, public_ip: IpAddr) -> Option<(usize, &BlockRange)> {
+        let index = *self.rule_indexes.find_longest_match(public_ip)?;
+        let range = find_by_ip(&self.rules[index].ranges, |range| range.inner, inner_ip)?;
+        (range.find_block(inner_ip)?.ip == public_ip).then_some((index, range))
+    }
+
+    pub fn iter_rules(&self) -> impl Iterator<Item = &EgressRule> {
+        self.rules.iter().map(|own| &own.rule)
+    }
+
     pub fn has_public_ip(&self, ip: IpAddr) -> bool {
         self.find_by_public_ip(ip).is_some()
     }

@@ -42,6 +42,13 @@ pub(super) fn find_help(name: &str) -> &'static str {
             "The offers behind the estimate, halved every 30 seconds."
         }
         "directory_departed_endpoints" => "Directory entries that have departed.",
+        "egress_block_use_ratio" => {
+            "Share of an egress rule's fullest block that is in use toward one server."
+        }
+        "egress_ports_in_use" => "Flows of an egress rule, each of which has a public port.",
+        "egress_recent_refusals" => {
+            "Connections of the last minute that found no free port of an egress rule."
+        }
         "directory_endpoints" => "Directory entries in any state.",
         "directory_lapsed_endpoints" => {
             "Directory entries whose lease has ended without a goodbye."

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pumice_gateway::OfferCounts;
+use pumice_gateway::{EgressStatus, OfferCounts};
 use pumice_wire::InnerAddress;
 
 use super::Scrape;
@@ -41,6 +41,19 @@ impl Scrape {
                 [("endpoint_id", endpoint_id.to_string())],
                 ratio.min(1.0),
             );
+        }
+    }
+
+    pub(super) fn add_egress_use(&mut self, rules: &[EgressStatus]) {
+        for rule in rules {
+            let ratio = rule.fullest_block.map_or(0.0, |block| block.get_ratio());
+            for (name, value) in [
+                ("egress_ports_in_use", rule.flow_count as f64),
+                ("egress_block_use_ratio", ratio),
+                ("egress_recent_refusals", rule.refusal_count as f64),
+            ] {
+                self.add_gauge(name, [("rule", rule.public[0].to_string())], value);
+            }
         }
     }
 
