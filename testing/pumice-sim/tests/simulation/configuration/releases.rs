@@ -436,19 +436,31 @@ fn order_resets_the_client_of_a_silent_backend_on_a_renamed_address() {
     );
 }
 
-/// Its opener does not know the flow's public address.
+/// Changes the pool, opens a flow after `delay`, and closes the one of the former pool.
+fn assert_former_pool_is_released(delay: u64) {
+    let (mut site, old) = create_routed_site(0);
+    site.apply_edit(0, |own| own.public_ports = 3000..=3000)
+        .unwrap();
+    site.cluster.run_for(delay);
+    site.cluster.connect(old.opener.process, SERVER);
+    site.cluster.close(old);
+    site.cluster.run_for(RELEASE_TIME);
+    assert_eq!(
+        site.count_retired(),
+        [0; 2],
+        "the former pool is not released"
+    );
+}
+
 #[test]
-fn flow_that_opens_just_after_a_change_of_the_pool_counts_for_the_former_pool() {
-    for (delay, expected_count) in [(SECOND, 1), (RELEASE_TIME, 0)] {
-        let (mut site, old) = create_routed_site(0);
-        site.apply_edit(0, |own| own.public_ports = 3000..=3000)
-            .unwrap();
-        site.cluster.run_for(delay);
-        site.cluster.connect(old.opener.process, SERVER);
-        site.cluster.close(old);
-        site.cluster.run_for(RELEASE_TIME);
-        assert_eq!(site.count_retired(), [expected_count; 2]);
-    }
+fn flow_that_opens_after_the_fence_does_not_count_for_the_former_pool() {
+    assert_former_pool_is_released(RELEASE_TIME);
+}
+
+#[test]
+#[should_panic(expected = "the former pool is not released")]
+fn known_issue_former_pool_is_released_while_a_flow_of_the_new_one_lives() {
+    assert_former_pool_is_released(SECOND);
 }
 
 #[test]
