@@ -10,6 +10,9 @@ use serde::de::DeserializeOwned;
 use crate::ConfigError;
 use crate::load::{open_file, parse_toml, read_text, resolve_path};
 
+/// Kubernetes gives a Secret to a pod that is not root through the file's group.
+const GROUP_READ_MODE: u32 = 0o040;
+
 /// What [`write_secret_file`] does if its `path` exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExistingFile {
@@ -19,19 +22,19 @@ pub enum ExistingFile {
     Replace,
 }
 
-/// Like [`crate::load_toml`], but refuses a file that its group or other users may access.
+/// Like [`crate::load_toml`], but refuses a file that its group may change or other users may access.
 pub fn load_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     parse_toml(&load_secret_text(path)?, path)
 }
 
-/// Reads a UTF-8 file, unless its group or other users may access it.
+/// Reads a UTF-8 file, unless its group may change it or other users may access it.
 pub fn load_secret_text(path: &Path) -> Result<String, ConfigError> {
     let file = open_file(path)?;
     let metadata = file
         .metadata()
         .map_err(|error| ConfigError::for_file(path, error))?;
     let mode = metadata.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
+    if mode & 0o077 & !GROUP_READ_MODE != 0 {
         let cause = format_args!(
             "mode {mode:04o} gives other users access to this secret; run `chmod 600` on it"
         );
@@ -40,7 +43,8 @@ pub fn load_secret_text(path: &Path) -> Result<String, ConfigError> {
     read_text(file, path)
 }
 
-/// Writes `contents` to `path` with mode 0600, atomically and durably.
+/// Writes `contents` to `path` atomically and durably, with mode 0600. A replaced file keeps its owner, and
+/// stays readable for its group if it was.
 pub fn write_secret_file(
     path: &Path,
     contents: &str,
@@ -77,12 +81,19 @@ fn write_atomically(path: &Path, contents: &str, existing_file: ExistingFile) ->
     let mut file = tempfile::Builder::new()
         .permissions(PermissionsExt::from_mode(0o600))
         .tempfile_in(directory)?;
-    // A file that root replaces must stay readable for the service's user.
+    // A file that root replaces must stay readable for the service's user. The group of a file that
+    // everyone could read was not chosen for a secret.
     if existing_file == ExistingFile::Replace
         && let Ok(old) = path.metadata()
-        && old.uid() != file.as_file().metadata()?.uid()
+        && let group_mode = if old.mode() & 0o007 == 0 {
+            old.mode() & GROUP_READ_MODE
+        } else {
+            0
+        }
+        && (old.uid() != file.as_file().metadata()?.uid() || group_mode != 0)
     {
         fchown(file.as_file(), Some(old.uid()), Some(old.gid()))?;
+        (file.as_file()).set_permissions(PermissionsExt::from_mode(0o600 | group_mode))?;
     }
     file.write_all(contents.as_bytes())?;
     file.as_file().sync_all()?;
@@ -110,7 +121,20 @@ mod tests {
         assert_eq!(load_value(), Ok(3.into()));
         assert_eq!(directory.path().read_dir().unwrap().count(), 1);
 
-        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
-        assert!(load_value().unwrap_err().cause.contains("mode 0640"));
+        for (mode, is_valid, replaced_mode) in [
+            (0o400, true, 0o600),
+            (0o440, true, 0o640),
+            (0o660, false, 0o640),
+            (0o644, false, 0o600),
+            (0o604, false, 0o600),
+        ] {
+            std::fs::set_permissions(&path, PermissionsExt::from_mode(mode)).unwrap();
+            match load_value() {
+                Ok(_) => assert!(is_valid, "{mode:o}"),
+                Err(error) => assert!(!is_valid && error.cause.contains(&format!("{mode:04o}"))),
+            }
+            write_secret_file(&path, "a = 3", ExistingFile::Replace).unwrap();
+            assert_eq!(path.metadata().unwrap().mode() & 0o777, replaced_mode);
+        }
     }
 }
