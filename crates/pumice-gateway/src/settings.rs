@@ -294,14 +294,18 @@ impl SharedConfig {
         crate::datagram::validate_datagram_services(self)?;
         let prefixes = self.routes.iter().map(|route| route.prefix.trunc());
         let public_addresses = self.public_addresses.iter().copied();
-        check_unique(services.clone()).map_err(SettingsError::DuplicateService)?;
+        check_unique(services).map_err(SettingsError::DuplicateService)?;
         check_unique(prefixes.clone()).map_err(SettingsError::DuplicateRoute)?;
         check_unique(public_addresses.clone()).map_err(SettingsError::DuplicatePublicAddress)?;
-        services
-            .map(|address| address.ip)
-            .chain(prefixes.map(|prefix| prefix.addr()))
-            .find(|ip| !(public_addresses.clone()).any(|public| public.is_ipv4() == ip.is_ipv4()))
-            .map_or(Ok(()), |ip| Err(SettingsError::MissingPublicAddress(ip)))
+        // Only a flow between agents needs the pool, and a public service may have no such client.
+        (self
+            .services
+            .iter()
+            .filter(|service| service.access != Access::Public))
+        .map(|service| service.address.ip)
+        .chain(prefixes.map(|prefix| prefix.addr()))
+        .find(|ip| !(public_addresses.clone()).any(|public| public.is_ipv4() == ip.is_ipv4()))
+        .map_or(Ok(()), |ip| Err(SettingsError::MissingPublicAddress(ip)))
     }
 }
 

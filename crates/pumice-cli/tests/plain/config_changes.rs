@@ -275,3 +275,19 @@ fn rule_that_can_never_match_is_refused_in_a_change_and_reported_in_a_stored_fil
     );
     assert_result(apply_edit(&site, "", remove_second_address), 0, "in force");
 }
+
+#[test]
+fn public_service_needs_no_pool_for_plain_clients() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let _backend = site.add_echo_backend(1, HostKind::Proxy);
+    let file = format!(
+        "services = [{{ name = 'web', address = '{}', access = 'public' }}]\n[plain]",
+        SERVICES[0]
+    );
+    std::fs::write(site.get_path("site.toml"), &file).unwrap();
+    site.run_pumice("config check --config site.toml");
+    site.run_pumice("config apply site.toml --config 0.toml");
+    assert_eq!(site.connect(SERVICES[0]).server_id, 1);
+}

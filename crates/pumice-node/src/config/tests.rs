@@ -191,6 +191,16 @@ fn each_invalid_value_names_its_key_and_cause() {
             "IP version",
         ),
         (
+            "services = [{name = 'a', address = '[2001:db8::1]:1', access = 'public'}]",
+            "public.addresses",
+            "IP version",
+        ),
+        (
+            "plain = {}\nservices = [{name = 'a', address = '[2001:db8::1]:1', access = 'inside'}]",
+            "public.addresses",
+            "IP version",
+        ),
+        (
             "public.addresses = ['10.0.0.1/24']",
             "public.addresses[0]",
             "host bits",

@@ -182,9 +182,23 @@ impl NodeConfig {
             {
                 refuse("services", "UDP services need a `[plain]` table")
             }
-            None if self.egress.is_empty() => Ok(()),
+            None if self.egress.is_empty() => self.check_pool_versions(),
             None => refuse("egress", "egress rules need a `[plain]` table"),
         }
+    }
+
+    /// Without `[plain]`, every client is an agent, whose flow needs a public address.
+    fn check_pool_versions(&self) -> Check {
+        let has_pool = |ip: std::net::IpAddr| {
+            (self.public.addresses.iter()).any(|prefix| prefix.0.addr().is_ipv4() == ip.is_ipv4())
+        };
+        let mut ips = self.services.iter().map(|service| service.address.ip());
+        ips.find(|&ip| !has_pool(ip)).map_or(Ok(()), |ip| {
+            refuse(
+                "public.addresses",
+                pumice_gateway::SettingsError::MissingPublicAddress(ip).to_string(),
+            )
+        })
     }
 
     fn check_routes(&self) -> Check {
