@@ -307,3 +307,29 @@ fn every_gateway_exports_the_bytes_of_a_service() {
         }
     }
 }
+
+#[test]
+fn address_of_an_ip_version_that_no_backend_has() {
+    let address: std::net::SocketAddr = "[2001:db8:2::1]:80".parse().unwrap();
+    let fixture = Fixture::start_with(1, |config| {
+        config.services.truncate(1);
+        config.services.push(config.services[0].clone());
+        config.services[1].address = address;
+        config.public.addresses.push(address.ip().into());
+    });
+    let path = fixture
+        .cluster
+        .get_config_path(0)
+        .with_file_name("ipv4.toml");
+    let status = std::process::Command::new(PROGRAM)
+        .args(
+            "credential issue --id 9 --address 10.0.0.9 --service web --output ipv4.toml"
+                .split(' '),
+        )
+        .current_dir(path.parent().unwrap())
+        .status();
+    assert!(status.unwrap().success());
+    let runtime = create_runtime();
+    let _backend = start_echo_backend(&runtime, fixture.create_config(Some(&path)));
+    assert_diagnosis(&fixture, "address_refuses_clients", address);
+}

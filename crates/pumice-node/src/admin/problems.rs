@@ -53,6 +53,7 @@ pub(super) fn find_problems(
             "the service has no active backend",
         )
     }));
+    problems.extend(find_refusing_addresses(cluster, config));
     let mut misnamed = (cluster.endpoints.iter()).filter(|entry| entry.has_unknown_service);
     if let Some(first) = misnamed.next() {
         problems.push(Problem::new(
@@ -70,6 +71,37 @@ pub(super) fn find_problems(
     problems.sort_by_cached_key(|problem| (problem.kind, problem.subject.clone()));
     problems.dedup_by(|left, right| left.kind == right.kind && left.subject == right.subject);
     problems
+}
+
+/// A service without any active backend is a problem of its own.
+fn find_refusing_addresses(cluster: &ClusterStatus, config: &NodeConfig) -> Vec<Problem> {
+    let mut versions = BTreeMap::<&str, [bool; 2]>::new();
+    for entry in &cluster.endpoints {
+        for (name, _) in entry.weights.iter().filter(|&(_, &weight)| weight > 0) {
+            let has_version = versions.entry(name).or_default();
+            (entry.inner_addresses.iter())
+                .for_each(|ip| has_version[usize::from(ip.is_ipv6())] = true);
+        }
+    }
+    Vec::from_iter(config.services.iter().filter_map(|service| {
+        let is_ipv6 = service.address.is_ipv6();
+        let detail = match versions.get(service.name.to_ascii_lowercase().as_str()) {
+            _ if service.allowed_sources.as_ref().is_some_and(Vec::is_empty) => {
+                "its `allowed_sources` is empty".into()
+            }
+            Some(has_version) if !has_version[usize::from(is_ipv6)] => format!(
+                "no backend of {} has an {} inner address",
+                service.name,
+                if is_ipv6 { "IPv6" } else { "IPv4" }
+            ),
+            _ => return None,
+        };
+        Some(Problem::new(
+            ProblemKind::AddressRefusesClients,
+            service.address,
+            detail,
+        ))
+    }))
 }
 
 fn find_exhausted_block(rule: &EgressStatus) -> Option<Problem> {

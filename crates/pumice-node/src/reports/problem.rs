@@ -58,6 +58,8 @@ pub enum ProblemKind {
     HostNotReady,
     /// A service has no active backend.
     NoBackend,
+    /// A service address refuses every client, although its service has active backends.
+    AddressRefusesClients,
     /// A member has stopped reporting.
     SilentGateway,
     /// A gateway cannot write its flow log, and so opens no flow.
