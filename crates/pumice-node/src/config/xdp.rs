@@ -34,7 +34,7 @@ impl Default for XdpConfig {
             generic: false,
             ipv4_capacity: 1_000_000,
             ipv6_capacity: 250_000,
-            endpoint_capacity: 8_000,
+            endpoint_capacity: 16_000,
             request_unbundled: true,
             raw_send: true,
             raw_receive: true,

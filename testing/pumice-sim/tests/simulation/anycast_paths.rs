@@ -48,10 +48,10 @@ fn relays_find_the_only_gateway_of_forty_that_reaches_the_backend() {
     }
 }
 
-/// One `PartiallyReachableEndpoints` has room for the 256 endpoints with lower identifiers, and so omits the backend.
+/// One `PartiallyReachableEndpoints` has room for the 256 endpoints with lower identifiers, so the backend is
+/// in another.
 #[test]
-#[should_panic(expected = "a request took over 2 s")]
-fn known_issue_relays_find_the_only_gateway_of_a_backend_that_a_full_report_omits() {
+fn relays_find_the_only_gateway_of_a_backend_beyond_one_page_of_a_report() {
     let mut site = Site::new();
     site.cluster.network.is_recording = false;
     let others: [_; 4] = site.cluster.add_gateways();

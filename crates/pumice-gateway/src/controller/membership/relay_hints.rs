@@ -3,17 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{EndpointId, Frame, GatewayState, Instant, Outbox};
+use pumice_wire::{
+    EndpointId, Frame, GatewayState, Instant, Outbox, hash_underlay_address, mix_bits,
+};
 
 use super::peers::Peers;
-use crate::controller::LEASE_PERIOD_COUNT;
 use crate::controller::context::{Context, send_to_peer};
 use crate::controller::endpoint_directory::Registry;
+use crate::controller::{LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
 
-/// Fits the smallest datagram.
-const MAX_ENDPOINT_COUNT: usize = 256;
+/// Fits the smallest datagram. A gateway of version 0.3 keeps only the last page of a report.
+const IDS_PER_PAGE: usize = 256;
+/// Beyond the first page, about this many of the gateways that reach an endpoint name it, so that the reports
+/// of a partition grow with the endpoints and not with the gateways too.
+const REPORTER_COUNT: u64 = 6;
+/// The groups are rebuilt at most once in this time for each reported identifier beyond a page for each peer.
+/// That keeps them at about 2% of a core.
+const REBUILD_INTERVAL_PER_ID: Duration = Duration::from_micros(10);
 
 /// The peers that have some endpoints in lease which have no lease here: the ready ones, or else the others.
 #[derive(Debug, PartialEq, Eq)]
@@ -38,10 +47,11 @@ pub(crate) type RedirectTargets = Arc<BTreeMap<EndpointId, Vec<RedirectTarget>>>
 
 #[derive(Default)]
 pub(crate) struct RelayHints {
-    /// By data address, with the time of its expiry.
-    reports: BTreeMap<SocketAddr, (Instant, Vec<EndpointId>)>,
+    /// By data address, with the arrival of its first page.
+    reports: BTreeMap<SocketAddr, (Instant, BTreeSet<EndpointId>)>,
     /// The endpoints that this gateway's last report has named.
     reported_ids: BTreeSet<EndpointId>,
+    next_rebuild_at: Instant,
     pub groups: RelayGroups,
     pub redirect_targets: RedirectTargets,
 }
@@ -55,7 +65,7 @@ impl RelayHints {
         registry: &Registry,
         outbox: &mut Outbox,
     ) {
-        let ids = list_partially_reachable(context.now, peers, registry);
+        let ids = list_partially_reachable(context, peers, registry);
         self.send_ids(context, peers, outbox, ids);
     }
 
@@ -66,12 +76,14 @@ impl RelayHints {
         outbox: &mut Outbox,
         ids: Vec<EndpointId>,
     ) {
-        let frame = Frame::PartiallyReachableEndpoints {
-            data_address: context.config.data_address,
-            endpoint_ids: &Vec::from_iter(ids.iter().flat_map(encode)),
-        };
-        for peer in peers.iter().filter(|_| !ids.is_empty()) {
-            send_to_peer(outbox, context.policy, peer.control_address, &frame);
+        for page in ids.chunks(IDS_PER_PAGE).rev() {
+            let frame = Frame::PartiallyReachableEndpoints {
+                data_address: context.config.data_address,
+                endpoint_ids: &Vec::from_iter(page.iter().flat_map(encode)),
+            };
+            for peer in peers.iter() {
+                send_to_peer(outbox, context.policy, peer.control_address, &frame);
+            }
         }
         self.reported_ids = ids.into_iter().collect();
     }
@@ -84,9 +96,15 @@ impl RelayHints {
         mut bytes: &[u8],
     ) {
         if peers.iter().any(|peer| peer.data_address == sender) {
-            let ids = Vec::from_iter(std::iter::from_fn(|| EndpointId::read(&mut bytes).ok()));
-            let expires_at = context.now + context.config.heartbeat_period * LEASE_PERIOD_COUNT;
-            self.reports.insert(sender, (expires_at, ids));
+            let (arrived_at, ids) = self.reports.entry(sender).or_default();
+            // The pages of one report arrive together. Two reports that do are merged.
+            let max_delay = context.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD / 2;
+            if context.now - *arrived_at > max_delay
+                || ids.len() >= context.config.max_endpoint_count
+            {
+                (*arrived_at, *ids) = (context.now, BTreeSet::new());
+            }
+            ids.extend(std::iter::from_fn(|| EndpointId::read(&mut bytes).ok()));
         }
     }
 
@@ -99,12 +117,19 @@ impl RelayHints {
         outbox: &mut Outbox,
     ) -> bool {
         let now = context.now;
+        if now < self.next_rebuild_at {
+            return false;
+        }
         // The periodic report could reach the peers after that endpoint's lease has lapsed there.
-        let ids = list_partially_reachable(now, peers, registry);
+        let ids = list_partially_reachable(context, peers, registry);
         if (ids.iter()).any(|id| !self.reported_ids.contains(id)) {
             self.send_ids(context, peers, outbox, ids);
         }
-        self.reports.retain(|_, (expires_at, _)| now < *expires_at);
+        let max_age = context.config.heartbeat_period * LEASE_PERIOD_COUNT;
+        (self.reports).retain(|_, (arrived_at, _)| now - *arrived_at < max_age);
+        let excess_counts =
+            (self.reports.values()).map(|(_, ids)| ids.len().saturating_sub(IDS_PER_PAGE));
+        self.next_rebuild_at = now + REBUILD_INTERVAL_PER_ID * excess_counts.sum::<usize>() as u32;
         let mut peers_by_id = BTreeMap::<_, [Vec<_>; 2]>::new();
         for peer in peers.iter() {
             let report = self.reports.get(&peer.data_address);
@@ -160,7 +185,15 @@ impl RelayHints {
 }
 
 /// The endpoints in lease that at most half of the gateways answer, the fewest first.
-fn list_partially_reachable(now: Instant, peers: &Peers, registry: &Registry) -> Vec<EndpointId> {
+fn list_partially_reachable(
+    context: &Context<'_>,
+    peers: &Peers,
+    registry: &Registry,
+) -> Vec<EndpointId> {
+    let (now, seed) = (
+        context.now,
+        u64::from(hash_underlay_address(context.config.data_address)),
+    );
     let low_counts = 1..=peers.iter().count().div_ceil(2);
     let mut leases = Vec::from_iter(
         (registry.entries.iter_present())
@@ -169,6 +202,10 @@ fn list_partially_reachable(now: Instant, peers: &Peers, registry: &Registry) ->
             .map(|(count, entry)| (count, entry.endpoint.get_id())),
     );
     leases.sort_unstable();
-    leases.truncate(MAX_ENDPOINT_COUNT);
-    leases.into_iter().map(|(_, id)| id).collect()
+    let is_named = |&(index, (count, id)): &(usize, (usize, EndpointId))| {
+        index < IDS_PER_PAGE
+            || mix_bits(seed << 32 | u64::from(id.0)) % (count as u64) < REPORTER_COUNT
+    };
+    let named = leases.into_iter().enumerate().filter(is_named);
+    named.map(|(_, (_, id))| id).collect()
 }
