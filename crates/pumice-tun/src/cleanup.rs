@@ -82,7 +82,13 @@ fn reset_connections(
             bridge.restore_flows(now)?;
         }
         let mut diagnostics = SocketDiagnostics::open(device.get_index())?;
-        bridge.reconcile_sockets(now, &mut diagnostics, std::slice::from_ref(&queue))?;
+        let sockets = diagnostics.list_sockets()?;
+        bridge.reconcile_sockets(
+            now,
+            &sockets,
+            &mut diagnostics,
+            std::slice::from_ref(&queue),
+        )?;
         let bind = |address| UdpSocket::bind(address, SocketOptions::default());
         let socket = match saved.map(|saved| bind(saved.underlay_address)) {
             Some(Ok(socket)) => socket,

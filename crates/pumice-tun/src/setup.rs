@@ -142,10 +142,7 @@ pub(super) fn create_bridge(
     });
     let result = result.and_then(|()| state_file.write_cluster(&cluster));
     result.map_err(TunError::describe("write the state file"))?;
-    let mut bridge = Bridge::new(agent, state_file, addresses);
-    let result = bridge.restore_flows(now);
-    result.map_err(TunError::describe("read the state file"))?;
-    Ok(bridge)
+    Ok(Bridge::new(agent, state_file, addresses))
 }
 
 /// Creates the agent that continues the incarnation `saved` of `state_file`, or starts a new one.
@@ -203,7 +200,8 @@ pub(super) async fn claim_instance(
     }
 }
 
-/// Creates the device or attaches to it, sets up its routing, and resets the sockets without a flow.
+/// Creates the device or attaches to it, sets up its routing, restores the flows, and resets the sockets
+/// without one.
 pub(super) fn open_device(
     config: &TunConfig,
     addresses: &[IpAddr],
@@ -234,19 +232,25 @@ pub(super) fn open_device(
     bridge.orphan_limit = OrphanLimit::read_setting();
     bridge.host_addresses = repair.host_addresses;
     bridge.device_addresses = repair.device_addresses;
-    let diagnostics = SocketDiagnostics::open(repair.device_index).and_then(|mut diagnostics| {
-        bridge.socket_finder = Some(SocketFinder::open(repair.device_index)?);
-        for backoff in bridge.reconcile_sockets(now, &mut diagnostics, &queues)? {
-            // A failure only delays the retransmission.
-            backoff.revert(|packet| _ = queues[0].write_packet(packet));
-        }
-        Ok(diagnostics)
-    });
-    Ok((
-        queues,
-        host,
-        diagnostics.map_err(TunError::describe("list TCP sockets with sock_diag"))?,
-    ))
+    let describe = || TunError::describe("list TCP sockets with sock_diag");
+    let mut diagnostics = SocketDiagnostics::open(repair.device_index).map_err(describe())?;
+    bridge.socket_finder = Some(SocketFinder::open(repair.device_index).map_err(describe())?);
+    // Flows stall until both have ended. The list follows the opening of `queues`, which thus get every
+    // later segment.
+    let sockets = std::thread::scope(|scope| {
+        let listing = (std::thread::Builder::new())
+            .spawn_scoped(scope, || diagnostics.list_sockets())
+            .map_err(TunError::describe("start a thread"))?;
+        (bridge.restore_flows(now)).map_err(TunError::describe("read the state file"))?;
+        let result = listing.join();
+        (result.unwrap_or_else(|cause| std::panic::resume_unwind(cause))).map_err(describe())
+    })?;
+    let backoffs = bridge.reconcile_sockets(read_clock(), &sockets, &mut diagnostics, &queues);
+    for backoff in backoffs.map_err(describe())? {
+        // A failure only delays the retransmission.
+        backoff.revert(|packet| _ = queues[0].write_packet(packet));
+    }
+    Ok((queues, host, diagnostics))
 }
 
 /// Deletes the device and the query socket, where they exist.

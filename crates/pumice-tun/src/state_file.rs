@@ -22,6 +22,8 @@ use super::records::{
 };
 
 const SLOT_LENGTH: usize = 512;
+/// Few system calls, and still within a core's cache.
+const READ_BUFFER_LENGTH: usize = 128 << 10;
 const MAGIC: [u8; 4] = *b"PUMA";
 /// That of a [`CookieRecord`]. An earlier release takes such a slot for a damaged one, and frees it.
 const COOKIE_MAGIC: [u8; 4] = *b"PUMC";
@@ -145,7 +147,10 @@ impl StateFile {
         let slot_count = u32::try_from(file.metadata()?.len() / SLOT_LENGTH as u64);
         self.slot_count = slot_count.map_err(io::Error::other)?.max(FIRST_FLOW_SLOT);
         io::Seek::seek(&mut file, io::SeekFrom::Start(get_offset(FIRST_FLOW_SLOT)))?;
-        let (mut reader, mut bytes) = (BufReader::new(file), [0; SLOT_LENGTH]);
+        let (mut reader, mut bytes) = (
+            BufReader::with_capacity(READ_BUFFER_LENGTH, file),
+            [0; SLOT_LENGTH],
+        );
         let mut lost_count = 0;
         self.free_slots.clear();
         self.cookie_records.clear();

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::panic::resume_unwind;
+use std::thread::Builder;
 use std::time::Duration;
 
 use netlink_packet_core::NLM_F_DUMP;
@@ -221,23 +223,36 @@ impl SocketDiagnostics {
     /// All sockets that have received a segment. It fails on a kernel without TCP
     /// diagnostics, where [`find_sockets`](SocketFinder::find_sockets) would find none.
     pub fn list_sockets(&mut self) -> io::Result<Vec<SocketInfo>> {
-        let mut sockets = Vec::new();
-        for id in [SocketId::new_v4(), SocketId::new_v6()] {
-            let states = StateFlags::all() - StateFlags::LISTEN - StateFlags::SYN_SENT;
-            self.finder.netlink.send_requests(
-                [build_request(states, ExtensionFlags::INFO, id)],
-                NLM_F_DUMP,
-                |reply| match reply {
-                    Ok(SockDiagMessage::InetResponse(socket)) => {
-                        sockets.push(Ok(convert_response(&socket)))
-                    }
-                    Ok(_) => {}
-                    Err(error) => sockets.push(Err(error)),
-                },
-            )?;
-        }
-        sockets.into_iter().collect()
+        // Each dump visits every socket of the host, whatever its family and network namespace.
+        std::thread::scope(|scope| {
+            let ipv6_dump = Builder::new().spawn_scoped(scope, || {
+                dump_sockets(&mut Netlink::open()?, SocketId::new_v6())
+            })?;
+            let mut sockets = dump_sockets(&mut self.finder.netlink, SocketId::new_v4())?;
+            sockets.append(
+                &mut ipv6_dump
+                    .join()
+                    .unwrap_or_else(|cause| resume_unwind(cause))?,
+            );
+            Ok(sockets)
+        })
     }
+}
+
+/// The sockets of the family of `id`.
+fn dump_sockets(
+    netlink: &mut Netlink<SockDiagMessage>,
+    id: SocketId,
+) -> io::Result<Vec<SocketInfo>> {
+    let states = StateFlags::all() - StateFlags::LISTEN - StateFlags::SYN_SENT;
+    let request = build_request(states, ExtensionFlags::INFO, id);
+    let (mut sockets, mut result) = (Vec::new(), Ok(()));
+    netlink.send_requests([request], NLM_F_DUMP, |reply| match reply {
+        Ok(SockDiagMessage::InetResponse(socket)) => sockets.push(convert_response(&socket)),
+        Ok(_) => {}
+        Err(error) => result = Err(error),
+    })?;
+    result.map(|()| sockets)
 }
 
 fn build_request(

@@ -1,13 +1,15 @@
 //! Continuing the flows of the state file, and matching them to the kernel's sockets.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 
+use arrayvec::ArrayVec;
 use pumice_agent::{Agent, FlowId, SavedFlow, SavedPhase};
 use pumice_io::tun::{
     SocketDiagnostics, SocketInfo, SocketState, TunQueue, list_translated_tuples,
 };
-use pumice_wire::{Backup, Instant, Tuple};
+use pumice_memory::prefetch::BATCH_LENGTH;
+use pumice_wire::{Backup, Instant, Tuple, hash_tuple};
 
 use super::{Bridge, Connections};
 use crate::added_timestamps::AddedTimestamps;
@@ -76,18 +78,23 @@ impl Bridge {
     /// Continues the flows of the state file. Slots that share a tuple wait for
     /// [`Self::reconcile_sockets`].
     pub fn restore_flows(&mut self, now: Instant) -> io::Result<()> {
-        let list_tuples = |record: &FlowRecord, backup: Backup<'_>| {
-            [record.tuple]
+        // Two tuples with one hash only make their slots wait.
+        let seed = rand::random();
+        let list_hashes = |record: &FlowRecord, backup: Backup<'_>| {
+            let tuples = [record.tuple]
                 .into_iter()
-                .chain(SavedFlow::get_plain_tuple(backup))
+                .chain(SavedFlow::get_plain_tuple(backup));
+            tuples.map(move |tuple| hash_tuple(seed, &tuple))
         };
-        let (mut tuples, mut shared_tuples) = (HashSet::new(), HashSet::new());
+        let mut hashes = Vec::new();
         let mut lost_count = self.state_file.read_flows(|_, record, backup, _| {
-            shared_tuples
-                .extend(list_tuples(&record, backup).filter(|tuple| !tuples.insert(*tuple)));
+            hashes.extend(list_hashes(&record, backup));
             true
         })?;
-        drop(tuples);
+        hashes.sort_unstable();
+        let pairs = hashes.windows(2).filter(|pair| pair[0] == pair[1]);
+        let shared_hashes = BTreeSet::from_iter(pairs.map(|pair| pair[0]));
+        drop(hashes);
         self.restore_mappings(now)?;
         self.saved_cookies =
             SavedCookies::restore(now, &mut self.state_file, &mut self.agent, lost_count > 0)?;
@@ -95,7 +102,9 @@ impl Bridge {
         lost_count += self
             .state_file
             .read_flows(|slot, record, backup, trailer| {
-                if list_tuples(&record, backup).any(|tuple| shared_tuples.contains(&tuple)) {
+                if !shared_hashes.is_empty()
+                    && list_hashes(&record, backup).any(|hash| shared_hashes.contains(&hash))
+                {
                     let backup = backup.0.into();
                     self.conflicting_slots.push(SavedSlot {
                         slot,
@@ -118,9 +127,13 @@ impl Bridge {
         {
             tracing::warn!(%error, "cannot read the saved copy of the cluster configuration");
         }
-        for id in restored_ids {
-            self.schedule_check(id, now);
+        // The same as `schedule_check` for each, without a search of the tree.
+        for &id in &restored_ids {
+            if let Some(connection) = self.connections.get_mut(id) {
+                connection.check_time = now;
+            }
         }
+        (self.checks).append(&mut restored_ids.into_iter().map(|id| (now, id)).collect());
         Ok(())
     }
 
@@ -133,36 +146,61 @@ impl Bridge {
         }
     }
 
-    /// Takes the restored flows' sequence numbers from their sockets. Resets each socket on an inner
+    /// Takes the restored flows' sequence numbers from their `sockets`. Resets each socket on an inner
     /// address that has no flow, unless its connection stays within the host. Returns the flows' sockets
     /// that have backed off. No other thread may read `queues` yet.
     pub fn reconcile_sockets(
         &mut self,
         now: Instant,
+        sockets: &[SocketInfo],
         diagnostics: &mut SocketDiagnostics,
         queues: &[TunQueue],
     ) -> io::Result<Vec<Backoff>> {
-        let (sockets, mut backoffs) = (diagnostics.list_sockets()?, Vec::new());
+        let (mut backoffs, mut other_tuples) = (Vec::new(), Vec::new());
         let slots = std::mem::take(&mut self.conflicting_slots);
-        self.restore_ranked_slots(
-            now,
-            resolve_conflicts(slots, &sockets, diagnostics, queues)?,
-        );
-        let all_tuples: HashSet<Tuple> = sockets.iter().map(|socket| socket.tuple).collect();
+        self.restore_ranked_slots(now, resolve_conflicts(slots, sockets, diagnostics, queues)?);
+        for batch in sockets.chunks(BATCH_LENGTH) {
+            let tuples = ArrayVec::<_, BATCH_LENGTH>::from_iter(batch.iter().map(|own| own.tuple));
+            (self.agent)
+                .prefetch_tuples(&tuples, |index| self.connections.prefetch_connection(index));
+            for socket in batch {
+                match self.agent.find_flow_by_tuple(&socket.tuple) {
+                    Some(id) => backoffs.extend(self.adopt_socket(now, id, socket)),
+                    None if self.device_addresses.contains(&socket.tuple.source.ip) => {
+                        other_tuples.push(socket.tuple)
+                    }
+                    None => {}
+                }
+            }
+        }
+        self.reset_orphans(now, &other_tuples, sockets, diagnostics);
+        Ok(backoffs)
+    }
+
+    /// Resets the sockets on `tuples`, which have no flow, unless they are translated or have their peer among
+    /// `sockets`. Also resets the translated connections without a flow.
+    fn reset_orphans(
+        &mut self,
+        now: Instant,
+        tuples: &[Tuple],
+        sockets: &[SocketInfo],
+        diagnostics: &mut SocketDiagnostics,
+    ) {
+        let mut lone_tuples = HashSet::<Tuple>::from_iter(tuples.iter().copied());
+        for socket in sockets.iter().take_while(|_| !tuples.is_empty()) {
+            lone_tuples.remove(&socket.tuple.reverse());
+        }
         // Without its tracking entry, a translated socket shares only the opener's address with its flow.
         let translated_openers: HashSet<_> = (self.connections.0.iter().flatten())
+            .take_while(|_| !lone_tuples.is_empty())
             .filter(|connection| connection.location == SocketLocation::Translated)
             .map(|connection| match connection.handshake.is_opener {
                 true => connection.tuple.source,
                 false => connection.tuple.destination,
             })
             .collect();
-        for socket in &sockets {
-            let tuple = socket.tuple;
-            if let Some(id) = self.agent.find_flow_by_tuple(&tuple) {
-                backoffs.extend(self.adopt_socket(now, id, socket));
-            } else if self.device_addresses.contains(&tuple.source.ip)
-                && !all_tuples.contains(&tuple.reverse())
+        for &tuple in tuples {
+            if lone_tuples.remove(&tuple)
                 && !translated_openers.contains(&tuple.source)
                 && !translated_openers.contains(&tuple.destination)
                 // The table has the tuple of a translated socket in its outbound direction.
@@ -181,7 +219,6 @@ impl Bridge {
                 }
             }
         }
-        Ok(backoffs)
     }
 
     /// Restores the first of the `slots` that share a tuple. Of the others, it resets the outbound plain flows,
