@@ -22,3 +22,5 @@ P4 assumes that the survivor hears the holder's heartbeats. A rolling restart av
 
 Open; no fix was coded. The two executions above rule one out, unless the period shrinks, a gateway keeps addresses on disk, or the sealed record changes. In the simulator a period of 1.5 s lowers the longest of six waits from 6.0 to 1.5 s.
 With 12,000 endpoints that is 8,000 heartbeats a second at every gateway at all times, four times the limit that protects its controller, for a wait in which no flow breaks. That load was not measured.
+
+[Watchers](../control-plane-scale.md#watchers) have since shortened the wait to their period, 1 to 2.5 s. It remains open for clusters with few gateways, as `known_issue_request_after_a_restart_of_few_gateways_does_not_wait_for_a_watch_period`.

@@ -29,6 +29,8 @@ use crate::balancer::Balancer;
 use crate::plain::PlainSnapshot;
 use crate::snapshot::BalancerKey;
 
+/// A report has about 1,100 services. More take turns.
+const MAX_SERVICE_PAGE_COUNT: usize = 32;
 /// Keeps the counting of connections under 1% of a core.
 const COUNT_INTERVAL_PER_1000_ENDPOINTS: Duration = Duration::from_millis(20);
 
@@ -44,6 +46,8 @@ pub(super) struct Placement {
     reported_change: (u64, Instant),
     /// When connections may next be counted, and the revision of the policy that has the last counts.
     next_count: (Instant, u64),
+    /// The index of the last report's first `ServiceDigests`, among those for all services.
+    first_service_page: usize,
     pub plain_snapshot: Arc<PlainSnapshot>,
 }
 
@@ -57,6 +61,7 @@ impl Placement {
             policy_revision: context.policy.revision,
             reported_change: (0, Instant::ZERO),
             next_count: (Instant::ZERO, 0),
+            first_service_page: 0,
             plain_snapshot: Arc::default(),
         }
     }
@@ -204,15 +209,22 @@ impl Placement {
     }
 
     /// Sends the members this gateway's digests, and its bounds for the silent backends.
-    pub fn send_reports(&self, context: &Context<'_>, peers: &Peers, outbox: &mut Outbox) {
+    pub fn send_reports(&mut self, context: &Context<'_>, peers: &Peers, outbox: &mut Outbox) {
         let Some(digest) = &self.digest else {
             return;
         };
         let (now, process_id) = (context.now, self.process_id);
         let bound_pages = encode_pages(digest.iter_silent_bounds(now));
-        let mut service_pages = encode_pages(digest.iter_service_reports(now));
-        // Even without services, the frame shows this gateway's version.
+        let is_needed = digest.has_unmatched_peer()
+            || context.leases.heartbeat_period > context.config.heartbeat_period;
+        let mut service_pages =
+            encode_pages(digest.iter_service_reports(now).take_while(|_| is_needed));
+        // Even without entries, the frame shows this gateway's version.
         service_pages.resize(service_pages.len().max(1), Vec::new());
+        self.first_service_page =
+            (self.first_service_page + MAX_SERVICE_PAGE_COUNT) % service_pages.len();
+        service_pages.rotate_left(self.first_service_page);
+        service_pages.truncate(MAX_SERVICE_PAGE_COUNT);
         let bound_frames =
             (bound_pages.iter()).map(|bounds| Frame::SilentBackends { process_id, bounds });
         let service_frames = (service_pages.iter()).map(|services| Frame::ServiceDigests {

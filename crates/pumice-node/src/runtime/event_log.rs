@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use pumice_gateway::{Controller, DirectoryEvent, DirectoryEventKind, SettingsError, UnreadyCause};
 use pumice_wire::GatewayInfo;
 
+/// A heartbeat counts the gateways that answer it in one byte.
+const MAX_GATEWAY_COUNT: usize = u8::MAX as usize;
+
 #[derive(Default)]
 pub(crate) struct EventLogger {
     /// As last logged, this gateway included.
@@ -39,6 +42,12 @@ impl EventLogger {
         }
         let own_address = controller.get_info().data_address;
         let gateway_count = gateways.len();
+        if gateway_count > MAX_GATEWAY_COUNT && self.gateways.len() <= MAX_GATEWAY_COUNT {
+            tracing::error!(
+                gateway_count,
+                "a cluster supports at most {MAX_GATEWAY_COUNT} gateways, or it cannot detect every partition; remove some"
+            );
+        }
         let mut old_states = BTreeMap::from_iter(
             self.gateways
                 .iter()

@@ -92,10 +92,14 @@ impl DirectoryDigest {
         self.peers.values().any(|peer| !peer.has_service_digests)
     }
 
+    pub fn has_unmatched_peer(&self) -> bool {
+        (self.peers.values()).any(|peer| !peer.agreement.is_matched())
+    }
+
     /// The terms of the digest for the endpoints that some gateway does not have in lease, while a peer
     /// disagrees.
     pub fn iter_partial_hashes(&self, service_id: Option<ServiceId>) -> impl Iterator<Item = u64> {
-        let is_needed = (self.peers.values()).any(|peer| !peer.agreement.is_matched());
+        let is_needed = self.has_unmatched_peer();
         (self.holders.get_listing(service_id).iter_partial_hashes()).take_while(move |_| is_needed)
     }
 
