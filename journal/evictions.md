@@ -30,3 +30,19 @@ The answer to an evicted process carries the bound. Without it, the process ran 
 
 An evicted gateway counts as drained. The directory's digest had a single time for the end of the wait after a loss, so evicting one of two lost gateways could not be expressed. It now keeps one for each address.
 A gateway that returns from a pause drains and exits. It has no state that could be wrong, but the others have stopped waiting for what only it knows.
+
+## Senders that have backed off
+
+An RST answers a segment, and after 30 s of silence a Linux client's next one is 20 s away. Each retransmission also cost a query to every live candidate: 8.5 in the study of a dead zone.
+So a worker remembers a denied segment's tuple and numbers while a candidate is silent or the history is short. A retransmission asks only the first candidate, if the others in lease are still exactly those that have denied it. In the simulator, with 36 backends, a first segment costs 7.2 queries and a retransmission 0.64.
+
+Two shortcuts were designed and dropped before they were built, since each could reset a live flow:
+
+| shortcut | counterexample |
+|---|---|
+| Send the RST at the eviction without asking again, since every live candidate has denied the segment | A handover of a SYN cookie moves a client between two backends. If one denies it before and the other after, all have denied a live flow. Only the second round finds it |
+| Judge the evidence by the segment's own arrival, which saves 2 s | Two cold gateways agree that they know no holder, and one hears it later. The old agreement is still newer than the segment. The model finds this execution without the rule `WaitRestartsEvidence` |
+
+So an entry decides nothing. When its wait ends it counts as a retransmission at that moment, waits for newer evidence, and gets the usual last round, 512 at a time.
+
+Devices with an agent back off to a twelfth of `user_timeout`, which is 10 s. For them a worker remembers the source of each `Unreachable`, and repeats the recovery when the holder's incarnation ends. The bytes that the source has sent pay for that, so nothing is amplified.

@@ -185,6 +185,8 @@ pub(crate) struct Directory {
     addresses: ShardedMap<SocketAddr, EndpointId>,
     inner_addresses: ShardedMap<IpAddr, EndpointId>,
     former_incarnations: LargeMap<EndpointId, Arc<[Incarnation]>>,
+    /// When the latest eviction was applied.
+    pub evicted_at: Option<Instant>,
 }
 
 impl Directory {

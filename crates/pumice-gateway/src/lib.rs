@@ -36,6 +36,7 @@ mod settings;
 mod snapshot;
 mod statistics;
 mod token_bucket;
+mod waiting_set;
 mod wake;
 mod worker;
 

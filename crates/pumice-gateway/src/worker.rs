@@ -25,6 +25,7 @@ mod queries;
 mod rejection;
 mod scheduling;
 mod steering;
+mod waiting;
 
 use std::net::SocketAddr;
 
@@ -85,6 +86,8 @@ pub struct WorkerGauges {
     pub held_packet_count: usize,
     /// The memory of those packets, and of incomplete ones.
     pub held_bytes: usize,
+    /// The flows whose last segment is remembered until their silent holder returns or ends.
+    pub waiting_flow_count: usize,
 }
 
 struct WorkerState {
@@ -103,6 +106,7 @@ struct WorkerState {
     miss_copies: Option<MissCopies>,
     plain: PlainState,
     datagrams: datagram_inbound::DatagramState,
+    waiting: waiting::WaitingSegments,
     list_watches: ListWatches,
     outbox: Outbox,
     wake_datagrams: Vec<crate::WakeDatagram>,
@@ -162,6 +166,9 @@ impl Worker {
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
             ),
             datagrams: datagram_inbound::DatagramState::new(seed),
+            waiting: waiting::WaitingSegments::new(
+                config.get_worker_share(config.max_recovery_count),
+            ),
             list_watches: ListWatches::new(config.get_worker_share(MAX_LIST_WATCH_COUNT)),
             wake_datagrams: Vec::new(),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu))
@@ -217,6 +224,7 @@ impl Worker {
         turn.handle_overdue_requests(MAX_TIMERS_PER_TURN);
         turn.handle_lookup_ticks(4 * MAX_TIMERS_PER_TURN);
         turn.handle_datagram_timeouts(MAX_TIMERS_PER_TURN);
+        turn.resume_waiting_segments();
         turn.answer_list_watches();
         let evicted_count = self.state.cache.sweep(now);
         self.state
@@ -236,6 +244,7 @@ impl Worker {
             self.state.plain.lookups.get_deadline(),
             self.state.datagrams.get_deadline(),
             self.state.cache.get_deadline(),
+            self.state.waiting.get_deadline(),
             self.state.list_watches.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
@@ -317,6 +326,7 @@ impl Worker {
             held_bytes: held_packets.get_used_bytes()
                 + self.state.datagrams.get_used_bytes()
                 + self.state.plain.lookups.get_used_bytes(),
+            waiting_flow_count: self.state.waiting.len(),
         }
     }
 

@@ -182,6 +182,8 @@ impl Controller {
         for endpoint_id in Vec::from_iter(ids) {
             (self.directory.registry).evict_incarnations(endpoint_id, eviction.min_epoch);
         }
+        self.directory.registry.directory.evicted_at = Some(now);
+        self.is_snapshot_stale = true;
         let cluster_time_millis = self.directory.read_cluster_time(now);
         let age =
             Duration::from_millis(cluster_time_millis.saturating_sub(eviction.ordered_at_millis));

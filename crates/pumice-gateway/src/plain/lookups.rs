@@ -12,7 +12,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{EndpointId, Instant, OFFLOADED_LOOKUP_BIT, SegmentClaim, SegmentSummary};
+use pumice_wire::{
+    EndpointId, Instant, OFFLOADED_LOOKUP_BIT, Packet, SegmentClaim, SegmentSummary, mix_bits,
+};
 use slab::Slab;
 
 use crate::DropReason;
@@ -120,8 +122,12 @@ pub(crate) struct Lookup {
     is_vetoed: bool,
     /// Whether a candidate has answered that it has dropped the connection.
     pub is_closed: bool,
-    /// Whether a candidate has no lease, and may still hold flows.
-    pub has_silent_candidate: bool,
+    /// A candidate that has no lease, and may still hold flows.
+    pub silent_id: Option<EndpointId>,
+    /// The result of [`add_denier`] for the candidates that have answered in this round.
+    pub denier_digest: u64,
+    /// Whether `packet` only stands for a segment that has waited, and so must reach no endpoint.
+    pub is_remembered: bool,
     stage: Stage,
     tick_count: u8,
     /// The serial numbers of the lookup itself and of its latest query.
@@ -152,12 +158,36 @@ impl Lookup {
             remaining_ids: None,
             is_vetoed: false,
             is_closed: false,
-            has_silent_candidate: false,
+            silent_id: None,
+            denier_digest: 0,
+            is_remembered: false,
             stage: Stage::Searching,
             tick_count: 0,
             first_serial: 0,
             last_serial: 0,
         }
+    }
+
+    /// The last round for a segment that has waited, and that the evidence for `time` now covers.
+    pub fn for_confirmation(
+        now: Instant,
+        segment: SegmentSummary,
+        packet: &[u8],
+        time: Instant,
+    ) -> Self {
+        Self {
+            stage: Stage::Confirming,
+            is_remembered: true,
+            ..Self::new(now, segment, packet, None, Arrival::new(time, true))
+        }
+    }
+
+    /// The segment's acknowledgment number, if it may draw an RST and every candidate in lease has denied it.
+    pub fn get_denied_acknowledgment(&self) -> Option<u32> {
+        let is_denied = self.pending_ids.is_empty()
+            && self.remaining_ids.as_ref().is_some_and(Vec::is_empty)
+            && !self.is_vetoed;
+        (self.segment.acknowledgment).filter(|_| is_denied && Packet::parse(&self.packet).is_ok())
     }
 
     /// Whether the worker has been paused for too long to deliver the packet.
@@ -175,13 +205,14 @@ impl Lookup {
     /// Forgets the round's queries and candidates, so that all are listed and asked again.
     pub fn restart_round(&mut self) {
         self.pending_ids.clear();
-        (self.first_id, self.remaining_ids) = (None, None);
+        (self.first_id, self.remaining_ids, self.denier_digest) = (None, None, 0);
     }
 
     /// Records an answer other than [`SegmentClaim::Held`]. Each makes room for two more queries, so the
     /// candidate of rank `n` is reached in log2(`n`) round trips with fewer than 2`n` queries.
     pub fn handle_denial(&mut self, endpoint_id: EndpointId, claim: SegmentClaim) -> Step {
         self.pending_ids.retain(|&id| id != endpoint_id);
+        self.denier_digest = add_denier(self.denier_digest, endpoint_id);
         self.is_vetoed |= claim == SegmentClaim::Uncertain;
         self.is_closed |= claim == SegmentClaim::Closed;
         Step::Widen(2)
@@ -195,6 +226,11 @@ impl Lookup {
     fn get_size(&self) -> usize {
         size_of::<Self>() + self.packet.len()
     }
+}
+
+/// Adds `endpoint_id` to the digest of a set of endpoints.
+pub(crate) fn add_denier(digest: u64, endpoint_id: EndpointId) -> u64 {
+    digest.wrapping_add(mix_bits(endpoint_id.0.into()))
 }
 
 /// What one candidate has answered. It answers in the order of the queries.
@@ -247,6 +283,11 @@ impl LookupTable {
 
     pub fn len(&self) -> usize {
         self.lookups.len() + self.copy_times.len()
+    }
+
+    /// The lookups that wait for answers.
+    pub fn count_searches(&self) -> usize {
+        self.lookups.len() - self.awaiting_count
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -445,8 +486,8 @@ impl LookupTable {
         match (lookup.stage, evidence) {
             (Stage::AwaitingEvidence, Evidence::Complete | Evidence::Conclusive) => {
                 // Thresholds and incarnations may have changed, so every candidate is asked anew.
-                (lookup.stage, lookup.tick_count, lookup.remaining_ids) =
-                    (Stage::Confirming, 0, None);
+                (lookup.stage, lookup.tick_count) = (Stage::Confirming, 0);
+                lookup.restart_round();
                 self.awaiting_count -= 1;
                 Step::Widen(usize::MAX)
             }
@@ -471,7 +512,7 @@ impl LookupTable {
         match lookup.stage {
             _ if lookup.is_vetoed || evidence == Evidence::Unavailable => Step::Drop,
             _ if evidence == Evidence::Conclusive => Step::Reset,
-            _ if lookup.has_silent_candidate => Step::Drop,
+            _ if lookup.silent_id.is_some() => Step::Drop,
             Stage::Confirming if evidence == Evidence::Complete => Step::Reset,
             Stage::Searching if has_capacity => {
                 (lookup.stage, lookup.tick_count) = (Stage::AwaitingEvidence, 0);

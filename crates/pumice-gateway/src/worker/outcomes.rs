@@ -306,6 +306,7 @@ impl<'a> Turn<'a> {
         };
         self.count_event(event);
         if let Purpose::Forward(key) = recovery.purpose {
+            self.forget_blocked_segment(&recovery);
             self.touch_session(&key, Usage::Closing);
             if recovery.expects_answer {
                 self.send_reset(
@@ -357,6 +358,7 @@ impl<'a> Turn<'a> {
                 );
             }
             self.send_frame(&route, &Frame::Unreachable { session_id });
+            self.keep_blocked_segment(&recovery);
         }
     }
 }

@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use pumice_wire::{
-    EndpointId, Frame, IcmpError, Packet, SegmentClaim, SegmentSummary, Tuple, allows_guess,
+    EndpointId, Frame, IcmpError, Instant, Packet, SegmentClaim, SegmentSummary, Tuple,
+    allows_guess,
 };
 
 use super::Turn;
@@ -141,6 +142,13 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
+    /// Queries every candidate of `lookup`.
+    pub(super) fn start_confirmation(&mut self, lookup: Lookup) {
+        if let Some(id) = self.state.plain.lookups.insert(self.now, lookup) {
+            self.widen_lookup(id, usize::MAX);
+        }
+    }
+
     pub(super) fn handle_plain_answer(
         &mut self,
         input: &Input<'a>,
@@ -173,6 +181,9 @@ impl<'a> Turn<'a> {
             .plain
             .holders
             .insert(&lookup.segment.tuple, endpoint.get_id());
+        if lookup.is_remembered {
+            return Ok(());
+        }
         self.count_event(Event::SessionRecovered);
         self.state
             .recovery_latency
@@ -250,11 +261,12 @@ impl<'a> Turn<'a> {
             }
             (Step::Reset | Step::Drop, _) => {
                 self.state.counters.count_drop(DropReason::RecoveryFailed);
-                if let Some(lookup) = self.remove_lookup(id)
-                    && step == Step::Reset
-                    && let Ok(packet) = Packet::parse(&lookup.packet)
-                {
-                    self.reset_segment(&packet);
+                let Some(lookup) = self.remove_lookup(id) else {
+                    return;
+                };
+                match (step, Packet::parse(&lookup.packet)) {
+                    (Step::Reset, Ok(packet)) => self.reset_segment(&packet),
+                    _ => self.keep_denied_segment(&lookup),
                 }
             }
         }
@@ -289,8 +301,14 @@ impl<'a> Turn<'a> {
                 candidate_ids.retain(|&id| id != returner_id);
                 candidate_ids.insert(0, returner_id);
             }
-            if let Some(lookup) = self.state.plain.lookups.get_mut(id) {
-                lookup.set_candidates(candidate_ids);
+            let denials = self.find_earlier_denials(&segment, &candidate_ids);
+            match (self.state.plain.lookups.get_mut(id), denials) {
+                (Some(lookup), Some((silent_id, digest))) if lookup.pending_ids.is_empty() => {
+                    (lookup.silent_id, lookup.denier_digest) = (Some(silent_id), digest);
+                    lookup.set_candidates(Vec::new());
+                }
+                (Some(lookup), _) => lookup.set_candidates(candidate_ids),
+                (None, _) => {}
             }
         }
         while let Some(lookup) = self.state.plain.lookups.get_mut(id).filter(|_| count > 0) {
@@ -300,25 +318,27 @@ impl<'a> Turn<'a> {
                 }
                 return;
             };
-            lookup.has_silent_candidate |= has_silent_successor(self.snapshot, candidate_id);
-            match self
-                .snapshot
-                .directory
-                .get(candidate_id)
-                .filter(|endpoint| !endpoint.is_departed)
+            let tuple = lookup.segment.tuple;
+            if self.is_silent_candidate(&tuple, candidate_id)
+                && let Some(lookup) = self.state.plain.lookups.get_mut(id)
             {
-                Some(endpoint) if endpoint.is_leased(self.now) => {
-                    self.send_plain_query(id, endpoint);
-                    count -= 1;
-                }
-                Some(silent) => {
-                    let (policy, config) = (&self.snapshot.policy, &self.state.config);
-                    let timeout = policy.get_flow_timeout(&lookup.segment.tuple, config);
-                    lookup.has_silent_candidate |= self.now < silent.lease_end.load() + timeout
-                }
-                None => {}
+                lookup.silent_id.get_or_insert(candidate_id);
+            }
+            if let Some(endpoint) = self.snapshot.directory.get_leased(self.now, candidate_id) {
+                self.send_plain_query(id, endpoint);
+                count -= 1;
             }
         }
+    }
+
+    /// Whether an incarnation of `endpoint_id` has no lease, and may still hold the flow of `tuple`.
+    pub(super) fn is_silent_candidate(&self, tuple: &Tuple, endpoint_id: EndpointId) -> bool {
+        let (snapshot, config) = (self.snapshot, &self.state.config);
+        (snapshot.directory.get(endpoint_id)).is_some_and(|own| {
+            !own.is_departed
+                && !own.is_leased(self.now)
+                && self.now < own.lease_end.load() + snapshot.policy.get_flow_timeout(tuple, config)
+        }) || has_silent_successor(snapshot, endpoint_id)
     }
 
     fn send_plain_query(&mut self, id: u64, endpoint: &'a Endpoint) {
@@ -351,7 +371,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Every possible holder of `tuple`, the most likely one last.
-    fn list_candidates(
+    pub(super) fn list_candidates(
         &self,
         tuple: &Tuple,
         former_holder_id: Option<EndpointId>,
@@ -374,43 +394,55 @@ impl<'a> Turn<'a> {
         ids
     }
 
-    /// An endpoint that a cold gateway has not heard, or whose thresholds are older than the segment, may hold
-    /// any flow. That is ruled out only by the sequence numbers of a connection that its holder has
-    /// dropped, or whose holder has ended.
     fn evaluate_evidence(&mut self, id: u64) -> Evidence {
-        let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
-        let state = &mut self.state.plain;
         // Evidence counts only after every answer. An RST or an ICMP error never draws an RST.
-        let Some(lookup) = state.lookups.get_mut(id).filter(|lookup| {
+        let lookup = self.state.plain.lookups.get_mut(id).filter(|lookup| {
             lookup.pending_ids.is_empty()
                 && lookup.segment.acknowledgment.is_some()
                 && Packet::parse(&lookup.packet).is_ok()
-        }) else {
-            return Evidence::Unavailable;
-        };
-        let (address, peer) = (
-            lookup.segment.tuple.destination,
-            lookup.segment.tuple.source,
+        });
+        match lookup.map(|own| (own.segment, own.arrived_at, own.is_closed)) {
+            Some((segment, time, is_closed)) => self.evaluate_segment(&segment, time, is_closed),
+            None => Evidence::Unavailable,
+        }
+    }
+
+    /// Whether an endpoint that no gateway has heard counts as gone, for the flow of `tuple`.
+    pub(super) fn has_full_history(&self, tuple: &Tuple) -> bool {
+        let (snapshot, policy) = (self.snapshot, &self.snapshot.policy);
+        let mut retired_owners = policy.retired.iter_owners(tuple.destination, tuple.source);
+        snapshot.plain.holders.history_length >= policy.get_flow_timeout(tuple, &self.state.config)
+            || snapshot.knows_all_holders && retired_owners.any(|(_, is_reset)| is_reset)
+    }
+
+    /// An endpoint that a cold gateway has not heard, or whose thresholds are older than `time`, may hold
+    /// any flow. That is ruled out only by the sequence numbers of a connection that its holder has
+    /// dropped, as `is_closed` says, or whose holder has ended.
+    pub(super) fn evaluate_segment(
+        &self,
+        segment: &SegmentSummary,
+        time: Instant,
+        is_closed: bool,
+    ) -> Evidence {
+        let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
+        let (policy, address, peer) = (
+            &snapshot.policy,
+            segment.tuple.destination,
+            segment.tuple.source,
         );
-        let policy = &snapshot.policy;
-        let has_holder_ended = lookup.is_closed
-            || (state.holders.identify_sender(&lookup.segment))
+        let has_holder_ended = is_closed
+            || (self.state.plain.holders.identify_sender(segment))
                 .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
-        let is_reset_ordered =
-            (policy.retired.iter_owners(address, peer)).any(|(_, is_reset)| is_reset);
-        let has_full_history = index.history_length
-            >= policy.get_flow_timeout(&lookup.segment.tuple, &self.state.config);
         // A peer with a later generation may have an entry for a tuple that has no owner here.
-        if policy.iter_owners(address, peer).next().is_none()
-            || !snapshot.has_current_config(lookup.arrived_at)
+        if policy.iter_owners(address, peer).next().is_none() || !snapshot.has_current_config(time)
         {
             Evidence::Unavailable
         } else if has_holder_ended {
             Evidence::Conclusive
-        } else if !(has_full_history || is_reset_ordered && snapshot.knows_all_holders) {
+        } else if !self.has_full_history(&segment.tuple) {
             Evidence::Unavailable
         } else if (policy.iter_owners(address, peer))
-            .all(|owner| index.is_complete(owner.get_service_id(), lookup.arrived_at))
+            .all(|owner| index.is_complete(owner.get_service_id(), time))
         {
             Evidence::Complete
         } else {

@@ -30,8 +30,8 @@ const MIN_QUERY_COUNT: u8 = 3;
 const BLOCKED_TIMEOUT: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The datagrams of one `Query` and of one `Reset`, the longest final answer.
-const QUERY_LENGTH: u32 = (HEADER_LENGTH + FRAME_HEADER_LENGTH + 8) as u32;
-const FINAL_ANSWER_LENGTH: u32 = QUERY_LENGTH + 1;
+pub(super) const QUERY_LENGTH: u32 = (HEADER_LENGTH + FRAME_HEADER_LENGTH + 8) as u32;
+pub(super) const FINAL_ANSWER_LENGTH: u32 = QUERY_LENGTH + 1;
 const QUEUED_NOTICE_LENGTH: u32 = QUERY_LENGTH + 2;
 
 impl<'a> Turn<'a> {

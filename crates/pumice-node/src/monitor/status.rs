@@ -209,6 +209,11 @@ fn sample_worker(state: &WorkerLoop) -> Samples {
             ("recovery", "sessions", gauges.recovery_count as u64),
             ("recovery", "held_packets", gauges.held_packet_count as u64),
             ("recovery", "held_bytes", gauges.held_bytes as u64),
+            (
+                "recovery",
+                "waiting_flows",
+                gauges.waiting_flow_count as u64,
+            ),
             ("data_socket", "queued_bytes", sockets.queued_bytes),
             (
                 "data_socket",

@@ -294,3 +294,79 @@ fn reloaded_holder_timeout_of_a_service_sets_the_wait_for_its_silent_backend() {
         assert_eq!(error, Some(FlowError::ResetByPeer), "{timeout_seconds} s");
     }
 }
+
+/// After 30 s of retransmissions, the next one is far more than 5 s away.
+#[test]
+fn plain_peer_that_has_backed_off_is_reset_at_the_eviction() {
+    for (gateway_index, is_gateway_lost) in [(0, false), (1, false), (1, true)] {
+        let (mut site, connection) = create_plain_flow(Site::new());
+        let [first, second] = site.gateways;
+        site.cluster.kill(connection.acceptor.process);
+        if is_gateway_lost {
+            site.cluster.kill(first);
+        }
+        site.route_through(gateway_index);
+        site.cluster.send(connection.opener, b"request");
+        site.cluster.run_for(30 * SECOND);
+        site.cluster.cut_link(site.peer, first);
+        site.cluster.cut_link(site.peer, second);
+        site.cluster.evict(second, BACKEND);
+        if is_gateway_lost {
+            site.cluster.run_for(10 * SECOND);
+            assert_eq!(site.cluster.get_flow(connection.opener).error, None);
+            let target = EvictionTarget::Gateway(site.cluster.get_address(first));
+            site.cluster.evict(second, target);
+        }
+        let miss_count = site.cluster.sum_counters().get_event(Event::CacheMiss);
+        site.cluster.run_for(3 * SECOND);
+        let error = site.cluster.get_flow(connection.opener).error;
+        assert_eq!(error, Some(FlowError::ResetByPeer));
+        assert_eq!(
+            site.cluster.sum_counters().get_event(Event::CacheMiss),
+            miss_count
+        );
+    }
+}
+
+#[test]
+fn device_that_has_backed_off_is_reset_at_the_eviction() {
+    for (delay, is_cached) in (60..70).flat_map(|delay| [(delay, false), (delay, true)]) {
+        let (mut cluster, gateways, connection) = create_agent_flow();
+        cluster.add_backend(2);
+        cluster.kill(connection.acceptor.process);
+        for gateway in gateways.into_iter().filter(|_| !is_cached) {
+            clear_caches(&mut cluster, gateway);
+        }
+        cluster.send(connection.opener, b"?");
+        cluster.run_for(delay * SECOND);
+        assert_eq!(cluster.get_flow(connection.opener).error, None);
+        cluster.evict(gateways[0], BACKEND);
+        cluster.run_for(SECOND / 2);
+        assert!(
+            cluster.get_flow(connection.opener).error.is_some(),
+            "{delay} s"
+        );
+    }
+}
+
+#[test]
+fn waiting_segment_resets_no_flow_whose_holder_returns() {
+    let (mut site, Connection { opener, acceptor }) = create_plain_flow(Site::new());
+    site.cluster.set_paused(acceptor.process, true);
+    site.route_through(1);
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(send_request(&mut site.cluster, opener), None);
+    site.route_through(0);
+    site.cluster.set_paused(acceptor.process, false);
+    // Only the peer sends, so the waiting segment's acknowledgment would still make a valid RST.
+    for _ in 0..30 {
+        assert_eq!(send_request(&mut site.cluster, opener), None);
+    }
+    site.cluster.exchange(acceptor, opener);
+    assert_eq!(
+        site.cluster
+            .sum_counters()
+            .get_event(Event::UnclaimedSegmentReset),
+        0
+    );
+}

@@ -346,3 +346,29 @@ fn evicted_zone_is_fenced_when_it_returns_and_its_new_processes_start() {
         (AgentState::Ready, false)
     );
 }
+
+#[test]
+fn retransmission_that_waits_on_a_dead_zone_costs_one_query_at_most() {
+    let mut site = ZonalSite::new([12; 3], |_| {});
+    let flows = [0, 1, 2].map(|index| site.open_plain_flows(index, 5 * FLOW_COUNT));
+    site.cluster.run_for(70 * SECOND);
+    site.kill_zone(0);
+    site.route_through(0, site.zones[1].gateways[0]);
+    site.cluster.run_for(5 * SECOND);
+    let measure_queries = |cluster: &mut TestCluster, duration| {
+        let old = cluster.sum_counters();
+        cluster.run_for(duration);
+        let new = cluster.sum_counters();
+        [Event::CacheMiss, Event::QuerySent]
+            .map(|event| new.get_event(event) - old.get_event(event))
+    };
+    for flow in &flows[0] {
+        site.cluster.send(flow.opener, b"request");
+    }
+    let [miss_count, query_count] = measure_queries(&mut site.cluster, SECOND / 10);
+    println!("first segments: {miss_count} misses, {query_count} queries");
+    assert!(query_count > 4 * miss_count);
+    let [miss_count, query_count] = measure_queries(&mut site.cluster, 30 * SECOND);
+    println!("retransmissions: {miss_count} misses, {query_count} queries");
+    assert!(miss_count > 1000 && query_count <= miss_count);
+}

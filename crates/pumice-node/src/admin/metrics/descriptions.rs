@@ -84,6 +84,9 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "packets_forwarded" => "Inner packets forwarded.",
         "peak_resident_bytes" => "The largest resident set of the process.",
         "pool_tuples" => "Public addresses times ports, which each destination can use in full.",
+        "recovery_waiting_flows" => {
+            "Flows whose segment is remembered until their silent holder returns, times out or is evicted."
+        }
         "recovery_held_bytes" => "Memory of the packets that wait for a recovery.",
         "recovery_held_packets" => "Packets that wait for a recovery.",
         "recovery_latency_seconds" => "Time from a cache miss to the forwarding of its packet.",

@@ -1,0 +1,246 @@
+//! Remembers the segments that wait on a silent holder, and answers them once it is evicted or has timed out.
+//!
+//! Their senders have backed off, and may not retransmit for a minute. An entry decides nothing: it only
+//! repeats the lookup or the recovery that a retransmission would start.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::{
+    EndpointId, Incarnation, Instant, PacketBuilder, SegmentHeader, SegmentSummary, SequenceNumber,
+    SessionId, TcpFlags, Tuple,
+};
+
+use super::Turn;
+use super::queries::{FINAL_ANSWER_LENGTH, QUERY_LENGTH};
+use crate::plain::{Evidence, Lookup, add_denier};
+use crate::recovery::{Purpose, Recovery, Source};
+use crate::waiting_set::{Visit, WaitingSet};
+
+/// No waiting segment starts a lookup while this many have queries outstanding, so live flows come first.
+const MAX_LOOKUP_COUNT: usize = 512;
+/// The same for recoveries, which wait for a device's round trip.
+const MAX_RECOVERY_COUNT: usize = 8192;
+/// For this long after an eviction, a denied segment waits even without a silent candidate. At other times
+/// those are strays, and the table of lookups bounds the RSTs for them.
+const EVICTION_BURST_DURATION: Duration = Duration::from_secs(60);
+
+/// A plain peer's segment that every candidate in lease has denied.
+#[derive(Clone, Copy)]
+struct DeniedSegment {
+    sequence: u32,
+    acknowledgment: u32,
+    former_holder_id: Option<EndpointId>,
+    /// See [`Lookup::denier_digest`].
+    denier_digest: u64,
+    wait: Wait,
+}
+
+#[derive(Clone, Copy)]
+enum Wait {
+    /// For the end of this candidate's silence.
+    Holder(EndpointId),
+    /// For a full history and a settled cluster.
+    History,
+    /// For evidence that is newer than this time, at which the other waits had ended. Evidence that is only
+    /// newer than the segment may predate the discovery of its holder.
+    Evidence(Instant),
+}
+
+/// An agent's segment whose holder has no lease.
+#[derive(Clone, Copy)]
+struct BlockedSegment {
+    purpose: Purpose,
+    source: Source,
+    incarnation: Incarnation,
+    /// See [`Recovery::reply_budget`].
+    reply_budget: u32,
+}
+
+/// One worker's waiting segments.
+pub(super) struct WaitingSegments {
+    denied: WaitingSet<Tuple, DeniedSegment>,
+    blocked: WaitingSet<(SessionId, SocketAddr), BlockedSegment>,
+}
+
+impl WaitingSegments {
+    /// `capacity` applies to plain peers and to agents separately.
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            denied: WaitingSet::new(capacity),
+            blocked: WaitingSet::new(capacity),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.denied.len() + self.blocked.len()
+    }
+
+    #[inline]
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadlines = [self.denied.get_deadline(), self.blocked.get_deadline()];
+        deadlines.into_iter().flatten().min()
+    }
+}
+
+impl Turn<'_> {
+    /// Remembers the segment of `lookup`, which has ended with neither a holder nor an RST.
+    pub(super) fn keep_denied_segment(&mut self, lookup: &Lookup) {
+        let segment = lookup.segment;
+        let Some(acknowledgment) = lookup.get_denied_acknowledgment() else {
+            return;
+        };
+        let wait = lookup.silent_id.map_or(Wait::History, Wait::Holder);
+        if lookup.silent_id.is_some()
+            || (self.snapshot.directory.evicted_at)
+                .is_some_and(|time| self.now - time < EVICTION_BURST_DURATION)
+            || !self.has_full_history(&segment.tuple)
+        {
+            let entry = DeniedSegment {
+                sequence: segment.sequence,
+                acknowledgment,
+                former_holder_id: lookup.former_holder_id,
+                denier_digest: lookup.denier_digest,
+                wait,
+            };
+            (self.state.waiting.denied).insert(lookup.arrived_at, segment.tuple, entry);
+        }
+    }
+
+    /// If one of `candidate_ids` is silent, and exactly the others in lease have already denied `segment`,
+    /// returns that one and the digest of those. They need no further query.
+    pub(super) fn find_earlier_denials(
+        &self,
+        segment: &SegmentSummary,
+        candidate_ids: &[EndpointId],
+    ) -> Option<(EndpointId, u64)> {
+        let entry = (self.state.waiting.denied.get(&segment.tuple)).filter(|entry| {
+            (entry.sequence, Some(entry.acknowledgment))
+                == (segment.sequence, segment.acknowledgment)
+        })?;
+        let is_leased =
+            |id: &EndpointId| self.snapshot.directory.get_leased(self.now, *id).is_some();
+        let digest = (candidate_ids.iter().copied().filter(is_leased)).fold(0, add_denier);
+        let silent_id = self.find_silent_candidate(&segment.tuple, candidate_ids)?;
+        (digest == entry.denier_digest).then_some((silent_id, digest))
+    }
+
+    fn find_silent_candidate(&self, tuple: &Tuple, ids: &[EndpointId]) -> Option<EndpointId> {
+        (ids.iter().copied()).find(|&id| self.is_silent_candidate(tuple, id))
+    }
+
+    /// Remembers the source of `recovery`, which has been told that its holder is unreachable.
+    pub(super) fn keep_blocked_segment(&mut self, recovery: &Recovery) {
+        let (purpose, source) = (recovery.purpose, recovery.source);
+        if let Some(holder) = self.snapshot.directory.get(purpose.get_peer_id())
+            && !holder.is_leased(self.now)
+            && !holder.is_departed
+            // A `Redirect` may have preceded the `Unreachable`, but then a peer reaches the holder.
+            && self.select_redirect_target(recovery).is_none()
+        {
+            // One short segment pays for its `Unreachable`, and only two for a later `Query` and `Reset`.
+            let key = (purpose.get_session_id(), source.address);
+            let old_budget =
+                (self.state.waiting.blocked.get(&key)).map_or(0, |old| old.reply_budget);
+            let entry = BlockedSegment {
+                purpose,
+                source,
+                incarnation: holder.get_incarnation(),
+                reply_budget: (recovery.reply_budget.saturating_sub(QUERY_LENGTH))
+                    .saturating_add(old_budget),
+            };
+            self.state.waiting.blocked.insert(self.now, key, entry);
+        }
+    }
+
+    /// Call it when the source of `recovery` is reset.
+    pub(super) fn forget_blocked_segment(&mut self, recovery: &Recovery) {
+        let key = (recovery.purpose.get_session_id(), recovery.source.address);
+        self.state.waiting.blocked.remove(&key);
+    }
+
+    /// Starts the lookups and recoveries of a batch of segments whose wait has ended.
+    pub(super) fn resume_waiting_segments(&mut self) {
+        let now = self.now;
+        if (self.state.waiting.get_deadline()).is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        let mut waiting = std::mem::replace(&mut self.state.waiting, WaitingSegments::new(0));
+        (waiting.denied).visit_batch(now, |&tuple, entry| self.visit_denied_segment(tuple, entry));
+        (waiting.blocked).visit_batch(now, |_, entry| self.visit_blocked_segment(entry));
+        self.state.waiting = waiting;
+    }
+
+    fn visit_denied_segment(&mut self, tuple: Tuple, entry: &mut DeniedSegment) -> Visit {
+        let time = match entry.wait {
+            Wait::Holder(id) if self.is_silent_candidate(&tuple, id) => return Visit::Keep,
+            Wait::Evidence(time) => time,
+            _ => self.now,
+        };
+        let segment = SegmentSummary {
+            tuple,
+            sequence: entry.sequence,
+            acknowledgment: Some(entry.acknowledgment),
+        };
+        entry.wait = match self.evaluate_segment(&segment, time, false) {
+            Evidence::Unavailable => Wait::History,
+            Evidence::Pending => Wait::Evidence(time),
+            _ if self.state.plain.lookups.count_searches() >= MAX_LOOKUP_COUNT => {
+                return Visit::Repeat;
+            }
+            evidence => {
+                let candidate_ids = self.list_candidates(&tuple, entry.former_holder_id);
+                let silent_id = self.find_silent_candidate(&tuple, &candidate_ids);
+                match silent_id.filter(|_| evidence != Evidence::Conclusive) {
+                    Some(id) => Wait::Holder(id),
+                    None => {
+                        let packet = build_acknowledgment(tuple, entry);
+                        let mut lookup = Lookup::for_confirmation(self.now, segment, &packet, time);
+                        lookup.former_holder_id = entry.former_holder_id;
+                        lookup.set_candidates(candidate_ids);
+                        self.start_confirmation(lookup);
+                        return Visit::Remove;
+                    }
+                }
+            }
+        };
+        Visit::Keep
+    }
+
+    fn visit_blocked_segment(&mut self, entry: &BlockedSegment) -> Visit {
+        let (directory, holder_id) = (&self.snapshot.directory, entry.purpose.get_peer_id());
+        match directory.get(holder_id) {
+            Some(holder)
+                if holder.get_incarnation() == entry.incarnation && !holder.is_departed =>
+            {
+                [Visit::Keep, Visit::Remove][usize::from(holder.is_leased(self.now))]
+            }
+            _ if !directory.has_ended(holder_id, entry.incarnation) => Visit::Remove,
+            _ if entry.reply_budget < FINAL_ANSWER_LENGTH => Visit::Remove,
+            // The source has sent again.
+            _ if !(self.state.recoveries.find(entry.purpose.get_session_id())).is_empty() => Visit::Keep,
+            _ if self.state.recoveries.len() >= MAX_RECOVERY_COUNT => Visit::Repeat,
+            _ => {
+                let recoveries = &mut self.state.recoveries;
+                if let Ok(id) = recoveries.insert(self.now, entry.purpose, entry.source, holder_id)
+                    && let Some(recovery) = recoveries.get_mut(id)
+                {
+                    (recovery.reply_budget, recovery.expects_answer) = (entry.reply_budget, true);
+                    self.advance_recovery(id);
+                }
+                Visit::Remove
+            }
+        }
+    }
+}
+
+/// A packet that draws the same RST as the segment of `entry`.
+fn build_acknowledgment(tuple: Tuple, entry: &DeniedSegment) -> Vec<u8> {
+    let header = SegmentHeader {
+        sequence: SequenceNumber(entry.sequence),
+        acknowledgment: SequenceNumber(entry.acknowledgment),
+        flags: TcpFlags::ACK,
+        ..SegmentHeader::default()
+    };
+    PacketBuilder::for_plain_header(tuple, &header).to_vec()
+}
