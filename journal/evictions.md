@@ -24,6 +24,10 @@ The first version accepted a page only if it continued the receiver's own cursor
 Naming the incarnation is exact, but the gateway that takes the order may have restarted and know none, and a zone has thousands. So an eviction is a bound on epochs.
 The plain bound, the cluster time of the order, can cover a replacement: an epoch precedes the true start by the delay of the answer that has set it. The bound is therefore 1 s earlier, unless the gateway knows a younger incarnation of the target.
 
+The first seeds with evictions, in which a successor starts at the instant of the order, failed in 29 of 520 runs. Gateways had no margin, so one with an unset clock took itself for its predecessor. And a bound by time covered the successor of an endpoint whose clock had stepped.
+Bounding by the known epochs alone needs no clock, and fixed those. But a seed with plain peers then evicted an identifier through a gateway that knew only the predecessor, and the present process lived on.
+The final rule has both. The epoch bound covers what the ordering gateway knows. The time is compared with a process's uptime, on the clock of a gateway that has the eviction, and no longer with an epoch that a lagging gateway may have fixed.
+
 The answer to an evicted process carries the bound. Without it, the process ran on for four periods, as it must when a dead predecessor may be the cause, and a restarted TUN agent could not tell that its state file was the problem.
 
 ## Gateways

@@ -8,6 +8,7 @@ mod holder_cache;
 mod holder_index;
 mod lookups;
 mod program_table;
+mod zone_order;
 
 pub(crate) use accepted_draws::{AcceptedDraws, DrawBound, ServiceDraws};
 pub use egress::{
@@ -22,6 +23,7 @@ pub(crate) use holder_index::{FlowHashes, HolderIndex};
 pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Step, add_denier};
 pub use program_table::{ProgramTable, ProgramTableMemory};
 pub(crate) use pumice_wire::is_routable;
+pub(crate) use zone_order::interleave_zones;
 
 /// What the controller publishes about plain peers.
 #[derive(Default)]

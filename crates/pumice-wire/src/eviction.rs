@@ -49,9 +49,9 @@ wire_struct! {
     pub struct Eviction {
         /// The processes.
         pub target: EvictionTarget,
-        /// The cluster time of the order. It ends the gateways that had started before.
+        /// The cluster time of the order. It ends the processes that had started over 1 s before.
         pub ordered_at_millis: u64,
-        /// It ends the incarnations with a lower epoch.
+        /// It also ends the incarnations with a lower epoch, which include all that the ordering gateway knew.
         pub min_epoch: u64,
     }
 }

@@ -194,7 +194,7 @@ impl EndpointDirectory {
             },
             min_epoch: (heartbeat.filter(|_| has_extensions && verdict == Verdict::Fenced))
                 .map_or(0, |own| {
-                    (self.evictions).get_min_epoch(own.claims.endpoint_id, own.zone)
+                    (self.evictions).get_min_epoch(own, self.cluster_clock.read_millis(now))
                 }),
             is_order_unknown: false,
             is_original: verdict == Verdict::RaiseCounter && own_entry.is_some(),

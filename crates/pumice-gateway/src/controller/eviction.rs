@@ -15,15 +15,14 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::exchange::EvictionExchange;
 pub(super) use self::log::EvictionLog;
-use self::log::{decode_file, iter_evictions};
+use self::log::{START_MARGIN, compute_min_epoch, decode_file, iter_evictions};
 use super::Controller;
 use super::endpoint_directory::{Entry, Registry};
 use super::timers::Timer;
 use crate::SettingsError;
 
-/// An incarnation that the ordering gateway has not heard of, and that has started less than this before the
-/// order, is not evicted. It is probably the replacement, since an epoch can precede its start by a path's delay.
-const EPOCH_MARGIN_MILLIS: u64 = 1000;
+/// An incarnation may have fixed its epoch this far above the one in its first accepted heartbeat.
+const EPOCH_SLACK_MILLIS: u64 = 100;
 /// A peer that was heard this soon after an order may still be the evicted process, since readings of the
 /// cluster time differ.
 const CLOCK_MARGIN: Duration = Duration::from_millis(100);
@@ -90,20 +89,19 @@ impl Controller {
     /// for [`Self::list_peers_without_eviction`].
     pub fn evict(&mut self, now: Instant, target: EvictionTarget) -> u64 {
         let ordered_at_millis = self.directory.read_cluster_time(now);
-        // A registered process may have fixed its epoch slightly above the one that it has reported.
-        let known_bounds = iter_entries(&self.directory.registry, target)
+        let known_bound = iter_entries(&self.directory.registry, target)
             .flat_map(|entry| entry.silent_successors.iter().chain([entry]))
             .map(|entry| entry.endpoint.epoch)
             .map(|epoch| {
-                (epoch + EPOCH_MARGIN_MILLIS)
+                (epoch + EPOCH_SLACK_MILLIS)
                     .min(ordered_at_millis)
                     .max(epoch + 1)
-            });
-        let unknown_bound = ordered_at_millis.saturating_sub(EPOCH_MARGIN_MILLIS);
+            })
+            .max();
         let eviction = Eviction {
             target,
             ordered_at_millis,
-            min_epoch: known_bounds.fold(unknown_bound, u64::max),
+            min_epoch: known_bound.unwrap_or(0),
         };
         self.add_eviction(now, eviction);
         self.broadcast_status(now);
@@ -179,16 +177,23 @@ impl Controller {
         }
         let Eviction { target, .. } = eviction;
         let ids = iter_entries(&self.directory.registry, target).map(|own| own.endpoint.get_id());
+        let cluster_time_millis = self.directory.read_cluster_time(now);
+        let is_evicted = |entry: &Entry| {
+            let age =
+                now - entry.report.arrived_at + Duration::from_millis(entry.report.uptime_millis);
+            let start_millis = cluster_time_millis.saturating_sub(age.as_millis() as u64);
+            entry.endpoint.epoch < compute_min_epoch(&eviction, start_millis)
+        };
         for endpoint_id in Vec::from_iter(ids) {
-            (self.directory.registry).evict_incarnations(endpoint_id, eviction.min_epoch);
+            (self.directory.registry).evict_incarnations(endpoint_id, is_evicted);
         }
         self.directory.registry.directory.evicted_at = Some(now);
         self.is_snapshot_stale = true;
-        let cluster_time_millis = self.directory.read_cluster_time(now);
         let age =
             Duration::from_millis(cluster_time_millis.saturating_sub(eviction.ordered_at_millis));
         // An order from before this process's start concerns neither it nor any peer that it has heard.
-        if age + Duration::from_millis(1) >= now - self.started_at {
+        let uptime = now - self.started_at;
+        if age >= uptime {
             return;
         }
         let heard_before = now - age + CLOCK_MARGIN;
@@ -199,7 +204,7 @@ impl Controller {
                 self.membership.evict_peer(context, data_address);
             }
         }
-        if self.is_target(target) {
+        if self.is_target(target) && age + START_MARGIN < uptime {
             self.is_evicted = true;
             self.set_state(now, GatewayState::Draining);
         }

@@ -12,7 +12,7 @@ use super::Turn;
 use super::input::{Input, Sender};
 use super::scheduling::Request;
 use crate::directory::Endpoint;
-use crate::plain::{Arrival, Evidence, Lookup, Step};
+use crate::plain::{Arrival, Evidence, Lookup, Step, interleave_zones};
 use crate::scheduler::{Class, Entry};
 use crate::snapshot::{BalancerKey, Snapshot};
 use crate::{DropReason, Event};
@@ -107,13 +107,15 @@ impl<'a> Turn<'a> {
         Arrival { returner_id, .. }: Arrival,
     ) -> Option<EndpointId> {
         let is_eligible = |id: &EndpointId| Some(*id) != returner_id;
-        let find_best = || {
-            self.iter_candidates(tuple)
-                .filter(|(_, id)| is_eligible(id))
-                .min()
+        let find_best = || match returner_id {
+            None => Some(self.iter_candidates(tuple).min()?.1),
+            Some(_) => self
+                .list_candidates(tuple, None)
+                .into_iter()
+                .rfind(is_eligible),
         };
         (holder_id.filter(is_eligible))
-            .or_else(|| Some(find_best()?.1))
+            .or_else(find_best)
             .or(returner_id)
     }
 
@@ -381,6 +383,10 @@ impl<'a> Turn<'a> {
         let mut ids = Vec::from_iter(candidates.into_iter().map(|(_, id)| id));
         // A backend may have both the current and a retired service of the address.
         ids.dedup();
+        let (directory, own_zone) = (&self.snapshot.directory, self.state.config.zone);
+        interleave_zones(&mut ids, own_zone, |id| {
+            directory.get(id).map_or(own_zone, |own| own.zone)
+        });
         // A new flow's backend may not have reported its threshold yet.
         let placed = self
             .place_plain_flow(tuple, None)

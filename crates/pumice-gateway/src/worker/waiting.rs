@@ -218,7 +218,9 @@ impl Turn<'_> {
             _ if !directory.has_ended(holder_id, entry.incarnation) => Visit::Remove,
             _ if entry.reply_budget < FINAL_ANSWER_LENGTH => Visit::Remove,
             // The source has sent again.
-            _ if !(self.state.recoveries.find(entry.purpose.get_session_id())).is_empty() => Visit::Keep,
+            _ if !(self.state.recoveries.find(entry.purpose.get_session_id())).is_empty() => {
+                Visit::Keep
+            }
             _ if self.state.recoveries.len() >= MAX_RECOVERY_COUNT => Visit::Repeat,
             _ => {
                 let recoveries = &mut self.state.recoveries;

@@ -19,7 +19,7 @@ impl PlainRun {
         let label = match self.random.random_range(0..20) {
             0..2 => {
                 self.kill_gateway(gateway);
-                self.gateways.push(self.cluster.restart_gateway(gateway));
+                self.start_gateway(Some(gateway));
                 "restart gateway"
             }
             2..4 if self.gateways.len() > 1 => {
@@ -64,10 +64,7 @@ impl PlainRun {
             11 => {
                 self.stop_host(host_index);
                 if self.hosts.is_empty() || self.random.random() {
-                    self.hosts.push((
-                        self.cluster.add_backend_at(endpoint_id, host_address),
-                        endpoint_id,
-                    ));
+                    self.start_host(endpoint_id, Some(host_address));
                 }
                 "stop or restart host"
             }
@@ -93,7 +90,7 @@ impl PlainRun {
     }
 
     pub(super) fn add_gateway(&mut self) {
-        self.gateways.extend(self.cluster.add_gateways::<1>());
+        self.start_gateway(None);
     }
 
     pub(super) fn kill_gateway(&mut self, id: ProcessId) {
@@ -111,8 +108,17 @@ impl PlainRun {
 
     pub(super) fn add_host(&mut self) {
         self.host_count += 1;
-        self.hosts
-            .push((self.cluster.add_backend(self.host_count), self.host_count));
+        self.start_host(self.host_count, None);
+    }
+
+    fn start_host(&mut self, endpoint_id: u32, address: Option<std::net::SocketAddr>) {
+        self.cluster.agent_config.zone = self.evictor.get_zone(endpoint_id);
+        let host = match address {
+            Some(address) => self.cluster.add_backend_at(endpoint_id, address),
+            None => self.cluster.add_backend(endpoint_id),
+        };
+        self.hosts.push((host, endpoint_id));
+        self.host_start_times.insert(host, self.cluster.now());
     }
 
     fn stop_host(&mut self, index: usize) {

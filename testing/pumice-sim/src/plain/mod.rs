@@ -1,12 +1,14 @@
 //! Seeded runs with plain TCP peers behind routers. A seed picks the cluster, the traffic and the faults.
 
 mod checks;
+mod evictions;
 mod faults;
 mod payloads;
 mod router;
 mod updates;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::evictions::Evictor;
 use self::payloads::PayloadAudit;
 use self::router::Router;
 use self::updates::Operator;
@@ -24,6 +27,8 @@ use crate::{End, FilterAction, Marks, ProcessId, SERVICE, SERVICE_V6, SeedResult
 
 /// The seeds from this one on have plain peers.
 pub const FIRST_PLAIN_SEED: u64 = 9_000_000_000_000_000_000;
+/// Those from this one on also have zones and evictions.
+pub const FIRST_PLAIN_ZONE_SEED: u64 = FIRST_PLAIN_SEED + crate::ZONE_OFFSET;
 /// No fault hides a live endpoint for this long.
 const HOLDER_TIMEOUT: Micros = 25 * SECOND;
 /// Traffic and faults start within this time.
@@ -52,12 +57,14 @@ struct PlainRun {
     cluster: TestCluster,
     random: ChaCha8Rng,
     operator: Operator,
+    evictor: Evictor,
     router: Rc<RefCell<Router>>,
     audit: Rc<RefCell<PayloadAudit>>,
     gateways: Vec<ProcessId>,
     /// The running inside endpoints, with their identifiers. Each is a backend and a client.
     hosts: Vec<(ProcessId, u32)>,
     host_count: u32,
+    host_start_times: BTreeMap<ProcessId, Micros>,
     /// Each is a client and a server.
     peers: Vec<ProcessId>,
     streams: Vec<Stream>,
@@ -82,6 +89,7 @@ impl PlainRun {
                 _ => self.inject_fault(),
             }
             self.draw_update();
+            self.draw_eviction();
             // Short gaps put faults inside handshakes, and long ones outlast leases.
             let max_gap = *[1000, 30_000, SECOND / 2, SECOND]
                 .choose(&mut self.random)
@@ -90,6 +98,7 @@ impl PlainRun {
             self.cluster.run_for(gap);
         }
         self.heal_cluster();
+        self.check_evictions();
         self.check_streams();
         self.check_convergence();
         for gateway in self.gateways.clone() {
@@ -151,6 +160,7 @@ impl PlainRun {
         });
         let router = Router::install(&mut cluster, random.random());
         let mut run = Self {
+            evictor: Evictor::new(u32::from(seed >= FIRST_PLAIN_ZONE_SEED) * (2 + seed as u32 % 2)),
             operator: Operator::new(seed, cluster.settings.shared.clone()),
             cluster,
             random,
@@ -159,6 +169,7 @@ impl PlainRun {
             gateways: Vec::new(),
             hosts: Vec::new(),
             host_count: 0,
+            host_start_times: BTreeMap::new(),
             peers: Vec::new(),
             streams: Vec::new(),
             marks: Marks::new(),

@@ -133,6 +133,7 @@ impl Run<'_> {
             .map(|claims| issue_credential(&self.settings.keys.cluster_secret, claims));
         let mut config = plan.get_agent_config(credential, time);
         config.keepalive_interval = tuning.keepalive_interval;
+        config.zone = self.get_zone(id.endpoint.target);
         let mut address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
         address.set_port(address.port() + port_offset);
         if config.credential.is_some() {

@@ -29,6 +29,7 @@ impl Run<'_> {
         };
         let config = GatewayConfig {
             wall_clock_offset_micros: wall_clock_micros.wrapping_sub(clock.as_micros()),
+            zone: self.get_zone(Target::new(Role::Gateway, index)),
             worker_count: cluster.workers as u8,
             heartbeat_period: Duration::from_micros(tuning.heartbeat_period),
             cache_capacity: cluster

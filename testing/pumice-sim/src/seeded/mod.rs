@@ -3,6 +3,7 @@
 mod addresses;
 mod answers;
 mod endpoints;
+mod evictions;
 mod exemptions;
 mod faults;
 mod gateways;
@@ -25,7 +26,7 @@ use rayon::prelude::*;
 
 use run::{Run, create_plan};
 use script::Script;
-pub use script::{NAT_OFFSET, OFFLOAD_OFFSET, OTHER_SIZE_OFFSET, VANISH_OFFSET};
+pub use script::{NAT_OFFSET, OFFLOAD_OFFSET, OTHER_SIZE_OFFSET, VANISH_OFFSET, ZONE_OFFSET};
 pub use storm::STORM_SEEDS;
 
 use crate::plain::{FIRST_PLAIN_SEED, execute_plain_seed};

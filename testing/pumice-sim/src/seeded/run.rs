@@ -87,6 +87,7 @@ pub struct Run<'a> {
     /// Of the gateways that have exited.
     pub counters: Counters,
     pub retired_key_count: u64,
+    pub eviction_count: u64,
     /// The inside endpoints that the operator of a key retirement has counted, and since when they are the ones that run.
     pub counted_endpoints: (Vec<ProcessId>, Micros),
     /// The index of the gateway that has a wrong key file now, and that file.
@@ -198,6 +199,7 @@ impl<'a> Run<'a> {
             faults: BTreeMap::new(),
             counters: Counters::default(),
             retired_key_count: 0,
+            eviction_count: 0,
             counted_endpoints: Default::default(),
             wrong_key_file: None,
             wrong_key_file_count: 0,
@@ -344,7 +346,13 @@ impl<'a> Run<'a> {
                     self.start_drain(target, index);
                 }
                 Action::Move if self.can_supersede(target) => self.supersede_hosts(target),
-                _ => self.stop_lifetime(target),
+                _ => {
+                    let endpoint_id = self.find_endpoint_id(target);
+                    self.stop_lifetime(target);
+                    if action != Action::Add {
+                        self.evict_stopped_process(target, endpoint_id);
+                    }
+                }
             }
             let lifetimes = self.plan.timeline.get_lifetimes(target);
             if let Some(lifetime) = lifetimes

@@ -63,6 +63,8 @@ pub const NAT_OFFSET: u64 = 4 * OTHER_SIZE_OFFSET;
 pub const VANISH_OFFSET: u64 = 1000 * OTHER_SIZE_OFFSET;
 /// Adding this to any seed below it repeats its script with a model of the XDP program in each gateway.
 pub const OFFLOAD_OFFSET: u64 = 2 * VANISH_OFFSET;
+/// Adding this to any seed below it repeats its script with zones, and evicts each process that stops.
+pub const ZONE_OFFSET: u64 = 2 * OFFLOAD_OFFSET;
 
 /// Settings that scenario files cannot express.
 #[derive(Clone, Debug, PartialEq)]
@@ -156,6 +158,12 @@ pub fn to_duration(micros: Micros) -> ConfigDuration {
 impl Script {
     /// Derives the script of `seed`.
     pub fn generate(seed: u64) -> Self {
+        if let Some(seed) = seed.checked_sub(ZONE_OFFSET) {
+            let mut script = Self::generate(seed % ZONE_OFFSET);
+            let cluster = &mut script.scenario.cluster;
+            cluster.zones = 2 + seed as u32 % 2;
+            return script;
+        }
         if let Some(seed) = seed.checked_sub(OFFLOAD_OFFSET) {
             return Self {
                 has_offload: true,

@@ -58,6 +58,7 @@ impl Run<'_> {
         result.marks.extend([
             (("run", "wrong_key_files"), self.wrong_key_file_count),
             (("run", "retired_keys"), self.retired_key_count),
+            (("run", "evictions"), self.eviction_count),
             (("run", "fenced_processes"), superseded_hosts.len() as u64),
             (("run", "closed_windows"), closed_window_counts.sum()),
             (("run", "datagrams"), network.datagram_count),

@@ -1,8 +1,8 @@
 //! When a gateway may send a plain peer an RST: one backend, the deciding gateway and one peer.
 //! The backends of other services only make the gateways' lists differ.
 //!
-//! Time is reduced to "before or after the segment arrived". The guards of [`Action::CompleteHistory`]
-//! and [`Action::DrainPeer`] are the assumptions of `docs/plain-peers.md`.
+//! Time is reduced to "before or after the segment arrived". The guards of [`Action::CompleteHistory`],
+//! [`Action::DrainPeer`] and [`Action::EvictPeer`] are the assumptions of `docs/plain-peers.md`.
 
 use stateright::{Model, Property};
 
@@ -34,6 +34,10 @@ enum Rule {
     DisagreementOutlivesPeer,
     /// An entry whose holder has ended replaces the other rules only for its own connection.
     SequenceTagMatches,
+    /// A segment that has waited for a full history needs evidence from after that wait.
+    WaitRestartsEvidence,
+    /// The eviction of a peer restores only the history that its loss has interrupted.
+    EvictionKeepsColdStart,
 }
 
 /// One of two successive connections on the tuple. The earlier one's holder is another, ended backend.
@@ -79,6 +83,8 @@ struct Knowledge {
     /// Whether this gateway's own bound for the backend does.
     is_candidate_if_silent: bool,
     has_full_history: bool,
+    /// Whether only the loss of the peer has interrupted a full history.
+    is_unsettled: bool,
     is_peer_disagreeing: bool,
     has_segment: bool,
     has_later_heartbeat: bool,
@@ -125,6 +131,7 @@ enum Action {
     ReceiveSuspicion,
     DrainPeer,
     KillPeer,
+    EvictPeer,
     RestartGateway,
     ForwardReply(Connection),
     ReceiveSegment,
@@ -255,6 +262,14 @@ impl Model for PlainResets {
         add_action(Action::ToggleOtherServices, true);
         add_action(Action::ReceiveSuspicion, leases == [Lease::Valid; 2]);
         add_action(Action::KillPeer, !state.is_peer_dead);
+        // The operator declares that no running backend was known only to the peer.
+        add_action(
+            Action::EvictPeer,
+            state.is_peer_dead
+                && (backend != Backend::HoldsFlow
+                    || leases[OWN] != Lease::Unknown
+                    || !own.is_unsettled),
+        );
         add_action(
             Action::DrainPeer,
             leases[OWN] == leases[PEER] || own.is_peer_disagreeing || !own.has_full_history,
@@ -302,10 +317,17 @@ impl Model for PlainResets {
                 }
             }
             Action::LapseLease(gateway) => state.leases[gateway] = Lease::Lapsed,
-            // A cold gateway drops a segment as soon as its candidates have denied it.
-            Action::CompleteHistory(OWN) => {
-                own.end_lookup();
-                own.has_full_history = true;
+            // A segment that has waited counts as a retransmission at this moment.
+            Action::CompleteHistory(OWN) | Action::EvictPeer => {
+                if self.omitted_rule != Some(Rule::WaitRestartsEvidence) {
+                    let has_segment = own.has_segment;
+                    own.end_lookup();
+                    own.has_segment = has_segment;
+                }
+                own.is_peer_disagreeing &= action != Action::EvictPeer;
+                own.has_full_history |= action != Action::EvictPeer
+                    || std::mem::take(&mut own.is_unsettled)
+                    || self.omitted_rule == Some(Rule::EvictionKeepsColdStart);
             }
             Action::CompleteHistory(_) => state.has_peer_full_history = true,
             Action::ReceiveDigest => {
@@ -339,6 +361,7 @@ impl Model for PlainResets {
                 own.has_later_bound = own.has_segment;
             }
             Action::DrainPeer | Action::KillPeer => {
+                own.is_unsettled = own.has_full_history;
                 own.has_full_history &= action == Action::DrainPeer
                     || self.omitted_rule == Some(Rule::ClusterIsSettled);
                 (own.peer_draws, state.recent_draws[PEER]) = Default::default();
@@ -414,6 +437,8 @@ fn each_rule_for_a_plain_reset_is_needed() {
         NoPeerLostSinceReport,
         DisagreementOutlivesPeer,
         SequenceTagMatches,
+        WaitRestartsEvidence,
+        EvictionKeepsColdStart,
     ] {
         assert_counterexample(
             PlainResets {

@@ -69,6 +69,33 @@ fn seeds_keep_every_promise_if_a_forwarder_handles_the_answers() {
 }
 
 #[test]
+fn seeds_with_zones_and_evictions_keep_every_promise() {
+    let seeds = (0..500)
+        .chain(STORM_SEEDS.take(20))
+        .map(|seed| seed + pumice_sim::ZONE_OFFSET);
+    let result = run_seeds(Vec::from_iter(seeds), |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    assert!(result.marks[&("run", "evictions")] > 200);
+}
+
+#[test]
+fn seeds_with_plain_peers_zones_and_evictions_keep_every_promise() {
+    let first_seed = pumice_sim::FIRST_PLAIN_ZONE_SEED;
+    let result = run_seeds(first_seed..first_seed + 1000, |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    for label in [
+        "live stream",
+        "lost stream",
+        "evict zone",
+        "fenced host",
+        "fenced gateway",
+    ] {
+        let count = result.marks[&("plain", label)];
+        assert!(count > 100, "{label}: {count}");
+    }
+}
+
+#[test]
 fn regression_seeds_keep_every_promise() {
     let lines = include_str!("regression_seeds.txt").lines();
     let words = lines

@@ -372,3 +372,20 @@ fn retransmission_that_waits_on_a_dead_zone_costs_one_query_at_most() {
     println!("retransmissions: {miss_count} misses, {query_count} queries");
     assert!(miss_count > 1000 && query_count <= miss_count);
 }
+
+#[test]
+fn recovery_asks_its_own_zone_first_and_then_the_best_of_each_other_one() {
+    for (zone_index, max_query_count) in [(0, 1), (1, 3), (2, 3)] {
+        let mut site = ZonalSite::new([12; 3], |_| {});
+        let flows = [0, 1, 2].map(|index| site.open_plain_flows(index, 5 * FLOW_COUNT));
+        site.cluster.run_for(2 * SECOND);
+        site.route_through(0, site.zones[zone_index].gateways[1]);
+        exchange_all(&mut site.cluster, &flows[0]);
+        let query_count = site.cluster.sum_counters().get_event(Event::QuerySent) as usize;
+        // A recovery may also start for the ACK that follows a request.
+        assert!(
+            query_count <= max_query_count * (flows[0].len() + 5),
+            "{query_count} queries"
+        );
+    }
+}

@@ -299,7 +299,10 @@ impl HeartbeatRules<'_> {
         let endpoint_id = heartbeat.claims.endpoint_id;
         let mut verdict = self.claim_identifier(now, sender);
         if verdict == Some(Verdict::Accepted)
-            && heartbeat.epoch < self.evictions.get_min_epoch(endpoint_id, heartbeat.zone)
+            && heartbeat.epoch
+                < self
+                    .evictions
+                    .get_min_epoch(heartbeat, self.cluster_clock.read_millis(now))
         {
             if self.registry.known_ids.len() < self.context.config.max_endpoint_count {
                 (self.registry).add_former_incarnations(endpoint_id, &[sender.incarnation]);

@@ -411,15 +411,17 @@ impl Registry {
         true
     }
 
-    /// Ends the known incarnations of `endpoint_id` whose epoch is below `min_epoch`.
-    pub fn evict_incarnations(&mut self, endpoint_id: EndpointId, min_epoch: u64) {
-        let Some(entry) =
-            (self.entries.get_mut(&endpoint_id)).filter(|entry| entry.endpoint.epoch < min_epoch)
+    /// Ends the known incarnations of `endpoint_id` for which `is_evicted` holds.
+    pub fn evict_incarnations(
+        &mut self,
+        endpoint_id: EndpointId,
+        is_evicted: impl Fn(&Entry) -> bool,
+    ) {
+        let Some(entry) = (self.entries.get_mut(&endpoint_id)).filter(|entry| is_evicted(entry))
         else {
             return;
         };
-        let successors =
-            (entry.silent_successors).extract_if(.., |other| other.endpoint.epoch < min_epoch);
+        let successors = (entry.silent_successors).extract_if(.., |other| is_evicted(other));
         let incarnations = Vec::from_iter(successors.map(|other| other.endpoint.get_incarnation()));
         self.add_former_incarnations(endpoint_id, &incarnations);
         self.changed_ids.push(endpoint_id);

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{EndpointId, Eviction, EvictionTarget, ZoneId};
+use pumice_wire::{Eviction, EvictionTarget, Heartbeat};
 use siphasher::sip::SipHasher24;
 
 use crate::{Secret, SettingsError};
@@ -13,6 +14,9 @@ use crate::{Secret, SettingsError};
 const MAX_ENDPOINT_COUNT: usize = 16_384;
 /// The same for gateways and zones together, so that the churn of endpoints displaces none of them.
 const MAX_OTHER_COUNT: usize = 1024;
+/// A process that the ordering gateway does not know is evicted if it has started this long before the order.
+/// A later one may be the replacement, since a reading of the cluster time lags by a path's delay.
+pub(super) const START_MARGIN: Duration = Duration::from_secs(1);
 const FILE_VERSION: u8 = 1;
 
 /// Every gateway forgets the same evictions, so the contents do not depend on the order of insertions.
@@ -40,14 +44,17 @@ impl EvictionLog {
         self.entries.get(self.sequences.get(&target)?)
     }
 
-    /// The lowest epoch that is not evicted for `endpoint_id` in `zone`.
-    pub fn get_min_epoch(&self, endpoint_id: EndpointId, zone: ZoneId) -> u64 {
+    /// The lowest epoch with which the sender of `heartbeat`, which arrives at `cluster_time_millis`, is not evicted.
+    pub fn get_min_epoch(&self, heartbeat: &Heartbeat, cluster_time_millis: u64) -> u64 {
+        let start_millis = cluster_time_millis.saturating_sub(heartbeat.uptime_millis);
         let targets = [
-            EvictionTarget::Endpoint(endpoint_id),
-            EvictionTarget::Zone(zone),
+            EvictionTarget::Endpoint(heartbeat.claims.endpoint_id),
+            EvictionTarget::Zone(heartbeat.zone),
         ];
         let evictions = targets.into_iter().filter_map(|target| self.find(target));
-        evictions.fold(0, |epoch, eviction| epoch.max(eviction.min_epoch))
+        evictions.fold(0, |epoch, eviction| {
+            epoch.max(compute_min_epoch(eviction, start_millis))
+        })
     }
 
     /// The evictions with a higher number than `sequence`, in order, each after its number.
@@ -103,6 +110,16 @@ impl EvictionLog {
     }
 }
 
+/// The lowest epoch that `eviction` leaves to a process whose uptime began at `start_millis`. That is read on
+/// the clock of a gateway that has the eviction, whereas the epoch may be from one that was behind.
+pub(super) fn compute_min_epoch(eviction: &Eviction, start_millis: u64) -> u64 {
+    let age_millis = eviction.ordered_at_millis.saturating_sub(start_millis);
+    match Duration::from_millis(age_millis) > START_MARGIN {
+        true => u64::MAX,
+        false => eviction.min_epoch,
+    }
+}
+
 /// The evictions in the result of [`EvictionLog::encode_file`].
 pub(super) fn decode_file(
     bytes: &[u8],
@@ -139,6 +156,8 @@ fn compute_hash(eviction: &Eviction) -> u64 {
 
 #[cfg(test)]
 pub(super) mod tests {
+    use pumice_wire::{EndpointId, ZoneId};
+
     use super::*;
 
     const GOLDEN_FILE: &[u8] = include_bytes!("../../../../../golden/v3/evictions.bin");
@@ -156,6 +175,24 @@ pub(super) mod tests {
         let mut log = EvictionLog::default();
         (evictions.into_iter()).for_each(|eviction| _ = log.insert(eviction));
         log
+    }
+
+    /// The cluster time is 100 s.
+    fn get_min_epoch(log: &EvictionLog, id: u32, zone: ZoneId, uptime_millis: u64) -> u64 {
+        let mut heartbeat = Heartbeat::new(
+            crate::controller::fixture::create_claims(1),
+            0,
+            uptime_millis,
+        );
+        (heartbeat.claims.endpoint_id, heartbeat.zone) = (EndpointId(id), zone);
+        log.get_min_epoch(&heartbeat, 100_000)
+    }
+
+    #[test]
+    fn process_that_started_over_a_second_before_the_order_is_evicted_with_any_epoch() {
+        let log = create_log([create_eviction(7, 90_000)]);
+        let epochs = [11_000, 11_001].map(|uptime| get_min_epoch(&log, 7, ZoneId::NONE, uptime));
+        assert_eq!(epochs, [90_000, u64::MAX]);
     }
 
     fn create_zone_eviction(millis: u64) -> Eviction {
@@ -176,7 +213,7 @@ pub(super) mod tests {
     fn min_epoch_is_the_higher_of_the_identifier_and_the_zone() {
         let log = create_log([create_eviction(7, 10), create_zone_eviction(20)]);
         let cases = [(7, ZoneId::NONE), (7, ZONE), (8, ZONE), (8, ZoneId::NONE)];
-        let epochs = cases.map(|(id, zone)| log.get_min_epoch(EndpointId(id), zone));
+        let epochs = cases.map(|(id, zone)| get_min_epoch(&log, id, zone, 0));
         assert_eq!(epochs, [10, 20, 20, 0]);
     }
 
@@ -189,7 +226,7 @@ pub(super) mod tests {
         for log in logs {
             assert_eq!(log.iter_after(0).count(), MAX_ENDPOINT_COUNT + 1);
             assert!(log.find(EvictionTarget::Zone(ZONE)).is_some());
-            let epochs = [3616, 3617].map(|id| log.get_min_epoch(EndpointId(id), ZoneId::NONE));
+            let epochs = [3616, 3617].map(|id| get_min_epoch(&log, id, ZoneId::NONE, 0));
             assert_eq!(epochs, [0, 3617]);
         }
     }
