@@ -153,7 +153,15 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
     let services = cluster.services.iter().map(|service| {
         [
             service.name.clone(),
-            format_list(&service.addresses),
+            match service.protocol.is_tcp() {
+                true => format_list(&service.addresses),
+                false => format_list(&Vec::from_iter(
+                    service
+                        .addresses
+                        .iter()
+                        .map(|own| format!("{}/{own}", service.protocol)),
+                )),
+            },
             service.active_backend_count.to_string(),
             service.inactive_backend_count.to_string(),
             service.flow_count.to_string(),

@@ -359,6 +359,17 @@ fn operator_sees_udp_in_explain_the_flow_log_and_the_metrics() {
             .all(|part| line.contains(part))
         })
     });
+    let output = site.start_program(
+        &site.router,
+        &format!("{PROGRAM} status --admin unix:0.sock"),
+    );
+    output.wait_for_line("udp/192.0.2.1:80");
+    // The TCP service at that address has no backend.
+    let command = format!(
+        "{PROGRAM} explain --admin unix:0.sock --plain --from 10.9.1.2:9 --to 192.0.2.1:80"
+    );
+    site.start_program(&site.router, &command)
+        .wait_for_line("web");
     let shown = site.run_pumice("config show --admin unix:0.sock");
     std::fs::write(site.get_path("shown.toml"), &shown).unwrap();
     site.run_pumice("config apply shown.toml --admin unix:0.sock");
@@ -369,4 +380,36 @@ fn operator_sees_udp_in_explain_the_flow_log_and_the_metrics() {
         0,
         "{shown}"
     );
+}
+
+#[test]
+fn container_behind_the_hosts_masquerade_has_udp_and_ping() {
+    let Some(site) = start_site(&["nft", "ping"]) else {
+        return;
+    };
+    let options = "--route 10.9.1.0/24 --route fd09:1::/64 --route-protocols udp,icmp";
+    let (host, server) = (add_agent(&site, 3, options), start_peer_server(&site));
+    let container = host.namespace.add_host("container", 90);
+    host.namespace.enable_forwarding();
+    for command in [
+        "add table inet nat",
+        "add chain inet nat output { type nat hook postrouting priority 100 ; }",
+        "add rule inet nat output oifname pumice0 masquerade",
+    ] {
+        host.namespace.run(&format!("nft {command}"));
+    }
+    for (address, ip) in PEER_SERVERS.into_iter().zip(PEER_IPS) {
+        let socket = connect_socket(&container, address);
+        [10, 1452, 5000]
+            .into_iter()
+            .for_each(|length| assert_echo(&socket, length));
+        container.run(&format!("ping -c 1 -w 20 {ip}"));
+    }
+    let ips = BTreeSet::from_iter(
+        server
+            .sources
+            .try_iter()
+            .map(|source| source.ip().to_string()),
+    );
+    assert_eq!(Vec::from_iter(ips), ["198.51.100.0", "2001:db8:3::3"]);
 }

@@ -378,4 +378,14 @@ mod tests {
             assert!(attempts.any(|states| states == repeat(SocketState::TimeWait)));
         }
     }
+
+    #[test]
+    fn udp_socket_is_listed_until_it_is_closed() {
+        let mut diagnostics = super::SocketDiagnostics::open(0).unwrap();
+        let socket = std::net::UdpSocket::bind("127.0.0.77:0").unwrap();
+        let address = socket.local_addr().unwrap().into();
+        assert!(diagnostics.list_udp_addresses().unwrap().contains(&address));
+        drop(socket);
+        assert!(!diagnostics.list_udp_addresses().unwrap().contains(&address));
+    }
 }

@@ -73,6 +73,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         let entry =
             (services.entry(ServiceId::from_name(&service.name))).or_insert_with(|| ServiceEntry {
                 name: service.name.to_ascii_lowercase(),
+                protocol: service.protocol,
                 addresses: Vec::new(),
                 active_backend_count: 0,
                 inactive_backend_count: 0,

@@ -53,6 +53,9 @@ pub struct GatewayEntry {
 pub struct ServiceEntry {
     /// Its name, in lower case.
     pub name: String,
+    /// TCP, which the JSON omits, or UDP.
+    #[serde(default, skip_serializing_if = "pumice_wire::Protocol::is_tcp")]
+    pub protocol: pumice_wire::Protocol,
     /// The inner addresses that clients connect to.
     pub addresses: Vec<SocketAddr>,
     /// The healthy endpoints in lease that take new flows.
@@ -171,8 +174,10 @@ impl ClusterStatus {
         })
     }
 
+    /// The TCP service at `address`.
     pub(super) fn find_service(&self, address: SocketAddr) -> Option<&ServiceEntry> {
-        (self.services.iter()).find(|service| service.addresses.contains(&address))
+        (self.services.iter())
+            .find(|service| service.protocol.is_tcp() && service.addresses.contains(&address))
     }
 
     pub(super) fn find_endpoint(&self, id: EndpointId) -> Option<&EndpointEntry> {

@@ -9,6 +9,7 @@ mod migration;
 mod plain_resets;
 mod release;
 mod reset_rules;
+mod tuple_affinity;
 
 use std::fmt::Debug;
 use std::hash::Hash;
