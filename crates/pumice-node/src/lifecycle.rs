@@ -32,7 +32,9 @@ const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the exit waits for a save or a reload, whose disk may hang.
 const FILE_OPERATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The events that show that an endpoint still uses this gateway.
-const TRAFFIC_EVENTS: [Event; 5] = [
+const TRAFFIC_EVENTS: [Event; 7] = [
+    Event::ConnectionlessForwarded,
+    Event::ConnectionlessRelayed,
     Event::PacketForwarded,
     Event::CacheMiss,
     Event::SynForwarded,

@@ -155,12 +155,12 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
             service.name.clone(),
             match service.protocol.is_tcp() {
                 true => format_list(&service.addresses),
-                false => format_list(&Vec::from_iter(
+                false => format_list(
                     service
                         .addresses
                         .iter()
                         .map(|own| format!("{}/{own}", service.protocol)),
-                )),
+                ),
             },
             service.active_backend_count.to_string(),
             service.inactive_backend_count.to_string(),

@@ -413,3 +413,28 @@ fn container_behind_the_hosts_masquerade_has_udp_and_ping() {
     );
     assert_eq!(Vec::from_iter(ips), ["198.51.100.0", "2001:db8:3::3"]);
 }
+
+#[test]
+fn draining_gateway_stays_while_routers_send_it_datagrams() {
+    let Some(mut site) = Site::start_edited(&[], "", |config| {
+        format!(
+            "drain_quiet_period = '2s'\ndrain_timeout = '5m'\n{}",
+            add_udp_entries(config)
+        )
+    }) else {
+        return;
+    };
+    let _backend = add_echo_backend(&site, 1, "");
+    let socket = connect_socket(&site.peer, UDP_SERVICES[0]);
+    site.route_through(&[0]);
+    assert_echo(&socket, 10);
+    let mut gateway = site.gateways.remove(&0).unwrap();
+    gateway.send_signal(Signal::TERM);
+    for _ in 0..30 {
+        assert!(gateway.is_running());
+        assert_echo(&socket, 10);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+    site.route_through(&[1]);
+    gateway.wait_for_success();
+}
