@@ -1,4 +1,4 @@
-//! Backends that send heartbeats as an agent does, accept every SYN, and deny every query.
+//! Backends that send heartbeats as an agent does, accept every SYN, and deny or return every other segment.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
@@ -283,11 +283,16 @@ impl<'a> BackendGroup<'a> {
     }
 
     fn handle_datagram(&mut self, source: SocketAddr, datagram: &Datagram<'_>) {
-        let (SocketAddr::V4(source), Some(trailer)) = (source, datagram.trailer) else {
+        let SocketAddr::V4(source) = source else {
             return;
         };
-        let (id, gateway_index) = (trailer.endpoint_id.0, source.ip().octets()[3] - 1);
+        let gateway_index = source.ip().octets()[3] - 1;
         for frame in datagram.iter_frames().flatten() {
+            let id = match (&frame, datagram.trailer) {
+                (Frame::Plain { token, .. }, _) => token.endpoint_id.0,
+                (_, Some(trailer)) => trailer.endpoint_id.0,
+                _ => continue,
+            };
             let Some(Backend { script, .. }) = self.backends.get(&id) else {
                 if matches!(frame, Frame::PlainSyn { .. }) && self.crashed_ids.contains(&id) {
                     self.report.last_misplaced_syn = self.plan.schedule.measurement.elapsed();
@@ -303,6 +308,9 @@ impl<'a> BackendGroup<'a> {
                     let claim = SegmentClaim::Denied;
                     let answer = Frame::PlainAnswer { lookup_id, claim };
                     script.encode_signed(datagram.header.lane, answer)
+                }
+                Frame::Plain { token, packet } => {
+                    script.encode_signed(datagram.header.lane, Frame::PlainReturn { token, packet })
                 }
                 Frame::PlainSyn { packet, .. } => {
                     let tuple = Packet::parse(packet).unwrap().tuple.reverse();
