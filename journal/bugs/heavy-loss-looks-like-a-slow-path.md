@@ -18,14 +18,32 @@
 **Cost.** One comparison for each delivered segment. Of the 60 overloaded cases in the other file's table, one more times out: 150 downloads at 256 kbit/s with 2% loss.
 Of the test's 120 streams, 7 are late without the rule for unfilled gaps, 24 with it, and 9 now.
 
-**What remains.** The fix is partial, and real runs do not show its gain. Of sixty uploads, 0, 0, 0, 1, 2 and 5 took over 2.5 s in six runs, and the slowest 9.7 s. Before it 1, 1 and 9 did, and none without the rule for unfilled gaps.
-The likely cause, not traced: a delivery whose ACKs are lost for 2 s looks late. Removing that rule would make forty transfers on a slow link time out again, which is worse than one wait of 10 s.
-
-That wait is now a documented limit, because Linux waits longer. 120 streams with CUBIC wrote 1,500 bytes every 50 ms through an nftables masquerade that dropped 60% of their packets in both directions for 30 s. Afterwards:
+That fix was partial. Of sixty real uploads, 0, 0, 0, 1, 2 and 5 took over 2.5 s in six runs, and the slowest 9.7 s. Before it 1, 1 and 9 did, and none without the rule for unfilled gaps.
+The wait was then documented as a limit, because Linux waits longer. That was wrong, since backing off is the product's own choice. 120 streams with CUBIC wrote 1,500 bytes every 50 ms through an nftables masquerade that dropped 60% of their packets in both directions for 30 s. Afterwards:
 
 | | resumed after over 3 s | after over 10 s | median | slowest |
 |---|---|---|---|---|
 | Linux, three runs | 102, 101, 100 | 80, 84, 87 | 22.9 s | 92.5, 96.6, 90.5 s |
 | the built-in TCP, simulated | 4 | 0 | | 6.4 s |
 
-**Tests.** `every_stream_resumes_within_a_twelfth_of_user_timeout_after_heavy_loss`, `streams_resume_promptly_after_heavy_loss_on_a_fast_link`, and the TCP's `path_is_not_slow_until_a_delivery_is_late`.
+## The trace
+
+Traces of the late streams showed two causes.
+
+1. **A false slow path.** A delivery whose ACKs were lost for 2 s looks late, which lifted TCP's veto. In each trace, the ACK that then started the slow path arrived one ordinary round trip after a resend. One flow raised its timeout to 10 s on an answer that took 34 ms.
+2. **The backoff of an outage.** Other flows had received no segment for 10 to 28 s. An attempt succeeds with a probability of 16%, so thirty failures in a row are not rare.
+
+**Fix** of the first: an ACK that follows the latest transmission by the minimum round trip, to within 50 ms, starts no slow path. On a really slow path that is a coincidence, and only postpones the start to the next ACK.
+
+| 240 simulated streams | over 2 s | over 3 s | slowest |
+|---|---|---|---|
+| before | 15 | 8 | 8.7 s |
+| after | 10 | 3 | 4.4 s |
+
+Each of the ten had been silent for over five times its wait.
+
+**Rejected.** Letting such an ACK also end a slow path, like a timely delivery. Coincidences then failed four tests of slow links, two of them with timeouts. TCP's timestamps cannot give the round trip, since they count bytes.
+
+**Open:** the second cause. Such a flow cannot be told from one whose peer has vanished, and an interval of at most 2 s would about double the resends to every vanished peer.
+
+**Tests.** `heavy_loss_is_no_slow_path`, `known_issue_stream_that_has_lost_every_answer_resumes_within_2_s`, and the TCP's `path_is_not_slow_until_a_delivery_is_late` and `prompt_answer_to_a_probe_starts_no_slow_path_and_ends_none`.

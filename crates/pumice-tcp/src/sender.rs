@@ -20,6 +20,8 @@ const MAX_TIMELY_RTT: Duration = Duration::from_secs(2);
 /// One timely delivery of an original ends a slow path, or this many consecutive ones of retransmissions.
 /// Fewer may be the ACKs of an earlier flight.
 const MIN_TIMELY_DELIVERY_COUNT: u8 = 64;
+/// An ACK is prompt if it follows the latest transmission by the minimum RTT, to within this time.
+const PROMPT_ACK_TOLERANCE: Duration = Duration::from_millis(50);
 
 /// What a connection knows about its path, and keeps while it is idle.
 #[derive(Debug)]
@@ -86,6 +88,9 @@ pub(crate) struct Sender {
     slow_timeout_millis: u16,
     /// The consecutive timely deliveries. Those before a slow path count too, since heavy loss resembles one.
     timely_delivery_count: u8,
+    /// Whether the latest ACK was prompt. Such an ACK starts no slow path, since the deliveries that it reports
+    /// look late if their own ACKs were lost. Nor does it end one, since it may be a coincidence.
+    is_ack_prompt: bool,
     /// Whether the slow path has lost a segment, which limits the flight to [`THROTTLED_WINDOW`].
     has_slow_path_loss: bool,
     /// Window probes since the peer's window closed.
@@ -108,7 +113,9 @@ impl Sender {
     /// Returns false, and takes `timeout` as zero, if the deliveries show that the path is no longer slow.
     #[inline]
     pub fn set_slow_path_timeout(&mut self, timeout: Duration) -> bool {
-        let is_slow = !timeout.is_zero() && self.timely_delivery_count < MIN_TIMELY_DELIVERY_COUNT;
+        let is_slow = !timeout.is_zero()
+            && self.timely_delivery_count < MIN_TIMELY_DELIVERY_COUNT
+            && (self.is_path_slow() || !self.is_ack_prompt);
         if is_slow {
             self.slow_timeout_millis = timeout.as_millis().try_into().unwrap_or(u16::MAX);
         } else {
@@ -123,6 +130,12 @@ impl Sender {
 
     pub fn is_path_slow(&self) -> bool {
         self.slow_timeout_millis > 0
+    }
+
+    /// Records that an ACK has arrived `delay` after the latest transmission.
+    #[inline]
+    pub fn record_ack_delay(&mut self, path: &Path, delay: Duration) {
+        self.is_ack_prompt = delay.abs_diff(path.rtt.get_min()) <= PROMPT_ACK_TOLERANCE;
     }
 
     /// Processes the cumulative and selective acknowledgment of one segment. Returns whether it

@@ -123,6 +123,25 @@ fn path_is_not_slow_until_a_delivery_is_late() {
 }
 
 #[test]
+fn prompt_answer_to_a_probe_starts_no_slow_path_and_ends_none() {
+    for (was_slow, delay_millis, expected) in [
+        (false, RTT_MILLIS, false),
+        (false, RTT_MILLIS + 60, true),
+        (true, RTT_MILLIS, true),
+    ] {
+        let mut script = Script::with_flight(4);
+        (script.connection).set_slow_path_timeout(SLOW_PATH_TIMEOUT * u32::from(was_slow));
+        script.advance(3000);
+        script.connection.resend(script.now);
+        script.poll_headers();
+        script.advance(delay_millis);
+        script.receive_sack(2001, &[]);
+        let is_slow = script.connection.set_slow_path_timeout(SLOW_PATH_TIMEOUT);
+        assert_eq!(is_slow, expected, "{was_slow}, {delay_millis} ms");
+    }
+}
+
+#[test]
 fn timely_deliveries_of_64_retransmissions_end_a_slow_path() {
     let mut script = Script::in_established();
     for index in 0..64 {

@@ -295,8 +295,9 @@ fn flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again() {
     }
 }
 
-/// For each of 120 streams, the time from the end of 30 s with 60% loss until it receives more.
-fn measure_waits_after_heavy_loss(get_latency: impl Fn(u64) -> Micros) -> Vec<Micros> {
+/// For each of 120 streams, the time from the end of 30 s with 60% loss until it receives more, and for how long its
+/// sender had by then received no segment.
+fn measure_waits_after_heavy_loss(get_latency: impl Fn(u64) -> Micros) -> Vec<(Micros, Micros)> {
     Vec::from_iter((0..120).map(|seed| {
         let mut cluster = TestCluster::new();
         cluster.network.is_recording = false;
@@ -319,25 +320,38 @@ fn measure_waits_after_heavy_loss(get_latency: impl Fn(u64) -> Micros) -> Vec<Mi
         write_stream(&mut cluster, 30 * SECOND);
         cluster.network.remove_rule(rule);
         cluster.send(flow.opener, b"last");
+        let id = cluster.get_flow(flow.opener).flow;
+        let silence = cluster.update_stack(flow.opener.process, |stack, now| {
+            now - stack
+                .get_agent()
+                .get_flow_info(id)
+                .unwrap()
+                .last_receive_time
+        });
         let old_length = cluster.get_flow(flow.acceptor).received.len();
-        cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received.len() > old_length)
+        let wait = cluster
+            .wait_until(|cluster| cluster.get_flow(flow.acceptor).received.len() > old_length);
+        (wait, silence.as_micros() as Micros)
     }))
 }
 
 #[test]
-fn every_stream_resumes_within_a_twelfth_of_user_timeout_after_heavy_loss() {
-    let mut waits = measure_waits_after_heavy_loss(|_| 100);
-    waits.retain(|&wait| wait > 3 * SECOND);
-    assert!(
-        waits.len() <= 12 && waits.iter().all(|&wait| wait <= 10 * SECOND),
-        "waits over 3 s = {waits:?} µs"
-    );
+fn heavy_loss_is_no_slow_path() {
+    for get_latency in [|_| 100, |seed| 2000 + 150 * seed] as [fn(u64) -> Micros; 2] {
+        let mut waits = measure_waits_after_heavy_loss(get_latency);
+        waits.retain(|&(wait, _)| wait > 2 * SECOND);
+        // Only a flow that has lost every answer for many seconds has backed off, as in an outage.
+        assert!(
+            waits.len() <= 8 && waits.iter().all(|&(wait, silence)| wait < silence / 4),
+            "waits over 2 s, with their silences: {waits:?} µs"
+        );
+    }
 }
 
 #[test]
-fn streams_resume_promptly_after_heavy_loss_on_a_fast_link() {
+#[should_panic(expected = "a stream has resumed late")]
+fn known_issue_stream_that_has_lost_every_answer_resumes_within_2_s() {
     let waits = measure_waits_after_heavy_loss(|seed| 2000 + 150 * seed);
-    // About 7 flows have lost so many resends in a row that they back off without any slow path.
-    let late_count = waits.iter().filter(|&&wait| wait > 2 * SECOND).count();
-    assert!(late_count <= 14, "waits = {waits:?} µs");
+    let (wait, _) = waits.into_iter().max().unwrap();
+    assert!(wait <= 2 * SECOND, "a stream has resumed late: {wait} µs");
 }
