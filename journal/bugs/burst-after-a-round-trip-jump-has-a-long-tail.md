@@ -22,3 +22,5 @@ The real runs were not traced, and the simulator's longest tail in 32 random lin
 ## Status
 
 Open. Both attempts were coded. They gain at most 0.5 s, and lengthen the longest tail by 2.5 and 7.9 s, so neither was kept.
+
+With [the budget that only late answers start](../resend-budget.md), the test's last push takes 2.7 s. Without any budget the test passes, but other overloads then break flows.

@@ -71,8 +71,7 @@ impl Agent {
         if reason == WaitReason::Gateway && is_heard && !self.flows[index].is_opening() {
             self.flows[index].resend_timer.handle_search_result(now);
         }
-        // Behind routers a host cannot tell a dead gateway from a queue.
-        let is_free = is_first && (path != PathState::Heard || !is_steered)
+        let is_free = is_first
             || matches!(reason, WaitReason::Budget | WaitReason::Sweep)
             || host_index != LOCAL_HOST;
         if !is_free && !(self.resend_budget).try_spend(now, id, self.flows.active_count) {
@@ -168,17 +167,15 @@ impl Agent {
         should_wait
     }
 
-    /// Returns `token_count` tokens to the budget, and resumes the deferred flows that take them.
-    pub(super) fn resume_deferred_flows(&mut self, now: Instant, token_count: u8) {
-        for _ in 0..token_count {
-            let resumed_id = self.resend_budget.return_token(now, |&id| {
-                (self.flows.get_by_id(id))
-                    .is_some_and(|flow| flow.resend_timer.reason == WaitReason::Budget)
-            });
-            if let Some(id) = resumed_id {
-                self.flows[id.index].resend_timer.set_deadline(now);
-                self.schedule_flow(id.index);
-            }
+    /// Makes the deferred flows time out that the budget now lets resend.
+    #[inline]
+    pub(super) fn resume_deferred_flows(&mut self, now: Instant) {
+        while let Some(id) = self.resend_budget.poll_resumed_flow(now, |&id| {
+            (self.flows.get_by_id(id))
+                .is_some_and(|flow| flow.resend_timer.reason == WaitReason::Budget)
+        }) {
+            self.flows[id.index].resend_timer.set_deadline(now);
+            self.schedule_flow(id.index);
         }
     }
 
@@ -230,17 +227,7 @@ impl Agent {
     }
 
     fn back_off(&mut self, now: Instant, index: u32) {
-        let mut input = self.build_backoff_input(now, index);
-        let flow = &self.flows[index];
-        let (silence, flow_count) = (now - flow.resend_timer.wait_start, self.flows.active_count);
-        if flow.host_index == LOCAL_HOST
-            && !flow.is_opening()
-            && flow.resend_timer.reason == WaitReason::Answer
-            && input.queue_timeout < MIN_RESEND_INTERVAL
-            && (self.resend_budget).try_skip_backoff(now, silence, flow_count)
-        {
-            input.horizon = MIN_RESEND_INTERVAL;
-        }
+        let input = self.build_backoff_input(now, index);
         self.flows[index].resend_timer.back_off(now, input);
     }
 
@@ -385,6 +372,10 @@ impl Agent {
             return Ok(());
         }
         flow.is_suppressing_retransmissions = true;
+        if flow.host_index == LOCAL_HOST {
+            let silence = now - flow.resend_timer.wait_start;
+            (self.resend_budget).handle_queue(now, queue_delay.max(silence));
+        }
         self.record_gateway_heard(arrival, index, Evidence::AliveSince(now));
         self.schedule_flow(index);
         Ok(())

@@ -4,6 +4,7 @@ use pumice_wire::{DatagramFlags, Instant};
 
 use super::{Agent, Arrival};
 use crate::cluster::discovery::GatewayKey;
+use crate::cluster::host::LOCAL_HOST;
 use crate::cluster::link::Target;
 use crate::failover::{Evidence, MIN_RESEND_INTERVAL, RECOVERY_BOUND, WaitReason};
 use crate::flow::Phase;
@@ -160,10 +161,19 @@ impl Agent {
         (flow.sequences).update_late_flight(is_late, observation.has_gap);
         if observation.has_progress {
             let (host_index, timer) = (flow.host_index, &flow.resend_timer);
-            let (was_late, was_deferred) =
-                (timer.timeout_count > 0, timer.reason == WaitReason::Budget);
+            let (was_late, duration) = (timer.timeout_count > 0, arrival.now - timer.wait_start);
+            if host_index == LOCAL_HOST {
+                match was_late || duration > timer.get_base_timeout() + MIN_RESEND_INTERVAL {
+                    true => (self.resend_budget).handle_late_answer(
+                        arrival.now,
+                        duration,
+                        timer.reason == WaitReason::Budget,
+                    ),
+                    false => self.resend_budget.handle_timely_answer(),
+                }
+            }
             let host = &mut self.cluster.hosts[host_index as usize];
-            (host.queue_delay).handle_answer(arrival.now - timer.wait_start);
+            (host.queue_delay).handle_answer(duration);
             flow.handle_answer(arrival.now);
             if was_late {
                 // The last resend may have gone to a dead gateway while this one held an earlier copy.
@@ -175,9 +185,7 @@ impl Agent {
                 self.cluster
                     .expedite_refresh(arrival.now, host_index, &mut self.rng);
             }
-            if !self.resend_budget.is_full() && !was_deferred {
-                self.resume_deferred_flows(arrival.now, 1 + u8::from(was_late));
-            }
+            self.resume_deferred_flows(arrival.now);
         } else if observation.is_redundant_ack && !self.config.is_plain_peer {
             is_payload_due |= flow.handle_redundant_ack(arrival.now, self.config.user_timeout);
         } else if observation.has_gap {

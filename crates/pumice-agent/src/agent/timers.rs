@@ -42,7 +42,7 @@ impl Agent {
     pub fn get_deadline(&self) -> Option<Instant> {
         let cluster_deadlines = [
             Some(self.cluster.get_deadline()),
-            Some(self.resend_budget.deadline),
+            self.resend_budget.get_deadline(),
             self.plain.failover_scan.get_deadline(),
             self.reseal.scan.deadline,
             self.keepalive.deadline,
@@ -110,9 +110,7 @@ impl Agent {
                 self.handle_host_timeout(now, host_index);
             }
         }
-        if self.resend_budget.deadline <= now {
-            self.resume_deferred_flows(now, 2);
-        }
+        self.resume_deferred_flows(now);
         if is_due(self.reseal.scan.deadline) {
             self.reseal_backups(now);
         }

@@ -183,10 +183,9 @@ impl ResendTimer {
         self.timeout_count > 0 && now - self.wait_start < MAX_EARLY_SILENCE
     }
 
-    /// Whether the flow may leave a failed gateway before its deadline. A first move needs no token.
+    /// Whether the flow may leave a failed gateway before its deadline.
     pub fn may_expedite(&self) -> bool {
-        let is_deferred = self.reason == WaitReason::Budget && self.timeout_count > 0;
-        !is_deferred && self.reason != WaitReason::Queued
+        !matches!(self.reason, WaitReason::Budget | WaitReason::Queued)
     }
 
     /// Leaves a segment that is sent at `now` the time for its answer or its `Queued`.
@@ -778,11 +777,10 @@ mod tests {
     }
 
     #[test]
-    fn deferred_flow_is_expedited_only_for_its_first_move() {
+    fn deferred_flow_is_not_expedited() {
         let mut timer = create_timer();
-        timer.defer(to_instant(65), build_input(250, 0.0));
-        assert!(timer.may_expedite());
         run_next_timeout(&mut timer, 250, 0.0);
+        assert!(timer.may_expedite());
         timer.defer(to_instant(600), build_input(250, 0.0));
         assert!(!timer.may_expedite());
     }

@@ -50,6 +50,7 @@ mod superseded_process;
 mod trust;
 mod unanswered_heartbeats;
 mod unanswered_segments;
+mod vanished_peers;
 mod wasted_resends;
 mod watchers;
 mod zones;
