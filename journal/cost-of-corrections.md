@@ -97,3 +97,17 @@ The median of the longest recovery is 19% later, and within the old range. The f
 | stall p99.9, ms | 381, 432, 360 | 350, 422, 346 |
 | longest recovery, ms | 250, 340, 242 | 256, 324, 254 |
 | gateway CPU for a flow, µs | 13.2, 14.1, 13.2 | 12.8, 14.0, 13.0 |
+
+## The library's stream, measured again
+
+The two losses of 19% and 16% above had been multiplied to about 30%, but the versions at the two ends were never compared with each other. `e52f8e1` and `3f6236b` then ran alternately six times on an idle 32-core VM without CPU steal.
+Each run had one measurement on all cores and one on six, each the median of three rounds of 0.7 s.
+
+| Gbit/s | `e52f8e1` | `3f6236b` |
+|---|---|---|
+| all cores | 13.3, 14.7, 10.5, 11.5, 10.9, 13.4 | 12.2, 13.9, 13.7, 12.1, 13.2, 10.9 |
+| six cores | 15.5, 15.2, 13.4, 11.1, 11.6, 12.9 | 15.0, 12.5, 13.5, 13.6, 13.4, 13.5 |
+| median | 13.1 | 13.5 |
+
+So there is no loss to win back. One binary varies from 10.5 to 15.5 Gbit/s between runs, and three runs of each cannot resolve 19%. The first two tables also had the same warning: `5e3558e` measured 10.8, and the later `cd7cb07` 11.8.
+Profiles of the two builds agree too: the user code of each of the three threads has the same share to within half a percentage point.
