@@ -1,0 +1,82 @@
+# The control plane with 30,000 backends
+
+## Problem
+
+With `[plain]`, each change of the directory cost two passes over it, and a report to every peer. Departed entries, up to 100,000, were in every pass. The heartbeat period grows with the endpoints, and three things were tied to it: the evidence for a plain RST, the reaction to a crash, and the period itself, which fell when an overload let leases lapse.
+
+`--bench control_plane` runs real gateways under scripted backends. Version 0.3.1, two gateways and 30 services, on a busy 32-core VM:
+
+| backends | controller CPU | heartbeat p99 | lost flows reset within 5 s |
+|---|---|---|---|
+| 10,000, 100 replaced a second | 63% | 28 ms | 0 of 400 |
+| the same after 200,000 departures | 69% | 35 s; 508 leases left | 0 of 400 |
+| 30,000 | 26% | 110 ms | 0 of 400; SYNs reached crashed backends for 22 s |
+| 3,000, two crashes a second in other services | 7% | 11 ms | 345 of 400 |
+
+[Performance](../docs/performance.md#the-control-plane) has the present figures. Those below are single runs on that busy VM.
+
+## The controller
+
+| step | 10,000 with churn | 30,000 |
+|---|---|---|
+| 0.3.1 | 63% | 26% |
+| running digests, at most four change reports a second, and a table for departed entries | 16 to 19% | 32 to 34% |
+| contiguous entries that hold a copy of their lease's end | 13% | 12% |
+
+I expected the remaining passes, four a second, to be cheap. They were over half of the time: 250 ns for each entry and pass, since a tree's node and the lease behind a pointer are two cache misses, and nothing stays cached for 250 ms.
+The alternative was a timer for each entry, and running sums for the lease check, the visibility, the relay hints and the key report. That is seven aggregates to keep in step, and its worst case, all endpoints late after a pause, is the full pass again. Contiguous entries left the rules unchanged. So changes are incremental, and the periodic passes are still linear, at a quarter of the controller's time with 30,000 endpoints.
+
+Two smaller costs showed only after a mass departure. A change copied a shard of the workers' map, and with it the reference counts of 800 departed entries; those now have a map with 4,096 shards. And each snapshot copied the set of late backends.
+
+A change was reported before workers could use it, so that a peer knew of an endpoint that only this gateway had heard, even if it died at once. The later rule that the loss of a peer unsettles the cluster covers that. The immediate report remains for a drain and for peers of version 0.3.
+
+The period now counts the lapsed endpoints that have not yet been challenged eight times, or that have sent a stale heartbeat. Counting all that have lapsed within ten leases would diverge: at 100 crashes a second, each second of period adds 3,000 entries, which is 1.5 s.
+
+The benchmark reaches its departures at 4,000 a second. On the busy VM that overflowed the heartbeat socket, and the scripted backends do not repeat a goodbye, so thousands of them counted as crashed.
+
+## Evidence for each service
+
+An RST needs a complete list of backends, and thresholds that cover every flow.
+
+**The list.** Gateways compared one digest of all endpoints and leases. A lease lapses at different times at different gateways, so steady crashes anywhere kept the digests apart. Now there is also one for each service. Hashing services into 64 buckets would have bounded the report, but with 30 services a third of them would share a bucket.
+
+**The thresholds** had to come from heartbeats after the segment: two periods, or 30 s.
+
+| option | verdict |
+|---|---|
+| Wait for two periods | Misses 5 s from 5,000 backends on. |
+| Challenge the service's backends | 1,000 to 30,000 heartbeats for each round, at every gateway that sees a stray segment. |
+| A backend sends no SYN-ACK until all gateways have acknowledged its threshold | A dead gateway blocks new flows for a lease of 45 s. |
+| Put the thresholds in the digest | They fall at different times at different gateways, so the digests never match. |
+| **Each gateway reports the highest draw among the service's recent SYN-ACKs** | Chosen. It is 12 bytes for each service, and sound for the same reason as the bound of a silent backend: each flow's SYN-ACK passes a worker. |
+
+A backend wins a flow with the lowest of n draws, so the highest of M winning draws adds about ln M candidates. The bound raises the thresholds in the one index, so no reader of the index can miss it.
+
+Heartbeats after the segment had a second use: they show a gateway that this one does not hear. So an RST still waits for a heartbeat of every endpoint, or for 3 s. With a period of 1 s that is the former rule, so small clusters reset no flow sooner. It is why an RST takes 3.1 to 3.3 s at any size.
+
+Extending the model meant listing the ways in which a backend gets a flow, and one had no SYN-ACK: the handover of a client with a SYN cookie. Its draw was never recorded, so the flow could be reset while its backend was silent. `silent_backend_keeps_a_flow_that_it_has_taken_over_with_a_cookie` covers it.
+
+Outbound flows still need the digest of all endpoints, so steady crashes delay their RSTs.
+
+## Watchers
+
+| option | verdict |
+|---|---|
+| A gateway tells some endpoints a shorter period | It needs no new agent, but the agent derives fencing and takeovers from each period, and the shorter lease would start `holder_timeout` 42 s early. |
+| A notice ends the lease | One lossy link would stop an endpoint's flows at every gateway. |
+| **The endpoint promises its next heartbeat, and a notice only steers new flows** | Chosen. The endpoint knows which gateways answer it and their zones, so it replaces a dead watcher itself. |
+
+Three watchers at 1 s cost each of 40 gateways 2,250 heartbeats a second with 30,000 endpoints, but each of 3 gateways 30,000. So a small cluster gets fewer watchers and 2.5 s. With two gateways and 10,000 backends, that still takes the heartbeats from 2,200 to 3,400 a second.
+
+A false suspicion must end quickly, or the few unsuspected backends would get all new flows. So each gateway challenges a suspected endpoint at once.
+
+## Limits
+
+A report named at most 256 endpoints that few gateways reach, and now has pages. If every gateway of a zone named all of its endpoints, each peer would merge 260,000 identifiers four times a second at full size. So beyond the first page about six gateways name each. The default `xdp.endpoint_capacity` has doubled. The targets reach no other limit, and [Sizing](../docs/sizing.md#6-limits-of-one-cluster) states those.
+
+## A TUN agent's restart
+
+With 150,000 flows, the kernel's list of sockets and its parsing were 39% of the restart, and the rest was in series with it: two sets of all tuples under SipHash, a tree insertion for each flow, and four cache misses for each socket.
+The list now runs in threads of its own, one for each address family, while the state file is read. It must follow the opening of the device, so that the agent sees every later segment, and so the device now opens first.
+
+The list is what remains, since the kernel visits each socket of the host and fills a `tcp_info` for it. Adopting each socket at its flow's first packet would hide it, but would put a second, lazy path into the code that decides which bytes were delivered. I did not build that.
