@@ -16,6 +16,7 @@ use ipnet::IpNet;
 use pumice_wire::{Instant, MacKey};
 
 use super::announcements::{Announcement, Announcements};
+use super::arrivals::Arrivals;
 use super::failback::Failback;
 use super::heartbeat::{FailbackPhase, GatewayId, Heartbeat, MAX_PEER_COUNT};
 use crate::config::Prefix;
@@ -24,10 +25,13 @@ use crate::failover::rank::Rank;
 
 /// While a heartbeat is missing, all gateways send this many in a timeout, so that heavy loss is no death.
 const URGENT_INTERVALS_PER_TIMEOUT: u32 = 50;
-/// The queries to the routers in a timeout, while nothing else arrives.
+/// The queries to the routers in a timeout, while a heartbeat is missing or nothing else arrives.
 const QUERIES_PER_TIMEOUT: u32 = 20;
-/// A gateway without peers has no one to yield to, so it waits this much longer for a frame.
-const SOLITARY_TIMEOUT_FACTOR: u32 = 10;
+/// Silence says little while the link loses frames, as under a flood, so it must last this much longer.
+/// The same holds for a gateway without peers, which has no one to yield to.
+const LONG_TIMEOUT_FACTOR: u32 = 10;
+/// The link counts as lossy for this many timeouts after a late heartbeat.
+const LOSS_MEMORY_FACTOR: u32 = 50;
 /// A gateway whose routers have not answered for this many timeouts is the last resort. Routers limit
 /// their rate of replies, so this is longer than the silence of a peer.
 const ROUTER_TIMEOUT_FACTOR: u32 = 6;
@@ -74,6 +78,7 @@ struct Peer {
     /// Whether a failure of the reception has restarted its silence. That happens once, so that a
     /// router that answers rarely does not keep a dead peer alive.
     has_extension: bool,
+    arrivals: Arrivals,
 }
 
 /// Pass every input, then call [`poll_output`](Self::poll_output) and
@@ -90,6 +95,9 @@ pub(super) struct Election {
     /// When the last frame arrived. A peer's silence counts only up to it.
     input_time: Instant,
     router_reply_time: Instant,
+    router_arrivals: BTreeMap<IpAddr, Arrivals>,
+    /// Until then, the link counts as lossy.
+    loss_end_time: Instant,
     failback: Failback,
     /// The last that was sent.
     heartbeat: Heartbeat,
@@ -111,6 +119,8 @@ impl Election {
             reception: Reception::Failed,
             input_time: Instant::ZERO,
             router_reply_time: Instant::ZERO,
+            router_arrivals: BTreeMap::new(),
+            loss_end_time: Instant::ZERO,
             failback: Failback::default(),
             heartbeat: Heartbeat {
                 sender: id,
@@ -146,9 +156,10 @@ impl Election {
         }
     }
 
-    pub fn handle_router_reply(&mut self, now: Instant) {
+    pub fn handle_router_reply(&mut self, now: Instant, router: IpAddr) {
         self.handle_input(now);
         self.router_reply_time = self.time;
+        (self.router_arrivals.entry(router).or_default()).record_frame(self.time);
     }
 
     pub fn handle_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
@@ -156,23 +167,28 @@ impl Election {
             return;
         }
         self.handle_input(now);
-        let previous = self.peers.get(&heartbeat.sender);
+        let previous = self.peers.remove(&heartbeat.sender);
         if previous.is_none() && self.peers.len() >= MAX_PEER_COUNT {
             return;
         }
         self.are_owners_stale |=
-            previous.is_none_or(|peer| !is_same_candidate(&peer.heartbeat, &heartbeat));
+            (previous.as_ref()).is_none_or(|peer| !is_same_candidate(&peer.heartbeat, &heartbeat));
+        if (previous.as_ref()).is_some_and(|peer| peer.get_suspicion_time() <= self.time) {
+            self.loss_end_time = self.time + self.settings.timeout * LOSS_MEMORY_FACTOR;
+        }
         if heartbeat.is_urgent {
             self.urgency_end_time = self.time + self.get_interval() * 2;
         }
         if heartbeat.rank != Rank::Withdrawn && !heartbeat.peer_ids.contains(&self.id) {
             self.announcements.repeat_all(self.time);
         }
-        let peer = Peer {
+        let mut peer = Peer {
             heartbeat,
             heard_time: self.time,
             has_extension: false,
+            arrivals: previous.map(|peer| peer.arrivals).unwrap_or_default(),
         };
+        peer.arrivals.record_frame(self.time);
         self.peers.insert(peer.heartbeat.sender, peer);
     }
 
@@ -180,7 +196,8 @@ impl Election {
     pub fn poll_output(&mut self, now: Instant, rank: Rank) -> Output {
         self.advance_time(now);
         if !self.settings.has_router {
-            self.handle_router_reply(now);
+            self.handle_input(now);
+            self.router_reply_time = self.time;
         }
         self.expire_peers();
         self.update_reception();
@@ -225,7 +242,7 @@ impl Election {
     }
 
     pub fn get_link_fault(&self) -> Option<LinkFault> {
-        let router_timeout = self.settings.timeout * ROUTER_TIMEOUT_FACTOR;
+        let router_timeout = self.get_loss_timeout() * ROUTER_TIMEOUT_FACTOR;
         match self.reception {
             Reception::Failed => Some(LinkFault::NoInput),
             Reception::Listening { .. } => Some(LinkFault::Listening),
@@ -259,9 +276,30 @@ impl Election {
     }
 
     fn expire_peers(&mut self) {
-        let count = self.peers.len();
-        (self.peers).retain(|_, peer| self.input_time - peer.heard_time < peer.get_timeout());
+        let (count, lossless_time) = (self.peers.len(), self.find_lossless_time());
+        self.peers.retain(|_, peer| {
+            let factor = match lossless_time.is_some_and(|time| time > peer.heard_time) {
+                true => 1,
+                false => LONG_TIMEOUT_FACTOR,
+            };
+            self.input_time - peer.heard_time < peer.get_timeout() * factor
+        });
         self.are_owners_stale |= self.peers.len() != count;
+    }
+
+    /// A recent time since which the link has delivered most frames of some peer or router.
+    /// A live peer would have been heard since then too. Without a router, that is assumed.
+    fn find_lossless_time(&self) -> Option<Instant> {
+        if !self.settings.has_router {
+            return Some(Instant::MAX);
+        }
+        let timeout = self.settings.timeout;
+        let senders = (self.peers.values())
+            .map(|peer| (&peer.arrivals, URGENT_INTERVALS_PER_TIMEOUT))
+            .chain((self.router_arrivals.values()).map(|arrivals| (arrivals, QUERIES_PER_TIMEOUT)));
+        senders
+            .filter_map(|(arrivals, rate)| arrivals.find_lossless_time(self.time, timeout, rate))
+            .max()
     }
 
     fn update_reception(&mut self) {
@@ -325,7 +363,14 @@ impl Election {
 
     fn get_reception_timeout(&self) -> Duration {
         match self.peers.is_empty() {
-            true => self.settings.timeout * SOLITARY_TIMEOUT_FACTOR,
+            true => self.settings.timeout * LONG_TIMEOUT_FACTOR,
+            false => self.get_loss_timeout(),
+        }
+    }
+
+    fn get_loss_timeout(&self) -> Duration {
+        match self.time < self.loss_end_time {
+            true => self.settings.timeout * LONG_TIMEOUT_FACTOR,
             false => self.settings.timeout,
         }
     }
@@ -348,11 +393,11 @@ impl Election {
             _ => (self.router_reply_time + timeout).max(self.query_time + self.get_interval()),
         };
         let interval = timeout / QUERIES_PER_TIMEOUT;
-        let silence = match self.heartbeat.is_urgent {
-            // A late peer can be declared dead only when another frame arrives.
-            true => interval,
-            false => self.get_reception_timeout() / INTERVALS_PER_TIMEOUT * 2,
-        };
+        if self.heartbeat.is_urgent {
+            // The replies tell a late peer from a lossy link.
+            return self.query_time + interval;
+        }
+        let silence = self.get_reception_timeout() / INTERVALS_PER_TIMEOUT * 2;
         routine_time.min((self.input_time + silence).max(self.query_time + interval))
     }
 }

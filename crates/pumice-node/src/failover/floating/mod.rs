@@ -3,6 +3,7 @@
 //! No address is assigned to an interface, so a gateway that is killed or stopped answers nothing.
 
 mod announcements;
+mod arrivals;
 mod election;
 mod failback;
 mod heartbeat;
@@ -119,7 +120,7 @@ impl FloatingAddresses {
                 Input::Neighbor(Some(Message::Reply(ip)))
                     if (link.plan.router_queries.iter()).any(|query| query.target == ip) =>
                 {
-                    link.election.handle_router_reply(now);
+                    link.election.handle_router_reply(now, ip);
                 }
                 Input::Neighbor(message) => {
                     link.election.handle_input(now);

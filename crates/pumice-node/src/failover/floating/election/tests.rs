@@ -9,6 +9,7 @@ use super::*;
 
 const TIMEOUT: Duration = Duration::from_millis(100);
 const STEP: Duration = Duration::from_millis(1);
+const ROUTER_IP: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 1, 1, 1));
 const ADDRESS_COUNT: usize = 32;
 /// The timeout, and a query to the router or a burst of announcements.
 const FAILOVER_MILLIS: u64 = 115;
@@ -20,6 +21,8 @@ struct Host {
     can_send: bool,
     can_receive: bool,
     can_reach_router: bool,
+    /// The share of received frames that the host's own queue drops.
+    input_loss_rate: f64,
     /// A paused gateway loses its input, as if its socket had overflowed.
     is_paused: bool,
     /// Gateways hear each other only on the same side.
@@ -87,6 +90,7 @@ impl Link {
             can_send: true,
             can_receive: true,
             can_reach_router: true,
+            input_loss_rate: 0.0,
             is_paused: false,
             side: 0,
             next_poll_time: self.now,
@@ -137,7 +141,9 @@ impl Link {
         }
         if output.should_query_routers && now >= self.next_reply_time {
             self.next_reply_time = now + self.reply_interval;
-            self.deliver_frame(index, |election| election.handle_router_reply(now));
+            self.deliver_frame(index, |election| {
+                election.handle_router_reply(now, ROUTER_IP)
+            });
         }
         for Announcement { ip, .. } in announcements {
             if !self.random.random_bool(self.loss_rate) {
@@ -151,7 +157,7 @@ impl Link {
         if let Some(election) = &mut host.election
             && host.can_receive
             && !host.is_paused
-            && !self.random.random_bool(self.loss_rate)
+            && !(self.random).random_bool(self.loss_rate.max(host.input_loss_rate))
         {
             handle_frame(election);
             host.has_input = true;
@@ -383,12 +389,42 @@ fn loss_of_half_of_all_frames_causes_no_failover_and_prevents_none() {
 
 /// A flood that overflows the kernel's receive queue drops heartbeats as often as its own packets.
 #[test]
-#[should_panic(expected = "addresses have moved")]
-fn known_issue_loss_of_80_percent_of_all_frames_causes_no_failover() {
+fn loss_of_80_percent_of_all_frames_causes_no_failover() {
     let mut link = Link::start(3, 0);
     link.loss_rate = 0.8;
     link.run_for(120_000);
     assert_eq!(link.move_count, 0, "addresses have moved");
+}
+
+#[test]
+fn sudden_flood_at_any_gateways_moves_nothing_but_the_addresses_of_a_dead_one() {
+    for seed in 0..24 {
+        let gateway_count = [2, 3, 5][seed as usize % 3];
+        let mut link = Link::start(gateway_count, seed);
+        let flooded_count = link.random.random_range(1..=gateway_count);
+        for host in link.hosts.iter_mut().rev().take(flooded_count) {
+            host.input_loss_rate = [0.6, 0.7, 0.8, 0.9][seed as usize % 4];
+        }
+        link.run_for(20_000);
+        assert_eq!(link.move_count, 0, "seed {seed}");
+        let share = link.count_addresses(0);
+        link.hosts[0].election = None;
+        link.run_for(1300);
+        link.assert_converged(&link.list_used_gateways());
+        assert_eq!((link.count_addresses(0), link.move_count), (0, share));
+    }
+}
+
+#[test]
+fn failover_is_prompt_again_as_soon_as_a_flood_ends() {
+    for gateway_count in [2, 3] {
+        let mut link = Link::start(gateway_count, 0);
+        link.loss_rate = 0.8;
+        link.run_for(5000);
+        (link.loss_rate, link.hosts[0].election) = (0.0, None);
+        link.run_for(FAILOVER_MILLIS);
+        link.assert_converged(&Vec::from_iter(1..gateway_count));
+    }
 }
 
 /// After each random change, every address is soon at a gateway that can carry it. After the last,
