@@ -28,6 +28,8 @@ pub(super) struct Health {
     /// Whether there is one. The liveness thread must not wait for a lock.
     pub has_failure: AtomicBool,
     pub links: Mutex<Arc<HostLinks>>,
+    #[cfg(test)]
+    pub checked_time: Mutex<Duration>,
 }
 
 pub(super) struct HealthLoop {
@@ -90,7 +92,13 @@ impl EventLoop for HealthLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         match wait_readable([waker.as_fd()], Some(CHECK_INTERVAL))? {
             [true] => waker.reset(),
-            [false] => self.check_health(),
+            [false] => {
+                self.check_health();
+                #[cfg(test)]
+                {
+                    *self.health.checked_time.lock() += CHECK_INTERVAL;
+                }
+            }
         }
         if let Some(Err(error)) = self.discard_routes.as_mut().map(RouteSet::repair_routes) {
             tracing::warn!(%error, "cannot restore the routes that discard packets for next hops");

@@ -17,6 +17,7 @@ mod host_links;
 mod liveness;
 mod rank;
 mod route_set;
+mod silence_counter;
 mod stall_detector;
 mod watchdog;
 
@@ -136,6 +137,13 @@ impl Failover {
     /// What keeps the gateway from getting or carrying its traffic, as a sentence.
     pub(crate) fn get_failure(&self) -> Option<String> {
         (self.health.failure.lock().clone()).or_else(|| self.status.lock().1.failure.clone())
+    }
+
+    /// The time that the health thread has asked to wait for its completed checks. Unlike a clock, it
+    /// omits the time for which a busy machine did not run the thread.
+    #[cfg(test)]
+    pub(crate) fn get_checked_time(&self) -> Duration {
+        *self.health.checked_time.lock()
     }
 
     /// The family, the label and the value of each gauge. A gateway without a table has none.

@@ -65,6 +65,13 @@ impl RouteSet {
     }
 }
 
+impl Drop for RouteSet {
+    /// Linux reports no IPv4 route that ends with its device, and FRR 8.4 would go on announcing it.
+    fn drop(&mut self) {
+        self.replace_routes(BTreeSet::new());
+    }
+}
+
 fn create_device() -> io::Result<TransientDevice> {
     TransientDevice::create("pumice-route").map_err(|error| {
         io::Error::other(format!(

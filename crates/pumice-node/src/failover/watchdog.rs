@@ -14,10 +14,15 @@ use pumice_io::{Signal, ignore_signal, wait_readable};
 use serde::{Deserialize, Serialize};
 
 use super::channel::Channel;
-use super::liveness::{INTERVALS_PER_TIMEOUT, raise_thread_priority};
+use super::liveness::raise_thread_priority;
 use super::rank::Rank;
 use super::route_set::{DISCARD_METRIC, RouteSet};
+use super::silence_counter::SilenceCounter;
 use crate::config::AnnounceConfig;
+
+/// FRR 8.4 forgets a prefix when any of its routes is deleted, so a change of the rank must end with an
+/// addition. That is a second route, whose metric is higher by this.
+const SECOND_METRIC_OFFSET: u32 = 100;
 
 /// The argument with which the gateway's program must call [`run_watchdog`].
 pub const WATCHDOG_COMMAND: &str = "announce-watchdog";
@@ -48,16 +53,14 @@ impl WatchdogSettings {
     }
 
     /// Without the discard routes, the default route would return packets for unused addresses to the router.
-    fn build_routes(&self, rank: Rank) -> BTreeSet<DeviceRoute> {
+    fn build_routes(&self, metrics: &[u32]) -> BTreeSet<DeviceRoute> {
         let routes = self.prefixes.iter().flat_map(|&prefix| {
-            let announced = rank.get_metric().map(|metric| DeviceRoute {
+            let announced = metrics.iter().map(move |&metric| DeviceRoute {
                 table: self.table,
                 prefix,
                 metric,
             });
-            announced
-                .into_iter()
-                .chain([DeviceRoute::for_forwarded_packets(prefix, DISCARD_METRIC)])
+            announced.chain([DeviceRoute::for_forwarded_packets(prefix, DISCARD_METRIC)])
         });
         routes.collect()
     }
@@ -82,9 +85,9 @@ pub fn run_watchdog() -> io::Result<()> {
 fn serve_gateway(channel: &mut Channel) -> io::Result<std::convert::Infallible> {
     let mut routes = RouteSet::create()?;
     let mut settings = WatchdogSettings::new(&AnnounceConfig::default(), Vec::new());
-    let (mut rank, mut silent_count) = (Rank::Withdrawn, 0);
+    let (mut rank, mut silence) = (Rank::Withdrawn, SilenceCounter::default());
     loop {
-        let interval = settings.timeout / INTERVALS_PER_TIMEOUT;
+        let interval = SilenceCounter::get_wait_time(settings.timeout);
         let [is_readable] = wait_readable([channel.as_fd()], Some(interval))?;
         let (previous_rank, mut has_new_settings) = (rank, false);
         for request in channel.receive_messages()? {
@@ -93,16 +96,18 @@ fn serve_gateway(channel: &mut Channel) -> io::Result<std::convert::Infallible> 
                 Request::Rank(value) => rank = value,
             }
         }
-        // Intervals are counted instead of timed, so a pause of the whole host uses up only one.
-        silent_count = if is_readable { 0 } else { silent_count + 1 };
-        if silent_count == INTERVALS_PER_TIMEOUT {
-            (rank, silent_count) = (Rank::Withdrawn, 0);
-            if previous_rank != rank {
-                tracing::warn!(timeout = ?settings.timeout, "the gateway is silent, so its routes are withdrawn");
-            }
+        if silence.handle_wait(is_readable) && rank != Rank::Withdrawn {
+            rank = Rank::Withdrawn;
+            tracing::warn!(timeout = ?settings.timeout, "the gateway is silent, so its routes are withdrawn");
         }
         if has_new_settings || rank != previous_rank {
-            routes.replace_routes(settings.build_routes(rank));
+            let metrics = rank.get_metric().into_iter();
+            let metrics =
+                Vec::from_iter(metrics.flat_map(|metric| [metric, metric + SECOND_METRIC_OFFSET]));
+            if rank != previous_rank {
+                routes.replace_routes(settings.build_routes(&metrics[..metrics.len().min(1)]));
+            }
+            routes.replace_routes(settings.build_routes(&metrics));
         }
         routes.repair_routes()?;
         if is_readable {
