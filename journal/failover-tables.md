@@ -120,9 +120,44 @@ A burst now ends after 5 ms, and the rest stays due. At twice the capacity the f
 
 The bursts of about 60 ms were single announcements, and were not traced. The three runs of each kind vary too much to show a gain in changes.
 
-**A second cause remains.** At that rate the kernel's backlog overflows: `softnet_stat` counted no drop on the gateways' cores after the runs with up to 277,000 packets a second, and 2.4 million after these. It drops heartbeats with the flood. In the election's model, three runs of 10 minutes had no move at a loss of 64%, 0 to 2 at 70%, and 176 to 347 at 80%. That is a known issue. A receive queue of their own for the heartbeats would be needed, and was not tried. Replies to a burst of ARP requests have no time limit either.
+**A second cause remains.** At that rate the kernel's backlog overflows: `softnet_stat` counted no drop on the gateways' cores after the runs with up to 277,000 packets a second, and 2.4 million after these. It drops heartbeats with the flood. In the election's model, three runs of 10 minutes had no move at a loss of 64%, 0 to 2 at 70%, and 176 to 347 at 80%. [Silence under a flood](silence-under-a-flood.md) has the remedy. Replies to a burst of ARP requests have no time limit either.
 
 ## Timers in tests
 
-A test that asserts that flows stay at their gateways uses a `timeout` of 2 s and BFD at 40 × 50 ms, since a loaded host pauses even real-time threads for over 100 ms. Three tests keep the defaults, and only wait for states that a false failover cannot prevent.
-The longer timers exposed a fault: 3 s after its link went down, a gateway was isolated, and `/ready` then named only the isolation. It now names both causes.
+The tests once failed when the machine paused, and were given a `timeout` of 2 s and BFD at 40 × 50 ms. No test then showed that the default timers leave live gateways alone. The longer timers did expose one fault: 3 s after its link went down, a gateway was isolated, and `/ready` named only the isolation.
+
+They now run at the defaults again, and are stricter than at first: `ip monitor` on the router shows even a brief withdrawal of a survivor. A thread on each core, with a real-time priority above the gateways', measures pauses. A failed check is excused only if one of those threads was 40 ms late within that check's own window, and the test then prints `EXCUSED`.
+An excuse that always applied would make the check void, so the windows were counted: 1 of 31 had such a pause at a load average of 100 to 130 on 32 cores, and none needed it. The election and the watchdog's count of silence also have tests on a virtual clock. The limit of 1 s for a hung worker is on the sum of the health thread's own waits.
+
+## A second withdrawal after BIRD has paused
+
+One test failed now and then, and a pause of the machine was the wrong guess. BIRD deletes a BFD session with its BGP session. When a gateway's BIRD resumed, its old BFD session came up once more before that. The router then rejected the new session's packets as `mismatched remote id` until the old one timed out 3 s later, and ended the new BGP session.
+A static BFD neighbour keeps the gateway's session. With two BIRDs alone, each stopped in turn for 100 s:
+
+| files | rejected packets after stops of the gateway, three runs | longest return, s | the same after stops of the router |
+|---|---|---|---|
+| before | 33, 24, 27 | 8.4 to 8.8 | 15, and 8.3 s |
+| the router's multiplier of 100 | 22, 30, 33 | 8.3 to 8.5 | 110, and BFD stayed down: 2 of 17 stops were noticed |
+| **with the static neighbour, and 10 ms between the router's idle packets** | 0, 0, 0 | 5.3 to 8.1 | 0, and 5.4 s |
+
+The idle interval is below RFC 5880's 1 s. A stale session at the gateway lasts for the router's multiplier times that interval. After `birdc restart` on the router it still lasts 1 s, and the return took up to 5.7 s instead of 3.8 s.
+
+## The flows of a returning gateway
+
+Linux gives a new member of a resilient group the first buckets of the members that have too many. So a returning gateway gets a third of the flows, but not its former third, and no flow moves between the others. After a restart that costs nothing more, since its cache is empty and each flow that it takes is one recovery. It stays a known issue. Netlink cannot assign a bucket, and neither of these ways around that was built:
+
+| option | why not |
+|---|---|
+| a fixed group of some hundred next-hop objects, each pointed at a gateway by a hash | A failover replaces a third of them, one request each, and the kernel took milliseconds for a replacement of a group. |
+| substitute members that hold a dead gateway's buckets until it returns | A failover replaces each prefix's group again, which took 166 to 351 ms for 200 prefixes, against 40 ms for one deletion. |
+
+## FRR
+
+The documented `ip import-table` had never run. With FRR 8.4.4 on the gateway and BIRD on the router, it failed in two ways:
+
+| event | fault | change |
+|---|---|---|
+| any change of the rank | The watchdog adds the new route and then deletes the old one. FRR forgot the prefix at the deletion, so a ready gateway was not announced. | A second route is added last. Deleting first would make BIRD withdraw the prefix for a moment. |
+| SIGKILL | Linux reports no IPv4 route that ends with its device, and FRR still announced it 8 s later. | The watchdog deletes its routes before it exits. |
+
+With both changes and `packaging/frr/gateway.conf`, the router saw all four ranks, and left the gateway 150 to 230 ms after SIGSTOP, SIGKILL or a cut link, on a loaded machine. No test runs FRR.

@@ -20,21 +20,16 @@ pub struct Bird {
 }
 
 impl Bird {
-    /// Runs `router.conf`, with `bfd_multiplier` if there is one. Its files go to `directory`.
-    pub fn start_router(host: &Namespace, directory: &Path, bfd_multiplier: Option<u8>) -> Self {
-        Self::start(host, directory, ROUTER_FILE, bfd_multiplier)
+    /// Runs `router.conf`. Its files go to `directory`.
+    pub fn start_router(host: &Namespace, directory: &Path) -> Self {
+        Self::start(host, directory, ROUTER_FILE)
     }
 
-    /// Runs `gateway.conf` with the two addresses changed, and with `bfd_multiplier` if there is one.
-    pub fn start_gateway(
-        host: &Namespace,
-        directory: &Path,
-        [ip, router_ip]: [&str; 2],
-        bfd_multiplier: Option<u8>,
-    ) -> Self {
+    /// Runs `gateway.conf` with the two addresses changed.
+    pub fn start_gateway(host: &Namespace, directory: &Path, [ip, router_ip]: [&str; 2]) -> Self {
         let text = (GATEWAY_FILE.replace("= 10.1.1.2;", &format!("= {ip};")))
             .replace("= 10.1.1.1;", &format!("= {router_ip};"));
-        Self::start(host, directory, &text, bfd_multiplier)
+        Self::start(host, directory, &text)
     }
 
     /// Runs the words of `command` in `birdc`, and returns the output.
@@ -51,11 +46,7 @@ impl Bird {
             .count()
     }
 
-    fn start(host: &Namespace, directory: &Path, text: &str, bfd_multiplier: Option<u8>) -> Self {
-        let text = match bfd_multiplier {
-            Some(multiplier) => text.replace("multiplier 3;", &format!("multiplier {multiplier};")),
-            None => text.into(),
-        };
+    fn start(host: &Namespace, directory: &Path, text: &str) -> Self {
         let path = directory.join(host.get_name());
         let socket_path = path.with_extension("ctl");
         std::fs::write(&path, text).unwrap();

@@ -10,7 +10,9 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::{Bird, Namespace, Process, apply_router_sysctls, wait_for_value, wait_until};
+use crate::{
+    Bird, Namespace, Process, RoutingMonitor, apply_router_sysctls, wait_for_value, wait_until,
+};
 
 const ROUTER_IP: &str = "10.1.1.1";
 
@@ -25,8 +27,6 @@ pub struct FailoverSettings {
     pub shared_config: String,
     /// Whether the router and the gateways run BIRD, and the router `pumice resilient-routes`.
     pub has_bird: bool,
-    /// Replaces the packaged files' number of BFD intervals after which a session fails.
-    pub bfd_multiplier: Option<u8>,
     /// Whether the gateways use XDP.
     pub has_xdp: bool,
 }
@@ -73,11 +73,7 @@ impl FailoverSite {
         site.start_pumice(&site.router, "init").wait_for_success();
         if site.settings.has_bird {
             site.route_copier = Some(site.start_pumice(&site.router, "resilient-routes"));
-            site.router_bird = Some(Bird::start_router(
-                &site.router,
-                site.get_directory(),
-                site.settings.bfd_multiplier,
-            ));
+            site.router_bird = Some(Bird::start_router(&site.router, site.get_directory()));
         }
         for index in 0..site.settings.gateway_count {
             let host = site.add_switch_host(index + 2);
@@ -217,6 +213,32 @@ impl FailoverSite {
         })
     }
 
+    /// The gateways that have lost a route or a floating address, however briefly, since the start of
+    /// the router's `monitor`.
+    pub fn list_withdrawals(&self, monitor: RoutingMonitor) -> BTreeSet<usize> {
+        let text = monitor.first_state.clone() + &monitor.stop(&self.router);
+        let (mut users, mut withdrawn) = (BTreeMap::new(), BTreeSet::new());
+        for line in text.lines() {
+            let is_route = line.contains(" table 74 ");
+            if !is_route && !line.contains(" lladdr ") {
+                continue;
+            }
+            let words = Vec::from_iter(line.split_whitespace());
+            let is_deleted = words[0] == "Deleted";
+            let is_used = |index: &usize| match is_route {
+                true => get_host_ips(index + 2)
+                    .iter()
+                    .any(|ip| words.contains(&&**ip)),
+                false => words.contains(&&*get_mac_address(index + 2)),
+            };
+            let indexes = (0..self.settings.gateway_count).filter(|_| !is_deleted);
+            let gateways = BTreeSet::from_iter(indexes.filter(is_used));
+            let key = (is_route, words[usize::from(is_deleted)]);
+            withdrawn.extend(&users.insert(key, gateways.clone()).unwrap_or_default() - &gateways);
+        }
+        withdrawn
+    }
+
     /// The addresses that the router resolves to a gateway, each with its index.
     pub fn list_neighbor_gateways(&self) -> BTreeMap<IpAddr, usize> {
         let indexes = 0..self.settings.gateway_count;
@@ -237,12 +259,7 @@ impl FailoverSite {
     fn start_bird(&mut self, index: usize) {
         if self.settings.has_bird {
             let (host, [ip, _]) = (&self.gateway_hosts[index], get_host_ips(index + 2));
-            let bird = Bird::start_gateway(
-                host,
-                self.get_directory(),
-                [&ip, ROUTER_IP],
-                self.settings.bfd_multiplier,
-            );
+            let bird = Bird::start_gateway(host, self.get_directory(), [&ip, ROUTER_IP]);
             self.gateway_birds.insert(index, bird);
         }
     }

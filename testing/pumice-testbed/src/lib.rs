@@ -14,10 +14,13 @@
 mod bird;
 mod cores;
 pub mod cpu;
+mod delayed_link;
 mod failover_site;
 mod filter;
 mod namespace;
+mod pause_window;
 mod process;
+mod routing_monitor;
 pub mod scripted;
 
 use std::io::{self, Write};
@@ -28,10 +31,13 @@ use std::time::{Duration, Instant};
 
 pub use bird::{Bird, apply_router_sysctls};
 pub use cores::CoreReservation;
+pub use delayed_link::DelayedLink;
 pub use failover_site::{FailoverSettings, FailoverSite};
 pub use filter::{FilterAction, LinkFilter};
 pub use namespace::{Namespace, NamespaceGuard};
+pub use pause_window::PauseWindow;
 pub use process::Process;
+pub use routing_monitor::RoutingMonitor;
 
 /// The limit of every wait. It is generous because the machine may be busy.
 pub const TIMEOUT: Duration = Duration::from_secs(90);

@@ -5,10 +5,11 @@ use std::marker::PhantomData;
 use std::os::fd::AsFd;
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use crate::Process;
+use crate::{DelayedLink, Process};
 
 /// A network namespace with a unique name and a running loopback device.
 #[derive(Debug)]
@@ -121,12 +122,7 @@ impl Namespace {
     /// default routes lead to this namespace's `device`.
     pub fn add_host(&self, device: &str, subnet: usize) -> Self {
         let host = Self::create(device);
-        let [near, far] = [1, 2].map(|number| {
-            [
-                format!("10.9.{subnet}.{number}/24"),
-                format!("fd09:{subnet}::{number}/64"),
-            ]
-        });
+        let [near, far] = list_subnet_addresses(subnet);
         self.connect(
             device,
             &[&near[0], &near[1]],
@@ -134,10 +130,33 @@ impl Namespace {
             "eth0",
             &[&far[0], &far[1]],
         );
-        host.run(&format!("ip route add default via 10.9.{subnet}.1"));
-        host.run(&format!("ip route add default via fd09:{subnet}::1"));
-        host.set_sysctl("net/ipv4/conf/all/rp_filter", "1");
+        host.add_default_routes(subnet);
         host
+    }
+
+    /// Like [`Self::add_host`], over a link with `round_trip`.
+    pub fn add_distant_host(
+        &self,
+        device: &str,
+        subnet: usize,
+        round_trip: Duration,
+    ) -> (Self, DelayedLink) {
+        let host = Self::create(device);
+        let ends = [(self, device), (&host, "eth0")];
+        let link = DelayedLink::start(ends, round_trip);
+        for ((namespace, device), addresses) in ends.iter().zip(list_subnet_addresses(subnet)) {
+            for address in addresses {
+                namespace.run(&format!("ip address add {address} dev {device}"));
+            }
+        }
+        host.add_default_routes(subnet);
+        (host, link)
+    }
+
+    fn add_default_routes(&self, subnet: usize) {
+        self.run(&format!("ip route add default via 10.9.{subnet}.1"));
+        self.run(&format!("ip route add default via fd09:{subnet}::1"));
+        self.set_sysctl("net/ipv4/conf/all/rp_filter", "1");
     }
 
     /// Joins this namespace and `peer` with a veth pair. Each address has a prefix length.
@@ -170,6 +189,16 @@ impl Namespace {
             });
         }
     }
+}
+
+/// The router's addresses, and the host's.
+fn list_subnet_addresses(subnet: usize) -> [[String; 2]; 2] {
+    [1, 2].map(|number| {
+        [
+            format!("10.9.{subnet}.{number}/24"),
+            format!("fd09:{subnet}::{number}/64"),
+        ]
+    })
 }
 
 fn parse_command(command_line: &str) -> Command {

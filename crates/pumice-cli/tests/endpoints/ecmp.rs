@@ -329,10 +329,10 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
     }
     let mut network = Network::start_with(Some(AnnounceConfig::default()));
     let directory = tempfile::tempdir().unwrap();
-    let router_bird = Bird::start_router(&network.router, directory.path(), None);
+    let router_bird = Bird::start_router(&network.router, directory.path());
     let mut birds = Vec::from_iter(network.gateways.iter().enumerate().map(|(index, host)| {
         let [router_ip, ip] = [1, 2].map(|number| format!("{}.{number}", get_subnet(index)));
-        Bird::start_gateway(host, directory.path(), [&ip, &router_ip], None)
+        Bird::start_gateway(host, directory.path(), [&ip, &router_ip])
     }));
     network.wait_for_next_hops(&[0, 1, 2]);
     network.streams = network.open_flows(FLOWS_PER_CLIENT);

@@ -4,10 +4,13 @@ use std::net::{IpAddr, TcpStream};
 use std::time::Duration;
 
 use pumice_io::Signal;
-use pumice_testbed::{Namespace, Process, check_requirements, wait_for_value, wait_until};
+use pumice_testbed::{
+    Namespace, PauseWindow, Process, RoutingMonitor, check_requirements, expect_failure,
+    wait_for_value, wait_until,
+};
 
 use crate::failover_fixture::{ALL_GATEWAYS, FailoverTest};
-use crate::fixture::{PROGRAM, SERVICES, assert_echoes};
+use crate::fixture::{PROGRAM, assert_echoes};
 
 /// Returns once the client has connections through all gateways.
 fn start_test(keys: &str) -> Option<FailoverTest> {
@@ -16,23 +19,6 @@ fn start_test(keys: &str) -> Option<FailoverTest> {
     test.site.wait_for_bfd();
     test.connections = test.open_connections(&test.client);
     Some(test)
-}
-
-/// Runs `action`, and returns the lines of `ip monitor route` meanwhile that contain `pattern`.
-fn record_route_changes(host: &Namespace, pattern: &str, action: impl FnOnce()) -> Vec<String> {
-    let monitor = host.start("ip monitor route");
-    let wait_for_marker = |marker: &str| {
-        wait_until("the monitor prints the marker", || {
-            host.run(&format!("ip route add blackhole {marker}"));
-            host.run(&format!("ip route delete {marker}"));
-            monitor.read_output().contains(marker)
-        });
-    };
-    wait_for_marker("198.18.0.1");
-    action();
-    wait_for_marker("198.18.0.2");
-    let output = monitor.read_output();
-    Vec::from_iter((output.lines().filter(|line| line.contains(pattern))).map(String::from))
 }
 
 /// The process id of the child of `gateway`, if it has one.
@@ -57,29 +43,123 @@ fn power_loss_is_detected_by_bfd_and_not_by_the_hold_timer() {
         return;
     };
     let bird = test.site.router_bird.take().unwrap();
-    let sessions = bird.run_command("show bfd sessions");
-    assert_eq!(sessions.matches("0.050    2.000").count(), 3, "{sessions}");
+    wait_until("every BFD session has a timeout of 150 ms", || {
+        let sessions = bird.run_command("show bfd sessions");
+        sessions.matches("0.010    0.150").count() == ALL_GATEWAYS.len()
+    });
     test.expect_failover(0, |test| test.site.cut_power(0));
     let protocols = bird.run_command("show protocols");
     assert!(protocols.contains("BFD session down"), "{protocols}");
 }
 
 #[test]
-fn default_timers_detect_a_power_loss_and_a_stopped_process() {
-    let Some(mut test) = FailoverTest::start_with("[announce]", SERVICES) else {
+fn flood_withdraws_only_a_dead_gateway() {
+    if let Some(mut test) = start_test("") {
+        test.run_flood(80);
+    }
+}
+
+/// TCP's backoff makes heavy loss as long as a total one.
+#[test]
+fn known_issue_flood_that_drops_bgp_segments_for_20_s_withdraws_nothing() {
+    let Some(test) = start_test("") else {
         return;
     };
-    test.expect_gateways(&ALL_GATEWAYS);
-    test.connections = test.open_connections(&test.client);
-    let bird = test.site.router_bird.take().unwrap();
-    wait_until("every BFD session has a timeout of 150 ms", || {
-        let sessions = bird.run_command("show bfd sessions");
-        sessions.matches("0.050    0.150").count() == ALL_GATEWAYS.len()
+    let monitor = RoutingMonitor::start(&test.site.router);
+    test.drop_frames("oifname port2 tcp sport 179");
+    std::thread::sleep(Duration::from_secs(20));
+    expect_failure("a live gateway was withdrawn", || {
+        let withdrawn = test.site.list_withdrawals(monitor);
+        assert!(withdrawn.is_empty(), "a live gateway was withdrawn");
     });
-    test.site.cut_power(0);
-    test.expect_gateways(&[1, 2]);
-    test.signal_gateway(1, Signal::STOP);
-    test.expect_gateways(&[2]);
+}
+
+#[test]
+fn gateway_whose_bird_has_paused_is_withdrawn_only_once() {
+    let Some(mut test) = start_test("") else {
+        return;
+    };
+    let signal_bird = |test: &mut FailoverTest, index, signal| {
+        let bird = test.site.gateway_birds.get_mut(&index).unwrap();
+        bird.process.send_signal(signal);
+    };
+    for index in ALL_GATEWAYS {
+        test.expect_failover(index, |test| signal_bird(test, index, Signal::STOP));
+        signal_bird(&mut test, index, Signal::CONT);
+        test.expect_gateways(&ALL_GATEWAYS);
+        test.site.wait_for_bfd();
+    }
+    // A router that rejects the packets of a gateway's new session ends BGP when the old one times out.
+    let output = (test.site.router_bird.as_ref().unwrap().process).read_output();
+    assert!(!output.contains("mismatched remote id"), "{output}");
+}
+
+/// FRR 8.4 follows the last notification for a prefix, whatever other routes the table has.
+#[test]
+fn last_route_notification_is_an_addition_after_a_demotion_and_a_deletion_after_sigkill() {
+    let Some(mut test) = start_test("timeout = '60s'") else {
+        return;
+    };
+    let monitor = RoutingMonitor::start(&test.site.gateway_hosts[0]);
+    let wait_for_notification = |prefix: &str, text: &str| {
+        wait_until(&format!("the last notification has {text:?}"), || {
+            let output = monitor.read_changes();
+            (output
+                .lines()
+                .rfind(|line| line.contains("192.0.2.1 dev pumice-route0 table 74")))
+            .is_some_and(|line| line.starts_with(prefix) && line.contains(text))
+        });
+    };
+    test.site.gateway_hosts[0].set_sysctl("net/ipv4/conf/eth0/forwarding", "0");
+    wait_for_notification("192.0.2.1", "metric 103");
+    test.signal_gateway(0, Signal::KILL);
+    wait_for_notification("Deleted", "metric 103");
+}
+
+#[test]
+fn router_prefers_each_rank_to_the_next() {
+    if let Some(mut test) = start_test("") {
+        test.run_rank_order();
+    }
+}
+
+/// The gateways of a sample of flows before a failure of gateway `index`, during it, and after its return.
+fn sample_failure_and_return(test: &mut FailoverTest, index: usize) -> [Vec<Option<usize>>; 3] {
+    let before = test.expect_gateways(&ALL_GATEWAYS);
+    test.signal_gateway(index, Signal::STOP);
+    let survivors = Vec::from_iter(ALL_GATEWAYS.into_iter().filter(|&other| other != index));
+    let during = test.expect_gateways(&survivors);
+    test.signal_gateway(index, Signal::CONT);
+    [before, during, test.expect_gateways(&ALL_GATEWAYS)]
+}
+
+#[test]
+fn returning_gateway_takes_only_an_equal_share_and_no_flow_moves_between_others() {
+    let Some(mut test) = start_test("") else {
+        return;
+    };
+    let window = PauseWindow::open();
+    let [_, during, after] = sample_failure_and_return(&mut test, 0);
+    let moves = during.iter().zip(&after).filter(|(old, new)| old != new);
+    let targets = Vec::from_iter(moves.map(|(_, new)| *new));
+    window.assert_unless_paused(
+        targets.iter().all(|&target| target == Some(0)) && targets.len() < after.len() * 45 / 100,
+        &format!("of {} flows, these moved: {targets:?}", after.len()),
+    );
+}
+
+#[test]
+fn known_issue_returning_gateway_takes_only_its_former_flows() {
+    let Some(mut test) = start_test("") else {
+        return;
+    };
+    expect_failure("other flows have moved", || {
+        // The buckets of the first gateway to fail may happen to be the ones that Linux returns.
+        for index in ALL_GATEWAYS {
+            let [before, _, after] = sample_failure_and_return(&mut test, index);
+            assert!(before == after, "other flows have moved");
+        }
+    });
 }
 
 #[test]
@@ -115,27 +195,28 @@ fn reloads_of_bird_and_a_restart_of_the_route_copier_move_nothing() {
     // After a failover and a return, the buckets differ from those of a new group.
     test.expect_failover(0, |test| test.signal_gateway(0, Signal::KILL));
     test.site.start_gateway(0);
+    let window = PauseWindow::open();
     let before = test.expect_gateways(&ALL_GATEWAYS);
     test.site.route_copier = None;
     let site = &test.site;
-    let mut copier = None;
-    let changes = record_route_changes(&site.router, "192.0.2.1", || {
-        copier = Some(site.start_pumice(&site.router, "resilient-routes"));
-        for _ in 0..5 {
-            for bird in site.gateway_birds.values().chain(&site.router_bird) {
-                let output = bird.run_command("configure");
-                assert!(output.contains("Reconfigured"), "{output}");
-            }
-            assert_echoes(&test.open_connections(&test.client));
+    let monitor = RoutingMonitor::start(&site.router);
+    let mut copier = site.start_pumice(&site.router, "resilient-routes");
+    for _ in 0..5 {
+        for bird in site.gateway_birds.values().chain(&site.router_bird) {
+            let output = bird.run_command("configure");
+            assert!(output.contains("Reconfigured"), "{output}");
         }
-        copier.as_mut().unwrap().wait_for_output("copying routes");
-    });
-    assert_eq!(changes, [""; 0]);
-    assert!(test.expect_gateways(&ALL_GATEWAYS) == before);
+        assert_echoes(&test.open_connections(&test.client));
+    }
+    copier.wait_for_output("copying routes");
+    let changes = monitor.stop(&site.router);
+    window.assert_unless_paused(!changes.contains("192.0.2.1"), &changes);
+    let is_unchanged = test.expect_gateways(&ALL_GATEWAYS) == before;
+    window.assert_unless_paused(is_unchanged, "flows have moved");
 
     // BIRD's own routes then carry the flows.
-    copier.as_mut().unwrap().send_signal(Signal::TERM);
-    copier.unwrap().wait_for_success();
+    copier.send_signal(Signal::TERM);
+    copier.wait_for_success();
     assert_eq!(test.site.router.run("ip nexthop show"), "");
     test.expect_gateways(&ALL_GATEWAYS);
     test.site.cut_power(2);
@@ -224,7 +305,7 @@ fn routes_return_after_the_loss_of_the_watchdog_or_its_device() {
         host.run("ip route show table all")
             .matches("table 74")
             .count()
-            == 2
+            == 4
     };
     let first_id = find_watchdog(gateway).unwrap();
     for signal in ["HUP", "INT", "TERM"] {

@@ -3,11 +3,12 @@
 use std::io::{Read, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use pumice_io::Signal;
 use pumice_testbed::{
-    FailoverSettings, FailoverSite, Namespace, Process, check_requirements, wait_for_value,
-    wait_until,
+    FailoverSettings, FailoverSite, Namespace, PauseWindow, Process, RoutingMonitor,
+    check_requirements, wait_for_value, wait_until,
 };
 
 use crate::fixture::{
@@ -15,10 +16,8 @@ use crate::fixture::{
 };
 
 pub const ALL_GATEWAYS: [usize; 3] = [0, 1, 2];
-/// A loaded host can pause a process for longer than the default timers, which causes a failover. So a
-/// test that asserts that flows stay at their gateways detects a failure only after 2 s.
-const LONG_TIMEOUT: &str = "timeout = '2s'";
-const LONG_BFD_MULTIPLIER: u8 = 40;
+/// Twice the longest silence that BFD and the election allow.
+const FLOOD_DURATION: Duration = Duration::from_secs(2);
 const CONNECTIONS_PER_SERVICE: usize = 20;
 
 pub struct FailoverTest {
@@ -31,22 +30,12 @@ pub struct FailoverTest {
 }
 
 impl FailoverTest {
-    /// `table` ends each gateway's file, and gets the long timers unless it has a `timeout`. Returns
-    /// `None` if the test is skipped.
+    /// `table` ends each gateway's file. Returns `None` if the test is skipped.
     pub fn start(table: &str) -> Option<Self> {
-        let table = match table.contains("timeout =") {
-            true => table.into(),
-            false => format!("{table}\n{LONG_TIMEOUT}"),
-        };
-        Self::start_site(&table, SERVICES, Some(LONG_BFD_MULTIPLIER))
+        Self::start_with(table, SERVICES)
     }
 
-    /// Leaves the timers unchanged. With the defaults, any gateway can lose its flows.
     pub fn start_with(table: &str, services: [&str; 2]) -> Option<Self> {
-        Self::start_site(table, services, None)
-    }
-
-    fn start_site(table: &str, services: [&str; 2], bfd_multiplier: Option<u8>) -> Option<Self> {
         let has_bird = table.contains("[announce]");
         if !check_requirements(&["nft", "bird"][..1 + usize::from(has_bird)]) {
             return None;
@@ -65,7 +54,6 @@ impl FailoverTest {
                 [plain]\n{table}"
             ),
             has_bird,
-            bfd_multiplier,
             has_xdp: HAS_XDP,
         });
         let (client, backend) = (site.add_routed_host(1), site.add_routed_host(2));
@@ -115,18 +103,91 @@ impl FailoverTest {
         gateways
     }
 
-    /// Applies `fault` to gateway `index` of three, and checks that its flows move and no others.
+    /// Applies `fault` to gateway `index` of three, and checks that its flows move, and that no other
+    /// gateway loses any, however briefly. Returns the window in which that was checked.
     #[track_caller]
-    pub fn expect_failover(&mut self, index: usize, fault: impl FnOnce(&mut Self)) {
+    pub fn expect_failover(&mut self, index: usize, fault: impl FnOnce(&mut Self)) -> PauseWindow {
+        self.expect_gateways(&ALL_GATEWAYS);
+        let (window, monitor) = (
+            PauseWindow::open(),
+            RoutingMonitor::start(&self.site.router),
+        );
         let before = self.expect_gateways(&ALL_GATEWAYS);
         fault(self);
         let survivors = Vec::from_iter(ALL_GATEWAYS.into_iter().filter(|&other| other != index));
         let after = self.expect_gateways(&survivors);
+        let withdrawn = self.site.list_withdrawals(monitor);
+        assert!(
+            withdrawn.contains(&index),
+            "the monitor missed the failover"
+        );
         let moves = before.iter().zip(&after);
         let moved_count = moves
             .filter(|&(old, new)| *old != Some(index) && old != new)
             .count();
-        assert_eq!(moved_count, 0, "flows of the surviving gateways have moved");
+        window.assert_unless_paused(
+            moved_count == 0 && withdrawn.len() == 1,
+            &format!("gateways {withdrawn:?} were withdrawn for a fault of {index}, and {moved_count} flows of survivors moved"),
+        );
+        window
+    }
+
+    /// Makes every gateway drop `loss_percent` of its input, as a receive queue does under a flood, and checks that
+    /// nothing moves until one of them loses power.
+    pub fn run_flood(&mut self, loss_percent: u8) {
+        self.expect_gateways(&ALL_GATEWAYS);
+        let (window, monitor) = (
+            PauseWindow::open(),
+            RoutingMonitor::start(&self.site.router),
+        );
+        self.drop_frames(&format!(
+            "oifname != port1 numgen random mod 100 < {loss_percent}"
+        ));
+        std::thread::sleep(FLOOD_DURATION);
+        let withdrawn = self.site.list_withdrawals(monitor);
+        window.assert_unless_paused(
+            withdrawn.is_empty(),
+            &format!("the live gateways {withdrawn:?} were withdrawn"),
+        );
+        self.site.cut_power(0);
+        self.site.wait_for_gateways(self.services[0].ip(), &[1, 2]);
+        self.site.switch.run("nft flush ruleset");
+        self.expect_gateways(&[1, 2]);
+    }
+
+    /// Gives gateway 0 the rank 2, gateway 1 the rank 3 and gateway 2 the rank 4, and removes them in that order.
+    pub fn run_rank_order(&mut self) {
+        // Both faults affect only IPv6.
+        (self.connections).retain(|connection| connection.observed_source.is_ipv4());
+        self.enable_long_drains();
+        self.site.gateway_hosts[0].run("ip route delete default via fd01:1::1");
+        self.site.start_gateway(0);
+        self.site.gateway_hosts[1].run(&format_drop_policy("ip6"));
+        self.signal_gateway(2, Signal::TERM);
+        for (index, rank) in [(0, 2), (1, 3)] {
+            wait_until("the gateway has its rank", || {
+                (self.fetch_page(index, "/metrics")).contains(&format!("failover_rank {rank}.0"))
+            });
+        }
+        for index in [0, 1] {
+            self.expect_gateways(&[index]);
+            self.site.cut_power(index);
+        }
+        self.expect_gateways(&[2]);
+    }
+
+    /// Makes the switch drop the frames that match the nftables expression `condition`.
+    pub fn drop_frames(&self, condition: &str) {
+        self.site.switch.run(&format!(
+            "nft add table bridge test ; add chain bridge test forward {{ type filter hook forward priority 0 ; }} ; add rule bridge test forward {condition} drop"
+        ));
+    }
+
+    fn enable_long_drains(&mut self) {
+        self.reload_gateways(
+            "cache.capacity",
+            "drain_timeout = '1h'\ndrain_quiet_period = '1h'\ncache.capacity",
+        );
     }
 
     pub fn signal_gateway(&mut self, index: usize, signal: Signal) {
@@ -172,12 +233,10 @@ impl FailoverTest {
         self.expect_failover(2, |test| test.signal_gateway(2, Signal::STOP));
         self.signal_gateway(2, Signal::CONT);
         self.expect_gateways(&ALL_GATEWAYS);
-        self.reload_gateways(
-            "cache.capacity",
-            "drain_timeout = '1h'\ndrain_quiet_period = '1h'\ncache.capacity",
-        );
-        self.expect_failover(0, |test| test.signal_gateway(0, Signal::TERM));
-        assert!(self.fetch_page(0, "/ready").ends_with("draining\n"));
+        self.enable_long_drains();
+        let window = self.expect_failover(0, |test| test.signal_gateway(0, Signal::TERM));
+        let response = self.fetch_page(0, "/ready");
+        window.assert_unless_paused(response.ends_with("draining\n"), &response);
 
         // A draining gateway is better than none.
         for index in [1, 2] {
@@ -203,23 +262,26 @@ impl FailoverTest {
             });
             run_command(self, "add");
         }
-        self.expect_failover(2, |test| {
+        let window = self.expect_failover(2, |test| {
             drop(test.site.gateway_hosts[2].run("ip -4 address flush dev eth0"))
         });
         let response = self.fetch_page(2, "/ready");
-        assert!(response.contains("10.1.1.4 is not assigned"), "{response}");
+        window.assert_unless_paused(response.contains("10.1.1.4 is not assigned"), &response);
     }
 
     /// Makes one host, and then all, stop forwarding in each way.
     pub fn run_forwarding_faults(&mut self) {
-        let drop_policy = |family| {
-            format!(
-                "nft add table {family} host ; add chain {family} host forward {{ type filter hook forward priority 0 ; policy drop ; }}"
-            )
-        };
         let faults = [
-            (0, drop_policy("ip"), "does not forward packets from 1"),
-            (1, drop_policy("ip6"), "does not forward packets from "),
+            (
+                0,
+                format_drop_policy("ip"),
+                "does not forward packets from 1",
+            ),
+            (
+                1,
+                format_drop_policy("ip6"),
+                "does not forward packets from ",
+            ),
             (2, String::new(), "net/ipv4/conf/eth0/forwarding=1"),
         ];
         let set_fault = |test: &Self, index: usize, command: &str, is_on: bool| {
@@ -234,11 +296,12 @@ impl FailoverTest {
             }
         };
         for (index, command, cause) in &faults {
-            self.expect_failover(*index, |test| set_fault(test, *index, command, true));
+            let window =
+                self.expect_failover(*index, |test| set_fault(test, *index, command, true));
             assert_echoes(&self.open_connections(&self.client));
             let response = self.fetch_page(*index, "/ready");
             for expected in ["HTTP/1.1 503", "pumice-last-resort: true", cause] {
-                assert!(response.contains(expected), "{response}");
+                window.assert_unless_paused(response.contains(expected), &response);
             }
             set_fault(self, *index, command, false);
         }
@@ -261,4 +324,10 @@ impl FailoverTest {
         self.expect_gateways(&[1]);
         assert_echoes(&self.open_connections(&self.client));
     }
+}
+
+fn format_drop_policy(family: &str) -> String {
+    format!(
+        "nft add table {family} host ; add chain {family} host forward {{ type filter hook forward priority 0 ; policy drop ; }}"
+    )
 }

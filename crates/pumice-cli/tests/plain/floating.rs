@@ -67,6 +67,20 @@ fn only_the_flows_of_a_dead_stopped_or_draining_gateway_move() {
 }
 
 #[test]
+fn flood_withdraws_only_a_dead_gateway() {
+    if let Some(mut test) = start_with_next_hops() {
+        test.run_flood(90);
+    }
+}
+
+#[test]
+fn router_prefers_each_rank_to_the_next() {
+    if let Some(mut test) = start_with_next_hops() {
+        test.run_rank_order();
+    }
+}
+
+#[test]
 fn gateway_that_cannot_forward_is_the_last_resort() {
     if let Some(mut test) = start_with_next_hops() {
         test.run_forwarding_faults();
@@ -79,9 +93,7 @@ fn gateway_that_cannot_receive_or_has_no_link_loses_its_addresses() {
         return;
     };
     disable_unreachability_detection(&test);
-    test.expect_failover(0, |test| {
-        (test.site.switch).run("nft add table bridge test ; add chain bridge test forward { type filter hook forward priority 0 ; } ; add rule bridge test forward oifname port2 drop");
-    });
+    test.expect_failover(0, |test| test.drop_frames("oifname port2"));
     test.site.switch.run("nft flush ruleset");
     test.expect_failover(1, |test| test.site.set_link_state(1, false));
     test.site.set_link_state(1, true);
@@ -94,9 +106,8 @@ fn partition_between_gateways_breaks_no_flow_and_heals() {
         return;
     };
     let before = test.expect_gateways(&ALL_GATEWAYS);
-    let switch = &test.site.switch;
-    switch.run("nft add table bridge test ; add chain bridge test forward { type filter hook forward priority 0 ; }");
-    switch.run("nft add rule bridge test forward iifname port2 oifname != port1 drop ; add rule bridge test forward oifname port2 iifname != port1 drop");
+    test.drop_frames("iifname port2 oifname != port1");
+    test.drop_frames("oifname port2 iifname != port1");
     let all_addresses = format!(
         "pumice_failover_floating_addresses {}.0\n",
         2 * NEXT_HOP_COUNT
@@ -105,7 +116,7 @@ fn partition_between_gateways_breaks_no_flow_and_heals() {
         test.fetch_page(0, "/metrics").contains(&all_addresses)
     });
     assert_echoes(&test.connections);
-    switch.run("nft flush ruleset");
+    test.site.switch.run("nft flush ruleset");
     wait_until("every flow is back at its gateway", || {
         test.expect_gateways(&ALL_GATEWAYS) == before
     });
@@ -224,11 +235,7 @@ fn gateway_that_is_cut_off_only_from_the_router_loses_its_addresses() {
         return;
     };
     disable_unreachability_detection(&test);
-    test.expect_failover(0, |test| {
-        let switch = &test.site.switch;
-        switch.run("nft add table bridge test ; add chain bridge test forward { type filter hook forward priority 0 ; }");
-        switch.run("nft add rule bridge test forward iifname port2 oifname port1 drop");
-    });
+    test.expect_failover(0, |test| test.drop_frames("iifname port2 oifname port1"));
     wait_until("the gateway names the router", || {
         (test.fetch_page(0, "/ready")).contains("no default router on eth0 answers")
     });

@@ -151,13 +151,44 @@ mod tests {
             () = wait_for_status(hung) => panic!("a busy worker counts as hung"),
         }
 
+        // The limits are on the health thread's own clock, so a pause of the machine does not count.
+        let expect_status_within = async |expected, limit_millis| {
+            let deadline = node.failover.get_checked_time() + Duration::from_millis(limit_millis);
+            let check_deadline = async {
+                loop {
+                    let is_late = node.failover.get_checked_time() >= deadline;
+                    assert!(
+                        fetch_status().await.0 == expected || !is_late,
+                        "/ready is not {expected:?} within {limit_millis} ms"
+                    );
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            };
+            tokio::select! {
+                () = wait_for_status(expected) => {}
+                () = check_deadline => {}
+            }
+        };
+        let worker = &node.workers[1];
+        let task_path = worker.call(|_| std::fs::read_link("/proc/thread-self"));
+        let task_path = std::path::Path::new("/proc").join(task_path.await.unwrap().unwrap());
         let (release_sender, release) = std::sync::mpsc::channel::<()>();
+        let (start_sender, start) = tokio::sync::oneshot::channel();
+        let expect_hang = async {
+            start.await.unwrap();
+            while !(std::fs::read_to_string(task_path.join("stat")).unwrap()).contains(") S ") {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            expect_status_within(hung, 1000).await;
+        };
+        let block_worker = move |_: &mut _| start_sender.send(()).map(|()| release.recv());
         tokio::select! {
-            _ = node.workers[1].call(move |_| release.recv()) => panic!("the worker returned"),
-            () = wait_for_status(hung) => {}
+            _ = worker.call(block_worker) => panic!("the worker returned"),
+            () = expect_hang => {}
         }
         assert_eq!(fetch_status().await, (hung, true));
         drop(release_sender);
-        wait_for_status(ready).await;
+        worker.call(|_| ()).await.unwrap();
+        expect_status_within(ready, 200).await;
     }
 }

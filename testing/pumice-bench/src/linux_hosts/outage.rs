@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand, ValueEnum};
 use pumice_io::{Signal, read_clock};
-use pumice_testbed::{check_requirements, wait_for_value};
+use pumice_testbed::{RoutingMonitor, check_requirements, wait_for_value};
 use pumice_wire::Instant;
 
 use self::client::{Client, FlowResult, Schedule, run_client};
-use self::observers::{RouterMonitor, record_gateways};
+use self::observers::{count_router_changes, record_gateways};
 use self::overload::overload_gateways;
 use self::site::{Design, Site};
 use super::balancer::SERVICE_ADDRESSES;
@@ -58,6 +58,12 @@ struct Arguments {
     /// The length of an overload
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..=3600))]
     overload_seconds: u64,
+    /// The packets of an overload, as a multiple of those that the gateways can read
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=10))]
+    overload_factor: u8,
+    /// The round trip between the clients and the router
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(0..=50))]
+    round_trip_ms: u64,
     /// Runs of each case
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     rounds: u32,
@@ -90,7 +96,7 @@ enum Fault {
     Restart,
     /// A loss of power, after which `--senders` of the gateway's flows send within 200 ms.
     Storm,
-    /// Twice the packets that the gateways can read, without XDP.
+    /// More packets than the gateways can read, without XDP.
     Overload,
 }
 
@@ -148,7 +154,8 @@ fn measure_outage(program: &Path, arguments: &Arguments, fault: Fault, design: D
         }
         _ => (arguments.flows.into(), LIGHT_HOST_COUNT, 1),
     };
-    let mut site = Site::start(program, design, host_count, worker_count);
+    let round_trip = Duration::from_millis(arguments.round_trip_ms);
+    let mut site = Site::start(program, design, host_count, worker_count, round_trip);
     let (directory, flows_per_host) = (
         site.network.get_directory(),
         flow_count.div_ceil(host_count),
@@ -173,7 +180,8 @@ fn measure_outage(program: &Path, arguments: &Arguments, fault: Fault, design: D
             .sum::<u64>()
     };
     let old_retransmission_count = count_retransmissions(&site);
-    let monitor = RouterMonitor::start(&site.network.router);
+    let old_drop_counts = site.count_drops();
+    let monitor = RoutingMonitor::start(&site.network.router);
     // The delay is random, since the detection depends on the phase of the heartbeats.
     let due_time = read_clock() + LEAD_DURATION.mul_f64(rand::random_range(1.0..2.0));
     let timing = match fault {
@@ -188,6 +196,14 @@ fn measure_outage(program: &Path, arguments: &Arguments, fault: Fault, design: D
         sleep(TRAIL_DURATION);
     });
     let retransmission_count = count_retransmissions(&site) - old_retransmission_count;
+    let mut drop_counts = site.count_drops();
+    drop_counts.retain(|name, count| {
+        *count = count.saturating_sub(old_drop_counts.get(name).copied().unwrap_or(0));
+        *count > 0
+    });
+    if matches!(fault, Fault::Storm | Fault::Overload) {
+        eprintln!("drops: {drop_counts:?}");
+    }
 
     let list_broken = |results: &HashMap<SocketAddr, FlowResult>| {
         let broken = results.iter().filter(|(_, result)| result.is_broken);
@@ -220,7 +236,7 @@ fn measure_outage(program: &Path, arguments: &Arguments, fault: Fault, design: D
         stalls[stalls.len() * 999 / 1000],
         longest_exchange.unwrap().as_secs_f64() * 1e3,
         retransmission_count as f64,
-        monitor.count_changes() as f64,
+        count_router_changes(&site.network.router, monitor) as f64,
         moved.count() as f64,
         broken.len() as f64,
     ]
@@ -233,7 +249,11 @@ fn inject_fault(site: &mut Site, fault: Fault, index: usize, arguments: &Argumen
         Fault::Stop => site.send_signal(index, Signal::STOP),
         Fault::NoForwarding => site.stop_forwarding(index),
         Fault::Restart => site.restart_gateway(index),
-        Fault::Overload => overload_gateways(site, Duration::from_secs(arguments.overload_seconds)),
+        Fault::Overload => overload_gateways(
+            site,
+            arguments.overload_factor.into(),
+            Duration::from_secs(arguments.overload_seconds),
+        ),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
@@ -20,6 +20,10 @@ use crate::linux_hosts::exchanges::{BATCH_LENGTH, Flow, Message, RESPONSE_TIMEOU
 
 /// An exchange of this length has waited for a fault or a retransmission.
 const MIN_STALL: Duration = Duration::from_millis(100);
+/// Linux doubles the time between two retransmissions up to this.
+const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(120);
+/// Each connection takes a round trip.
+const CONNECT_THREAD_COUNT: usize = 50;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// When some flows of a client send.
@@ -40,7 +44,8 @@ pub struct FlowResult {
     pub longest_exchange: Duration,
     /// The end of the last exchange of at least [`MIN_STALL`], or 0.
     pub stall_end_micros: u64,
-    /// Whether a request had no correct response within [`RESPONSE_TIMEOUT`] after the schedule's end.
+    /// Whether a request had no correct response within [`RESPONSE_TIMEOUT`] of its first retransmission
+    /// after the schedule's end.
     pub is_broken: bool,
 }
 
@@ -103,9 +108,8 @@ fn read_line<T: DeserializeOwned>(stream: &mut BufReader<UnixStream>) -> Option<
 pub fn run_client(path: &Path, flow_count: usize) {
     let (stream, mut poll) = (UnixStream::connect(path).unwrap(), Poll::new().unwrap());
     let mut addresses = Vec::new();
-    let mut flows = Vec::from_iter((0..flow_count).map(|index| {
-        let service = SERVICE_ADDRESSES[index % SERVICE_ADDRESSES.len()];
-        let stream = std::net::TcpStream::connect_timeout(&service, TIMEOUT).unwrap();
+    let streams = open_streams(flow_count).into_iter().enumerate();
+    let mut flows = Vec::from_iter(streams.map(|(index, stream)| {
         stream.set_nonblocking(true).unwrap();
         addresses.push(stream.local_addr().unwrap());
         let stream = mio::net::TcpStream::from_std(stream);
@@ -121,6 +125,22 @@ pub fn run_client(path: &Path, flow_count: usize) {
         let results = run_schedule(&schedule, &mut flows, &mut poll, &commands);
         write_line(&stream, &results);
     }
+}
+
+fn open_streams(count: usize) -> Vec<TcpStream> {
+    let services = Vec::from_iter(SERVICE_ADDRESSES.into_iter().cycle().take(count));
+    let open_stream = |service| TcpStream::connect_timeout(service, TIMEOUT).unwrap();
+    std::thread::scope(|scope| {
+        let chunks = services.chunks(count.div_ceil(CONNECT_THREAD_COUNT));
+        let threads = Vec::from_iter(
+            chunks.map(|chunk| scope.spawn(move || Vec::from_iter(chunk.iter().map(open_stream)))),
+        );
+        Vec::from_iter(
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().unwrap()),
+        )
+    })
 }
 
 /// Returns after the next of `commands`, once every request is answered or has timed out.
@@ -149,7 +169,10 @@ fn run_schedule(
     }) {
         let now = read_clock();
         if deadline.is_none() && !matches!(commands.try_recv(), Err(TryRecvError::Empty)) {
-            deadline = Some(now.max(start + schedule.window) + RESPONSE_TIMEOUT);
+            // A flow that has waited for some time retransmits within as much again.
+            let end = now.max(start + schedule.window);
+            let backoff = (end - start).min(MAX_RETRANSMISSION_INTERVAL);
+            deadline = Some(end + backoff + RESPONSE_TIMEOUT);
         }
         let due_count = (due_requests.iter().take(BATCH_LENGTH))
             .take_while(|(time, _)| *time <= now)

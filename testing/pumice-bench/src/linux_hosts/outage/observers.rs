@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
-use pumice_testbed::{Namespace, Process};
+use pumice_testbed::{Namespace, RoutingMonitor};
 use serde_json::Value;
 
 /// The port of gateway 0 has this number, and the router's has 1.
@@ -38,23 +38,28 @@ pub fn record_gateways(switch: &Namespace, action: impl FnOnce()) -> HashMap<Soc
     (elements.flatten().map(parse_element).collect::<Option<_>>()).expect("a malformed element")
 }
 
-/// Counts the changes of a router's choice of gateways, however brief.
-pub struct RouterMonitor {
-    process: Process,
-    first_neighbors: String,
+/// The packets that each device of `host` has dropped in each direction. Routed links share one name.
+pub fn list_device_drops(host: &Namespace) -> Vec<(String, u64)> {
+    let links: Vec<Value> = serde_json::from_str(&host.run("ip -json -stats link")).unwrap();
+    let drops = links.iter().flat_map(|link| {
+        let name = link["ifname"].as_str().unwrap();
+        let name = if name.starts_with("link") {
+            "link"
+        } else {
+            name
+        };
+        ["rx", "tx"].map(|direction| {
+            let count = link["stats64"][direction]["dropped"].as_u64().unwrap();
+            (format!("{name} {direction}"), count)
+        })
+    });
+    drops.collect()
 }
 
-impl RouterMonitor {
-    pub fn start(router: &Namespace) -> Self {
-        Self {
-            process: router.start("ip -oneline monitor route neigh"),
-            first_neighbors: router.run("ip neighbour show"),
-        }
-    }
-
-    pub fn count_changes(&self) -> usize {
-        count_changes(&(self.first_neighbors.clone() + &self.process.read_output()))
-    }
+/// Counts the changes of `router`'s choice of gateways since the start of `monitor`, however brief.
+pub fn count_router_changes(router: &Namespace, monitor: RoutingMonitor) -> usize {
+    let first_state = monitor.first_state.clone();
+    count_changes(&(first_state.clone() + &monitor.stop(router))) - count_changes(&first_state)
 }
 
 /// The lines of `output` about BIRD's table, and those that give a neighbour another MAC address.

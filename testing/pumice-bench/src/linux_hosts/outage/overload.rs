@@ -1,4 +1,4 @@
-//! Offers every gateway twice the packets that it can read.
+//! Offers every gateway a multiple of the packets that it can read.
 
 use std::fs;
 use std::process::Command;
@@ -18,8 +18,8 @@ const STEP_DURATION: Duration = Duration::from_millis(500);
 const MIN_READ_SHARE: f64 = 0.9;
 
 /// Confines each gateway, its BIRD and its kernel's receive path to one core, finds the rate that
-/// saturates them, and sends twice that for `duration`.
-pub fn overload_gateways(site: &Site, duration: Duration) {
+/// saturates them, and sends `load_factor` times that for `duration`.
+pub fn overload_gateways(site: &Site, load_factor: f64, duration: Duration) {
     let (network, cores) = (&site.network, get_affinity().unwrap());
     let (gateway_cores, flood_cores) = cores.split_at(network.gateways.len());
     for (index, gateway) in &network.gateways {
@@ -34,6 +34,7 @@ pub fn overload_gateways(site: &Site, duration: Duration) {
             pin_thread(thread_id, &[gateway_cores[*index]]);
         }
     }
+    let flood_host = site.add_flood_host();
     // The packets a second that the gateways have been offered, and have read.
     let send_flood = |rate: u32, duration: Duration| {
         let count_reads = || {
@@ -44,7 +45,7 @@ pub fn overload_gateways(site: &Site, duration: Duration) {
                 .sum::<u64>()
         };
         let (old_count, start) = (count_reads(), Instant::now());
-        let (hosts, load) = ([&network.router, &site.client_hosts[0]], (rate, duration));
+        let (hosts, load) = ([&network.router, &flood_host], (rate, duration));
         let flood = Flood::start(hosts, FloodKind::Ack, flood_cores, load);
         std::thread::sleep(duration);
         let sent_rate = flood.stop();
@@ -65,7 +66,7 @@ pub fn overload_gateways(site: &Site, duration: Duration) {
         );
         rate += rate / 5;
     }
-    let (sent_rate, read_rate) = send_flood(2 * capacity as u32, duration);
+    let (sent_rate, read_rate) = send_flood((load_factor * capacity) as u32, duration);
     eprintln!(
         "packets a second: capacity {capacity:.0}, offered {sent_rate:.0}, read {read_rate:.0}"
     );

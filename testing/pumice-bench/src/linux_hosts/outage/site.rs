@@ -1,20 +1,27 @@
 //! A router, the gateways of one design, backends and clients, each in a namespace.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::Path;
+use std::time::Duration;
 
 use pumice_io::Signal;
 use pumice_node::admin::{Status, fetch_status};
 use pumice_node::config::AdminAddress;
-use pumice_testbed::{FailoverSettings, FailoverSite, Namespace, Process, TIMEOUT, wait_until};
+use pumice_testbed::{
+    DelayedLink, FailoverSettings, FailoverSite, Namespace, Process, TIMEOUT, wait_until,
+};
 
 use super::SERVICE_ADDRESSES;
 use super::keepalived::{Keepalived, VIRTUAL_IPS};
+use super::observers::list_device_drops;
 use crate::linux_hosts::balancer::{
     BACKEND_PORT, PUBLIC_PREFIXES, read_conntrack_count, start_linux_nat,
 };
+use crate::linux_hosts::network::read_retransmission_count;
 
 const NEXT_HOP_COUNT: usize = 32;
+const FLOOD_SUBNET: usize = 100;
 const FIRST_BACKEND_SUBNET: usize = 101;
 /// A restarted gateway has its traffic again once it has forwarded this many packets.
 const RETURN_PACKET_COUNT: u64 = 1000;
@@ -53,6 +60,7 @@ pub struct Site {
     daemons: Vec<(Keepalived, Process)>,
     /// The servers and their agents.
     backend_processes: Vec<Process>,
+    _client_links: Vec<DelayedLink>,
     pub network: FailoverSite,
     pub client_hosts: Vec<Namespace>,
     backend_hosts: Vec<Namespace>,
@@ -60,7 +68,14 @@ pub struct Site {
 
 impl Site {
     /// Returns when every gateway can carry flows. There are `host_count` clients and as many backends.
-    pub fn start(program: &Path, design: Design, host_count: usize, worker_count: usize) -> Self {
+    /// Each client's link has `round_trip`.
+    pub fn start(
+        program: &Path,
+        design: Design,
+        host_count: usize,
+        worker_count: usize,
+        round_trip: Duration,
+    ) -> Self {
         let has_bird = matches!(design, Design::Announce | Design::AnnounceXdp);
         let table = match has_bird {
             true => "[announce]",
@@ -76,18 +91,19 @@ impl Site {
                 services.join(", ")
             ),
             has_bird,
-            bfd_multiplier: None,
             has_xdp: design.has_xdp(),
         });
-        let add_hosts = |first_subnet| {
-            let subnets = (first_subnet..).take(host_count);
-            Vec::from_iter(subnets.map(|subnet| network.add_routed_host(subnet)))
+        let add_client = |subnet| {
+            (network.router).add_distant_host(&format!("link{subnet}"), subnet, round_trip)
         };
-        let (client_hosts, backend_hosts) = (add_hosts(1), add_hosts(FIRST_BACKEND_SUBNET));
+        let (client_hosts, client_links) = (1..=host_count).map(add_client).unzip();
+        let subnets = (FIRST_BACKEND_SUBNET..).take(host_count);
+        let backend_hosts = Vec::from_iter(subnets.map(|subnet| network.add_routed_host(subnet)));
         let server = format!("{} server", std::env::current_exe().unwrap().display());
         let mut site = Self {
             daemons: Vec::new(),
             backend_processes: Vec::from_iter(backend_hosts.iter().map(|host| host.start(&server))),
+            _client_links: client_links,
             network,
             client_hosts,
             backend_hosts,
@@ -187,6 +203,11 @@ impl Site {
         }
     }
 
+    /// Creates a host for a flood, whose rate a delayed link could not carry.
+    pub fn add_flood_host(&self) -> Namespace {
+        self.network.add_routed_host(FLOOD_SUBNET)
+    }
+
     /// Waits until conntrackd, if it runs, has copied `flow_count` flows to the standby.
     pub fn wait_for_replication(&self, flow_count: usize) {
         if !self.daemons.is_empty() {
@@ -248,6 +269,35 @@ impl Site {
                 eprintln!("gateway {index}: {line}");
             }
         }
+    }
+
+    /// What each device and gateway has dropped so far, and the backends' retransmissions.
+    pub fn count_drops(&self) -> BTreeMap<String, u64> {
+        let (network, mut counts) = (&self.network, BTreeMap::new());
+        let groups = [
+            ("switch", std::slice::from_ref(&network.switch)),
+            ("router", std::slice::from_ref(&network.router)),
+            ("gateway", &network.gateway_hosts),
+            ("client", &self.client_hosts),
+            ("backend", &self.backend_hosts),
+        ];
+        for (name, hosts) in groups {
+            for (device, count) in hosts.iter().flat_map(list_device_drops) {
+                *counts.entry(format!("{name} {device}")).or_default() += count;
+            }
+        }
+        let statuses = (network.gateways.keys()).filter_map(|&index| self.fetch_status(index));
+        for (name, count) in statuses.flat_map(|status| status.counters) {
+            if name.contains("drop") {
+                *counts.entry(name).or_default() += count;
+            }
+        }
+        let retransmission_counts = self.backend_hosts.iter().map(read_retransmission_count);
+        counts.insert(
+            "backend retransmissions".into(),
+            retransmission_counts.sum(),
+        );
+        counts
     }
 
     fn fetch_status(&self, index: usize) -> Option<Status> {
