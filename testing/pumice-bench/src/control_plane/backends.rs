@@ -155,9 +155,11 @@ impl<'a> BackendGroup<'a> {
             }
             self.send_due_heartbeats(now);
             wait_readable([self.receiver.as_fd()], Some(Duration::from_millis(1))).unwrap();
-            batch.receive(&self.receiver).unwrap();
-            for (source, datagram) in batch.iter() {
-                self.handle_datagram(source, &Datagram::parse(datagram).unwrap());
+            // A thread that is short of CPU must not repeat heartbeats whose answers are in its queue.
+            while batch.receive(&self.receiver).unwrap() > 0 {
+                for (source, datagram) in batch.iter() {
+                    self.handle_datagram(source, &Datagram::parse(datagram).unwrap());
+                }
             }
         }
         let leases = self.backends.values().map(|backend| &backend.leases[0]);
