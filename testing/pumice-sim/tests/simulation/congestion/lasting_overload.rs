@@ -130,6 +130,21 @@ fn shedding_gateways_keep_p4_with_either_steering() {
 }
 
 #[test]
+#[should_panic(expected = "recovery was late")]
+fn known_issue_shedding_gateways_keep_p4_if_only_devices_use_anycast() {
+    let storm = Storm {
+        are_backends_steering: true,
+        ..create_shedding_storm(true)
+    };
+    let outcome = storm.run_to_end();
+    assert_eq!(outcome.broken_count, 0);
+    assert!(
+        outcome.max_stall < 2 * SECOND,
+        "recovery was late: {outcome:?}"
+    );
+}
+
+#[test]
 fn probes_of_waiting_openers_do_not_prolong_a_storm_at_shedding_gateways() {
     let storm = Storm {
         burst_time: SINGLE_LOSS.burst_time,

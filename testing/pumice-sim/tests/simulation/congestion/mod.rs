@@ -31,6 +31,7 @@ const SINGLE_LOSS: Storm = Storm {
     max_queue_delay: 10 * SECOND,
     duration: 20 * SECOND,
     is_routed: false,
+    are_backends_steering: false,
     has_shared_hosts: false,
     shedding_divisor: 1,
     user_timeout: 120 * SECOND,
