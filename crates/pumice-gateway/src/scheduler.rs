@@ -31,7 +31,7 @@ const MAX_SYN_GROWTH_FACTOR: f32 = 1.0625;
 /// The kind of a request. Those from [`Class::Syn`] on go last, since anybody can send them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
-    /// A packet from its holder, whose session is cached but idle. It takes no slot.
+    /// A packet from its holder whose session is cached but idle, or one behind an attached backup. It takes no slot.
     Idle,
     /// A miss on its way to its holder.
     Inward,

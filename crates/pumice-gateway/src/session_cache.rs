@@ -177,6 +177,11 @@ impl SessionCache {
         })
     }
 
+    /// Makes [`Usage::Active`] miss `session_id` until its next use.
+    pub fn mark_idle(&mut self, now: Instant, session_id: SessionId) {
+        (self.iter_tables_mut()).for_each(|table| table.mark_idle(now, session_id));
+    }
+
     /// Adds `session` in place of an earlier version, unless it or a later one is cached. Returns
     /// whether another session was evicted for it.
     pub fn insert(&mut self, now: Instant, session: &Session) -> bool {

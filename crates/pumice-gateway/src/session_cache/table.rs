@@ -133,6 +133,12 @@ impl<S: SessionStore + ?Sized> Table<S> {
         Some(result)
     }
 
+    pub fn mark_idle(&mut self, now: Instant, session_id: SessionId) {
+        if let Some((position, ())) = self.find(session_id, &|_| Some(())) {
+            (self.store).record_use(position, (now.as_millis() as u32).wrapping_sub(IDLE_MILLIS));
+        }
+    }
+
     /// Removes a closing session if there is one, and otherwise one that was not used recently.
     pub fn evict(&mut self, now: Instant) {
         let region = match self.store.get_length(Region::Closing) {

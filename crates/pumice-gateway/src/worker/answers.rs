@@ -5,7 +5,7 @@ use pumice_wire::{
 };
 
 use super::Turn;
-use super::input::{Input, Sender};
+use super::input::{Attachment, Input, Sender};
 use crate::directory::Endpoint;
 use crate::directory::IncarnationOrder;
 use crate::record::{Record, Side};
@@ -29,7 +29,7 @@ enum Answer<'r> {
 impl<'a> Turn<'a> {
     pub(super) fn handle_backup(
         &mut self,
-        input: &Input<'a>,
+        input: &mut Input<'a>,
         backup: Backup<'_>,
     ) -> Result<(), DropReason> {
         let locator = input.get_locator()?;
@@ -38,13 +38,15 @@ impl<'a> Turn<'a> {
         let session_id = contents.session_id;
         // Behind routers, `Accept` may reach another gateway, so an acceptor also sends this.
         self.finish_offer(session_id, locator.get_endpoint_id(), true);
-        if self.state.recoveries.find(session_id).is_empty()
+        let is_unsolicited = self.state.recoveries.find(session_id).is_empty();
+        if is_unsolicited
             && self
                 .state
                 .cache
                 .find(session_id, |session| session.find_side(locator))
                 .is_some()
         {
+            input.attachment = Attachment::Repeated(session_id);
             return Err(DropReason::StaleAnswer);
         }
         let (answer, reason) = match self.snapshot.open_backup(&contents) {
@@ -58,6 +60,9 @@ impl<'a> Turn<'a> {
                 (self.state.recoveries).clear_denial(locator.get_endpoint_id(), session_id);
                 let kind = self.classify_backup(&record.session, locator);
                 self.cache_session(&record.session, kind);
+                if is_unsolicited {
+                    input.attachment = Attachment::Cached(session_id);
+                }
                 self.apply_answer(input, session_id, Answer::Record(&record));
                 return Ok(());
             }

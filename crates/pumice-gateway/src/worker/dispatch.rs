@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pumice_wire::{Datagram, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, is_heartbeat_datagram};
 
 use super::Turn;
-use super::input::{Input, Sender};
+use super::input::{Attachment, Input, Sender};
 use super::rejection::Rejection;
 use crate::DropReason;
 use crate::recovery::Source;
@@ -29,6 +29,7 @@ impl<'a> Turn<'a> {
             reply_budget: 0,
             needs_relay: false,
             deadline_millis: None,
+            attachment: Attachment::None,
         };
         let is_unverified = matches!(input.sender, Sender::Unverified);
         if is_unverified && self.relay_datagram(&input.source, bytes) {
@@ -102,7 +103,7 @@ impl<'a> Turn<'a> {
             input.reply_budget += (FRAME_HEADER_LENGTH + frame.get_body_length()) as isize;
         }
         match frame {
-            Frame::Packet { packet } => self.handle_packet(&input.source, packet),
+            Frame::Packet { packet } => self.handle_packet(&input.source, packet, std::mem::take(&mut input.attachment)),
             Frame::Open {
                 retransmission_count,
                 cookie,

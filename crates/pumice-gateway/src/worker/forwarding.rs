@@ -6,6 +6,7 @@ use pumice_wire::{
 };
 
 use super::Turn;
+use super::input::Attachment;
 use crate::record::{PacketKey, Side};
 use crate::recovery::{Purpose, Source};
 use crate::session_cache::Usage;
@@ -37,12 +38,20 @@ impl<'a> Turn<'a> {
         &mut self,
         source: &Source,
         bytes: &[u8],
+        attachment: Attachment,
     ) -> Result<(), DropReason> {
         let (packet, key) = parse_packet(bytes)?;
-        // Data for an idle outside endpoint starts an exchange of three datagrams, so `Usage::Active`
-        // subjects it to admission control.
+        let is_attached = match attachment {
+            Attachment::Cached(session_id) if session_id == key.session_id => {
+                self.state.cache.mark_idle(self.now, session_id);
+                true
+            }
+            attachment => attachment == Attachment::Repeated(key.session_id),
+        };
+        // Data for an idle outside endpoint starts an exchange of three datagrams, as does data behind an
+        // attached backup. So `Usage::Active` subjects it to admission control.
         let usage = match get_usage(packet.get_flags()) {
-            Usage::Open if !key.peer_id.is_inside() && !packet.payload.is_empty() => Usage::Active,
+            Usage::Open if (is_attached || !key.peer_id.is_inside()) && !packet.payload.is_empty() => Usage::Active,
             usage => usage,
         };
         let mut cached = self.touch_session(&key, usage);

@@ -1,5 +1,7 @@
 //! The datagram that a worker is handling, and what is known of its sender.
 
+use pumice_wire::SessionId;
+
 use crate::directory::Endpoint;
 use crate::recovery::Source;
 use crate::{DropReason, Locator};
@@ -16,6 +18,17 @@ pub(super) enum Sender<'a> {
     Unverified,
 }
 
+/// Whether a packet follows an attached backup, which makes it a hit although it begins an exchange.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Attachment {
+    #[default]
+    None,
+    /// The backup has just been cached, and no recovery had asked for it.
+    Cached(SessionId),
+    /// The session was already cached, so the packet may repeat one that is queued.
+    Repeated(SessionId),
+}
+
 /// The datagram that is being handled.
 pub(super) struct Input<'a> {
     pub source: Source,
@@ -27,6 +40,8 @@ pub(super) struct Input<'a> {
     pub needs_relay: bool,
     /// That of a `PlainDeadline`, until the next `Plain` takes it.
     pub deadline_millis: Option<u64>,
+    /// What the previous frame says about the next `Packet`.
+    pub attachment: Attachment,
 }
 
 impl Input<'_> {
