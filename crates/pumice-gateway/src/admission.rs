@@ -6,6 +6,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, SessionId};
 
+use crate::input_backlog::InputBacklog;
 use crate::scheduler::{Class, QUEUED_NOTICE_DELAY, SYN_TIMEOUT};
 
 /// A short connection brings about eight frames. So if a worker with unread input admits only one
@@ -21,6 +22,7 @@ const MAX_SHEDDING_TIME: Duration = Duration::from_secs(1);
 
 /// Finishes the work that has begun before it starts more, and tracks the SYNs that hold a slot.
 pub(crate) struct AdmissionController {
+    pub input: InputBacklog,
     /// What the current turn has started, in inward misses.
     turn_cost: u32,
     max_request_count: u32,
@@ -46,6 +48,7 @@ impl AdmissionController {
     /// The shedding starts once `shedding_syn_count` SYNs are queued, and the oldest has drawn `Queued`.
     pub fn new(max_request_count: u16, shedding_syn_count: u32) -> Self {
         Self {
+            input: InputBacklog::new(max_request_count.div_ceil(4).into()),
             turn_cost: 0,
             max_request_count: max_request_count.max(1).into(),
             frame_credit: None,
@@ -70,6 +73,7 @@ impl AdmissionController {
 
     pub fn finish_turn(&mut self, has_delayed_packets: bool) {
         (self.turn_cost, self.has_delayed_packets) = (0, has_delayed_packets);
+        self.input.finish_turn();
     }
 
     /// Records the `syn_count` SYNs that a turn has left queued. `oldest_at` is `None` if they all
@@ -105,7 +109,13 @@ impl AdmissionController {
     }
 
     #[inline]
-    pub fn record_frames(&mut self, count: i32) {
+    pub fn record_frame(&mut self) {
+        self.input.record_frame();
+        self.record_frames(1);
+    }
+
+    #[inline]
+    fn record_frames(&mut self, count: i32) {
         self.frame_credit = self.frame_credit.map(|credit| credit.saturating_add(count));
     }
 
@@ -120,8 +130,11 @@ impl AdmissionController {
     pub fn get_allowance(&self, class: Class) -> u32 {
         let max_cost = self.max_request_count * INWARD_MISSES_PER_REQUEST;
         let count = (max_cost.saturating_sub(self.turn_cost)).div_ceil(self.get_cost(class));
-        (self.frame_credit.filter(|_| class == Class::Syn)).map_or(count, |credit| {
-            count.min((credit.max(0) / FRAMES_PER_CONNECTION) as u32)
+        count.min(match class {
+            Class::Syn => (self.frame_credit).map_or(u32::MAX, |credit| {
+                (credit.max(0) / FRAMES_PER_CONNECTION) as u32
+            }),
+            _ => self.input.get_allowance(),
         })
     }
 
@@ -134,8 +147,9 @@ impl AdmissionController {
 
     pub fn charge_request(&mut self, class: Class) {
         self.turn_cost += self.get_cost(class);
-        if class == Class::Syn {
-            self.record_frames(-FRAMES_PER_CONNECTION);
+        match class {
+            Class::Syn => self.record_frames(-FRAMES_PER_CONNECTION),
+            _ => self.input.charge_exchange(),
         }
     }
 

@@ -17,6 +17,7 @@ mod directory;
 mod draw_scan;
 mod flow_events;
 mod gateway_list;
+mod input_backlog;
 mod keys;
 mod limits;
 mod list_watches;

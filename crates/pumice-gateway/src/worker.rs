@@ -221,7 +221,7 @@ impl Worker {
             };
             turn.advance_recovery(id);
         }
-        turn.handle_overdue_requests(MAX_TIMERS_PER_TURN);
+        turn.handle_overdue_requests();
         turn.handle_lookup_ticks(4 * MAX_TIMERS_PER_TURN);
         turn.handle_datagram_timeouts(MAX_TIMERS_PER_TURN);
         turn.resume_waiting_segments();
@@ -272,9 +272,11 @@ impl Worker {
     }
 
     /// Records, before [`Self::flush`], whether this turn has left datagrams in a socket. While
-    /// turns do, new connections get a bounded share of the worker.
-    pub fn set_unread_input(&mut self, has_input: bool) {
+    /// turns do, new connections get a bounded share of the worker. If that input `has_packets` of established flows,
+    /// and many are misses, recoveries wait until it is read.
+    pub fn set_unread_input(&mut self, has_input: bool, has_packets: bool) {
         self.state.admission.set_unread_input(has_input);
+        self.state.admission.input.set_unread_packets(has_packets);
     }
 
     /// Whether packets of established flows are queued that wait only for the worker or its link.

@@ -40,7 +40,7 @@ impl<'a> Turn<'a> {
         while let Some(frame) = frames.next() {
             let frame_bytes = &rest[..rest.len() - frames.as_bytes().len()];
             rest = frames.as_bytes();
-            self.state.admission.record_frames(1);
+            self.state.admission.record_frame();
             let result = match frame {
                 Ok(Frame::Relay { .. }) if is_relayed => Err(DropReason::UnexpectedFrame),
                 // Only a worker sets `lane_count`, so this is a reply. Answering it would never end.
@@ -103,7 +103,9 @@ impl<'a> Turn<'a> {
             input.reply_budget += (FRAME_HEADER_LENGTH + frame.get_body_length()) as isize;
         }
         match frame {
-            Frame::Packet { packet } => self.handle_packet(&input.source, packet, std::mem::take(&mut input.attachment)),
+            Frame::Packet { packet } => {
+                self.handle_packet(&input.source, packet, std::mem::take(&mut input.attachment))
+            }
             Frame::Open {
                 retransmission_count,
                 cookie,

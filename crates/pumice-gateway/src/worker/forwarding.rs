@@ -51,7 +51,11 @@ impl<'a> Turn<'a> {
         // Data for an idle outside endpoint starts an exchange of three datagrams, as does data behind an
         // attached backup. So `Usage::Active` subjects it to admission control.
         let usage = match get_usage(packet.get_flags()) {
-            Usage::Open if (is_attached || !key.peer_id.is_inside()) && !packet.payload.is_empty() => Usage::Active,
+            Usage::Open
+                if (is_attached || !key.peer_id.is_inside()) && !packet.payload.is_empty() =>
+            {
+                Usage::Active
+            }
             usage => usage,
         };
         let mut cached = self.touch_session(&key, usage);

@@ -22,6 +22,9 @@ use crate::{DropReason, Event};
 /// Up to this many delayed SYNs wait for a lost or late answer, and not for an overload that ends in a refusal.
 const MAX_SHORT_SYN_QUEUE: usize = 4;
 
+/// Refusals and notices for SYNs may be one in this many of the datagrams that a turn can send for overdue requests.
+const DATAGRAMS_PER_SYN_ANSWER: usize = 16;
+
 /// About 25 MB, and a second of a worker's highest rate. Further SYNs are refused.
 const MAX_QUEUED_SYN_COUNT: usize = 1 << 16;
 
@@ -79,9 +82,17 @@ impl Turn<'_> {
         let digest = state.digests.compute_digest(session_id, content);
         let expects_notice = !packet.get_flags().contains(TcpFlags::RST)
             && can_send_notice(get_reply_credit(packet));
+        let is_denied = state.recoveries.was_denied(holder_id, session_id);
+        if !is_denied {
+            state.admission.input.record_miss();
+        }
+        let is_unbundled = source.flags.contains(SessionFlags::UNBUNDLED);
         // A repeated segment would draw a second reply. A repeated ACK signals loss, so it is held.
         if !packet.payload.is_empty() && state.digests.contains(digest) {
-            if expects_notice && state.scheduler.has_delayed(holder_id, class) {
+            // An unbundled notice would triple the time that the rest of a storm waits in its socket.
+            let is_notice_costly = is_unbundled && state.admission.input.is_storm();
+            if expects_notice && !is_notice_costly && state.scheduler.has_delayed(holder_id, class)
+            {
                 self.report_queued(source, session_id, self.estimate_wait(holder_id, class));
             }
             return Err(DropReason::SpuriousRetransmission);
@@ -100,7 +111,7 @@ impl Turn<'_> {
         // query only while the window has a free slot. If a silent holder frees none, the recovery fails
         // at once, as for a holder without a lease. If queries are being repeated, a peer may
         // have a better path to the holder.
-        if state.recoveries.was_denied(holder_id, session_id) {
+        if is_denied {
             if state.scheduler.is_stalled(now, holder_id) {
                 return Ok(false);
             }
@@ -113,8 +124,7 @@ impl Turn<'_> {
         }
         // An unbundled notice costs as much as three duplicates, so it saves CPU time only if it prevents
         // a move to a third gateway. Without one, only a duplicate draws `Queued`.
-        let is_notice_costly = source.flags.contains(SessionFlags::UNBUNDLED)
-            && self.snapshot.gateway_list.gateways.len() <= 2;
+        let is_notice_costly = is_unbundled && self.snapshot.gateway_list.gateways.len() <= 2;
         let request = Request::Packet {
             source: *source,
             session_id,
@@ -286,18 +296,21 @@ impl Turn<'_> {
         }
     }
 
-    /// Frees the slots of unanswered SYNs, and sends up to `max_count` datagrams for overdue requests.
-    pub(super) fn handle_overdue_requests(&mut self, max_count: usize) {
+    /// Frees the slots of unanswered SYNs, and sends a bounded number of datagrams for overdue requests.
+    pub(super) fn handle_overdue_requests(&mut self) {
         for (sent_at, acceptor_id) in self.state.admission.take_unanswered(self.now) {
             (self.state.scheduler).record_timeout(self.now, acceptor_id, sent_at);
             self.release_syn_slot(acceptor_id, sent_at);
         }
-        let mut last_session_id = None;
+        let (mut last_session_id, max_count) =
+            (None, usize::from(self.state.config.initial_query_window));
+        // The SYNs of an overload's start time out together, and their answers must not delay established flows.
+        let mut syn_budget = max_count.div_ceil(DATAGRAMS_PER_SYN_ANSWER);
         // Notices to inside senders are bundled, so `max_count` datagrams may hold ten times as many
         // notices.
         let max_outbox_length = self.state.outbox.len() + max_count;
         for _ in 0..10 * max_count {
-            if self.state.outbox.len() >= max_outbox_length {
+            if self.state.outbox.len() >= max_outbox_length || syn_budget == 0 {
                 return;
             }
             let scheduler = &mut self.state.scheduler;
@@ -310,6 +323,7 @@ impl Turn<'_> {
                     ..
                 })) => {
                     self.state.digests.remove(digest);
+                    syn_budget -= 1;
                     let (session, nonce) = (&offer.record.session, offer.record.nonce);
                     if let Some(route) = self.find_route(session, Side::Opener) {
                         self.send_refusal(
@@ -329,6 +343,7 @@ impl Turn<'_> {
                         ..
                     },
                 )) => {
+                    syn_budget -= 1;
                     let wait = match is_syn_queue_short {
                         true => QUEUED_NOTICE_DELAY,
                         // An opener waits about twice the announced time, and should resend once its refusal is due.

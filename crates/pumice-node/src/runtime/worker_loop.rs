@@ -201,12 +201,16 @@ impl WorkerLoop {
         Ok(())
     }
 
-    /// Serves the rings and the `readable` sockets, and returns whether more may be queued.
-    fn receive_input(&mut self, now: Instant, readable: &[bool]) -> io::Result<bool> {
+    /// Serves the rings and the `readable` sockets, and returns for each class whether more may be queued.
+    fn receive_input(
+        &mut self,
+        now: Instant,
+        readable: &[bool],
+    ) -> io::Result<[bool; CLASSES.len()]> {
         let has_backlog = self.worker.has_backlog();
         let is_shedding = self.worker.is_shedding(now);
         let should_drain_syns = self.worker.should_drain_syns(now);
-        let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
+        let (sockets, mut has_input) = (self.sockets.get_service_order(), [false; CLASSES.len()]);
         let has_plain_peers = self.plain_queue.is_some();
         let mut handle = |has_plain_packets, now, batch: &ReceiveBatch| {
             let (worker, recoveries) = (&mut self.worker, &mut self.recoveries);
@@ -226,21 +230,25 @@ impl WorkerLoop {
                 if class != OPENING_CLASS {
                     work_budget /= RING_BUDGET_DIVISOR;
                 }
-                has_input |=
+                has_input[class] |=
                     self.io
                         .receive_and_queue(&mut rings[class], work_budget, |now, batch| {
                             handle(has_plain_peers, now, batch)
                         })?;
             }
             for socket in indexes.filter_map(|index| sockets[index].filter(|_| readable[index])) {
-                has_input |= self.io.receive(socket, work_budget, |now, batch| {
+                has_input[class] |= self.io.receive(socket, work_budget, |now, batch| {
                     _ = handle(false, now, batch)
                 })?;
             }
         }
         // Unread probes are no reason to admit fewer connections. Their socket stays readable.
-        // A reply costs as much as a refusal, so a shedding worker reads one batch.
-        let work_budget = if is_shedding { 1 } else { PROBING_WORK_BUDGET };
+        // A reply costs as much as a refusal, and draws a resend, so a worker that sheds or queues reads one batch.
+        let work_budget = if is_shedding || has_backlog {
+            1
+        } else {
+            PROBING_WORK_BUDGET
+        };
         for socket in PROBING_SOCKETS.filter_map(|index| sockets[index].filter(|_| readable[index]))
         {
             (self.io).receive(socket, work_budget, |now, batch| {
@@ -284,12 +292,14 @@ impl EventLoop for WorkerLoop {
         let readable = self.wait_for_input(waker)?;
         self.begin_turn()?;
         let turn_start = read_clock();
-        let mut has_input = self.receive_input(turn_start, &readable)?;
+        let unread_classes = self.receive_input(turn_start, &readable)?;
+        let mut has_input = unread_classes.contains(&true);
         if let Some(queue) = &mut self.plain_queue {
             has_input |= queue.receive_packets(&mut self.worker)?;
         }
         let now = read_clock();
-        self.worker.set_unread_input(has_input);
+        let has_packets = unread_classes[..OPENING_CLASS].contains(&true);
+        self.worker.set_unread_input(has_input, has_packets);
         if let Some(recoveries) = &mut self.recoveries {
             recoveries.poll_table(&mut self.worker, now);
         }

@@ -234,7 +234,7 @@ impl Process for Gateway {
 
     fn record_backlog(&mut self, _now: Instant, backlog: Backlog) {
         for worker in &mut self.workers {
-            worker.set_unread_input(backlog.has_input);
+            worker.set_unread_input(backlog.has_input, backlog.has_packets);
         }
     }
 }

@@ -19,6 +19,8 @@ const FRAME_COST_DIVISOR: u64 = 4;
 pub struct Backlog {
     /// Whether any datagram is.
     pub has_input: bool,
+    /// Whether one of an established flow is.
+    pub has_packets: bool,
     /// Whether a socket is at least half full.
     pub is_half_full: bool,
 }
@@ -92,6 +94,7 @@ impl Processor {
         let probe_count = read_socket(&mut self.probing, 1);
         Backlog {
             has_input: longest + open_count + probe_count > 0,
+            has_packets: longest > 0,
             is_half_full: 2 * longest >= self.socket_capacity || 2 * open_count >= OPENING_CAPACITY,
         }
     }

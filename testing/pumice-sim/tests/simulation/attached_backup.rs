@@ -4,7 +4,9 @@ use pumice_gateway::Event;
 use pumice_sim::{Connection, SECOND, SERVICE, TestCluster};
 use pumice_wire::{DEFAULT_PATH_MTU, Frame, get_datagram_limit};
 
-use crate::fixtures::{clear_caches, count_frames, exchange_all, open_inbound_flow};
+use crate::fixtures::{
+    clear_caches, count_frames, exchange_all, open_flows, open_inbound_flow, transfer_all,
+};
 
 fn count_queries(cluster: &TestCluster) -> u64 {
     cluster.sum_counters().get_event(Event::QuerySent)
@@ -36,6 +38,28 @@ fn first_segment_after_silence_needs_no_query_at_any_length() {
         assert_eq!(count_queries(&cluster), expected_count);
         let lengths = (cluster.network.sent.iter()).map(|(_, datagram)| datagram.bytes.len());
         assert_eq!(lengths.max(), Some(get_datagram_limit(DEFAULT_PATH_MTU)));
+    }
+}
+
+#[test]
+fn packets_behind_attached_backups_pass_the_scheduler() {
+    for is_push in [false, true] {
+        let mut cluster = TestCluster::new();
+        cluster.agent_config.attach_backup = true;
+        cluster.gateway_config.initial_query_window = 64;
+        let [gateway] = cluster.add_gateways();
+        let device = open_inbound_flow(&mut cluster).opener.process;
+        let connections = open_flows(&mut cluster, device, SERVICE, 100);
+        cluster.run_for(2 * SECOND);
+        clear_caches(&mut cluster, gateway);
+        let pairs = connections.iter().map(|flow| match is_push {
+            true => (flow.acceptor, flow.opener),
+            false => (flow.opener, flow.acceptor),
+        });
+        transfer_all(&mut cluster, pairs.collect());
+        // A turn starts a quarter of `initial_query_window`.
+        let queued_count = cluster.sum_counters().get_event(Event::QueryQueued);
+        assert_eq!((queued_count, count_queries(&cluster)), (100 - 16, 0));
     }
 }
 

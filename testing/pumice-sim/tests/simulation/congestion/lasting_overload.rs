@@ -71,8 +71,7 @@ fn check_burst_with_new_connections(is_routed: bool) {
 }
 
 #[test]
-#[should_panic(expected = "recovery was late")]
-fn known_issue_burst_beyond_the_gateways_capacity_takes_over_twice_its_cpu_time() {
+fn burst_beyond_the_gateways_capacity_takes_less_than_twice_its_cpu_time() {
     let outcome = create_burst(false, 0).run_to_end();
     assert!(
         outcome.max_stall < 2 * 2_600_000,
