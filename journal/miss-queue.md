@@ -1,5 +1,7 @@
 # The miss queue of an XDP gateway
 
+[One scheduler](one-scheduler.md) has replaced this queue.
+
 ## Problem
 
 `storm-two-cores` sends 300,000 misses to two cores within 200 ms. At `f126b17` it took 3.0 to 3.4 s, and P4 failed for 97,000 to 163,000 flows.

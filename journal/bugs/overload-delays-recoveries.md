@@ -57,5 +57,7 @@ The formula of [Sizing](../../docs/sizing.md#3-gateways) had counted only the de
 
 ## Status
 
-The burst is open. The two best rules were coded again with SYNs exempt, and both then pass the zone-loss test, but still take 5.8 s, against a limit of 5.2 s.
+The burst is [fixed at the gateway](../one-scheduler.md#a-burst-beyond-capacity), and its test is now `burst_beyond_the_gateways_capacity_takes_less_than_twice_its_cpu_time`.
+
+Before that, the two best rules were coded again with SYNs exempt, and both then pass the zone-loss test, but still take 5.8 s, against a limit of 5.2 s.
 A move at every third timeout fails seven other tests, among them `device_finds_the_last_survivor_of_forty`. One move in the first 4 s fails the regression seeds, by a late recovery and a late reset.
