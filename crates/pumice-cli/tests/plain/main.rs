@@ -27,3 +27,4 @@ mod streams;
 mod udp;
 mod udp_fixture;
 mod udp_programs;
+mod zones;
