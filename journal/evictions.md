@@ -40,13 +40,21 @@ A gateway that returns from a pause drains and exits. It has no state that could
 An RST answers a segment, and after 30 s of silence a Linux client's next one is 20 s away. Each retransmission also cost a query to every live candidate: 8.5 in the study of a dead zone.
 So a worker remembers a denied segment's tuple and numbers while a candidate is silent or the history is short. A retransmission asks only the first candidate, if the others in lease are still exactly those that have denied it. In the simulator, with 36 backends, a first segment costs 7.2 queries and a retransmission 0.64.
 
-Two shortcuts were designed and dropped before they were built, since each could reset a live flow:
+Two shortcuts would reset live flows:
 
 | shortcut | counterexample |
 |---|---|
-| Send the RST at the eviction without asking again, since every live candidate has denied the segment | A handover of a SYN cookie moves a client between two backends. If one denies it before and the other after, all have denied a live flow. Only the second round finds it |
+| Send the RST at the eviction without asking again, since every live candidate has denied the segment | A handover of a SYN cookie moves a client between two backends. If one denies it before and the other after, all have denied a live flow. Only a second round finds it |
 | Judge the evidence by the segment's own arrival, which saves 2 s | Two cold gateways agree that they know no holder, and one hears it later. The old agreement is still newer than the segment. The model finds this execution without the rule `WaitRestartsEvidence` |
 
-So an entry decides nothing. When its wait ends it counts as a retransmission at that moment, waits for newer evidence, and gets the usual last round, 512 at a time.
+So when its wait ends, an entry counts as a retransmission at that moment, and waits for newer evidence.
+
+The first version then ran the usual second round for every entry. On real processes it took 37 s to reset a zone's 400,000 flows, with 70 queries for each. Zonal placement had raised the live candidates to 20, and each flow asked them about 3.5 times:
+
+| cost | remedy |
+|---|---|
+| The second round | The first shortcut is safe for a segment with two or more bytes, because a cookie's window stays closed until no handover can follow. Such an entry is reset without a query if its candidates in lease are still those that have denied it |
+| Until the dead backends' leases lapse, each retransmission started its own lookup, which waited for them | A copy of a segment with the same candidates is dropped while the first lookup is in its round |
+| After the lapse, each of those lookups asked every candidate again | The round's denials count if the new list adds nobody |
 
 Devices with an agent back off to a twelfth of `user_timeout`, which is 10 s. For them a worker remembers the source of each `Unreachable`, and repeats the recovery when the holder's incarnation ends. The bytes that the source has sent pay for that, so nothing is amplified.

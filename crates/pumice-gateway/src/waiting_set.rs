@@ -46,13 +46,17 @@ impl<K: Eq + Hash, V> WaitingSet<K, V> {
         self.entries.len()
     }
 
+    pub fn is_full(&self) -> bool {
+        self.entries.len() >= self.capacity
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         Some(&self.entries.get(key)?.1)
     }
 
     /// Stores `value` for a segment that has arrived at `time`. A full set ignores a new key.
     pub fn insert(&mut self, time: Instant, key: K, value: V) {
-        if self.entries.len() < self.capacity || self.entries.contains_key(&key) {
+        if !self.is_full() || self.entries.contains_key(&key) {
             self.entries.insert(key, (time, value));
         }
     }

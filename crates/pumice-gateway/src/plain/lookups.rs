@@ -9,15 +9,17 @@
 //! lookup, so a stray one cannot block its tuple.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use pumice_wire::{
     EndpointId, Instant, OFFLOADED_LOOKUP_BIT, Packet, SegmentClaim, SegmentSummary, mix_bits,
 };
 use slab::Slab;
 
 use crate::DropReason;
+use crate::directory::Endpoint;
 
 /// A segment that a pause or a queue has held this long is dropped: without timestamps, a flow at
 /// 10 Gbit/s reuses a sequence number after 3.4 s.
@@ -126,6 +128,12 @@ pub(crate) struct Lookup {
     pub silent_id: Option<EndpointId>,
     /// The result of [`add_denier`] for the candidates that have answered in this round.
     pub denier_digest: u64,
+    /// Whether `denier_digest` is still that of a round whose pending candidates have lost their lease.
+    pub is_resumed: bool,
+    /// Whether the segment is among the waiting ones, or joins them, and so needs no last round here.
+    pub is_waiting: bool,
+    /// See [`LookupTable::claim_search`].
+    search_key: Option<NonZeroU32>,
     /// Whether `packet` only stands for a segment that has waited, and so must reach no endpoint.
     pub is_remembered: bool,
     stage: Stage,
@@ -160,6 +168,9 @@ impl Lookup {
             is_closed: false,
             silent_id: None,
             denier_digest: 0,
+            is_resumed: false,
+            is_waiting: false,
+            search_key: None,
             is_remembered: false,
             stage: Stage::Searching,
             tick_count: 0,
@@ -180,6 +191,12 @@ impl Lookup {
             is_remembered: true,
             ..Self::new(now, segment, packet, None, Arrival::new(time, true))
         }
+    }
+
+    /// Whether a denial of the segment stays true. Only the handover of a SYN cookie gives an existing flow to
+    /// another backend, and until that has ended, the client's window is too small for two bytes.
+    pub fn is_denial_final(&self) -> bool {
+        Packet::parse(&self.packet).is_ok_and(|packet| packet.payload.len() > 1)
     }
 
     /// The segment's acknowledgment number, if it may draw an RST and every candidate in lease has denied it.
@@ -205,14 +222,14 @@ impl Lookup {
     /// Forgets the round's queries and candidates, so that all are listed and asked again.
     pub fn restart_round(&mut self) {
         self.pending_ids.clear();
-        (self.first_id, self.remaining_ids, self.denier_digest) = (None, None, 0);
+        (self.first_id, self.remaining_ids) = (None, None);
     }
 
     /// Records an answer other than [`SegmentClaim::Held`]. Each makes room for two more queries, so the
     /// candidate of rank `n` is reached in log2(`n`) round trips with fewer than 2`n` queries.
-    pub fn handle_denial(&mut self, endpoint_id: EndpointId, claim: SegmentClaim) -> Step {
-        self.pending_ids.retain(|&id| id != endpoint_id);
-        self.denier_digest = add_denier(self.denier_digest, endpoint_id);
+    pub fn handle_denial(&mut self, endpoint: &Endpoint, claim: SegmentClaim) -> Step {
+        self.pending_ids.retain(|&id| id != endpoint.get_id());
+        self.denier_digest = add_denier(self.denier_digest, endpoint);
         self.is_vetoed |= claim == SegmentClaim::Uncertain;
         self.is_closed |= claim == SegmentClaim::Closed;
         Step::Widen(2)
@@ -228,9 +245,11 @@ impl Lookup {
     }
 }
 
-/// Adds `endpoint_id` to the digest of a set of endpoints.
-pub(crate) fn add_denier(digest: u64, endpoint_id: EndpointId) -> u64 {
-    digest.wrapping_add(mix_bits(endpoint_id.0.into()))
+/// Adds `endpoint` to the digest of a set of incarnations. A silent successor that returns has not denied
+/// what its predecessor has.
+pub(crate) fn add_denier(digest: u64, endpoint: &Endpoint) -> u64 {
+    let identity = u64::from(endpoint.get_id().0) << 32 | u64::from(endpoint.get_incarnation().0);
+    digest.wrapping_add(mix_bits(identity))
 }
 
 /// What one candidate has answered. It answers in the order of the queries.
@@ -252,6 +271,7 @@ pub(crate) struct LookupTable {
     lookups: Slab<Lookup>,
     /// The ids of adopted lookups, by that of the XDP program's query.
     adopted_ids: HashMap<u64, u64>,
+    search_keys: HashSet<NonZeroU32>,
     /// One entry for each lookup, in order of time, and those of recently ended ones.
     ticks: VecDeque<(Instant, u64)>,
     progress: HashMap<EndpointId, AnswerProgress>,
@@ -269,6 +289,7 @@ impl LookupTable {
             copy_times: HashMap::new(),
             queued_bytes: 0,
             lookups: Slab::new(),
+            search_keys: HashSet::new(),
             adopted_ids: HashMap::new(),
             ticks: VecDeque::new(),
             progress: HashMap::new(),
@@ -448,7 +469,25 @@ impl LookupTable {
         (retry_ids, further_count)
     }
 
+    /// Returns whether no other lookup is in a round with `key`, a hash of the segment and its candidates.
+    pub fn claim_search(&mut self, id: u64, key: u64) -> bool {
+        self.release_search(id);
+        let key = NonZeroU32::MIN | key as u32;
+        let is_first = self.search_keys.insert(key);
+        if let Some(lookup) = self.get_mut(id) {
+            lookup.search_key = is_first.then_some(key);
+        }
+        is_first
+    }
+
+    fn release_search(&mut self, id: u64) {
+        if let Some(key) = self.get_mut(id).and_then(|lookup| lookup.search_key.take()) {
+            self.search_keys.remove(&key);
+        }
+    }
+
     pub fn remove(&mut self, id: u64) -> Option<Lookup> {
+        self.release_search(id);
         self.get_mut(id)?;
         let lookup = self.lookups.remove(id as u32 as usize);
         self.used_bytes -= lookup.get_size();
@@ -486,7 +525,7 @@ impl LookupTable {
         match (lookup.stage, evidence) {
             (Stage::AwaitingEvidence, Evidence::Complete | Evidence::Conclusive) => {
                 // Thresholds and incarnations may have changed, so every candidate is asked anew.
-                (lookup.stage, lookup.tick_count) = (Stage::Confirming, 0);
+                (lookup.stage, lookup.tick_count, lookup.denier_digest) = (Stage::Confirming, 0, 0);
                 lookup.restart_round();
                 self.awaiting_count -= 1;
                 Step::Widen(usize::MAX)
@@ -504,6 +543,7 @@ impl LookupTable {
 
     /// Ends a round in which no candidate is left to ask or to answer.
     pub fn finish_round(&mut self, id: u64, evidence: Evidence) -> Step {
+        self.release_search(id);
         self.claim_balance = self.claim_balance.saturating_sub(1);
         let has_capacity = self.awaiting_count < MAX_AWAITING_COUNT;
         let Some(lookup) = self.get_mut(id) else {
@@ -512,7 +552,7 @@ impl LookupTable {
         match lookup.stage {
             _ if lookup.is_vetoed || evidence == Evidence::Unavailable => Step::Drop,
             _ if evidence == Evidence::Conclusive => Step::Reset,
-            _ if lookup.silent_id.is_some() => Step::Drop,
+            _ if lookup.silent_id.is_some() || lookup.is_waiting => Step::Drop,
             Stage::Confirming if evidence == Evidence::Complete => Step::Reset,
             Stage::Searching if has_capacity => {
                 (lookup.stage, lookup.tick_count) = (Stage::AwaitingEvidence, 0);

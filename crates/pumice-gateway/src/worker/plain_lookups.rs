@@ -171,7 +171,7 @@ impl<'a> Turn<'a> {
             self.state.scheduler.release_slot(self.now, holder_id);
         }
         if claim != SegmentClaim::Held {
-            let step = lookup.handle_denial(endpoint.get_id(), claim);
+            let step = lookup.handle_denial(endpoint, claim);
             self.take_step(id, step);
             return Ok(());
         }
@@ -243,6 +243,7 @@ impl<'a> Turn<'a> {
                     && (lookup.pending_ids.iter())
                         .all(|&id| directory.get_leased(self.now, id).is_none()) =>
             {
+                lookup.is_resumed = true;
                 lookup.restart_round();
                 self.release_lookup_slot(id);
                 self.widen_lookup(id, 2);
@@ -284,6 +285,12 @@ impl<'a> Turn<'a> {
             self.relay_plain_packet(source, &packet);
         }
         let evidence = self.evaluate_evidence(id);
+        if evidence == Evidence::Pending
+            && self.expects_lost_flows()
+            && let Some(lookup) = self.state.plain.lookups.get_mut(id)
+        {
+            lookup.is_waiting |= lookup.is_denial_final();
+        }
         let step = self.state.plain.lookups.finish_round(id, evidence);
         self.take_step(id, step);
     }
@@ -303,14 +310,9 @@ impl<'a> Turn<'a> {
                 candidate_ids.retain(|&id| id != returner_id);
                 candidate_ids.insert(0, returner_id);
             }
-            let denials = self.find_earlier_denials(&segment, &candidate_ids);
-            match (self.state.plain.lookups.get_mut(id), denials) {
-                (Some(lookup), Some((silent_id, digest))) if lookup.pending_ids.is_empty() => {
-                    (lookup.silent_id, lookup.denier_digest) = (Some(silent_id), digest);
-                    lookup.set_candidates(Vec::new());
-                }
-                (Some(lookup), _) => lookup.set_candidates(candidate_ids),
-                (None, _) => {}
+            if !self.start_round(id, candidate_ids) {
+                self.remove_lookup(id);
+                return (self.state.counters).count_drop(DropReason::SpuriousRetransmission);
             }
         }
         while let Some(lookup) = self.state.plain.lookups.get_mut(id).filter(|_| count > 0) {

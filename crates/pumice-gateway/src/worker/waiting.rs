@@ -1,14 +1,14 @@
 //! Remembers the segments that wait on a silent holder, and answers them once it is evicted or has timed out.
 //!
-//! Their senders have backed off, and may not retransmit for a minute. An entry decides nothing: it only
-//! repeats the lookup or the recovery that a retransmission would start.
+//! Their senders have backed off, and may not retransmit for a minute. When its wait ends, an entry counts
+//! as a retransmission at that moment.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{
-    EndpointId, Incarnation, Instant, PacketBuilder, SegmentHeader, SegmentSummary, SequenceNumber,
-    SessionId, TcpFlags, Tuple,
+    EndpointId, Incarnation, Instant, Packet, PacketBuilder, SegmentHeader, SegmentSummary,
+    SequenceNumber, SessionId, TcpFlags, Tuple,
 };
 
 use super::Turn;
@@ -17,6 +17,8 @@ use crate::plain::{Evidence, Lookup, add_denier};
 use crate::recovery::{Purpose, Recovery, Source};
 use crate::waiting_set::{Visit, WaitingSet};
 
+/// With a batch each millisecond at most, this paces the RSTs for the device's queue.
+const MAX_ANSWERS_PER_BATCH: usize = 128;
 /// No waiting segment starts a lookup while this many have queries outstanding, so live flows come first.
 const MAX_LOOKUP_COUNT: usize = 512;
 /// The same for recoveries, which wait for a device's round trip.
@@ -33,6 +35,8 @@ struct DeniedSegment {
     former_holder_id: Option<EndpointId>,
     /// See [`Lookup::denier_digest`].
     denier_digest: u64,
+    /// See [`Lookup::is_denial_final`].
+    is_final: bool,
     wait: Wait,
 }
 
@@ -84,45 +88,88 @@ impl WaitingSegments {
 }
 
 impl Turn<'_> {
+    /// Whether an eviction is recent, so that a denied segment is more likely of a lost flow than a stray.
+    pub(super) fn expects_lost_flows(&self) -> bool {
+        !self.state.waiting.denied.is_full()
+            && (self.snapshot.directory.evicted_at)
+                .is_some_and(|time| self.now - time < EVICTION_BURST_DURATION)
+    }
+
     /// Remembers the segment of `lookup`, which has ended with neither a holder nor an RST.
     pub(super) fn keep_denied_segment(&mut self, lookup: &Lookup) {
         let segment = lookup.segment;
         let Some(acknowledgment) = lookup.get_denied_acknowledgment() else {
             return;
         };
-        let wait = lookup.silent_id.map_or(Wait::History, Wait::Holder);
+        let old_entry = self.find_final_denials(&segment, lookup.denier_digest);
         if lookup.silent_id.is_some()
-            || (self.snapshot.directory.evicted_at)
-                .is_some_and(|time| self.now - time < EVICTION_BURST_DURATION)
+            || lookup.is_waiting
+            || self.expects_lost_flows()
             || !self.has_full_history(&segment.tuple)
         {
-            let entry = DeniedSegment {
+            let entry = old_entry.unwrap_or(DeniedSegment {
                 sequence: segment.sequence,
                 acknowledgment,
                 former_holder_id: lookup.former_holder_id,
                 denier_digest: lookup.denier_digest,
-                wait,
-            };
+                is_final: lookup.is_denial_final(),
+                wait: lookup.silent_id.map_or(Wait::History, Wait::Holder),
+            });
             (self.state.waiting.denied).insert(lookup.arrived_at, segment.tuple, entry);
         }
     }
 
-    /// If one of `candidate_ids` is silent, and exactly the others in lease have already denied `segment`,
-    /// returns that one and the digest of those. They need no further query.
-    pub(super) fn find_earlier_denials(
-        &self,
-        segment: &SegmentSummary,
-        candidate_ids: &[EndpointId],
-    ) -> Option<(EndpointId, u64)> {
-        let entry = (self.state.waiting.denied.get(&segment.tuple)).filter(|entry| {
-            (entry.sequence, Some(entry.acknowledgment))
-                == (segment.sequence, segment.acknowledgment)
-        })?;
-        let is_leased =
-            |id: &EndpointId| self.snapshot.directory.get_leased(self.now, *id).is_some();
-        let digest = (candidate_ids.iter().copied().filter(is_leased)).fold(0, add_denier);
-        let silent_id = self.find_silent_candidate(&segment.tuple, candidate_ids)?;
-        (digest == entry.denier_digest).then_some((silent_id, digest))
+    /// The entry of `segment`, if exactly the endpoints of `digest` have denied it for good.
+    fn find_final_denials(&self, segment: &SegmentSummary, digest: u64) -> Option<DeniedSegment> {
+        (self.state.waiting.denied.get(&segment.tuple).copied()).filter(|entry| {
+            entry.is_final
+                && (entry.sequence, entry.denier_digest) == (segment.sequence, digest)
+                && Some(entry.acknowledgment) == segment.acknowledgment
+        })
+    }
+
+    fn compute_leased_digest(&self, ids: &[EndpointId]) -> u64 {
+        let find_leased = |&id| self.snapshot.directory.get_leased(self.now, id);
+        ids.iter().filter_map(find_leased).fold(0, add_denier)
+    }
+
+    /// Gives the lookup `id` those of `candidate_ids` that it must ask: none if all in lease have already denied
+    /// its segment. Returns `false` if another lookup is asking them about a copy of it.
+    pub(super) fn start_round(&mut self, id: u64, mut candidate_ids: Vec<EndpointId>) -> bool {
+        let Some(lookup) = self.state.plain.lookups.get_mut(id) else {
+            return true;
+        };
+        let segment = lookup.segment;
+        let former_digest = std::mem::take(&mut lookup.is_resumed)
+            .then(|| std::mem::take(&mut lookup.denier_digest));
+        let (is_final, is_answered) = (lookup.is_denial_final(), lookup.pending_ids.is_empty());
+        let digest = self.compute_leased_digest(&candidate_ids);
+        let is_waiting = is_answered && self.find_final_denials(&segment, digest).is_some();
+        let is_denied = is_waiting || former_digest == Some(digest);
+        let silent_id =
+            is_denied.then(|| self.find_silent_candidate(&segment.tuple, &candidate_ids));
+        let content = (
+            segment.tuple,
+            segment.sequence,
+            segment.acknowledgment,
+            digest,
+        );
+        let (key, lookups) = (
+            self.state.digests.hash_content(content),
+            &mut self.state.plain.lookups,
+        );
+        if is_final && !is_denied && !lookups.claim_search(id, key) {
+            return false;
+        }
+        if let Some(lookup) = lookups.get_mut(id) {
+            if let Some(silent_id) = silent_id {
+                (lookup.silent_id, lookup.denier_digest) = (silent_id, digest);
+                lookup.is_waiting = is_waiting;
+                candidate_ids.clear();
+            }
+            lookup.set_candidates(candidate_ids);
+        }
+        true
     }
 
     fn find_silent_candidate(&self, tuple: &Tuple, ids: &[EndpointId]) -> Option<EndpointId> {
@@ -165,13 +212,21 @@ impl Turn<'_> {
         if (self.state.waiting.get_deadline()).is_none_or(|deadline| now < deadline) {
             return;
         }
+        let mut remaining_count = MAX_ANSWERS_PER_BATCH;
         let mut waiting = std::mem::replace(&mut self.state.waiting, WaitingSegments::new(0));
-        (waiting.denied).visit_batch(now, |&tuple, entry| self.visit_denied_segment(tuple, entry));
+        (waiting.denied).visit_batch(now, |&tuple, entry| {
+            self.visit_denied_segment(tuple, entry, &mut remaining_count)
+        });
         (waiting.blocked).visit_batch(now, |_, entry| self.visit_blocked_segment(entry));
         self.state.waiting = waiting;
     }
 
-    fn visit_denied_segment(&mut self, tuple: Tuple, entry: &mut DeniedSegment) -> Visit {
+    fn visit_denied_segment(
+        &mut self,
+        tuple: Tuple,
+        entry: &mut DeniedSegment,
+        remaining_count: &mut usize,
+    ) -> Visit {
         let time = match entry.wait {
             Wait::Holder(id) if self.is_silent_candidate(&tuple, id) => return Visit::Keep,
             Wait::Evidence(time) => time,
@@ -185,26 +240,43 @@ impl Turn<'_> {
         entry.wait = match self.evaluate_segment(&segment, time, false) {
             Evidence::Unavailable => Wait::History,
             Evidence::Pending => Wait::Evidence(time),
-            _ if self.state.plain.lookups.count_searches() >= MAX_LOOKUP_COUNT => {
-                return Visit::Repeat;
-            }
+            _ if *remaining_count == 0 => return Visit::Repeat,
             evidence => {
+                *remaining_count -= 1;
                 let candidate_ids = self.list_candidates(&tuple, entry.former_holder_id);
                 let silent_id = self.find_silent_candidate(&tuple, &candidate_ids);
                 match silent_id.filter(|_| evidence != Evidence::Conclusive) {
                     Some(id) => Wait::Holder(id),
-                    None => {
-                        let packet = build_acknowledgment(tuple, entry);
-                        let mut lookup = Lookup::for_confirmation(self.now, segment, &packet, time);
-                        lookup.former_holder_id = entry.former_holder_id;
-                        lookup.set_candidates(candidate_ids);
-                        self.start_confirmation(lookup);
-                        return Visit::Remove;
-                    }
+                    None => return self.answer_denied_segment(segment, entry, time, candidate_ids),
                 }
             }
         };
         Visit::Keep
+    }
+
+    /// Resets the flow of `segment`, which the evidence for `time` covers, unless a candidate must be asked again.
+    fn answer_denied_segment(
+        &mut self,
+        segment: SegmentSummary,
+        entry: &DeniedSegment,
+        time: Instant,
+        candidate_ids: Vec<EndpointId>,
+    ) -> Visit {
+        let bytes = build_acknowledgment(segment.tuple, entry);
+        if entry.is_final
+            && self.compute_leased_digest(&candidate_ids) == entry.denier_digest
+            && let Ok(packet) = Packet::parse(&bytes)
+        {
+            self.reset_segment(&packet);
+        } else if self.state.plain.lookups.count_searches() < MAX_LOOKUP_COUNT {
+            let mut lookup = Lookup::for_confirmation(self.now, segment, &bytes, time);
+            lookup.former_holder_id = entry.former_holder_id;
+            lookup.set_candidates(candidate_ids);
+            self.start_confirmation(lookup);
+        } else {
+            return Visit::Keep;
+        }
+        Visit::Remove
     }
 
     fn visit_blocked_segment(&mut self, entry: &BlockedSegment) -> Visit {
