@@ -34,6 +34,8 @@ That removed the bucket's capacity, its refill by a timer, the conditions under 
 
 With a tenth of the datagrams toward the live device lost, the sum of the longest pushes in 20 rounds was 10 s without and 87 s with vanished peers. In 100 rounds with the last two rows it is about equal with and without them.
 
+On real processes, with 3,000 vanished clients and routers that take 0.8 s, the longest of 500 pushes now takes 0.74 s (one run). The storms of the lab have not been timed on a quiet machine since this change.
+
 ## Wrong guesses
 
 - **The budget can simply go.** An earlier ablation had shown little gain, and the first nine storms agreed. Two tests that it had not covered did not: in both, flows came close to `user_timeout` or reached it.
