@@ -694,6 +694,12 @@ impl Controller {
         self.directory.record_host_failure();
     }
 
+    /// Says since when heartbeats have been waiting in their socket, or that none does. An endpoint is not late
+    /// for a heartbeat that may be among them.
+    pub fn set_heartbeat_backlog(&mut self, start: Option<Instant>) {
+        self.directory.backlog_start = start;
+    }
+
     /// The next change in the directory.
     pub fn poll_directory_event(&mut self) -> Option<DirectoryEvent> {
         self.directory.registry.events.pop()

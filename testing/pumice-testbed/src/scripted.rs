@@ -175,8 +175,7 @@ impl ScriptedBackend {
             payload_kibibytes: (0, 0),
             response_times: None,
         };
-        // A gateway echoes 0 only in a challenge that no heartbeat asked for.
-        let uptime_millis = self.start.elapsed().as_millis().max(1) as u64;
+        let uptime_millis = self.get_uptime_millis();
         Heartbeat {
             nonce,
             is_goodbye,
@@ -190,6 +189,11 @@ impl ScriptedBackend {
                 uptime_millis,
             )
         }
+    }
+
+    /// Never 0, which a gateway echoes only in a challenge that no heartbeat asked for.
+    pub fn get_uptime_millis(&self) -> u64 {
+        self.start.elapsed().as_millis().max(1) as u64
     }
 
     /// The datagram of `heartbeat`.

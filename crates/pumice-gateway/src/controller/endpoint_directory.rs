@@ -59,6 +59,8 @@ pub(super) struct EndpointDirectory {
     silent_sockets: SilentSockets,
     nonces: NonceIssuer,
     host_failure_count: u16,
+    /// See [`Controller::set_heartbeat_backlog`](super::Controller::set_heartbeat_backlog).
+    pub backlog_start: Option<Instant>,
 }
 
 impl EndpointDirectory {
@@ -80,6 +82,7 @@ impl EndpointDirectory {
                 wall_clock_offset_micros: config.wall_clock_offset_micros,
             },
             host_failure_count: 0,
+            backlog_start: None,
         }
     }
 
@@ -240,7 +243,8 @@ impl EndpointDirectory {
 
     /// The periodic pass. It withdraws the offers of the backends that answer no challenge.
     pub fn check_leases(&mut self, context: &Context<'_>) -> LeaseCheck {
-        leases::check_leases(context, &mut self.registry)
+        let read_at = self.backlog_start.unwrap_or(context.now);
+        leases::check_leases(context, &mut self.registry, read_at)
     }
 
     pub fn send_silent_sockets(

@@ -206,6 +206,8 @@ impl EventLoop for ControlLoop {
         if !has_more_heartbeats {
             self.heartbeats_read_at = poll_start;
         }
+        (self.controller)
+            .set_heartbeat_backlog(has_more_heartbeats.then_some(self.heartbeats_read_at));
         let now = read_clock();
         if self.controller.get_deadline() <= now {
             self.controller.handle_timeout(now);

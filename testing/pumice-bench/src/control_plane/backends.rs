@@ -71,6 +71,8 @@ struct Lease {
     watch_period: Option<Duration>,
     next_heartbeat_at: Instant,
     sent_at: Instant,
+    /// As an agent, a backend sends no two heartbeats within its last round trip.
+    round_trip: Duration,
     unanswered_since: Option<Instant>,
     retry_count: u32,
     accepted_at: Option<Instant>,
@@ -188,6 +190,7 @@ impl<'a> BackendGroup<'a> {
             watch_period: None,
             next_heartbeat_at: now,
             sent_at: now,
+            round_trip: Duration::ZERO,
             unanswered_since: None,
             retry_count: 0,
             accepted_at: None,
@@ -241,7 +244,7 @@ impl<'a> BackendGroup<'a> {
                 continue;
             };
             let interval = FIRST_RETRY_INTERVAL * (1 << lease.retry_count.min(10));
-            lease.next_heartbeat_at = now + interval.min(lease.period / 2);
+            lease.next_heartbeat_at = now + interval.min(lease.period / 2).max(lease.round_trip);
             (lease.sent_at, lease.retry_count) = (now, lease.retry_count + 1);
             lease.watch_period = self.plan.find_watch_period(id, gateway_index, lease.period);
             lease.unanswered_since.get_or_insert_with(Instant::now);
@@ -334,11 +337,16 @@ impl<'a> BackendGroup<'a> {
         let lease = &mut backend.leases[usize::from(gateway_index)];
         (lease.nonce, lease.retry_count) = (ack.nonce, 0);
         lease.period = Duration::from_millis(ack.period_millis.into());
+        if ack.echoed_uptime_millis != 0 {
+            let uptime_millis = backend.script.get_uptime_millis();
+            lease.round_trip =
+                Duration::from_millis(uptime_millis - ack.echoed_uptime_millis).min(lease.period);
+        }
         let is_new_watcher = lease.watch_period.is_none()
             && (self.plan.find_watch_period(id, gateway_index, lease.period)).is_some();
         let interval = lease.watch_period.unwrap_or(lease.period);
         lease.next_heartbeat_at = match ack.verdict == Verdict::Challenge || is_new_watcher {
-            true => now,
+            true => lease.sent_at + lease.round_trip,
             false => lease.sent_at + interval.mul_f32(self.rng.random_range(0.85..1.0)),
         };
         (self.timers).push(Reverse((lease.next_heartbeat_at, id, gateway_index)));

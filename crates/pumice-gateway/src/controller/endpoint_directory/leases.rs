@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Suspicion, Verdict};
+use pumice_wire::{Instant, Suspicion, Verdict};
 
 use super::acks::Receiver;
 use super::registry::Registry;
@@ -41,7 +41,13 @@ pub(crate) struct LeaseCheck {
     pub flow_count: u64,
 }
 
-pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> LeaseCheck {
+/// Every heartbeat that arrived before `read_at` has been handled. A later one may be in the socket's queue, and a
+/// challenge would only lengthen that.
+pub(super) fn check_leases(
+    context: &Context<'_>,
+    registry: &mut Registry,
+    read_at: Instant,
+) -> LeaseCheck {
     let now = context.now;
     let (mut leased_count, mut lapsed_count, mut returning_count) = (0, 0, 0);
     let late_challenge_interval = (context.leases.get_lease_duration()).max(Duration::from_secs(
@@ -56,7 +62,7 @@ pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> Le
         match entry.is_leased(now) {
             true => {
                 leased_count += 1;
-                let step = check_watch(now, entry);
+                let step = check_watch(read_at, entry);
                 if let WatchStep::Suspect(suspicion) = step {
                     suspicions.push(suspicion);
                 }
@@ -89,7 +95,7 @@ pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> Le
         }
         flow_count += u64::from(entry.report.flow_count) * u64::from(is_recent);
         // A heartbeat that is on time arrives with one period of the lease left.
-        let is_late = lease_end - now < period * 3 / 4;
+        let is_late = lease_end - read_at < period * 3 / 4;
         let must_raise = entry.must_raise_takeover_count();
         if (is_late || must_raise) && entry.challenge_count < MAX_CHALLENGE_COUNT {
             entry.challenge_count += 1;
@@ -130,5 +136,29 @@ pub(super) fn check_leases(context: &Context<'_>, registry: &mut Registry) -> Le
         suspicions,
         has_new_lapse,
         flow_count,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pumice_wire::EndpointId;
+
+    use super::*;
+    use crate::controller::fixture::{Fixture, create_instant};
+
+    #[test]
+    fn endpoint_is_not_challenged_while_its_heartbeat_may_be_queued() {
+        let fixture = Fixture::new(1);
+        let (context, mut registry) = (
+            fixture.create_context(2900),
+            fixture.create_registry(&[7], 0),
+        );
+        let entry = registry.entries.get_mut(&EndpointId(7)).unwrap();
+        entry.report.watch_period_millis = 1000;
+        let has_challenge = [900, 2900].map(|read_millis| {
+            let check = check_leases(&context, &mut registry, create_instant(read_millis));
+            !check.reminders.is_empty()
+        });
+        assert_eq!(has_challenge, [false, true]);
     }
 }
