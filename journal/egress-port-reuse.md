@@ -17,6 +17,7 @@ A port that did come round could meet the server's TIME-WAIT. Each socket's sequ
 A pool for each server hands out unused ports first and then the longest closed. Ports that have been closed for two generations of 2 minutes come before unused ones, so a pool's size follows the recent flows and not the block.
 
 - The distance from the former flow is a secret 16 bits. With 20 bits, one busy port would wrap its sequence numbers in seconds.
+- That distance alone was too short. A late copy of the former SYN leaves a request at the server, and Linux answers a new SYN within its window with an RST: an independent test had 8 of 8 connections refused, against none behind nftables. The distance now starts at 65,536, where the server answers with an ACK, and the host resets the request.
 - A restarted endpoint has no numbers, and takes them from the ACK of the server's TIME-WAIT. Anyone can forge that ACK, and would then know the new sequence number to 16 bits. So that distance has 30 bits, and a flow takes one such ACK.
 - The first version kept the port of an aborted flow until its RST was confirmed. After a restart that could be every port of a small block, for minutes. The new SYN draws a challenge ACK from a server that still has the old connection, and the answer resets it, so nothing needs to wait.
 - The host's own TIME-WAIT would use up its 28,232 local ports in 14 s at 2,000 a second. The agent resets that socket when its public port is taken.

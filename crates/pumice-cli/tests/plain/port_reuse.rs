@@ -99,6 +99,39 @@ fn small_block_carries_any_number_of_connections_in_turn() {
     }
 }
 
+/// Linux refuses a SYN within the window of a half-open request, which a late copy of a SYN leaves behind.
+#[test]
+fn syn_is_beyond_the_window_of_the_former_connections_syn() {
+    let Some(site) = start_site(true) else {
+        return;
+    };
+    let (listener, host) = (listen(&site.peer), add_tun_client(&site, 1));
+    let capture = (site.peer)
+        .call(|| Socket::new(Domain::IPV4, Type::RAW, Some(socket2::Protocol::TCP)))
+        .unwrap();
+    capture.set_nonblocking(true).unwrap();
+    let (mut last_sequences, mut reuse_count) = (std::collections::HashMap::new(), 0);
+    for _ in 0..3 * BLOCK_SIZE {
+        let client = host.namespace.call(|| TcpStream::connect(SERVERS[0]));
+        let mut client = set_timeouts(client.unwrap());
+        drop(listener.accept().unwrap());
+        assert_eq!(client.read(&mut [0]).unwrap(), 0);
+        let mut packet = [0; 128];
+        while (&capture).read(&mut packet).is_ok() {
+            let (port, flags) = ([packet[20], packet[21]], packet[33]);
+            let sequence = u32::from_be_bytes(packet[24..28].try_into().unwrap());
+            if flags & 0x12 == 0x02
+                && let Some(last) = last_sequences.insert(port, sequence)
+                && last != sequence
+            {
+                assert!(sequence.wrapping_sub(last) > 1 << 16, "{last} {sequence}");
+                reuse_count += 1;
+            }
+        }
+    }
+    assert!(reuse_count >= 2 * BLOCK_SIZE, "{reuse_count}");
+}
+
 #[test]
 fn restarted_agent_passes_the_time_wait_of_connections_that_it_has_forgotten() {
     let Some(site) = start_site(true) else {

@@ -11,8 +11,11 @@ use super::{
 use crate::plain::FinalNumbers;
 use crate::{Ending, FlowId};
 
-/// The size of the secret distance from a former connection's numbers. It is small, so that the sequence numbers
-/// of a busy port take long to wrap.
+/// The least distance from a former connection's numbers. A late copy of its SYN leaves a request at the server,
+/// and Linux refuses another SYN within that request's window, which is unscaled.
+const MIN_GAP: u32 = 1 << u16::BITS;
+/// The size of the further, secret distance from them. It is small, so that the sequence numbers of a busy
+/// port take long to wrap.
 const GAP_BITS: u32 = 16;
 /// The same for numbers that a forger may have chosen, and must not be able to guess the result of.
 const LEARNED_GAP_BITS: u32 = 30;
@@ -68,7 +71,7 @@ impl Agent {
     fn continue_numbers(&mut self, index: u32, numbers: FinalNumbers, gap_bits: u32) {
         let hash = (self.plain.cookies.key).compute_hash(&numbers.send_next.0.to_be_bytes());
         if let Some(flow) = self.plain.get_mut(index) {
-            flow.continue_after(numbers, (hash >> (u64::BITS - gap_bits)) as u32);
+            flow.continue_after(numbers, MIN_GAP + (hash >> (u64::BITS - gap_bits)) as u32);
         }
     }
 
