@@ -84,7 +84,7 @@ pub(crate) struct AcceptedSecret {
 
 impl Policy {
     pub fn new(store: &ConfigStore) -> Self {
-        let settings = store.get_settings().clone();
+        let settings = store.build_policy_settings();
         let secret = &settings.keys.cluster_secret;
         let mut public_addresses = settings.public_addresses.clone();
         public_addresses.sort_unstable();

@@ -27,6 +27,15 @@ pub(super) enum Resource {
     Outbound(Reservation),
 }
 
+impl Resource {
+    pub fn get_service_id(&self) -> Option<ServiceId> {
+        match self {
+            Self::Service { service_id, .. } => Some(*service_id),
+            Self::Outbound(_) => None,
+        }
+    }
+}
+
 impl fmt::Display for Resource {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Reservation {
@@ -89,6 +98,9 @@ pub(super) struct RetiredEntry {
     pub is_reserved: bool,
     /// Whether it is kept for such an endpoint, and none has reported a flow. It then has no effect.
     pub is_dormant: bool,
+    /// The last `services[].holder_timeout` of a service address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder_timeout_millis: Option<u64>,
 }
 
 impl RetiredEntry {
@@ -164,6 +176,7 @@ impl RetiredEntry {
 /// The resources of the current entries of a configuration.
 pub(super) struct Coverage {
     services: BTreeMap<SocketAddr, ServiceId>,
+    balancing: BTreeMap<ServiceId, crate::Balancing>,
     /// A UDP service without affinity holds no flow, so it is never retired.
     datagram_addresses: Vec<InnerAddress>,
     reservations: Vec<Reservation>,
@@ -196,6 +209,7 @@ impl Coverage {
         Self {
             services: (services.map(|service| (service.address.into(), service.service_id)))
                 .collect(),
+            balancing: shared.balancing.clone(),
             datagram_addresses: Vec::from_iter(
                 shared
                     .datagram_services
@@ -218,6 +232,9 @@ impl Coverage {
             .map(move |(index, resource)| RetiredEntry {
                 id: pumice_wire::mix_bits(digest.wrapping_add(index)),
                 generation,
+                holder_timeout_millis: (resource.get_service_id())
+                    .and_then(|service_id| self.balancing.get(&service_id)?.holder_timeout)
+                    .map(|timeout| timeout.as_millis() as u64),
                 resource,
                 reset: None,
                 is_reserved: true,

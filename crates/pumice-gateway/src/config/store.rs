@@ -74,8 +74,25 @@ impl ConfigStore {
         })
     }
 
+    #[cfg(test)]
     pub fn get_settings(&self) -> &Settings {
         &self.settings
+    }
+
+    /// The settings, in which a service that has only retired addresses keeps its `holder_timeout`.
+    pub fn build_policy_settings(&self) -> Settings {
+        let mut settings = self.settings.clone();
+        for entry in &self.config.retired {
+            if let Some(millis) = entry.holder_timeout_millis
+                && let Some(service_id) = entry.resource.get_service_id()
+                && (self.settings.services.iter()).all(|own| own.service_id != service_id)
+            {
+                let timeout =
+                    &mut (settings.balancing.entry(service_id).or_default()).holder_timeout;
+                *timeout = (*timeout).max(Some(std::time::Duration::from_millis(millis)));
+            }
+        }
+        settings
     }
 
     pub fn build_retired_index(&self) -> RetiredIndex {

@@ -295,6 +295,28 @@ fn reloaded_holder_timeout_of_a_service_sets_the_wait_for_its_silent_backend() {
     }
 }
 
+/// The gateways' own timeout is 60 s.
+#[test]
+fn retired_service_keeps_its_holder_timeout() {
+    let (mut site, connection) = create_plain_flow(Site::new());
+    let mut settings = site.cluster.settings.clone();
+    let service_id = settings.services[0].service_id;
+    (settings.balancing.entry(service_id).or_default()).holder_timeout =
+        Some(std::time::Duration::from_secs(90));
+    let mut retired_settings = site.cluster.settings.clone();
+    retired_settings.services.clear();
+    for settings in [settings, retired_settings] {
+        (site.cluster).update_gateway(site.gateways[0], |gateway, now| {
+            gateway.controller.replace_settings(now, settings).unwrap()
+        });
+        site.cluster.run_for(30 * SECOND);
+    }
+    site.cluster.kill(connection.acceptor.process);
+    site.route_through(1);
+    site.cluster.run_for(80 * SECOND);
+    assert_eq!(send_request(&mut site.cluster, connection.opener), None);
+}
+
 /// After 30 s of retransmissions, the next one is far more than 5 s away.
 #[test]
 fn plain_peer_that_has_backed_off_is_reset_at_the_eviction() {
