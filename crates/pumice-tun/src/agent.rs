@@ -363,13 +363,15 @@ impl TunAgent {
         let cluster = ClusterRecord {
             epoch: order.map(|order| order.epoch),
             takeover_count: order.map(|order| order.takeover_count),
+            zone: order.map(|order| order.zone).unwrap_or_default(),
+            zone_changed_at_millis: order.map_or(0, |order| order.zone_changed_at_millis),
             is_healthy: (self.listener_states.iter()).all(|(offer, _)| offer.borrow().is_healthy),
             server_ip: (self.path.socket.lock_source_table())
                 .and_then(|mut table| *table.get_server_ip_mut()?),
             gateways: bridge
                 .agent
                 .iter_gateways()
-                .take(MAX_SAVED_GATEWAYS)
+                .take(MAX_SAVED_GATEWAYS - 1)
                 .collect(),
         };
         self.has_save_failed = false;

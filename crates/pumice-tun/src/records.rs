@@ -57,7 +57,7 @@ impl AccessRecord {
     }
 }
 
-/// The most gateways saved. Each takes up to 19 bytes of the slot.
+/// The most gateways that a file has. Each takes up to 19 bytes of the slot, so one fewer fits beside a zone.
 pub(super) const MAX_SAVED_GATEWAYS: usize = 24;
 
 wire_struct! {
@@ -73,6 +73,9 @@ wire_struct! {
         pub is_healthy: bool,
         /// Version 0.3 omits it, and counts its takeovers in `epoch`.
         pub takeover_count: Option<u64>,
+        /// Version 0.3 omits both, so they read as 0.
+        pub zone: pumice_wire::ZoneId,
+        pub zone_changed_at_millis: u64,
     }
 }
 
@@ -81,6 +84,8 @@ impl ClusterRecord {
         self.epoch.map(|epoch| SavedOrder {
             epoch,
             takeover_count: self.takeover_count.unwrap_or(epoch),
+            zone: self.zone,
+            zone_changed_at_millis: self.zone_changed_at_millis,
         })
     }
 }

@@ -473,6 +473,7 @@ mod tests {
             epoch: Some(6),
             takeover_count: None,
             gateways: [get_address()].into_iter().collect(),
+            ..Default::default()
         };
         let new_file = create_file(&new_path, 2);
         let contents = include_bytes!("../../../golden/v1/agent-state.bin");
@@ -583,12 +584,15 @@ mod tests {
                 .unwrap();
             file.clear_flow(slot.unwrap()).unwrap();
         }
+        let longest_address: SocketAddr = "[2001:db8::1]:7420".parse().unwrap();
         let cluster = ClusterRecord {
-            server_ip: None,
+            server_ip: Some(longest_address.ip()),
             is_healthy: true,
             epoch: Some(1),
             takeover_count: Some(2),
-            gateways: [get_address(); MAX_SAVED_GATEWAYS].into(),
+            zone: pumice_wire::ZoneId(3),
+            zone_changed_at_millis: 4,
+            gateways: (1..MAX_SAVED_GATEWAYS).map(|_| longest_address).collect(),
         };
         file.write_cluster(&cluster).unwrap();
         assert_eq!(file.read_cluster(), Some(cluster));

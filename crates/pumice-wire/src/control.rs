@@ -215,6 +215,8 @@ wire_message! {
         pub zone: crate::ZoneId = 10,
         /// Unless it is 0, the next heartbeat to this gateway follows within this time. See [`WatchPlan`](crate::WatchPlan).
         pub watch_period_millis: u16 = 11,
+        /// The uptime at which the incarnation has changed to `zone`, or 0 if it has started there.
+        pub zone_changed_at_millis: u64 = 17,
     }
 }
 
@@ -288,6 +290,7 @@ impl Heartbeat {
             config: None,
             zone: crate::ZoneId::NONE,
             watch_period_millis: 0,
+            zone_changed_at_millis: 0,
         }
     }
 }

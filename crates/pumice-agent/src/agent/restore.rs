@@ -38,6 +38,10 @@ pub struct SavedOrder {
     pub epoch: u64,
     /// Decides between copies of the incarnation, such as a VM and its clone.
     pub takeover_count: u64,
+    /// The zone of the process that has saved this.
+    pub zone: pumice_wire::ZoneId,
+    /// The uptime at which the incarnation has changed to `zone`, or 0. Earlier evictions of `zone` spare it.
+    pub zone_changed_at_millis: u64,
 }
 
 /// What [`Agent::restore_flow`] needs.

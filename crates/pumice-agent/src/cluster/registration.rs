@@ -56,6 +56,8 @@ enum Takeover {
 pub(crate) struct Registration {
     claims: Claims,
     zone: ZoneId,
+    /// `None` from a restart in another zone until [`Self::mark_resumed`].
+    zone_changed_at_millis: Option<u64>,
     epoch: Epoch,
     /// Orders the copies of this incarnation.
     takeover_count: u64,
@@ -86,6 +88,9 @@ impl Registration {
         Self {
             claims,
             zone,
+            zone_changed_at_millis: (identity.order).map_or(Some(0), |order| {
+                (order.zone == zone).then_some(order.zone_changed_at_millis)
+            }),
             epoch: Epoch::new(
                 identity.wall_clock_start_millis,
                 identity.order.map(|order| order.epoch),
@@ -112,6 +117,7 @@ impl Registration {
     pub fn mark_resumed(&mut self, now: Instant) {
         self.is_settled = self.epoch.get_fixed_millis().is_some();
         (self.moved_at_millis, self.takeover) = (self.get_uptime_millis(now), Takeover::Pending);
+        (self.zone_changed_at_millis).get_or_insert(self.moved_at_millis);
     }
 
     /// What a later process of this incarnation needs, once the epoch is fixed.
@@ -119,6 +125,8 @@ impl Registration {
         Some(SavedOrder {
             epoch: self.epoch.get_fixed_millis()?,
             takeover_count: self.takeover_count,
+            zone: self.zone,
+            zone_changed_at_millis: self.zone_changed_at_millis?,
         })
     }
 
@@ -500,6 +508,7 @@ impl Registration {
             },
             is_goodbye: self.is_leaving,
             zone: self.zone,
+            zone_changed_at_millis: self.zone_changed_at_millis.unwrap_or(uptime_millis),
             ..Heartbeat::new(self.claims.clone(), epoch, uptime_millis)
         }
     }

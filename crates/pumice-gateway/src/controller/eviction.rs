@@ -182,7 +182,8 @@ impl Controller {
             let age =
                 now - entry.report.arrived_at + Duration::from_millis(entry.report.uptime_millis);
             let start_millis = cluster_time_millis.saturating_sub(age.as_millis() as u64);
-            entry.endpoint.epoch < compute_min_epoch(&eviction, start_millis)
+            entry.endpoint.epoch
+                < compute_min_epoch(&eviction, start_millis, entry.report.zone_changed_at_millis)
         };
         for endpoint_id in Vec::from_iter(ids) {
             (self.directory.registry).evict_incarnations(endpoint_id, is_evicted);

@@ -114,6 +114,7 @@ impl Fixture {
                 first_proven_at: time,
                 arrived_at: time,
                 uptime_millis: 0,
+                zone_changed_at_millis: 0,
                 sequence: 0,
                 watch_period_millis: 0,
                 period: PERIOD,

@@ -425,6 +425,7 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
     });
     (heartbeat.cluster_time_millis, heartbeat.takeover_count) = (1, 1);
     heartbeat.watch_period_millis = 1;
+    heartbeat.zone_changed_at_millis = 1;
     let ip = std::net::Ipv6Addr::LOCALHOST.into();
     let egress_use = pumice_wire::EgressUse {
         public_ip: ip,

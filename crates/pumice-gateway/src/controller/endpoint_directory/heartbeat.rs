@@ -66,6 +66,7 @@ impl<'a> HeartbeatSender<'a> {
                 first_proven_at: issued_at,
                 arrived_at: context.now,
                 uptime_millis: heartbeat.uptime_millis,
+                zone_changed_at_millis: heartbeat.zone_changed_at_millis,
                 sequence: heartbeat.sequence,
                 watch_period_millis: heartbeat.watch_period_millis,
                 period: context.leases.heartbeat_period,

@@ -32,6 +32,7 @@ pub(crate) struct Report {
     /// When the heartbeat arrived.
     pub arrived_at: Instant,
     pub uptime_millis: u64,
+    pub zone_changed_at_millis: u64,
     pub sequence: u8,
     pub watch_period_millis: u16,
     /// The period that the endpoint was last told.

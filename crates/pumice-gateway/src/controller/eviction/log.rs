@@ -53,7 +53,11 @@ impl EvictionLog {
         ];
         let evictions = targets.into_iter().filter_map(|target| self.find(target));
         evictions.fold(0, |epoch, eviction| {
-            epoch.max(compute_min_epoch(eviction, start_millis))
+            epoch.max(compute_min_epoch(
+                eviction,
+                start_millis,
+                heartbeat.zone_changed_at_millis,
+            ))
         })
     }
 
@@ -112,11 +116,22 @@ impl EvictionLog {
 
 /// The lowest epoch that `eviction` leaves to a process whose uptime began at `start_millis`. That is read on
 /// the clock of a gateway that has the eviction, whereas the epoch may be from one that was behind.
-pub(super) fn compute_min_epoch(eviction: &Eviction, start_millis: u64) -> u64 {
+/// An incarnation that has changed its zone has kept its epoch, so only the time of the change counts for a zone.
+pub(super) fn compute_min_epoch(
+    eviction: &Eviction,
+    start_millis: u64,
+    zone_changed_at_millis: u64,
+) -> u64 {
+    let (start_millis, min_epoch) = match eviction.target {
+        EvictionTarget::Zone(_) if zone_changed_at_millis != 0 => {
+            (start_millis.saturating_add(zone_changed_at_millis), 0)
+        }
+        _ => (start_millis, eviction.min_epoch),
+    };
     let age_millis = eviction.ordered_at_millis.saturating_sub(start_millis);
     match Duration::from_millis(age_millis) > START_MARGIN {
         true => u64::MAX,
-        false => eviction.min_epoch,
+        false => min_epoch,
     }
 }
 
@@ -200,6 +215,20 @@ pub(super) mod tests {
             target: EvictionTarget::Zone(ZONE),
             ..create_eviction(0, millis)
         }
+    }
+
+    #[test]
+    fn eviction_of_a_zone_spares_an_incarnation_that_joins_it_later() {
+        let log = create_log([create_zone_eviction(50_000), create_eviction(7, 50_000)]);
+        let cases = [(8, 0), (8, 40_000), (8, 60_000), (7, 60_000)];
+        let epochs = cases.map(|(id, changed_at_millis)| {
+            let claims = crate::controller::fixture::create_claims(1);
+            let mut heartbeat = Heartbeat::new(claims, 0, 100_000);
+            (heartbeat.claims.endpoint_id, heartbeat.zone) = (EndpointId(id), ZONE);
+            heartbeat.zone_changed_at_millis = changed_at_millis;
+            log.get_min_epoch(&heartbeat, 100_000)
+        });
+        assert_eq!(epochs, [u64::MAX, u64::MAX, 0, u64::MAX]);
     }
 
     #[test]
