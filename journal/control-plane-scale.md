@@ -70,6 +70,21 @@ Three watchers at 1 s cost each of 40 gateways 2,250 heartbeats a second with 30
 
 A false suspicion must end quickly, or the few unsuspected backends would get all new flows. So each gateway challenges a suspected endpoint at once.
 
+Watchers added a feedback loop. With six benchmarks at once, each controller got about a fifth of a core, took its queued heartbeats for missing ones, and challenged their senders: 29 to 35% CPU, and a median delay of up to 11 s. Now an endpoint is late only if the socket has been emptied since its heartbeat was due.
+The scripted backends got the agent's pacing in the same step, so I cannot say what each gained. Together they gave 18 to 28% and medians of up to 1.1 s, but the p99 stayed at 8 to 69 s: the threads waited for a core three to four times as long as they ran. Alone, the same scenarios kept up.
+
+I also ran 2,000 plain seeds with a period of several seconds. None reset a live flow. 31 failed checks that assume a lease of 3 s: 46 late resets, and one outbound flow that its server had not accepted when the run ended. I did not trace those.
+
+## 40 XDP gateways on ten cores
+
+The lab's 3,300 endpoints register with 40 socket gateways in under 12 s on eight shared cores. With `--xdp` on ten they had not after 120 s, before and after these changes. In a run of 0.3.1:
+
+- One gateway received about 10,000 datagrams a second, where heartbeats need 2,300. An endpoint that is not yet accepted repeats each heartbeat after 50 ms, and one without any gateway probes all 40 seeds every 400 ms.
+- The CPU went to controllers (48%), to workers (26%), which had only probes and list requests to answer, and to the endpoints (23%). No function had over 4%.
+- The gateway's veth dropped 28% of the frames that it sent. The lab waits until all 150 endpoints of a process have a lease at all 40 gateways at one time.
+
+So the likely cause is a congestion collapse of the start, which the lab's XDP topology makes dearer for each datagram and lossy. It is not fixed. The first thing to try is to stop probing a seed that already gets heartbeats.
+
 ## Limits
 
 A report named at most 256 endpoints that few gateways reach, and now has pages. If every gateway of a zone named all of its endpoints, each peer would merge 260,000 identifiers four times a second at full size. So beyond the first page about six gateways name each. The default `xdp.endpoint_capacity` has doubled. The targets reach no other limit, and [Sizing](../docs/sizing.md#6-limits-of-one-cluster) states those.
@@ -78,5 +93,7 @@ A report named at most 256 endpoints that few gateways reach, and now has pages.
 
 With 150,000 flows, the kernel's list of sockets and its parsing were 39% of the restart, and the rest was in series with it: two sets of all tuples under SipHash, a tree insertion for each flow, and four cache misses for each socket.
 The list now runs in threads of its own, one for each address family, while the state file is read. It must follow the opening of the device, so that the agent sees every later segment, and so the device now opens first.
+
+In three alternating restarts with 300,000 flows on the busy VM, the stall went from 3.1, 4.1 and 3.6 s to 1.6, 1.3 and 5.6 s. That misses 0.5 s, and I did not find the cause of the last run.
 
 The list is what remains, since the kernel visits each socket of the host and fills a `tcp_info` for it. Adopting each socket at its flow's first packet would hide it, but would put a second, lazy path into the code that decides which bytes were delivered. I did not build that.
