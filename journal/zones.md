@@ -20,3 +20,25 @@ The excess goes to zones in proportion to their surplus, not to their weight: ot
 ## Endpoints
 
 An inside endpoint ranks gateways by health, then by zone, then by hash. Only a flow's first move prefers the zone too. Later moves must reach the other zones soon, because the fault may lie between the local gateways and the peer.
+
+## Measurements
+
+`pumice lab run --xdp scenarios/zone-eviction.toml` has 6 gateways, 300 backends and 1.2 million plain flows. Each row is one run of a release build, on a shared AMD EPYC with 32 cores.
+These runs had routers that kept a backend's replies in its zone, which the lab's inside endpoints now do themselves. The target was 10 s.
+
+| run | load average | lost flows | time to the RST: p50, p99, max | queries a flow | promises |
+|---|---|---|---|---|---|
+| with a second round for every flow | 40 to 66 | 399,334 | 14.5 s, 33 s, 37 s | 70 | 6 of the new flows waited 2 s (P4) |
+| [without it](evictions.md#senders-that-have-backed-off) | over 100 | 399,334 | timeouts | 35 | invalid: the generator was 0.9 s late, and leases lapsed. P1 and P4 failed, and P2 for 18,760 new flows |
+| the same, a quarter of the flows | over 100 | 99,709 | 3.8 s, 5.9 s, 7.2 s | 29 | held |
+| the same, all flows | 35 to 50 | 399,334 | 4.4 s, 7.1 s, 15.9 s | 29 | held |
+
+In the last run, 99.9% of the flows were reset within 7.9 s. The rest, and the failures of P2 in the invalid run, are not explained.
+The lab counted 1.2% of the inside bytes across zones with agents, and 20.5% in the last run, which includes the queries for the dead zone's flows.
+
+On Linux's TCP (`crates/pumice-cli/tests/plain/zones.rs`), a zone that was cut off and lost a gateway served 20 exchanges and 20 new connections in at most 63 ms. After a zone's eviction, the last client that had backed off was reset in 2.15 s.
+
+### Why some reconnecting devices wait 2 s
+
+This follows from the code and from waits of exactly 2,005 ms, and no experiment has isolated it. A SYN that is shed or delayed for 1 s is repeated, so the built-in TCP takes no sample of the round trip (Karn's rule), and its timeout stays at 2 s.
+One more loss, of the request or of the update that opens a cookie's window, then costs that timeout. It is not fixed.
