@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use pumice_gateway::Worker;
+use pumice_gateway::{DropReason, Event, Worker};
 use pumice_io::{
     BusyPoll, ReceiveBatch, SendDeadline, UdpSocket, Waker, WorkerSockets, read_clock,
     wait_readable,
@@ -45,6 +45,9 @@ const PREFETCH_DATAGRAM_COUNT: usize = 32;
 /// The minimum turn length while new misses can only be queued, since waking for each batch of them would
 /// start no work.
 const QUEUEING_TURN_TIME: Duration = Duration::from_millis(1);
+/// With this many misses in such a turn, the receive thread needs the whole core, and the unread input waits in
+/// the interface. A miss that is dropped there returns after up to 1 s.
+const MIN_BURST_MISS_COUNT: u64 = 512;
 
 /// Those of the data address and of the anycast address.
 const SOCKET_COUNT: usize = 10;
@@ -214,9 +217,9 @@ impl WorkerLoop {
         let has_plain_peers = self.plain_queue.is_some();
         let mut handle = |has_plain_packets, now, batch: &ReceiveBatch| {
             let (worker, recoveries) = (&mut self.worker, &mut self.recoveries);
-            let old_count = worker.get_queued_packet_count();
+            let old_count = count_deferred_packets(worker);
             handle_batch(worker, recoveries, has_plain_packets, now, batch);
-            worker.get_queued_packet_count().saturating_sub(old_count)
+            (count_deferred_packets(worker) - old_count) as usize
         };
         for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
             if class == OPENING_CLASS && should_drain_syns {
@@ -259,6 +262,12 @@ impl WorkerLoop {
     }
 }
 
+/// The packets that `worker` has queued, or dropped as repeats of queued ones.
+fn count_deferred_packets(worker: &Worker) -> u64 {
+    let counters = worker.get_counters();
+    counters.get_event(Event::QueryQueued) + counters.get_drop(DropReason::SpuriousRetransmission)
+}
+
 /// `has_plain_packets` is set for a ring's batch, in which source port 0 marks a plain peer's packet.
 fn handle_batch(
     worker: &mut Worker,
@@ -292,13 +301,16 @@ impl EventLoop for WorkerLoop {
         let readable = self.wait_for_input(waker)?;
         self.begin_turn()?;
         let turn_start = read_clock();
+        let old_count = count_deferred_packets(&self.worker);
         let unread_classes = self.receive_input(turn_start, &readable)?;
         let mut has_input = unread_classes.contains(&true);
         if let Some(queue) = &mut self.plain_queue {
             has_input |= queue.receive_packets(&mut self.worker)?;
         }
         let now = read_clock();
-        let has_packets = unread_classes[..OPENING_CLASS].contains(&true);
+        let is_burst = self.rings.is_some()
+            && count_deferred_packets(&self.worker) - old_count >= MIN_BURST_MISS_COUNT;
+        let has_packets = is_burst || unread_classes[..OPENING_CLASS].contains(&true);
         self.worker.set_unread_input(has_input, has_packets);
         if let Some(recoveries) = &mut self.recoveries {
             recoveries.poll_table(&mut self.worker, now);
