@@ -34,6 +34,22 @@ Its first test passed without forwarding one copy, since backends bundle their a
 | 0.3.1 | 6.7 | 942,000 | 1,000 |
 | one scheduler | 4.7 | 602,000 | 38,000 |
 
+### What it costs
+
+**A burst of devices' requests on one core is slower than before.** The old queue took one copy of a miss, where the scheduler parses it, digests it and later gives it a recovery. The worker's share of the core rose from 15 to 40%.
+
+| | longest recovery, ms | gateway µs a flow |
+|---|---|---|
+| 150,000 requests on one core, busy: 0.3.1 | 1,201 | 9.3 |
+| one scheduler | 1,904; 2,541 | 12.9; 16.1 |
+| with the two changes below | 1,499; 1,804 | 11.7; 12.6 |
+| `storm-two-cores`, quiet, before those two changes | 1,787, against 1,388 to 1,637 in earlier runs of the old queue | 7.2, against 6.1 |
+
+Two other busy runs of 0.3.1 took 321 and 592 ms, but their generator spread the burst over more than a second.
+
+Duplicates took a ring's whole work budget, so the ring overflowed into the sockets, and they now count like queued misses. A turn with 512 misses also counts as leaving input unread, which leaves the core to the receive thread.
+The two were not measured apart. The ring still overflows in the first 400 ms, so a cheaper way into the queue is the next step. No symbol of the worker exceeds 2% of the profile.
+
 ## Attached backups
 
 An attached backup made its packet a hit, which bypassed admission, deduplication and `Queued`. The session now counts as idle until that packet has left the scheduler.
@@ -77,7 +93,7 @@ Delaying recoveries drains nothing if hits fill the socket, hence the condition.
 Starting nothing at all gave 4.8 s, but then a flood could stop every recovery.
 
 **Wrong guess.** The lost connections looked like noise, and three seeds showed that they were not. The overload had a real storm: all SYNs of its first seconds time out together, and their refusals blocked each gateway for a second.
-A turn now answers at most 64 overdue SYNs. That lowered the case's longest stall from 1.6 to 0.5 s. A real worker needs only 5 ms for the former 1,024, so little of that gain is expected there.
+A turn with unread input now answers at most 64 overdue SYNs. That lowered the case's longest stall from 1.6 to 0.5 s. A real worker needs only 5 ms for the former 1,024, so little of that gain is expected there.
 
 Notices after 100 ms in place of 200 made the burst longer (5.4 and 5.6 s against 5.2).
 

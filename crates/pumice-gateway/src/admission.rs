@@ -71,6 +71,10 @@ impl AdmissionController {
         });
     }
 
+    pub fn has_unread_input(&self) -> bool {
+        self.frame_credit.is_some()
+    }
+
     pub fn finish_turn(&mut self, has_delayed_packets: bool) {
         (self.turn_cost, self.has_delayed_packets) = (0, has_delayed_packets);
         self.input.finish_turn();

@@ -22,7 +22,7 @@ use crate::{DropReason, Event};
 /// Up to this many delayed SYNs wait for a lost or late answer, and not for an overload that ends in a refusal.
 const MAX_SHORT_SYN_QUEUE: usize = 4;
 
-/// Refusals and notices for SYNs may be one in this many of the datagrams that a turn can send for overdue requests.
+/// While input is unread, refusals and notices for SYNs may be one in this many of the datagrams that a turn can send for overdue requests.
 const DATAGRAMS_PER_SYN_ANSWER: usize = 16;
 
 /// About 25 MB, and a second of a worker's highest rate. Further SYNs are refused.
@@ -305,7 +305,10 @@ impl Turn<'_> {
         let (mut last_session_id, max_count) =
             (None, usize::from(self.state.config.initial_query_window));
         // The SYNs of an overload's start time out together, and their answers must not delay established flows.
-        let mut syn_budget = max_count.div_ceil(DATAGRAMS_PER_SYN_ANSWER);
+        let mut syn_budget = match self.state.admission.has_unread_input() {
+            true => max_count.div_ceil(DATAGRAMS_PER_SYN_ANSWER),
+            false => max_count,
+        };
         // Notices to inside senders are bundled, so `max_count` datagrams may hold ten times as many
         // notices.
         let max_outbox_length = self.state.outbox.len() + max_count;
