@@ -34,7 +34,8 @@ These runs had routers that kept a backend's replies in its zone, which the lab'
 | the same, all flows | 35 to 50 | 399,334 | 4.4 s, 7.1 s, 15.9 s | 29 | held |
 
 In the last run, 99.9% of the flows were reset within 7.9 s. The rest, and the failures of P2 in the invalid run, are not explained.
-The lab counted 1.2% of the inside bytes across zones with agents, and 20.5% in the last run, which includes the queries for the dead zone's flows.
+A later run of a quarter of the flows, with the scenario's own `ecmp` and a debug build at a load of 50 to 91, took 3.8 s, 10.4 s and 18.9 s, and the promises held. The cause of that longer tail was not isolated.
+The lab counted 1.2% of the inside bytes across zones with agents, and 20.5% in the table's last run, which includes the queries for the dead zone's flows.
 
 On Linux's TCP (`crates/pumice-cli/tests/plain/zones.rs`), a zone that was cut off and lost a gateway served 20 exchanges and 20 new connections in at most 63 ms. After a zone's eviction, the last client that had backed off was reset in 2.15 s.
 
