@@ -71,6 +71,14 @@ impl HolderCache {
         );
     }
 
+    /// Removes the entry of `tuple` if it names `holder_id`.
+    pub(crate) fn remove_entry(&self, tuple: &Tuple, holder_id: EndpointId) {
+        let (bucket, key) = self.locate_bucket(tuple);
+        for slot in &bucket.entries {
+            _ = slot.compare_exchange(key.with_holder(holder_id).0, 0, Relaxed, Relaxed);
+        }
+    }
+
     /// See [`HolderBucket::admit_guess`].
     pub(crate) fn admit_guess(&self, now: Instant, tuple: &Tuple) -> bool {
         let (bucket, key) = self.locate_bucket(tuple);

@@ -311,9 +311,13 @@ impl<'a> Turn<'a> {
         let is_reset = flags.contains(TcpFlags::RST);
         let (endpoint, side) = self.authorize_sender(input, token, &packet.tuple, is_reset)?;
         self.record_grant(endpoint, &packet.tuple.reverse());
+        // An inbound flow gets its entry from the SYN-ACK, since an offered SYN may be lost. Anyone can forge a
+        // SYN, so that displaces no other entry.
+        let is_accepted = flags.contains(TcpFlags::SYN)
+            && self.find_cached_holder(&packet.tuple.reverse()).is_none();
         let holders = &mut self.state.plain.holders;
         // An outbound flow needs its entry only for the sequence tag, or while its port has several owners.
-        if side == Side::Opener {
+        if side == Side::Opener || is_accepted {
             holders.insert(&packet.tuple.reverse(), token.endpoint_id);
         }
         holders.record_sent(&packet, token.endpoint_id, endpoint.get_incarnation());

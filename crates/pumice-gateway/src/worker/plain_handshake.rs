@@ -34,7 +34,8 @@ impl<'a> Turn<'a> {
         cookie: Option<u32>,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
-        let address = pumice_wire::Packet::parse(bytes)?.tuple.destination;
+        let tuple = pumice_wire::Packet::parse(bytes)?.tuple;
+        let address = tuple.destination;
         let service = self.snapshot.policy.find_service(address);
         match (input.sender, service) {
             (Sender::Inside(backend), Some(service))
@@ -47,7 +48,10 @@ impl<'a> Turn<'a> {
                 self.record_busy_service(backend, reason, address);
                 let rejection = (backend.get_id(), reason, attempt);
                 match cookie {
-                    None => self.offer_plain_syn(bytes, Some(rejection), false),
+                    None => {
+                        (self.state.plain.holders).remove_entry(&tuple, backend.get_id());
+                        self.offer_plain_syn(bytes, Some(rejection), false)
+                    }
                     // The relaying gateway may have chosen another backend for it.
                     Some(_) if input.source.is_relayed => Err(DropReason::UnexpectedFrame),
                     Some(cookie) => self.hand_over_client(bytes, cookie, rejection),
@@ -164,11 +168,6 @@ impl<'a> Turn<'a> {
                 return Err(DropReason::ReceiverUnreachable);
             }
         };
-        // Anyone can forge a SYN, so it displaces only the entry of a backend that has rejected it.
-        let holder_id = self.find_cached_holder(&tuple);
-        if holder_id.is_none() || holder_id == rejection.map(|(id, ..)| id) {
-            self.state.plain.holders.insert(&tuple, backend.get_id());
-        }
         header.flags = TcpFlags::SYN;
         let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
         self.send_frame(

@@ -108,10 +108,6 @@ impl PlainRun {
         self.failures.extend(audit.failures);
         self.marks
             .insert(("plain", "audited payload"), audit.payload_count);
-        self.marks.insert(
-            ("plain", "payload after a stale offer"),
-            audit.stale_offer_count,
-        );
         SeedResult {
             failures: self.failures,
             marks: self.marks,

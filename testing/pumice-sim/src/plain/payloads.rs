@@ -16,12 +16,7 @@ pub(super) struct PayloadAudit {
     /// The hosts that have sent a segment other than an RST on a tuple, or taken over its cookie. A
     /// former holder stays, since a gateway's cache may outlive its connection.
     holders: HashSet<(Tuple, SocketAddr)>,
-    /// Each tuple, gateway and host of a SYN that was offered.
-    offers: HashSet<(Tuple, SocketAddr, SocketAddr)>,
     pub payload_count: u64,
-    /// The payloads that followed such an offer to a host that had not accepted it. They are a known issue
-    /// of the handshake, in which no flow is recovered.
-    pub stale_offer_count: u64,
     pub failures: BTreeSet<String>,
 }
 
@@ -32,10 +27,7 @@ impl PayloadAudit {
             return;
         }
         for frame in datagram.iter_frames() {
-            let (Frame::Plain { packet, .. }
-            | Frame::PlainSyn { packet, .. }
-            | Frame::CookieSyn { packet, .. }) = frame
-            else {
+            let (Frame::Plain { packet, .. } | Frame::CookieSyn { packet, .. }) = frame else {
                 continue;
             };
             let Ok(packet) = Packet::parse(packet) else {
@@ -44,8 +36,6 @@ impl PayloadAudit {
             let tuple = packet.tuple;
             if source.port() == PLAIN_PEER_PORT {
                 self.peer_tuples.insert(tuple);
-            } else if matches!(frame, Frame::PlainSyn { .. }) {
-                self.offers.insert((tuple, source, destination));
             } else if matches!(frame, Frame::CookieSyn { .. }) {
                 self.holders.insert((tuple, destination));
             } else if !self.peer_tuples.contains(&tuple) {
@@ -53,12 +43,7 @@ impl PayloadAudit {
                 (self.holders).extend((!is_reset).then(|| (tuple.reverse(), source)));
             } else if !packet.payload.is_empty() {
                 self.payload_count += 1;
-                if self.holders.contains(&(tuple, destination)) {
-                    continue;
-                }
-                if self.offers.contains(&(tuple, source, destination)) {
-                    self.stale_offer_count += 1;
-                } else {
+                if !self.holders.contains(&(tuple, destination)) {
                     self.failures.insert(format!(
                         "P2: {source} sent a payload of {tuple} to {destination}, which has had no connection on it"
                     ));
