@@ -57,6 +57,7 @@ pub(crate) struct Balancer {
     branches: Vec<Branch>,
     root: Node,
     max_weight: u32,
+    has_equal_weights: bool,
     /// For 98% of the flows, a rendezvous score is within this distance of the previous one.
     likely_score_gap: f64,
 }
@@ -70,6 +71,9 @@ impl Balancer {
         Self {
             algorithm,
             max_weight: (backends.iter().map(|backend| backend.weight)).fold(0, u32::max),
+            has_equal_weights: backends
+                .windows(2)
+                .all(|pair| pair[0].weight == pair[1].weight),
             seeds: (backends
                 .iter()
                 .map(|backend| DrawSeed::new(backend.endpoint_id)))
@@ -119,15 +123,18 @@ impl Balancer {
         }
     }
 
-    /// The result of [`Candidate::invert_weight`] for `endpoint_id`, if it is a backend.
-    pub fn find_inverse_weight(&self, endpoint_id: EndpointId) -> Option<u16> {
-        let index = (self.backends)
-            .binary_search_by_key(&compute_trie_key(endpoint_id), get_trie_key)
-            .ok()?;
-        Some(Candidate::invert_weight(
-            self.backends[index].weight,
-            self.max_weight,
-        ))
+    /// The result of [`Candidate::invert_weight`] for `endpoint_id`. One that takes no new flows counts with the
+    /// highest weight.
+    pub fn get_inverse_weight(&self, endpoint_id: EndpointId) -> u16 {
+        let backends = if self.has_equal_weights {
+            &[][..]
+        } else {
+            &self.backends
+        };
+        match backends.binary_search_by_key(&compute_trie_key(endpoint_id), get_trie_key) {
+            Ok(index) => Candidate::invert_weight(backends[index].weight, self.max_weight),
+            Err(_) => Candidate::MIN_INVERSE_WEIGHT,
+        }
     }
 
     pub fn len(&self) -> usize {

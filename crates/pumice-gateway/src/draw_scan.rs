@@ -3,7 +3,7 @@
 use multiversion::multiversion;
 use pumice_wire::DrawSeed;
 
-/// The seeds of one step without a branch. The step with a match is repeated for each seed.
+/// The seeds of one step without a branch.
 const CHUNK_LENGTH: usize = 32;
 
 /// The bound on each backend's draw.
@@ -23,27 +23,20 @@ pub(crate) fn find_low_draw<'a>(
     max_draws: MaxDraws<'a>,
 ) -> Option<usize> {
     let (chunks, _) = seeds.as_chunks::<CHUNK_LENGTH>();
-    let mut start = 0;
-    for chunk in chunks {
-        let mut has_low_draw = false;
-        match max_draws {
-            MaxDraws::Common(max_draw) => {
-                for seed in chunk {
-                    has_low_draw |= seed.is_low(flow_hash, max_draw);
-                }
-            }
-            MaxDraws::Each(max_draws) => {
-                for (seed, &max_draw) in chunk.iter().zip(&max_draws[start..][..CHUNK_LENGTH]) {
-                    has_low_draw |= seed.is_low(flow_hash, max_draw);
-                }
-            }
+    for (chunk, start) in chunks.iter().zip((0..).step_by(CHUNK_LENGTH)) {
+        let bounds = match max_draws {
+            MaxDraws::Common(max_draw) => [max_draw; CHUNK_LENGTH],
+            MaxDraws::Each(max_draws) => *max_draws[start..].first_chunk()?,
+        };
+        let mut low_mask = 0;
+        for index in 0..CHUNK_LENGTH {
+            low_mask |= u64::from(chunk[index].is_low(flow_hash, bounds[index])) << index;
         }
-        if has_low_draw {
-            break;
+        if low_mask != 0 {
+            return Some(start + low_mask.trailing_zeros() as usize);
         }
-        start += CHUNK_LENGTH;
     }
-    (start..seeds.len()).find(|&index| match max_draws {
+    (chunks.len() * CHUNK_LENGTH..seeds.len()).find(|&index| match max_draws {
         MaxDraws::Common(max_draw) => seeds[index].is_low(flow_hash, max_draw),
         MaxDraws::Each(max_draws) => seeds[index].is_low(flow_hash, max_draws[index]),
     })

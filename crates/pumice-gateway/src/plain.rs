@@ -20,7 +20,7 @@ pub(crate) use egress::{
 };
 pub use holder_cache::{HolderCache, HolderSlots};
 pub(crate) use holder_index::{FlowHashes, HolderIndex};
-pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Step, add_denier};
+pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Pass, Step, add_denier};
 pub use program_table::{ProgramTable, ProgramTableMemory};
 pub(crate) use pumice_wire::is_routable;
 pub(crate) use zone_order::interleave_zones;

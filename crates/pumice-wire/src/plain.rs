@@ -72,7 +72,7 @@ wire_struct! {
 
 wire_struct! {
     /// The fields of a plain peer's segment that identify its connection.
-    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
     pub struct SegmentSummary {
         /// From the peer to the service or public address.
         pub tuple: Tuple,

@@ -1,9 +1,9 @@
 //! The segments of flows with plain TCP peers, and the gateways' questions about them.
 
 use pumice_wire::{
-    Frame, IcmpError, Instant, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet, PacketBuilder,
-    RefuseReason, SegmentClaim, SegmentHeader, SegmentSummary, SequenceNumber, SessionId,
-    SessionOption, TcpFlags, Timestamps, Tuple,
+    Frame, IcmpError, Instant, LinkToken, MAX_BACKUP_LENGTH, OFFLOADED_LOOKUP_BIT, Origin, Packet,
+    PacketBuilder, RefuseReason, SegmentClaim, SegmentHeader, SegmentSummary, SequenceNumber,
+    SessionId, SessionOption, TcpFlags, Timestamps, Tuple,
 };
 
 use super::input::{Deliver, Segment};
@@ -270,9 +270,15 @@ impl Agent {
             },
         };
         self.counters.answer_count += u64::from(claim == SegmentClaim::Held);
-        self.cluster
-            .link
-            .push_answer(arrival.sender, &Frame::PlainAnswer { lookup_id, claim });
+        let (link, answer) = (
+            &mut self.cluster.link,
+            Frame::PlainAnswer { lookup_id, claim },
+        );
+        // The XDP program handles only claims about its own queries.
+        match claim == SegmentClaim::Held && lookup_id & OFFLOADED_LOOKUP_BIT != 0 {
+            true => link.push_answer(arrival.sender, &answer),
+            false => link.push_frame(arrival.sender, &answer),
+        }
     }
 
     /// Gives the transport of the restored flow at `index` an ACK that is older than `segment`. If that

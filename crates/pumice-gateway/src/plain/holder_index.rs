@@ -119,9 +119,8 @@ impl HolderIndex {
     }
 }
 
-/// A backend that takes no new flows counts with the highest weight.
 fn create_candidate(id: EndpointId, max_draw: u32, balancer: Option<&Balancer>) -> Candidate {
-    let inverse_weight = balancer.and_then(|balancer| balancer.find_inverse_weight(id));
+    let inverse_weight = balancer.map(|balancer| balancer.get_inverse_weight(id));
     Candidate::new(
         id,
         max_draw,

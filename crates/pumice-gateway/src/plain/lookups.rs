@@ -43,6 +43,22 @@ const MAX_AWAITING_COUNT: usize = 16_384;
 /// SYNs are dropped while the oldest miss has waited longer. A shorter storm delays no connection.
 const MAX_MISS_WAIT: Duration = Duration::from_millis(500);
 
+/// Late candidates are skipped while the first candidate is wrong for more than one flow in this many.
+const MISRANK_RATIO: i16 = 64;
+/// The retransmissions of a segment join its lookup for this many ticks. A later one may find other candidates.
+const MAX_JOIN_TICKS: u8 = 10;
+
+/// Which candidates a lookup asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pass {
+    /// All, and the segment has had no lookup yet.
+    First,
+    /// Those that are not late, since the best is. If none claims the segment, it is submitted again.
+    Prompt,
+    /// All, after such a pass.
+    Second,
+}
+
 /// How a plain peer's packet has reached the gateway.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
@@ -53,6 +69,7 @@ pub(crate) struct Arrival {
     pub scheduled_id: Option<EndpointId>,
     /// The endpoint that has returned it. That is asked last, since a return is no evidence for an RST.
     pub returner_id: Option<EndpointId>,
+    pub pass: Pass,
 }
 
 impl Arrival {
@@ -62,6 +79,7 @@ impl Arrival {
             is_relayed,
             scheduled_id: None,
             returner_id: None,
+            pass: Pass::First,
         }
     }
 }
@@ -87,6 +105,8 @@ pub(crate) enum Step {
     Widen(usize),
     /// Send the queries of [`LookupTable::select_retries`].
     Retry,
+    /// End the [`Pass::Prompt`], and start the next.
+    Resubmit,
     Reset,
     Drop,
 }
@@ -110,6 +130,7 @@ pub(crate) struct Lookup {
     pub former_holder_id: Option<EndpointId>,
     /// See [`Arrival::returner_id`].
     pub returner_id: Option<EndpointId>,
+    pub pass: Pass,
     /// The id of the query that the XDP program has sent for it, or 0.
     offloaded_id: u64,
     /// Whether a peer gateway may get the packet if no candidate claims it.
@@ -159,6 +180,7 @@ impl Lookup {
             slot: None,
             former_holder_id,
             returner_id: arrival.returner_id,
+            pass: arrival.pass,
             offloaded_id: 0,
             is_relayable: !arrival.is_relayed,
             first_id: None,
@@ -235,9 +257,20 @@ impl Lookup {
         Step::Widen(2)
     }
 
+    /// Whether an answer can only be that of the best candidate.
+    pub fn has_asked_only_best(&self) -> bool {
+        self.remaining_ids.is_none() && self.returner_id.is_none() && self.pass != Pass::Prompt
+    }
+
     /// Whether no candidate has been queried yet.
     pub fn is_new(&self) -> bool {
         self.first_serial == self.last_serial
+    }
+
+    /// Whether `id`, which has this lookup's index, is its own or that of one of its queries.
+    fn has_query(&self, id: u64) -> bool {
+        let get_offset = |serial: u32| serial.wrapping_sub(self.first_serial);
+        get_offset((id >> 32) as u32) <= get_offset(self.last_serial)
     }
 
     fn get_size(&self) -> usize {
@@ -261,6 +294,8 @@ struct AnswerProgress {
     probed_at: Instant,
     /// Whether a lookup has bypassed it since its last answer.
     is_silent: bool,
+    /// Whether a lookup has timed out on it since it last answered one in time.
+    is_late: bool,
 }
 
 /// One worker's lookups, by an id that queries and answers carry: a serial number and an index.
@@ -279,6 +314,10 @@ pub(crate) struct LookupTable {
     awaiting_count: usize,
     /// The recent lookups that found a holder, less the rounds that found none.
     claim_balance: i8,
+    /// [`MISRANK_RATIO`] for each recent claim of another candidate than the best, less 1 for each of the best.
+    misrank_balance: i16,
+    /// The lookups that have timed out, by their segment and its length.
+    overdue_ids: HashMap<(SegmentSummary, usize), u64>,
     used_bytes: usize,
     max_bytes: usize,
 }
@@ -297,6 +336,8 @@ impl LookupTable {
             next_serial: seed as u32,
             awaiting_count: 0,
             claim_balance: 0,
+            misrank_balance: 0,
+            overdue_ids: HashMap::new(),
             used_bytes: 0,
             max_bytes,
         }
@@ -357,9 +398,30 @@ impl LookupTable {
         (self.progress.get(&endpoint_id)).is_some_and(|progress| progress.is_silent)
     }
 
-    /// Records that a lookup has found its holder.
-    pub fn record_claim(&mut self) {
+    /// Whether a lookup has timed out on `endpoint_id` since it last answered one in time.
+    pub fn is_late(&self, endpoint_id: EndpointId) -> bool {
+        (self.progress.get(&endpoint_id)).is_some_and(|progress| progress.is_late)
+    }
+
+    /// Whether the best candidate has often been wrong, as after scaling. Otherwise a late one is the holder,
+    /// and queries to the others would only add load.
+    pub fn is_misranking(&self) -> bool {
+        self.misrank_balance > 0
+    }
+
+    /// Whether a lookup still awaits answers about a copy of `segment`, whose packet has `length` bytes.
+    pub fn has_overdue_copy(&mut self, segment: SegmentSummary, length: usize) -> bool {
+        let id = self.overdue_ids.get(&(segment, length)).copied();
+        (id.and_then(|id| self.get_mut(id))).is_some_and(|lookup| {
+            lookup.stage == Stage::Searching && lookup.tick_count < MAX_JOIN_TICKS
+        })
+    }
+
+    /// Records that a lookup has found its holder, and whether that `is_best` among the candidates.
+    pub fn record_claim(&mut self, is_best: bool) {
         self.claim_balance = self.claim_balance.saturating_add(1);
+        let change = if is_best { -1 } else { MISRANK_RATIO };
+        self.misrank_balance = (self.misrank_balance + change).clamp(0, 16 * MISRANK_RATIO);
     }
 
     /// Whether most recent lookups have found no holder.
@@ -405,10 +467,7 @@ impl LookupTable {
 
     pub fn get_mut(&mut self, id: u64) -> Option<&mut Lookup> {
         let lookup = self.lookups.get_mut(id as u32 as usize);
-        lookup.filter(|lookup| {
-            let get_offset = |serial: u32| serial.wrapping_sub(lookup.first_serial);
-            get_offset((id >> 32) as u32) <= get_offset(lookup.last_serial)
-        })
+        lookup.filter(|lookup| lookup.has_query(id))
     }
 
     /// Records a query of the lookup `id` to `endpoint_id`, and returns the query's id and segment.
@@ -441,7 +500,9 @@ impl LookupTable {
             0 => progress.serial = Some((id >> 32) as u32),
             _ => id = *self.adopted_ids.get(&id)?,
         }
-        let lookup = self.get_mut(id)?;
+        let lookup =
+            (self.lookups.get_mut(id as u32 as usize)).filter(|lookup| lookup.has_query(id))?;
+        progress.is_late &= lookup.tick_count > 0;
         (lookup.pending_ids.contains(&endpoint_id)).then_some((id, lookup))
     }
 
@@ -454,6 +515,7 @@ impl LookupTable {
         let is_timeout = lookup.tick_count.is_power_of_two();
         for &endpoint_id in &lookup.pending_ids {
             let progress = self.progress.entry(endpoint_id).or_default();
+            progress.is_late = true;
             let is_lost = (progress.serial)
                 .is_some_and(|serial| serial.wrapping_sub(lookup.last_serial) as i32 > 0);
             if is_lost || is_timeout && now - progress.probed_at >= PROBE_INTERVAL {
@@ -491,6 +553,9 @@ impl LookupTable {
         self.get_mut(id)?;
         let lookup = self.lookups.remove(id as u32 as usize);
         self.used_bytes -= lookup.get_size();
+        if lookup.tick_count > 0 || lookup.stage != Stage::Searching {
+            (self.overdue_ids).remove(&(lookup.segment, lookup.packet.len()));
+        }
         if lookup.offloaded_id != 0 {
             self.adopted_ids.remove(&lookup.offloaded_id);
         }
@@ -509,7 +574,8 @@ impl LookupTable {
             self.ticks.push_back((now + TICK_INTERVAL, id));
         } else if self.ticks.is_empty() {
             // Frees the memory of a storm.
-            (self.lookups, self.ticks, self.progress, self.adopted_ids) = Default::default();
+            (self.lookups, self.ticks, self.progress) = Default::default();
+            (self.adopted_ids, self.overdue_ids) = Default::default();
         }
         Some(id)
     }
@@ -537,7 +603,14 @@ impl LookupTable {
             }
             (Stage::AwaitingEvidence, _) => Step::Drop,
             _ if lookup.tick_count >= MAX_QUERY_TICKS => Step::Drop,
-            _ => Step::Retry,
+            _ if lookup.pass == Pass::Prompt => Step::Resubmit,
+            (stage, _) => {
+                if (stage, lookup.tick_count) == (Stage::Searching, 1) {
+                    let key = (lookup.segment, lookup.packet.len());
+                    self.overdue_ids.insert(key, id);
+                }
+                Step::Retry
+            }
         }
     }
 
@@ -571,7 +644,7 @@ mod tests {
     #[test]
     fn backlog_delays_new_connections_only_if_its_segments_have_holders() {
         let mut table = LookupTable::new(1 << 20, 1);
-        (0..1000).for_each(|_| table.record_claim());
+        (0..1000).for_each(|_| table.record_claim(true));
         assert!(!table.is_overloaded(MAX_MISS_WAIT));
         assert!(table.is_overloaded(2 * MAX_MISS_WAIT));
         for id in 0..200 {

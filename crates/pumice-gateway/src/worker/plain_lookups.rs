@@ -12,7 +12,7 @@ use super::Turn;
 use super::input::{Input, Sender};
 use super::scheduling::Request;
 use crate::directory::Endpoint;
-use crate::plain::{Arrival, Evidence, Lookup, Step, interleave_zones};
+use crate::plain::{Arrival, Evidence, Lookup, Pass, Step, interleave_zones};
 use crate::scheduler::{Class, Entry};
 use crate::snapshot::{BalancerKey, Snapshot};
 use crate::{DropReason, Event};
@@ -36,14 +36,26 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         packet.verify_checksums()?;
         let (header, bytes) = (packet.parse_header()?, packet.as_bytes());
-        let candidate_id = (self.find_first_candidate(&packet.tuple, holder_id, arrival))
+        let segment = SegmentSummary::new(packet.tuple, &header);
+        if !packet.payload.is_empty()
+            && self
+                .state
+                .plain
+                .lookups
+                .has_overdue_copy(segment, bytes.len())
+        {
+            return Err(DropReason::SpuriousRetransmission);
+        }
+        let mut candidate_id = (self.find_first_candidate(&packet.tuple, holder_id, arrival))
             .unwrap_or(EndpointId::OUTSIDE);
+        if let Some(prompt_id) = self.find_prompt_candidate(&packet.tuple, candidate_id, arrival) {
+            (candidate_id, arrival.pass) = (prompt_id, Pass::Prompt);
+        }
         if self.try_admit_request(candidate_id, Class::Lookup) {
             arrival.scheduled_id = Some(candidate_id);
             if self.try_guess(packet, holder_id, arrival) {
                 return Ok(());
             }
-            let segment = SegmentSummary::new(packet.tuple, &header);
             return self.start_lookup(segment, bytes, holder_id, arrival);
         }
         // Timestamps and the IP identifier differ between copies.
@@ -62,6 +74,7 @@ impl<'a> Turn<'a> {
             request: Request::Lookup {
                 candidate_id,
                 returner_id: arrival.returner_id,
+                pass: arrival.pass,
                 digest,
                 packet: bytes.into(),
             },
@@ -84,6 +97,7 @@ impl<'a> Turn<'a> {
         let (snapshot, state, tuple) = (self.snapshot, &self.state.plain, &packet.tuple);
         if let (None, None, Some(candidate_id)) =
             (holder_id, arrival.returner_id, arrival.scheduled_id)
+            && arrival.pass == Pass::First
             && allows_guess(packet)
             && !state.lookups.has_stray_majority()
             && !state.lookups.is_silent(candidate_id)
@@ -119,6 +133,26 @@ impl<'a> Turn<'a> {
             .or(returner_id)
     }
 
+    /// The best candidate that is not late, if the flow is not to wait for the late `first_id`.
+    fn find_prompt_candidate(
+        &self,
+        tuple: &Tuple,
+        first_id: EndpointId,
+        arrival: Arrival,
+    ) -> Option<EndpointId> {
+        let lookups = &self.state.plain.lookups;
+        if arrival.pass != Pass::First || !lookups.is_misranking() || !lookups.is_late(first_id) {
+            return None;
+        }
+        let is_prompt = |id| Some(id) != arrival.returner_id && !lookups.is_late(id);
+        Some(
+            self.iter_candidates(tuple)
+                .filter(|&(_, id)| is_prompt(id))
+                .min()?
+                .1,
+        )
+    }
+
     /// Holds `packet` and queries `holder_id`, or else the best candidate.
     pub(super) fn start_lookup(
         &mut self,
@@ -127,7 +161,9 @@ impl<'a> Turn<'a> {
         holder_id: Option<EndpointId>,
         arrival: Arrival,
     ) -> Result<(), DropReason> {
-        self.count_event(Event::CacheMiss);
+        if arrival.pass != Pass::Second {
+            self.count_event(Event::CacheMiss);
+        }
         let lookup = Lookup::new(self.now, segment, packet, holder_id, arrival);
         let id = self
             .state
@@ -175,7 +211,8 @@ impl<'a> Turn<'a> {
             self.take_step(id, step);
             return Ok(());
         }
-        lookups.record_claim();
+        let is_best = lookup.has_asked_only_best();
+        lookups.record_claim(is_best);
         let lookup = (self.remove_lookup(id))
             .filter(|lookup| !lookup.is_expired(self.now))
             .ok_or(DropReason::StaleAnswer)?;
@@ -232,7 +269,7 @@ impl<'a> Turn<'a> {
         self.state.plain.lookups.remove(id)
     }
 
-    fn take_step(&mut self, id: u64, step: Step) {
+    pub(super) fn take_step(&mut self, id: u64, step: Step) {
         let (directory, lookups) = (&self.snapshot.directory, &mut self.state.plain.lookups);
         match (step, lookups.get_mut(id)) {
             (Step::Wait, _) | (_, None) => {}
@@ -262,6 +299,14 @@ impl<'a> Turn<'a> {
                     self.widen_lookup(id, further_count);
                 }
             }
+            (Step::Resubmit, _) => {
+                if let Some(Err(reason)) = self
+                    .remove_lookup(id)
+                    .map(|lookup| self.resubmit_packet(&lookup))
+                {
+                    self.state.counters.count_drop(reason);
+                }
+            }
             (Step::Reset | Step::Drop, _) => {
                 self.state.counters.count_drop(DropReason::RecoveryFailed);
                 let Some(lookup) = self.remove_lookup(id) else {
@@ -275,8 +320,21 @@ impl<'a> Turn<'a> {
         }
     }
 
+    fn resubmit_packet(&mut self, lookup: &Lookup) -> Result<(), DropReason> {
+        let arrival = Arrival {
+            returner_id: lookup.returner_id,
+            pass: Pass::Second,
+            ..Arrival::new(lookup.arrived_at, false)
+        };
+        self.handle_peer_packet(&lookup.packet, arrival)
+    }
+
     /// Ends a round in which no candidate has claimed the segment.
     fn finish_round(&mut self, id: u64) {
+        if (self.state.plain.lookups.get_mut(id)).is_some_and(|lookup| lookup.pass == Pass::Prompt)
+        {
+            return self.take_step(id, Step::Resubmit);
+        }
         if let Some(lookup) = self.state.plain.lookups.get_mut(id)
             && self.snapshot.plain.holders.has_disagreeing_peer
             && std::mem::take(&mut lookup.is_relayable)
@@ -302,11 +360,16 @@ impl<'a> Turn<'a> {
             segment,
             former_holder_id,
             returner_id,
+            pass,
             ..
         }) = self.state.plain.lookups.get_mut(id)
         {
             let mut candidate_ids = self.list_candidates(&segment.tuple, former_holder_id);
-            if let Some(returner_id) = returner_id {
+            let lookups = &self.state.plain.lookups;
+            candidate_ids.sort_by_key(|&id| !lookups.is_late(id));
+            if pass == Pass::Prompt {
+                candidate_ids.retain(|&id| Some(id) != returner_id && !lookups.is_late(id));
+            } else if let Some(returner_id) = returner_id {
                 candidate_ids.retain(|&id| id != returner_id);
                 candidate_ids.insert(0, returner_id);
             }

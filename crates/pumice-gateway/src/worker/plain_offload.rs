@@ -7,7 +7,7 @@ use pumice_wire::{EndpointId, GrantScope, Instant, Packet, SegmentSummary, Tuple
 use super::{Turn, Worker};
 use crate::config::Owner;
 use crate::directory::Endpoint;
-use crate::plain::{Arrival, Lookup, ProgramTable};
+use crate::plain::{Arrival, Lookup, ProgramTable, Step};
 use crate::policy::Policy;
 use crate::{DropReason, Event};
 
@@ -45,7 +45,7 @@ impl Worker {
 
     /// Counts a plain flow that a forwarder has recovered in `latency`.
     pub fn count_plain_recovery(&mut self, now: Instant, latency: Duration) {
-        self.state.plain.lookups.record_claim();
+        self.state.plain.lookups.record_claim(true);
         self.start_turn(now).count_recovery(latency);
     }
 }
@@ -64,6 +64,9 @@ impl Turn<'_> {
             .ok_or(DropReason::HoldFull)?;
         if is_overdue {
             self.handle_lookup_tick(id);
+            if self.state.plain.lookups.is_misranking() {
+                self.take_step(id, Step::Widen(2));
+            }
         }
         Ok(())
     }

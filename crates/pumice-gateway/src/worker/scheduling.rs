@@ -42,6 +42,7 @@ pub(super) enum Request {
     Lookup {
         candidate_id: EndpointId,
         returner_id: Option<EndpointId>,
+        pass: crate::plain::Pass,
         digest: u64,
         packet: Box<[u8]>,
     },
@@ -237,6 +238,7 @@ impl Turn<'_> {
             Request::Lookup {
                 candidate_id,
                 returner_id,
+                pass,
                 digest,
                 packet,
             } => {
@@ -244,6 +246,7 @@ impl Turn<'_> {
                 let arrival = Arrival {
                     scheduled_id: Some(candidate_id),
                     returner_id,
+                    pass,
                     ..Arrival::new(entry.arrived_at, false)
                 };
                 self.handle_peer_packet(&packet, arrival)

@@ -1,7 +1,9 @@
 //! Many plain clients that send at once through a gateway that has not seen them.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
+use std::rc::Rc;
 
 use pumice_check::Micros;
 use pumice_gateway::Event;
@@ -170,4 +172,59 @@ fn ack_that_a_crashed_candidate_has_lost_is_recovered_at_the_next_retransmission
     }
     run_push_storm(&mut site, &flows);
     assert!(site.cluster.sum_counters().get_event(Event::HolderGuessed) > 900);
+}
+
+/// Delays what gateways send to `backend` about flows by 700 ms, and counts its frames with a payload.
+fn delay_backend(site: &mut Site, backend: ProcessId) -> Rc<Cell<usize>> {
+    let (address, payload_count) = (site.cluster.get_address(backend), Rc::new(Cell::new(0)));
+    let count = payload_count.clone();
+    site.cluster.network.add_rule(move |datagram| {
+        let mut action = FilterAction::Pass;
+        for frame in datagram
+            .iter_frames()
+            .filter(|_| datagram.destination == address)
+        {
+            if let Frame::Plain { packet, .. } = frame {
+                count.set(count.get() + usize::from(packet.ends_with(b"request")));
+            }
+            if matches!(frame, Frame::Plain { .. } | Frame::PlainQuery { .. }) {
+                action = FilterAction::Delay(700 * MILLISECOND);
+            }
+        }
+        action
+    });
+    payload_count
+}
+
+#[test]
+fn flow_does_not_wait_for_a_candidate_that_keeps_answering_late() {
+    let (mut site, flows) = create_weighted_site(1);
+    for backend in double_backends(&mut site).into_iter().take(4) {
+        delay_backend(&mut site, backend);
+    }
+    site.route_through(1);
+    // These show the gateway that the best candidate is often wrong, and keep the late ones answering.
+    let (earlier_flows, flows) = flows.split_at(500);
+    for &[opener, _] in earlier_flows {
+        site.cluster.send(opener, b"request");
+        site.cluster.run_for(3 * MILLISECOND);
+    }
+    let longest_time = run_storm(&mut site, flows).into_iter().max().unwrap();
+    assert!(
+        longest_time <= 20 * MILLISECOND,
+        "longest_time = {longest_time} µs"
+    );
+}
+
+#[test]
+fn retransmissions_during_a_lookup_do_not_reach_a_late_holder() {
+    let (mut site, mut flows) = create_weighted_site(1);
+    let holder = flows[0][1].process;
+    flows.retain(|[_, acceptor]| acceptor.process == holder);
+    flows.truncate(10);
+    let payload_count = delay_backend(&mut site, holder);
+    site.route_through(1);
+    (flows.iter()).for_each(|&[opener, _]| site.cluster.send(opener, b"request"));
+    site.cluster.run_for(1350 * MILLISECOND);
+    assert_eq!(payload_count.get(), flows.len());
 }
