@@ -104,8 +104,8 @@ fn main() {
     gateway.advance(SECOND / 2);
     for (name, set_index, flags, payload_length, denial_count) in [
         ("SYN", 0, TcpFlags::SYN, 0, 0),
-        ("hit", 0, TcpFlags::ACK, 100, 0),
         ("miss", 1, TcpFlags::ACK, 100, 0),
+        ("hit", 1, TcpFlags::ACK, 100, 0),
         ("miss, one denial", 2, TcpFlags::ACK, 100, 1),
     ] {
         let count_forwarded = |gateway: &Gateway| {

@@ -29,7 +29,8 @@ use aya::{Ebpf, EbpfLoader};
 use pumice_wire::{DatagramFlags, DatagramToken, MacKey};
 use pumice_xdp::{
     ENDPOINT_HINT_COUNT, FIN_REPORT_SLOT_COUNT, FlowTableLayout, Ipv4FlowEntry, Outcome,
-    PROBE_COUNT, PackedIp, Parameters, RecoveryTable, RingClass, WideFlowEntry,
+    PLAIN_SHARD_COUNT, PROBE_COUNT, PackedIp, Parameters, RecoveryTable, RingClass, WideFlowEntry,
+    get_plain_table_index,
 };
 
 pub use self::chunks::ChunkDirectory;
@@ -125,14 +126,27 @@ pub struct XdpMaps {
     pub plain_prefixes: PlainPrefixTable,
 }
 
-/// The [`RecoveryTable`] of each worker.
-pub struct RecoveryTables(MappedArray<RecoveryTable>);
+/// The [`RecoveryTable`]s of all workers.
+pub struct RecoveryTables {
+    tables: MappedArray<RecoveryTable>,
+    worker_count: u32,
+}
 
 impl RecoveryTables {
     /// The table of worker `lane`.
     #[inline]
     pub fn get_table(&self, lane: u8) -> &RecoveryTable {
-        &self.0[usize::from(lane)]
+        &self.tables[usize::from(lane)]
+    }
+
+    /// Its tables for plain peers, by shard. There are none without such peers.
+    #[inline]
+    pub fn iter_plain_tables(&self, lane: u8) -> impl Iterator<Item = &RecoveryTable> {
+        let start = get_plain_table_index(self.worker_count, lane, 0) as usize;
+        self.tables
+            .iter()
+            .skip(start)
+            .take(PLAIN_SHARD_COUNT as usize)
     }
 }
 
@@ -183,6 +197,8 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
         placement_key: options.placement_key,
     });
     let report_slot_count = worker_count * FIN_REPORT_SLOT_COUNT;
+    let recovery_table_count =
+        worker_count * (1 + PLAIN_SHARD_COUNT * u32::from(holder_bucket_count != 0));
     let endpoint_slot_count = options.endpoint_capacity + PROBE_COUNT;
     let mut object = EbpfLoader::new()
         .btf(None)
@@ -199,7 +215,7 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
         .map_max_entries("WIDE_CHUNKS", worker_count * wide_layout.chunk_count)
         .map_max_entries("ENDPOINTS", endpoint_slot_count)
         .map_max_entries("ENDPOINT_KEYS", endpoint_slot_count)
-        .map_max_entries("RECOVERIES", worker_count)
+        .map_max_entries("RECOVERIES", recovery_table_count)
         .map_max_entries("RINGS", worker_count * RingClass::ALL.len() as u32)
         .map_max_entries("FIN_REPORTS", report_slot_count)
         .map_max_entries("IPV4_NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
@@ -229,10 +245,10 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
             MappedArray::from_map(&take_map("ENDPOINT_HINTS"), ENDPOINT_HINT_COUNT)?,
         ),
         sealing_keys: SealingKeyTable(convert_map(take_map("SEALING_KEYS"))?),
-        recoveries: RecoveryTables(MappedArray::from_map(
-            &take_map("RECOVERIES"),
+        recoveries: RecoveryTables {
+            tables: MappedArray::from_map(&take_map("RECOVERIES"), recovery_table_count)?,
             worker_count,
-        )?),
+        },
         fin_reports: FinReports(report_slots),
         holders: HolderTable(MappedArray::from_map(
             &take_map("HOLDERS"),

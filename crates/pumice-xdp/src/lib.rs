@@ -28,8 +28,8 @@ pub use flows::{
 };
 pub use headers::{ETHERNET_HEADER_LENGTH, Headers, UnderlayAddress, write_ethernet_header};
 pub use recovery::{
-    MAX_PARKED_LENGTH, ParkedDatagram, Phase, RECOVERY_SLOT_COUNT, RecoverySlot, RecoveryTable,
-    SlotLock,
+    MAX_PARKED_LENGTH, PLAIN_SHARD_COUNT, ParkedDatagram, Phase, RECOVERY_SLOT_COUNT, RecoverySlot,
+    RecoveryTable, SlotLock, get_plain_table_index, select_plain_shard,
 };
 pub use ring::{RingClass, RingHeader};
 pub use slot::{PROBE_COUNT, Slot, SlotValue, get_first_index};

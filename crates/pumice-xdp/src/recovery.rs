@@ -9,7 +9,7 @@
 //!    '-----------attached Backup-----------'
 //! ```
 //!
-//! Each arrow passes through [`Phase::Locked`], which one compare-and-swap acquires. Nobody waits for a lock.
+//! A claim takes a plain peer's packet from Parked to Vacant. Each arrow passes through [`Phase::Locked`], which one compare-and-swap acquires. Nobody waits for a lock.
 
 use core::cell::UnsafeCell;
 use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
@@ -26,7 +26,25 @@ const BUCKET_COUNT: usize = 512;
 const WAY_COUNT: usize = 8;
 /// Holders share this many query windows, by a hash of their identifiers.
 const WINDOW_COUNT: usize = 1024;
+/// One permit allows far fewer claims.
+const CLAIM_COUNT_BITS: u32 = 22;
 const PHASE_MASK: u64 = 3;
+
+/// Beside the table of its sessions, a lane has this many for plain peers. Their retransmissions cannot be
+/// delayed, so all that a storm puts in the receive queue of a saturated core should have a slot.
+pub const PLAIN_SHARD_COUNT: u32 = 4;
+
+/// The one of a lane's tables for plain peers that has the slot of `lookup_id`.
+#[inline(always)]
+pub const fn select_plain_shard(lookup_id: u64) -> u32 {
+    (lookup_id >> 2) as u32 % PLAIN_SHARD_COUNT
+}
+
+/// The index among all tables of `shard` of `lane`. Those of sessions come first.
+#[inline(always)]
+pub const fn get_plain_table_index(worker_count: u32, lane: u8, shard: u32) -> u32 {
+    worker_count + lane as u32 * PLAIN_SHARD_COUNT + shard
+}
 
 /// The low bits of a slot's state. The others are those of its session id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +82,7 @@ pub struct ParkedDatagram {
     pub bytes: [u8; MAX_PARKED_LENGTH],
 }
 
-/// One recovery. At most one of the entries has a key, and neither does for a plain flow.
+/// One recovery. At most one of the entries has a key.
 #[repr(C)]
 pub struct RecoverySlot {
     /// The entry, if all addresses of the flow are IPv4.
@@ -87,9 +105,10 @@ pub struct RecoveryTable {
     /// The program starts recoveries until this time, in nanoseconds of `CLOCK_MONOTONIC`. The
     /// worker extends it only while it polls the table and has no deep queue of its own.
     pub permit_end_nanos: AtomicU64,
-    /// The same for plain flows. It is 0 while most of the worker's lookups find no holder.
-    pub plain_permit_end_nanos: AtomicU64,
-    _padding: [u64; 6],
+    _padding: [u64; 7],
+    /// See [`Self::record_claim`].
+    claims: AtomicU64,
+    _claims_padding: [u64; 7],
     slots: [[RecoverySlot; BUCKET_COUNT]; WAY_COUNT],
 }
 
@@ -119,6 +138,20 @@ impl RecoveryTable {
     #[inline(always)]
     pub fn get_query_count(&self, holder_id: u32) -> &AtomicU64 {
         &self.query_counts[get_first_index(holder_id.into(), WINDOW_COUNT as u32) as usize]
+    }
+
+    /// Counts a plain flow that was recovered in `latency_micros`, which is below 2^20. Such a flow's slot becomes
+    /// vacant at once, so that a storm does not wait for the worker.
+    #[inline(always)]
+    pub fn record_claim(&self, latency_micros: u64) {
+        self.claims
+            .fetch_add(latency_micros << CLAIM_COUNT_BITS | 1, Relaxed);
+    }
+
+    /// The calls of [`Self::record_claim`] since the last call of this, and the sum of their latencies.
+    pub fn take_claims(&self) -> (u64, u64) {
+        let claims = self.claims.swap(0, Relaxed);
+        (claims % (1 << CLAIM_COUNT_BITS), claims >> CLAIM_COUNT_BITS)
     }
 
     /// Locks the slot that [`Self::find_index`] finds.
@@ -156,7 +189,13 @@ impl RecoveryTable {
             .map(|state| state.load(Acquire))
             .enumerate())
         .filter(|&(_, state)| state != 0)
-        .map(|(index, state)| (index, PHASES[(state & PHASE_MASK) as usize], state))
+        .map(|(index, state)| {
+            (
+                index,
+                PHASES[(state & PHASE_MASK) as usize],
+                state & !PHASE_MASK,
+            )
+        })
     }
 }
 
@@ -174,11 +213,6 @@ impl SlotLock<'_> {
     pub fn get_datagram(&mut self) -> &mut ParkedDatagram {
         // SAFETY: the lock is exclusive, and any bits are a valid `ParkedDatagram`.
         unsafe { &mut *self.slot.datagram.get() }
-    }
-
-    /// The slot's session id or lookup id, without its two lowest bits.
-    pub fn get_key(&self) -> u64 {
-        self.state.load(Relaxed) & !PHASE_MASK
     }
 
     /// Gives the slot `phase`.

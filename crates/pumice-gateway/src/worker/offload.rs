@@ -156,7 +156,7 @@ impl Turn<'_> {
         }
     }
 
-    pub(super) fn count_recovery(&mut self, latency: Duration) {
+    fn count_recovery(&mut self, latency: Duration) {
         self.count_event(Event::CacheMiss);
         self.record_recovery(latency);
     }

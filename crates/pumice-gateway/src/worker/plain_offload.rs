@@ -43,10 +43,15 @@ impl Worker {
         }
     }
 
-    /// Counts a plain flow that a forwarder has recovered in `latency`.
-    pub fn count_plain_recovery(&mut self, now: Instant, latency: Duration) {
-        self.state.plain.lookups.record_claim(true);
-        self.start_turn(now).count_recovery(latency);
+    /// Counts `count` plain flows that a forwarder has recovered in `mean_latency`.
+    pub fn count_plain_recoveries(&mut self, count: u64, mean_latency: Duration) {
+        let state = &mut self.state;
+        for _ in 0..count {
+            state.plain.lookups.record_claim(true);
+            state.counters.count_event(Event::CacheMiss);
+            state.counters.count_event(Event::SessionRecovered);
+        }
+        (state.recovery_latency).saturating_record_n(mean_latency.as_micros() as u64, count);
     }
 }
 

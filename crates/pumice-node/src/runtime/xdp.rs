@@ -2,6 +2,7 @@
 
 mod flow_store;
 mod link_loop;
+mod plain_recoveries;
 mod recoveries;
 
 use std::io;

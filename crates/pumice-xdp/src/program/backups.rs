@@ -161,7 +161,7 @@ fn cache_attachment<const IS_IPV4: bool>(
 }
 
 #[inline(always)]
-pub(super) fn finish_recovery(dispatch: &mut Dispatch, lock: SlotLock<'_>, latency_nanos: u64) {
+fn finish_recovery(dispatch: &mut Dispatch, lock: SlotLock<'_>, latency_nanos: u64) {
     dispatch.is_recovered = true;
     lock.slot.time_nanos.store(latency_nanos, Relaxed);
     lock.unlock(Phase::Recovered);

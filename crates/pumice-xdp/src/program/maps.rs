@@ -240,6 +240,14 @@ pub(super) fn get_recovery_table(lane: u8) -> Option<&'static RecoveryTable> {
     (RECOVERIES.get(lane.into())).filter(|_| get_parameters().has_rings != 0)
 }
 
+/// Like [`get_recovery_table`], for the plain peer's segment with `lookup_id`.
+#[inline(always)]
+pub(super) fn get_plain_recovery_table(lane: u8, lookup_id: u64) -> Option<&'static RecoveryTable> {
+    let shard = crate::select_plain_shard(lookup_id);
+    let index = crate::get_plain_table_index(get_parameters().worker_count, lane, shard);
+    (RECOVERIES.get(index)).filter(|_| get_parameters().has_rings != 0)
+}
+
 #[inline(always)]
 pub(super) fn get_holder_bucket(index: u32) -> Option<&'static Bucket> {
     HOLDERS.get(index)

@@ -26,6 +26,8 @@ use crate::{Outcome, Phase, RingHeader};
 const CLAIM_LENGTH: usize = size_of::<u64>() + 1;
 /// A segment that a pause has held for longer is left to the worker, which knows when to drop it.
 const MAX_PARKED_NANOS: u64 = 1_000_000_000;
+/// The unanswered queries to one candidate in each of a lane's tables.
+const MAX_QUERY_COUNT: u64 = 256;
 /// The encoding of a `SegmentSummary` with an acknowledgment.
 const IPV4_SUMMARY_LENGTH: usize = 2 * (5 + 2) + 4 + 5;
 const IPV6_SUMMARY_LENGTH: usize = 2 * (17 + 2) + 4 + 5;
@@ -37,8 +39,8 @@ pub(super) fn handle_miss<const IS_IPV4: bool>(
     context: &XdpContext,
     segment: &mut Segment,
 ) -> Option<Outcome> {
-    let table = maps::get_recovery_table(segment.get_lane())?;
-    if segment.now_nanos >= table.plain_permit_end_nanos.load(Relaxed)
+    let table = maps::get_plain_recovery_table(segment.get_lane(), 0)?;
+    if segment.now_nanos >= table.permit_end_nanos.load(Relaxed)
         || segment.flags & (TcpFlags::ACK | TcpFlags::RST) != TcpFlags::ACK
     {
         return None;
@@ -144,6 +146,8 @@ fn query_candidate<const IS_IPV4: bool, const IS_INNER_IPV4: bool, const SUMMARY
         now_nanos: segment.now_nanos,
         holder_id: segment.entry.get_holder_id(),
         lane: segment.get_lane(),
+        table: maps::get_plain_recovery_table(segment.get_lane(), id)?,
+        max_count: MAX_QUERY_COUNT,
     };
     let parked_range = (ETHERNET_HEADER_LENGTH, segment.length.into());
     segment.action = queries::park_and_query::<IS_IPV4>(
@@ -176,14 +180,13 @@ pub(super) fn handle_claim<const IS_IPV4: bool>(
     {
         return None;
     }
-    let table = maps::get_recovery_table(get_worker_lane(header.lane))?;
+    let table = maps::get_plain_recovery_table(get_worker_lane(header.lane), id)?;
     let datagram: &mut Datagram = maps::get_record_buffer()?.datagram.first_chunk_mut()?;
     underlay.copy_payload(datagram)?;
     let mut lock = table.lock_slot(id, Phase::Parked)?;
     let age_nanos = (dispatch.now_nanos).saturating_sub(lock.slot.time_nanos.load(Relaxed));
     let parked = lock.get_datagram();
-    if parked.source.port != RingHeader::PLAIN.port
-        || age_nanos > MAX_PARKED_NANOS
+    if age_nanos > MAX_PARKED_NANOS
         || backups::authenticate(datagram, erase_bounds(TRAILER_OFFSET), dispatch).is_none()
         || dispatch.peer_id.0 != parked.holder_id
         || underlay::replace_with_packet(context, &parked.bytes, parked.length as usize).is_none()
@@ -192,6 +195,8 @@ pub(super) fn handle_claim<const IS_IPV4: bool>(
         return None;
     }
     (table.get_query_count(parked.holder_id)).fetch_add(u64::MAX, Relaxed);
-    backups::finish_recovery(dispatch, lock, age_nanos);
+    lock.unlock(Phase::Vacant);
+    table.record_claim(age_nanos / 1000);
+    maps::count_outcome(Outcome::Recovered);
     Some(())
 }

@@ -12,7 +12,7 @@ use pumice_wire::{
 use super::maps::{self, get_parameters};
 use super::underlay::{Underlay, copy_frame_bytes};
 use super::{Dispatch, PACKET_OFFSET};
-use crate::{Headers, Phase, RingHeader, UnderlayAddress};
+use crate::{Headers, Phase, RecoveryTable, RingHeader, UnderlayAddress};
 
 /// The unanswered queries of one lane to one holder. Further misses queue at the worker.
 const MAX_QUERY_COUNT: u64 = 128;
@@ -23,6 +23,9 @@ pub(super) struct Query {
     pub now_nanos: u64,
     pub holder_id: EndpointId,
     pub lane: u8,
+    pub table: &'static RecoveryTable,
+    /// With this many parked packets of the holder in `table`, further misses go to the worker.
+    pub max_count: u64,
 }
 
 /// Handles the miss that `dispatch` describes. If it returns `None`, the frame is unchanged.
@@ -52,11 +55,11 @@ pub(super) fn query_holder<const IS_IPV4: bool>(
             false => dispatch.peer_id,
         },
         lane: dispatch.lane,
+        table,
+        max_count: MAX_QUERY_COUNT,
     };
-    // Port 0 would mark a plain peer's packet.
     let check_source = |holder: &UnderlayAddress| {
-        (source.port != 0 && (!is_from_holder || underlay.has_source(holder)))
-            .then(|| RingHeader::from(source))
+        (!is_from_holder || underlay.has_source(holder)).then(|| RingHeader::from(source))
     };
     dispatch.action = park_and_query::<IS_IPV4>(
         context,
@@ -91,9 +94,9 @@ pub(super) fn park_and_query<const IS_IPV4: bool>(
     let mut header = maps::get_datagram_header(query.lane)?;
     header.flags |= DatagramFlags::AUTHENTICATED;
 
-    let table = maps::get_recovery_table(query.lane)?;
+    let table = query.table;
     let query_count = Some(table.get_query_count(query.holder_id.0))
-        .filter(|count| count.load(Relaxed) < MAX_QUERY_COUNT)?;
+        .filter(|count| count.load(Relaxed) < query.max_count)?;
     let mut lock = table.lock_slot(query.id, Phase::Vacant)?;
     let parked = lock.get_datagram();
     (parked.source, parked.holder_id, parked.length) = (source, query.holder_id.0, length as u32);

@@ -10,15 +10,16 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::fence;
 use std::time::Duration;
 
-use pumice_gateway::{OffloadedQuery, QueriedMiss, RecoveredSession, Worker};
+use pumice_gateway::{QueriedMiss, RecoveredSession, Worker};
 use pumice_io::xdp::RecoveryTables;
 use pumice_memory::prefetch::prefetch_bytes;
-use pumice_wire::{Datagram, Frame, Instant, SessionId};
+use pumice_wire::{Datagram, Frame, Instant, OFFLOADED_LOOKUP_BIT, Packet, SessionId, TcpFlags};
 use pumice_xdp::{
-    MAX_PARKED_LENGTH, Phase, RecoverySlot, RecoveryTable, RingHeader, SlotLock, UnderlayAddress,
+    MAX_PARKED_LENGTH, Phase, RecoverySlot, RecoveryTable, SlotLock, UnderlayAddress,
 };
 
 use super::flow_store::read_session;
+use super::plain_recoveries::PlainRecoveries;
 
 /// The program recovers flows for this long after the worker has last seen a backup or an entry.
 const PERMIT_DURATION: Duration = Duration::from_millis(100);
@@ -41,6 +42,9 @@ const PREFETCHED_ENTRY_BYTES: usize = 80;
 /// One worker's access to its [`RecoveryTable`].
 pub(in crate::runtime) struct ProgramRecoveries {
     table: LaneTable,
+    plain: PlainRecoveries,
+    /// Whether a permit has lasted beyond the last search for timeouts, or that search left a plain peer's segment.
+    may_have_segments: bool,
     permit_end: Instant,
     poll_at: Option<Instant>,
     has_activity: bool,
@@ -64,6 +68,11 @@ impl ProgramRecoveries {
     ) -> Self {
         worker.enable_offload(MAX_COPY_COUNT);
         Self {
+            plain: PlainRecoveries {
+                tables: tables.clone(),
+                lane,
+            },
+            may_have_segments: false,
             table: LaneTable {
                 tables,
                 lane,
@@ -84,8 +93,8 @@ impl ProgramRecoveries {
 
     /// Call it for a plain peer's packet that the program has passed on, which may be a miss.
     pub fn record_plain_packet(&mut self, packet: &[u8]) {
-        self.has_activity |= (pumice_wire::Packet::parse(packet))
-            .is_ok_and(|packet| !packet.get_flags().contains(pumice_wire::TcpFlags::SYN));
+        self.has_activity |=
+            Packet::parse(packet).is_ok_and(|packet| !packet.get_flags().contains(TcpFlags::SYN));
     }
 
     /// Like [`Worker::handle_datagram`], and gives `worker` what the table has of the same sessions.
@@ -103,10 +112,9 @@ impl ProgramRecoveries {
             .flatten()
         {
             if let Frame::PlainAnswer { lookup_id, .. } = frame
-                && let Some(lock) = table.lock_slot(lookup_id, Phase::Parked)
+                && lookup_id & OFFLOADED_LOOKUP_BIT != 0
             {
-                self.has_activity = true;
-                self.table.hand_over_packet(worker, now, lock);
+                self.has_activity |= self.plain.take_segment(worker, now, lookup_id);
             }
             let is_backup = matches!(frame, Frame::Backup { .. });
             self.has_activity |= is_backup;
@@ -143,20 +151,23 @@ impl ProgramRecoveries {
         if now >= self.timeout_scan_at {
             self.timeout_scan_at = now + TIMEOUT_SCAN_INTERVAL;
             self.table.take_expired_packets(worker, now);
+            self.may_have_segments = self
+                .plain
+                .take_expired_segments(worker, now, ANSWER_TIMEOUT);
         }
         let (used_count, adopted_count) = self.table.take_entries(worker, now);
-        let has_activity = std::mem::take(&mut self.has_activity) || adopted_count > 0;
+        let has_claims = self.plain.take_claims(worker);
+        let has_activity =
+            std::mem::take(&mut self.has_activity) || adopted_count > 0 || has_claims;
         if worker.get_queued_packet_count() > 0 {
             self.permit_end = self.permit_end.min(now);
         } else if has_activity {
             self.permit_end = now + PERMIT_DURATION;
         }
         (self.table.get().permit_end_nanos).store(self.permit_end.as_micros() * 1000, Relaxed);
-        let plain_end_nanos =
-            self.permit_end.as_micros() * 1000 * u64::from(worker.permits_plain_recovery());
-        (self.table.get().plain_permit_end_nanos).store(plain_end_nanos, Relaxed);
-        self.poll_at = (used_count > 0 || now < self.permit_end + PERMIT_GRACE_PERIOD)
-            .then_some(now + POLL_INTERVAL);
+        self.plain.set_permit(worker, self.permit_end);
+        self.may_have_segments |= now < self.permit_end + PERMIT_GRACE_PERIOD;
+        self.poll_at = (used_count > 0 || self.may_have_segments).then_some(now + POLL_INTERVAL);
     }
 
     /// Parks the copy of a miss, if it fits a slot and its bucket has one. Call it before the query is sent.
@@ -190,7 +201,9 @@ impl LaneTable {
     fn take_session(&self, worker: &mut Worker, now: Instant, session_id: SessionId) {
         let table = self.get();
         if let Some(lock) = table.lock_slot(session_id.0, Phase::Parked) {
-            self.hand_over_packet(worker, now, lock);
+            self.release_datagram(lock, |source, datagram, _| {
+                worker.handle_datagram(now, source, datagram)
+            });
         } else if let Some(index) = table.find_index(session_id.0, Phase::Recovered) {
             self.adopt_entries(worker, now, &[(index, session_id.0)]);
         }
@@ -204,7 +217,9 @@ impl LaneTable {
                 && now - read_query_time(table.get_slot(index)) >= ANSWER_TIMEOUT
                 && let Some(lock) = table.lock_index(index, session_bits, Phase::Parked)
             {
-                self.hand_over_packet(worker, now, lock);
+                self.release_datagram(lock, |source, datagram, _| {
+                    worker.handle_datagram(now, source, datagram)
+                });
             }
         }
     }
@@ -230,20 +245,15 @@ impl LaneTable {
         fence(Acquire);
         let read_entry = |&(index, _): &(usize, u64)| {
             let slot = self.get().get_slot(index);
-            let latency = Duration::from_nanos(slot.time_nanos.load(Relaxed));
             let session = match slot.ipv4_entry.get_key() {
-                0 if slot.wide_entry.get_key() == 0 => {
-                    worker.count_plain_recovery(now, latency);
-                    return None;
-                }
                 0 => read_session(&slot.wide_entry, self.is_underlay_ipv4),
                 _ => read_session(&slot.ipv4_entry, self.is_underlay_ipv4),
             };
-            let latency = (slot.is_copy.load(Relaxed) == 0).then_some(latency);
-            Some(RecoveredSession { session, latency })
+            let latency = (slot.is_copy.load(Relaxed) == 0)
+                .then(|| Duration::from_nanos(slot.time_nanos.load(Relaxed)));
+            RecoveredSession { session, latency }
         };
-        let sessions = Vec::from_iter(slots.iter().filter_map(read_entry));
-        worker.adopt_sessions(now, &sessions);
+        worker.adopt_sessions(now, &Vec::from_iter(slots.iter().map(read_entry)));
         for &(index, session_bits) in slots {
             if let Some(lock) = self.get().lock_index(index, session_bits, Phase::Recovered) {
                 match lock.slot.ipv4_entry.get_key() {
@@ -254,23 +264,6 @@ impl LaneTable {
                 lock.unlock(Phase::Vacant);
             }
         }
-    }
-
-    /// Gives `worker` a parked packet. The query about a plain peer's stays outstanding.
-    fn hand_over_packet(&self, worker: &mut Worker, now: Instant, mut lock: SlotLock<'_>) {
-        let (lookup_id, candidate_id) = (lock.get_key(), lock.get_datagram().holder_id);
-        self.release_datagram(lock, |source, packet, sent_at| {
-            if source.port() != RingHeader::PLAIN.port {
-                return worker.handle_datagram(now, source, packet);
-            }
-            let query = OffloadedQuery {
-                lookup_id,
-                candidate_id: pumice_wire::EndpointId(candidate_id),
-                sent_at,
-                packet,
-            };
-            worker.adopt_plain_query(now, query);
-        });
     }
 
     /// Passes the source, the datagram and the time of a parked miss to `handle_datagram`, unless it is a copy,
@@ -290,11 +283,10 @@ impl LaneTable {
         }
         // The program writes an entry before it finds that the frame is too small for the packet.
         lock.slot.ipv4_entry.clear();
-        lock.slot.wide_entry.clear();
         lock.unlock(Phase::Vacant);
     }
 }
 
-fn read_query_time(slot: &RecoverySlot) -> Instant {
+pub(super) fn read_query_time(slot: &RecoverySlot) -> Instant {
     Instant::from_micros(slot.time_nanos.load(Relaxed) / 1000)
 }
