@@ -1,2 +1,2 @@
 # Only the backend that would get a new flow is asked for an old one.
-s/\| draw <= max_draw\K/ && draw == 0/;
+s/\(_, draw\)\| draw <= max_draw\K/ && draw == 0/;
