@@ -129,8 +129,7 @@ fn shedding_gateways_keep_p4_with_either_steering() {
 }
 
 #[test]
-#[should_panic(expected = "recovery was late")]
-fn known_issue_shedding_gateways_keep_p4_if_only_devices_use_anycast() {
+fn shedding_gateways_keep_p4_if_only_devices_use_anycast() {
     let storm = Storm {
         are_backends_steering: true,
         ..create_shedding_storm(true)
