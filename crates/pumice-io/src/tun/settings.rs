@@ -26,7 +26,7 @@ pub struct DeviceSettings {
     pub routes: Vec<IpNet>,
     /// The protocols that `routes` take.
     pub protocols: Vec<Protocol>,
-    /// Whether the device carries any UDP or ICMP, so that it takes packets of [`DATAGRAM_MTU`].
+    /// Whether the device carries any UDP or ICMP, so that it takes packets of `DATAGRAM_MTU`.
     pub has_datagrams: bool,
     /// The UDP destination ports that keep their former path, at one address or at all: those that the agent uses.
     pub exempt_ports: BTreeSet<(Option<IpAddr>, u16)>,
