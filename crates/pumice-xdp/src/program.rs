@@ -63,7 +63,7 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         return xdp_action::XDP_PASS;
     }
     if Underlay::<IS_IPV4>::parse(context).is_none() {
-        return plain::handle_peer_frame::<IS_IPV4>(context, EndpointId::OUTSIDE);
+        return plain::handle_peer_frame::<IS_IPV4, false>(context, EndpointId::OUTSIDE);
     }
     let dispatch = &mut Dispatch {
         // SAFETY: the helper has no precondition.
@@ -81,7 +81,7 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
     }
     if outcome == Outcome::NotOnePacket && get_parameters().holder_bucket_count != 0 {
         if plain_misses::handle_claim::<IS_IPV4>(context, dispatch).is_some() {
-            return plain::handle_peer_frame::<IS_IPV4>(context, dispatch.peer_id);
+            return plain::handle_peer_frame::<IS_IPV4, true>(context, dispatch.peer_id);
         }
         outcome = plain::decapsulate_packet::<IS_IPV4>(context, dispatch);
     }

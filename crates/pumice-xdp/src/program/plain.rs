@@ -94,15 +94,15 @@ impl Segment {
     }
 }
 
-/// Returns the action for a frame that is not for the gateway's own addresses. `claimant_id` is 0, or the
-/// endpoint from whose claim the program has rebuilt the frame.
+/// Returns the action for a frame that is not for the gateway's own addresses. If `IS_CLAIMED`, the program
+/// has rebuilt it from the claim of `claimant_id`. The verifier then does not check the scan a second time.
 #[inline(never)]
-pub(super) fn handle_peer_frame<const IS_IPV4: bool>(
+pub(super) fn handle_peer_frame<const IS_IPV4: bool, const IS_CLAIMED: bool>(
     context: &XdpContext,
     claimant_id: EndpointId,
 ) -> u32 {
     // The kernel's stack would refuse a rebuilt frame.
-    let default_action = match claimant_id.is_inside() {
+    let default_action = match IS_CLAIMED {
         true => xdp_action::XDP_DROP,
         false => xdp_action::XDP_PASS,
     };
@@ -119,7 +119,7 @@ pub(super) fn handle_peer_frame<const IS_IPV4: bool>(
     segment.now_nanos = unsafe { bpf_ktime_get_ns() };
     let mut outcome = match segment.needs_worker(true) {
         true => Outcome::ControlFlag,
-        false => select_holder::<IS_IPV4>(context, segment, claimant_id),
+        false => select_holder::<IS_IPV4, IS_CLAIMED>(context, segment, claimant_id),
     };
     if outcome == Outcome::Guessed {
         maps::count_outcome(outcome);
@@ -202,21 +202,21 @@ fn parse_packet<const IS_INNER_IPV4: bool>(
 /// Selects and authorizes the receiver of a peer's frame, if the result is [`Outcome::Forwarded`] or
 /// [`Outcome::Guessed`].
 #[inline(always)]
-fn select_holder<const IS_IPV4: bool>(
+fn select_holder<const IS_IPV4: bool, const IS_CLAIMED: bool>(
     context: &XdpContext,
     segment: &mut Segment,
     claimant_id: EndpointId,
 ) -> Outcome {
-    let holder_id = match claimant_id.is_inside() {
+    let holder_id = match IS_CLAIMED {
         true => claimant_id,
         false => find_cached_holder(segment),
     };
-    if holder_id.is_inside() {
+    if IS_CLAIMED || holder_id.is_inside() {
         segment.set_holder(holder_id);
         if authorize_holder(segment).is_none() {
             return Outcome::NoLease;
         }
-        if claimant_id.is_inside() {
+        if IS_CLAIMED {
             insert_entry(segment);
         }
         return Outcome::Forwarded;

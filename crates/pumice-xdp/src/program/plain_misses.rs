@@ -55,7 +55,11 @@ pub(super) fn handle_miss<const IS_IPV4: bool>(
         true => hash_flow::<true>(context, has_source_affinity),
         false => hash_flow::<false>(context, has_source_affinity),
     };
-    segment.set_holder(find_best_candidate(flow_hash, start, length));
+    segment.set_holder(EndpointId(find_best_candidate(
+        flow_hash,
+        start.into(),
+        length.into(),
+    )));
     plain::authorize_holder(segment)?;
     if is_guess_admitted(context, segment) {
         return Some(Outcome::Guessed);
@@ -83,30 +87,41 @@ fn hash_flow<const IS_INNER_IPV4: bool>(context: &XdpContext, has_source_affinit
 }
 
 /// The candidate with the lowest score among those whose draw is within their threshold, or 0.
+///
+/// The function is exported, so the verifier checks it once. It would otherwise unroll the loop for each state
+/// of the caller.
 #[inline(never)]
-fn find_best_candidate(flow_hash: u64, start: u16, length: u16) -> EndpointId {
+#[unsafe(no_mangle)]
+pub extern "C" fn find_best_candidate(flow_hash: u64, start: u32, length: u32) -> u32 {
     const EXCLUDED_BIT: u64 = 1 << 62;
     let Some(table) = maps::get_plain_table() else {
-        return EndpointId::OUTSIDE;
+        return 0;
     };
+    let start = start as u16;
     // The loop has no branch but its exit, since the verifier would follow every combination of them.
     let get_sign_mask = |value: u64| (hide_value(value as usize) as i64 >> 63) as u64;
-    let (length, mut best) = (erase_bounds(length.into()), EXCLUDED_BIT);
+    let (length, mut best) = (erase_bounds(length as usize), EXCLUDED_BIT);
     for offset in 0..MAX_CANDIDATE_COUNT {
         if hide_value(offset) >= hide_value(length) {
             break;
         }
         let candidate = table.get_candidate(start, offset);
         let draw = compute_draw(flow_hash, candidate.get_endpoint_id());
-        let excess = get_sign_mask(u64::from(candidate.get_max_draw()).wrapping_sub(draw.into()));
+        // Linux 6.12 and 6.18 follow both values of a sign mask that meets a constant, so this is a shift.
+        let margin = u64::from(candidate.get_max_draw()).wrapping_sub(draw.into());
+        let excess = hide_value(hide_value(margin as usize) >> 63) as u64;
         let rank = (candidate.compute_score(draw) * MAX_CANDIDATE_COUNT as u64 + offset as u64)
-            | hide_value(excess as usize) as u64 & EXCLUDED_BIT;
+            | (excess * EXCLUDED_BIT);
         let is_lower = hide_value(get_sign_mask(rank.wrapping_sub(best)) as usize) as u64;
         best ^= (best ^ rank) & is_lower;
     }
     match erase_bounds(best as usize) as u64 {
-        EXCLUDED_BIT.. => EndpointId::OUTSIDE,
-        best => (table.get_candidate(start, best as usize)).get_endpoint_id(),
+        EXCLUDED_BIT.. => 0,
+        best => {
+            (table.get_candidate(start, best as usize))
+                .get_endpoint_id()
+                .0
+        }
     }
 }
 
