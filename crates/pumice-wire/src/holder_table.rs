@@ -138,13 +138,33 @@ impl HolderEntry {
 }
 
 /// The `SND.NXT` of a connection's inside end plus that end's incarnation, or 0 if it is unknown.
-/// It tells that connection from any other on the same tuple.
+/// It tells that connection from any other on the same tuple. After a claim it has an earlier `SND.NXT`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SequenceTag(pub u32);
 
 impl SequenceTag {
     /// A segment that ends at most this far before `SND.NXT` is a retransmission.
     const MAX_FLIGHT: u32 = 1 << 24;
+
+    /// How far an acknowledgment may be behind the tag, and ahead of it, for [`Self::covers`]. The first is
+    /// Linux's default limit of a send buffer. Beyond either, a query renews the tag.
+    const COVERED_DISTANCES: [u32; 2] = [1 << 22, 1 << 18];
+
+    /// Whether a segment with `acknowledgment` is of the connection that the tag has seen at `incarnation`. An entry
+    /// outlives its connection and its holder's process, so a payload follows it only then.
+    #[inline(always)]
+    pub fn covers(self, incarnation: Incarnation, acknowledgment: SequenceNumber) -> bool {
+        let [behind, ahead] = Self::COVERED_DISTANCES;
+        let offset = (acknowledgment.0.wrapping_add(incarnation.0)).wrapping_sub(self.0);
+        self.0 != 0 && offset.wrapping_add(behind) <= behind + ahead
+    }
+
+    /// The tag after `incarnation` has claimed a segment with `acknowledgment`, if it changes.
+    #[inline(always)]
+    pub fn renew(self, incarnation: Incarnation, acknowledgment: SequenceNumber) -> Option<Self> {
+        (!self.covers(incarnation, acknowledgment))
+            .then_some(Self(acknowledgment.0.wrapping_add(incarnation.0)))
+    }
 
     /// The tag after `incarnation` has sent a segment with `flags` that ends at `end`, if it changes.
     #[inline(always)]
@@ -173,6 +193,17 @@ mod tests {
     use core::sync::atomic::{AtomicU32, AtomicU64};
 
     use super::*;
+
+    #[test]
+    fn tag_covers_one_in_a_thousand_acknowledgments() {
+        let (incarnation, number) = (Incarnation(77), SequenceNumber(5));
+        let tag = SequenceTag(0).renew(incarnation, number).unwrap();
+        let numbers = (0..=u32::MAX).step_by(1 << 12).map(SequenceNumber);
+        let covered_count = numbers.filter(|&own| tag.covers(incarnation, own)).count();
+        assert_eq!((1 << 20) / covered_count, 963);
+        assert!(tag.covers(incarnation, number) && !tag.covers(Incarnation(1 << 30), number));
+        assert!(!SequenceTag(0).covers(Incarnation(0), SequenceNumber(0)));
+    }
 
     #[test]
     fn flow_gets_one_guess_and_its_bucket_one_in_two_seconds() {

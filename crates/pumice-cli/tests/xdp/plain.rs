@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use pumice_node::local_cluster::LocalCluster;
 use pumice_testbed::scripted::{ScriptedBackend, encode_datagram};
 use pumice_testbed::{wait_for_value, wait_until};
-use pumice_wire::{Frame, OFFLOADED_LOOKUP_BIT, SegmentClaim, Tuple};
+use pumice_wire::{
+    Frame, OFFLOADED_LOOKUP_BIT, PacketBuilder, SegmentClaim, SegmentHeader, SequenceNumber,
+    TcpFlags, Tuple,
+};
 
 use crate::fixture::{End, LANE, Options};
 use crate::plain_fixture::{PlainFixture, Received, assert_same_segment, encode_segment};
@@ -270,4 +274,40 @@ fn bare_ack_is_guessed_once_and_no_payload_follows_it() {
             fixture.expect_packet(&packet);
         }
     }
+}
+
+#[test]
+fn payload_of_another_connection_or_for_a_successor_does_not_follow_an_entry() {
+    let Some(mut fixture) = PlainFixture::start(Options::default()) else {
+        return;
+    };
+    let claim_packet = |fixture: &PlainFixture, packet: &[u8]| {
+        fixture.send_from_peer(packet);
+        let answer = fixture.encode_answer(fixture.receive_query(packet), SegmentClaim::Held);
+        fixture.base.send(End::Backend, 0, &answer);
+        fixture.expect_packet(packet);
+    };
+    let tuple = fixture.create_inbound_tuple(1000);
+    claim_packet(&fixture, &encode_segment(tuple, b"first"));
+    assert!(forward_from_peer(&fixture, tuple));
+    let header = SegmentHeader {
+        flags: TcpFlags::ACK,
+        acknowledgment: SequenceNumber(1 << 31),
+        ..SegmentHeader::default()
+    };
+    let other_packet = PacketBuilder {
+        payload: [b"secret", &[]],
+        ..PacketBuilder::for_plain_header(tuple, &header)
+    };
+    claim_packet(&fixture, &other_packet.to_vec());
+
+    let (keys, threshold) = (
+        fixture.base.cluster.get_keys(),
+        fixture.base.backend.threshold,
+    );
+    fixture.base.backend = ScriptedBackend::new(keys, LocalCluster::SERVICE_NAME, 1, 1 << 30);
+    fixture.base.backend.threshold = threshold;
+    fixture.base.renew_lease(0);
+    fixture.forward_to_peer(fixture.create_inbound_tuple(1));
+    claim_packet(&fixture, &other_packet.to_vec());
 }

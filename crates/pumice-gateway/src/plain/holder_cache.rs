@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use pumice_wire::{
     EndpointId, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, Incarnation, Instant, Packet,
-    SegmentSummary, SequenceTag, Tuple,
+    SegmentSummary, SequenceNumber, SequenceTag, Tuple,
 };
 
 type Bucket = HolderBucket<AtomicU64, AtomicU32>;
@@ -69,6 +69,31 @@ impl HolderCache {
             bucket.select_index(key, self.rotation),
             key.with_holder(holder_id),
         );
+    }
+
+    /// Caches the endpoint whose `incarnation` has claimed `segment`.
+    pub(crate) fn record_claim(
+        &mut self,
+        segment: &SegmentSummary,
+        holder_id: EndpointId,
+        incarnation: Incarnation,
+    ) {
+        self.insert(&segment.tuple, holder_id);
+        if let Some((_, slot)) = self.find_slot(&segment.tuple)
+            && let Some(number) = segment.acknowledgment
+            && let Some(tag) =
+                SequenceTag(slot.load(Relaxed)).renew(incarnation, SequenceNumber(number))
+        {
+            slot.store(tag.0, Relaxed);
+        }
+    }
+
+    /// Whether the tag of the entry for a peer's `packet` [covers](SequenceTag::covers) it.
+    #[inline]
+    pub(crate) fn covers_packet(&self, packet: &Packet<'_>, incarnation: Incarnation) -> bool {
+        self.find_slot(&packet.tuple).is_some_and(|(_, slot)| {
+            SequenceTag(slot.load(Relaxed)).covers(incarnation, packet.get_acknowledgment())
+        })
     }
 
     /// Removes the entry of `tuple` if it names `holder_id`.

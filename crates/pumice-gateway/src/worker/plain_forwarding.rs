@@ -181,7 +181,16 @@ impl<'a> Turn<'a> {
         }
         let holder_id = self.find_likely_holder(&packet.tuple)?;
         let holder = (holder_id.filter(|&id| Some(id) != arrival.returner_id))
-            .and_then(|id| self.snapshot.directory.get_leased(self.now, id));
+            .and_then(|id| self.snapshot.directory.get_leased(self.now, id))
+            .filter(|holder| {
+                packet.payload.is_empty()
+                    || self
+                        .state
+                        .plain
+                        .holders
+                        .covers_packet(packet, holder.get_incarnation())
+                    || self.find_sole_owner(&packet.tuple).is_some()
+            });
         match holder {
             // A relayed packet is forwarded only after its holder has claimed it. A wrong holder would
             // return it, and it could be relayed in a loop.
@@ -218,19 +227,28 @@ impl<'a> Turn<'a> {
     #[inline]
     fn find_likely_holder(&self, tuple: &Tuple) -> Result<Option<EndpointId>, DropReason> {
         let (policy, address) = (&self.snapshot.policy, tuple.destination);
-        let mut owners = policy.iter_owners(address, tuple.source);
-        match owners.next() {
+        if let Some(inner_ip) = self.find_sole_owner(tuple) {
+            let host = self.snapshot.directory.find_by_inner_address(inner_ip);
+            return Ok(host.map(Endpoint::get_id));
+        }
+        match policy.iter_owners(address, tuple.source).next() {
             None if !policy.egress.has_public_ip(address.ip) => Err(DropReason::UnknownDestination),
-            // A new gateway may have only its file's rule so far, which may name another host.
-            Some(owner @ Owner::Host(inner_ip))
-                if self.now >= self.snapshot.first_lease_end
-                    && (policy.retired.is_empty() || owners.all(|other| other == owner)) =>
-            {
-                let host = self.snapshot.directory.find_by_inner_address(inner_ip);
-                Ok(host.map(Endpoint::get_id))
-            }
             _ => Ok(self.find_cached_holder(tuple)),
         }
+    }
+
+    /// The inner address of the only host that may hold the flow of a server's `tuple`.
+    #[inline]
+    fn find_sole_owner(&self, tuple: &Tuple) -> Option<IpAddr> {
+        let policy = &self.snapshot.policy;
+        let mut owners = policy.iter_owners(tuple.destination, tuple.source);
+        let owner @ Owner::Host(inner_ip) = owners.next()? else {
+            return None;
+        };
+        // A new gateway may have only its file's rule so far, which may name another host.
+        (self.now >= self.snapshot.first_lease_end
+            && (policy.retired.is_empty() || owners.all(|other| other == owner)))
+        .then_some(inner_ip)
     }
 
     /// The cached holder of a peer's `tuple`, unless its credential allows no such flow. Such an entry is

@@ -216,10 +216,12 @@ impl<'a> Turn<'a> {
         let lookup = (self.remove_lookup(id))
             .filter(|lookup| !lookup.is_expired(self.now))
             .ok_or(DropReason::StaleAnswer)?;
-        self.state
-            .plain
-            .holders
-            .insert(&lookup.segment.tuple, endpoint.get_id());
+        // The summary of an ICMP error has the numbers of the holder's own segment, which are as good.
+        (self.state.plain.holders).record_claim(
+            &lookup.segment,
+            endpoint.get_id(),
+            endpoint.get_incarnation(),
+        );
         if lookup.is_remembered {
             return Ok(());
         }

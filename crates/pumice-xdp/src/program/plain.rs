@@ -16,6 +16,7 @@ use pumice_wire::{
     SequenceNumber, SequenceTag, SharedInteger, TcpFlags, sum_valid_packet,
 };
 
+use super::atomic::AtomicU32;
 use super::maps::{self, get_parameters};
 use super::underlay::{Underlay, select_output};
 use super::{
@@ -48,7 +49,9 @@ pub(super) struct Segment {
     pub flags: TcpFlags,
     pub length: u16,
     sum: u16,
+    has_payload: bool,
     end: SequenceNumber,
+    acknowledgment: SequenceNumber,
     pub bucket_index: u32,
     /// With `destination`, it is a [`Key`] of [`PLAIN_PREFIXES`].
     prefix_bit_count: u32,
@@ -184,6 +187,8 @@ fn parse_packet<const IS_INNER_IPV4: bool>(
     segment.sum = sum_valid_packet(packet.as_bytes(), IS_INNER_IPV4);
     segment.flags = packet.get_flags();
     segment.end = packet.get_end_sequence();
+    segment.acknowledgment = packet.get_acknowledgment();
+    segment.has_payload = !packet.payload.is_empty();
     let (parameters, revision) = (get_parameters(), maps::get_plain_table()?.revision.get());
     let seed = u64::from_ne_bytes(parameters.holder_seed);
     let mut hash_tuple = |tuple| {
@@ -218,8 +223,11 @@ fn select_holder<const IS_IPV4: bool, const IS_CLAIMED: bool>(
         }
         if IS_CLAIMED {
             insert_entry(segment);
+            renew_tag(segment);
         }
-        return Outcome::Forwarded;
+        if IS_CLAIMED || !segment.has_payload || is_covered(segment) {
+            return Outcome::Forwarded;
+        }
     }
     if let Some(table) = maps::get_plain_table() {
         segment.set_holder(table.get_owner_hint(&segment.address_key));
@@ -386,14 +394,38 @@ fn insert_entry(segment: &Segment) {
     }
 }
 
-/// Advances the [`SequenceTag`] of the flow, if the sender of `segment` is its cached holder.
+/// The slot of the flow's [`SequenceTag`], if the inside end in `segment` is its cached holder.
+#[inline(always)]
+fn find_tag_slot(segment: &Segment) -> Option<&'static AtomicU32> {
+    let bucket = maps::get_holder_bucket(segment.bucket_index)?;
+    let index = (bucket.entries.iter()).position(|slot| slot.get() == segment.entry.0)?;
+    (bucket.tags).get(bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index)))
+}
+
+/// Whether the payload of a peer's `segment` may follow its entry.
+#[inline(never)]
+fn is_covered(segment: &Segment) -> bool {
+    let incarnation = Incarnation(segment.holder.incarnation);
+    find_tag_slot(segment)
+        .is_some_and(|slot| SequenceTag(slot.get()).covers(incarnation, segment.acknowledgment))
+}
+
+/// Records that the inside end has claimed a peer's `segment`.
+#[inline(never)]
+fn renew_tag(segment: &Segment) {
+    let incarnation = Incarnation(segment.holder.incarnation);
+    if let Some(slot) = find_tag_slot(segment)
+        && let Some(tag) = SequenceTag(slot.get()).renew(incarnation, segment.acknowledgment)
+    {
+        slot.set(tag.0);
+    }
+}
+
+/// Records that the inside end has sent `segment`.
 #[inline(never)]
 fn record_sent(segment: &Segment) {
     let incarnation = Incarnation(segment.holder.incarnation);
-    if let Some(bucket) = maps::get_holder_bucket(segment.bucket_index)
-        && let Some(index) = (bucket.entries.iter()).position(|slot| slot.get() == segment.entry.0)
-        && let Some(slot) =
-            (bucket.tags).get(bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index)))
+    if let Some(slot) = find_tag_slot(segment)
         && let Some(tag) = SequenceTag(slot.get()).advance(incarnation, segment.flags, segment.end)
     {
         slot.set(tag.0);
