@@ -64,3 +64,9 @@ An independent model tester broke five rules on real processes, each by a case t
 
 Two sides of a partition that each add a route, with different `via`s and one pool, can both reach their servers and use one tuple. The conflict is named when they meet.
 A gateway cannot know a host that has been silent since before its start, or has started behind a partition. It first waited `holder_timeout` for one, and a reader's tests then showed a shared tuple and a stalled flow. Now only a reset order ends that wait. The cost is one order after each restart of all gateways, and after each loss of one for good. A list of the known hosts in the saved state and the copies would avoid the first.
+
+## The second of two quick updates
+
+An offer names the version that it replaces, which the gateway knows from the last heartbeat. After a first update that version was outdated, so the endpoint ignored the second update's offer until its next heartbeat.
+In seed 9000000000780005463, a flow opened on the new ports meanwhile, every gateway was replaced, and no process had that generation. An endpoint now answers such an offer with a heartbeat, which leaves a few round trips.
+Closing that window too would delay every new flow of a host until it reports the generation, at each update. It stays a limit, since it takes the loss of all gateways and of their disks.

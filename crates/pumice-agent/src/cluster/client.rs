@@ -404,7 +404,13 @@ impl ClusterClient {
             Frame::ConfigOffer {
                 gateway,
                 replaced_version,
-            } => (self.config_copy).handle_offer(now, gateway, replaced_version),
+            } => {
+                if !(self.config_copy).handle_offer(now, gateway, replaced_version)
+                    && let Some(registration) = &mut self.registration
+                {
+                    registration.expedite_heartbeat(now, GatewayKey::from_address(gateway));
+                }
+            }
             Frame::ConfigPage { header, bytes } => {
                 return Ok(self.config_copy.add_page(now, header, bytes));
             }

@@ -93,17 +93,20 @@ impl ConfigCopy {
         (self.download.as_ref()).map(|(_, download)| download.get_deadline())
     }
 
-    /// Starts to fetch the copy of `gateway`, which includes `replaced_version`.
+    /// Starts to fetch the copy of `gateway`, which includes `replaced_version`. Returns `false` if that is not
+    /// this endpoint's version, which the gateway then needs for its next offer.
     pub fn handle_offer(
         &mut self,
         now: Instant,
         gateway: SocketAddr,
         replaced_version: ConfigVersion,
-    ) {
+    ) -> bool {
         let token = now.as_micros();
-        if replaced_version == self.report.version {
+        let is_current = replaced_version == self.report.version;
+        if is_current {
             (self.download).get_or_insert_with(|| (gateway, ConfigDownload::new(now, token)));
         }
+        is_current
     }
 
     /// A request that is due, with its receiver.

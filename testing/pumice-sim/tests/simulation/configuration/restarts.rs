@@ -473,3 +473,47 @@ fn hosts_can_share_public_ports_before_replaced_gateways_get_the_latest_generati
     let source = open_flow(&mut site, second_host, other_server);
     assert!(sources.contains(&source), "{source:?} {sources:?}");
 }
+
+/// Makes two generations within a heartbeat period, opens a flow on the ports that the second adds, and
+/// replaces both gateways 50 ms later. `is_transfer_lost` keeps that generation from the host.
+fn replace_gateways_after_two_updates(is_transfer_lost: bool) -> (Site, Connection) {
+    let mut site = Site::new();
+    let (host, server) = (site.cluster.add_client(40), site.get_server_address());
+    site.cluster.run_for(5 * SECOND);
+    site.apply_edit(0, rename_service).unwrap();
+    site.cluster.run_for(SECOND / 50);
+    let rule = (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        let is_offer = |frame| matches!(frame, pumice_wire::Frame::ConfigOffer { .. });
+        is_transfer_lost && datagram.iter_frames().any(is_offer)
+    });
+    (site.apply_edit(0, |own| own.egress_rules[0].ports = 3000..=4023)).unwrap();
+    site.cluster.run_for(SECOND / 50);
+    let connection = Connection {
+        opener: site.cluster.start_connect(host, 0, server),
+        acceptor: End {
+            process: site.peer,
+            index: 0,
+        },
+    };
+    site.cluster.send(connection.opener, b"hello");
+    site.cluster.run_for(SECOND / 20);
+    assert!(get_public_address(&site.cluster, connection).port >= 3000);
+    site.restart_all_gateways();
+    site.cluster.network.remove_rule(rule);
+    (site, connection)
+}
+
+#[test]
+fn flow_on_the_second_of_two_quick_updates_outlasts_a_replacement_of_all_gateways() {
+    let (mut site, connection) = replace_gateways_after_two_updates(false);
+    site.assert_request_arrives(connection);
+}
+
+#[test]
+fn flow_times_out_if_all_gateways_are_replaced_before_any_endpoint_has_its_generation() {
+    let (mut site, Connection { opener, .. }) = replace_gateways_after_two_updates(true);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(20 * 60 * SECOND);
+    let error = site.cluster.get_flow(opener).error;
+    assert_eq!(error, Some(pumice_agent::FlowError::TimedOut));
+}
