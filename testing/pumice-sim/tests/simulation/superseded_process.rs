@@ -3,8 +3,11 @@
 
 use pumice_agent::{AgentState, FlowError};
 use pumice_gateway::EndpointState;
-use pumice_sim::{Connection, Datagram, End, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
-use pumice_wire::InnerAddress;
+use pumice_sim::{
+    Connection, Datagram, End, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster,
+};
+use pumice_wire::codec::Field;
+use pumice_wire::{Frame, Heartbeat, InnerAddress};
 
 use crate::fixtures::{
     EVERY_TIMEOUT, assert_no_reset, count_cached_flows, count_flows, exchange_all,
@@ -791,4 +794,51 @@ fn first_backend_waits_one_lease_at_a_gateway_with_an_unset_clock() {
         states.map(|state| state == AgentState::Ready),
         [false, true]
     );
+}
+
+/// Starts backend 1, which gets its challenge. The returned rule drops its answers.
+fn add_challenged_backend(cluster: &mut TestCluster) -> (ProcessId, RuleId) {
+    let backend = cluster.add_backend(1);
+    let address = cluster.get_address(backend);
+    let has_nonce = |frame: Frame<'_>| {
+        matches!(frame, Frame::Heartbeat { body }
+            if Heartbeat::read(&mut { body }).is_ok_and(|own| own.nonce.issued_micros != 0))
+    };
+    let rule = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source == address && datagram.iter_frames().any(has_nonce)
+    });
+    cluster.run_for(SECOND / 10);
+    (backend, rule)
+}
+
+/// Another host advances the cluster time between both processes' challenges and their acceptances.
+#[test]
+fn old_process_resets_no_flow_that_its_successor_accepted_just_after_a_jump_of_the_cluster_time() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let device = cluster.add_device();
+    cluster.run_for(5 * SECOND);
+    let processes = [(); 2].map(|()| add_challenged_backend(&mut cluster));
+    cluster.wall_clock_millis += DAY_MILLIS;
+    cluster.add_client(2);
+    cluster.run_for(SECOND / 10);
+    for (process, rule) in processes {
+        cluster.network.remove_rule(rule);
+        cluster.wait_until(|cluster| {
+            let stack = &cluster.get_endpoint(process).unwrap().stack;
+            stack.get_status().state == AgentState::Ready
+        });
+        cluster.set_paused(processes[0].0, true);
+    }
+    let [old_process, successor] = processes.map(|(process, _)| process);
+    let flow = cluster.connect(device, SERVICE);
+    assert_eq!(flow.acceptor.process, successor);
+    let cut = cluster.cut_link(successor, gateway);
+    cluster.restart_gateway(gateway);
+    cluster.set_paused(old_process, false);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(10 * SECOND);
+    assert_no_reset(&cluster);
+    cluster.network.remove_rule(cut);
+    cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received == b"request");
 }

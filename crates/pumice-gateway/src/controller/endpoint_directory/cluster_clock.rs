@@ -23,6 +23,8 @@ pub(super) struct ClusterClock {
     lead_millis: u64,
     /// Until then, an endpoint that has outlived the former gateways may still report a later time.
     survivor_deadline: Instant,
+    /// The latest advance by `MIN_JUMP_MILLIS` or more.
+    jumped_at: Instant,
 }
 
 impl ClusterClock {
@@ -31,6 +33,7 @@ impl ClusterClock {
             wall_clock_offset_micros,
             lead_millis: 0,
             survivor_deadline,
+            jumped_at: Instant::ZERO,
         }
     }
 
@@ -53,6 +56,11 @@ impl ClusterClock {
         self.lead_millis >= MIN_UNSET_LEAD_MILLIS && now < self.survivor_deadline
     }
 
+    /// Whether an answer that was sent at `time` had a time that a jump has outdated.
+    pub fn has_jumped_since(&self, time: Instant) -> bool {
+        time < self.jumped_at
+    }
+
     /// The cluster time minus the monotonic clock.
     pub fn get_offset_millis(&self, now: Instant) -> i64 {
         self.read_millis(now)
@@ -68,7 +76,10 @@ impl ClusterClock {
         }
         let step_millis = lead_millis.saturating_sub(self.lead_millis);
         self.lead_millis += step_millis;
-        (step_millis >= MIN_JUMP_MILLIS).then_some(Event::ClusterTimeJumped)
+        (step_millis >= MIN_JUMP_MILLIS).then(|| {
+            self.jumped_at = now;
+            Event::ClusterTimeJumped
+        })
     }
 }
 

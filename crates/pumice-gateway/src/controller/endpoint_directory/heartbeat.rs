@@ -374,6 +374,10 @@ impl HeartbeatRules<'_> {
         if self.cluster_clock.is_provisional(now) {
             return None;
         }
+        // A verdict would raise the sender's epoch and then fix it, above the one that gateways have recorded.
+        if self.cluster_clock.has_jumped_since(sender.report.proven_at) {
+            return Some(Verdict::Challenge);
+        }
         if (compute_missing_epoch(
             now,
             self.registry,
