@@ -68,6 +68,17 @@ After these fixes, 1 of 50,000 seeds from 620000000 fails, and none of 15,000 wi
 | 620033508 | The known issue: a predecessor's clock was a day ahead, and a gateway that has just restarted accepts the successor before it hears a survivor. |
 | 91531 | P4: [a detour to a gateway that has just died](bugs/fresh-seeds-are-late.md#resends-to-failed-gateways). |
 
+## A later sweep
+
+| seeds | cause | change |
+|---|---|---|
+| 780022986 (P1) | The cluster time jumped by a day between the challenges and the acceptances of two processes. Each acceptance raised an epoch and then fixed it, after the gateway had recorded the former value. The successor's first flows were sealed with that value, so the old process's denial reset them. | A gateway challenges a new process again if its nonce predates a jump. The epoch that it records is then the final one, apart from steps below 1 s. |
+| 780006137, 4780006137 | A restarted gateway accepted a successor 12 ms after its start, before any survivor's heartbeat. A real one waits up to 2 s for an endpoint with a copy of the configuration, but the seeds had set that wait to zero. | Only the gateways of time zero skip the wait. |
+| 770011498, 770011787, 880005943, 20247, 23603 | The stated assumption does not hold, as above, yet the checker demanded a reset within 2 s. | It demands the documented `user_timeout` if no running process had registered or been registered, a gateway's wall clock was then behind the predecessor's epoch, and the successor's epoch is lower. |
+
+The first idea for the first row was that an acceptance raises no epoch. But a gateway with an unset clock answers nothing while it waits for a survivor, so its acceptance is the first answer with the right time.
+Seed 620033508 still fails. The first survivor that its gateway hears has missed the jump, and ends the wait.
+
 ## An old process that returns
 
 It keeps its lower epoch, and registers once its successor has been silent for a lease and four challenges. The directory had one entry for each identifier, so that erased the successor, with two effects on real processes:

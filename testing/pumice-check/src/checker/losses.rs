@@ -348,14 +348,16 @@ impl Checker<'_> {
             Action::Move => peer.target.role != Role::Server,
             _ => true,
         };
-        let successors = self
-            .faults
-            .get_lifetimes(peer.target)
-            .iter()
+        let successors = (0..)
+            .zip(self.faults.get_lifetimes(peer.target))
             .skip(peer.generation as usize + 1);
         successors
-            .take_while(|lifetime| is_reachable(lifetime.start.action))
-            .find_map(|lifetime| {
+            .take_while(|(_, lifetime)| is_reachable(lifetime.start.action))
+            .filter(|&(generation, _)| {
+                let successor = Endpoint { generation, ..peer };
+                !self.misordered_successors.contains(&(peer, successor))
+            })
+            .find_map(|(_, lifetime)| {
                 let sent_at =
                     find_next_packet(unanswered, first_timeout, lifetime.start.finished_at)?;
                 let has_time = lifetime

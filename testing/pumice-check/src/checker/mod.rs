@@ -59,6 +59,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         windows: &history.windows,
         answers: &history.answers,
         superseded_endpoints: &history.superseded_endpoints,
+        misordered_successors: &history.misordered_successors,
         late_acknowledgements: &history.late_acknowledgements,
         tuple_uses: Vec::new(),
         summary: Summary::new(history.log.clone()),
@@ -131,6 +132,7 @@ struct Checker<'a> {
     /// Sorted.
     answers: &'a [AnswerRecord],
     superseded_endpoints: &'a [crate::Endpoint],
+    misordered_successors: &'a [(crate::Endpoint, crate::Endpoint)],
     /// Sorted by flow and side.
     late_acknowledgements: &'a [LateAcknowledgementRecord],
     bursts: Vec<load::UnconditionalBurst<'a>>,

@@ -88,6 +88,23 @@ fn each_fault_has_its_bound_from_the_next_packet() {
 }
 
 #[test]
+fn misordered_successor_leaves_only_the_bound_of_the_user_timeout() {
+    for (generations, bound_millis) in [([0, 1], 12_000), ([0, 2], 2000), ([1, 0], 2000)] {
+        let mut run = create_run_after(Action::Restart);
+        let pair = generations.map(|generation| Endpoint {
+            target: BACKEND,
+            generation,
+        });
+        run.0.misordered_successors.push(pair.into());
+        for (ended_millis, expected) in [(5000, &[][..]), (5001, &[P5])] {
+            end_opener(&mut run, Outcome::Reset, 5000, ended_millis + bound_millis);
+            let violated = list_violated(&run.check_alone());
+            assert_eq!(violated, expected, "{generations:?}");
+        }
+    }
+}
+
+#[test]
 fn late_answer_restarts_only_the_user_timeout_of_its_receiver() {
     for (action, side, answered_millis, ended_millis, expected) in [
         (Action::Kill, Opener, 7000, 19_000, &[][..]),

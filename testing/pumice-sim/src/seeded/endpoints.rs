@@ -280,6 +280,9 @@ impl Run<'_> {
             let sender = endpoint.address.ip();
             isolated_sends
                 .extend((sends.into_iter().flatten()).map(|(at, sessions)| (at, sender, sessions)));
+            if let Some(order) = endpoint.host.get_stack().get_agent().get_saved_order() {
+                self.epoch_log.record_epoch(endpoint.endpoint, order.epoch);
+            }
             let late_sessions = endpoint.late_sessions.iter().flatten();
             (self.late_acceptors).extend(late_sessions.map(|&id| (id, endpoint.endpoint)));
             let LoadEndpoint {

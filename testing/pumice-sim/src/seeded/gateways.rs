@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pumice_check::{Action, Micros, Operation, Role, SECOND, Target, to_micros};
-use pumice_gateway::{ConfigAction, ConfigUpdate, SettingsError};
+use pumice_gateway::{ConfigAction, ConfigUpdate, DISCOVERY_TIMEOUT, SettingsError};
 use pumice_gateway::{EndpointCoverage, GatewayConfig, Secret, Worker};
 use pumice_wire::{Horizon, Instant};
 
@@ -23,10 +23,14 @@ impl Run<'_> {
         let defaults = GatewayConfig::new(addresses.data, addresses.control);
         let clock = self.draw_clock();
         // One gateway process in eight starts before its wall clock is set.
+        let true_micros = WALL_CLOCK_ORIGIN_MILLIS * 1000 + self.cluster.now();
         let wall_clock_micros = match clock.as_micros() % 8 {
             0 => clock.as_micros(),
-            _ => WALL_CLOCK_ORIGIN_MILLIS * 1000 + self.cluster.now(),
+            _ => true_micros,
         };
+        let instance = (self.instances.entry(Target::new(Role::Gateway, index))).or_default();
+        instance.wall_clock_offset_millis =
+            wall_clock_micros.wrapping_sub(true_micros).cast_signed() / 1000;
         let config = GatewayConfig {
             wall_clock_offset_micros: wall_clock_micros.wrapping_sub(clock.as_micros()),
             zone: self.get_zone(Target::new(Role::Gateway, index)),
@@ -47,6 +51,8 @@ impl Run<'_> {
             )),
             requests_unbundled: self.script.has_offload,
             expects_peers: self.plan.options.gateways.len() > 1,
+            // The load starts within the first `DISCOVERY_TIMEOUT`, when no endpoint can have a copy yet.
+            discovery_timeout: DISCOVERY_TIMEOUT * u32::from(self.cluster.now() > 0),
             ..defaults
         };
         let mut gateway = Gateway::new(

@@ -3,6 +3,7 @@
 mod addresses;
 mod answers;
 mod endpoints;
+mod epochs;
 mod evictions;
 mod exemptions;
 mod faults;

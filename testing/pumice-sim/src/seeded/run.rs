@@ -13,6 +13,7 @@ use pumice_workload::{GatewayAddresses, HostId, MemoryTally, Plan, PlanOptions};
 
 use super::addresses::{CONTROL_PORT, DATA_PORT, get_host_address, get_socket_address};
 use super::endpoints::{LoadEndpoint, ProcessStart};
+use super::epochs::EpochLog;
 use super::network::{Disturbance, FaultyNetwork};
 use super::script::{Generator, Script, Step};
 use super::stale_nodes::WrongKeyFile;
@@ -98,6 +99,7 @@ pub struct Run<'a> {
     pub backlog_arrivals: BTreeMap<(Target, Micros, u64), Micros>,
     /// The sessions that superseded processes have accepted.
     pub late_acceptors: HashMap<SessionId, Endpoint>,
+    pub epoch_log: EpochLog,
     task_queue: BTreeMap<(Micros, u64), Task>,
     task_count: u64,
 }
@@ -205,6 +207,7 @@ impl<'a> Run<'a> {
             wrong_key_file_count: 0,
             backlog_arrivals: BTreeMap::new(),
             late_acceptors: HashMap::new(),
+            epoch_log: EpochLog::default(),
             task_queue: BTreeMap::new(),
             task_count: 0,
         };
@@ -377,6 +380,7 @@ impl<'a> Run<'a> {
             _ => self.start_hosts(target, generation),
         };
         self.instances.entry(target).or_default().processes = processes;
+        self.record_clocks();
     }
 
     fn start_drain(&mut self, target: Target, event: usize) {
@@ -411,5 +415,6 @@ impl<'a> Run<'a> {
             fault.finished_at = self.cluster.now();
             self.schedule_membership_updates();
         }
+        self.record_clocks();
     }
 }

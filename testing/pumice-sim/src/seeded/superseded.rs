@@ -78,7 +78,7 @@ impl Run<'_> {
     }
 
     /// Whether the epoch of the process `id` is final. One that is suspended before then starts when it resumes.
-    fn has_fixed_epoch(&self, id: ProcessId) -> bool {
+    pub fn has_fixed_epoch(&self, id: ProcessId) -> bool {
         (self.cluster.get_endpoint(id)).is_some_and(|endpoint| {
             endpoint
                 .host

@@ -264,6 +264,7 @@ impl Run<'_> {
                 end.peer = Some(acceptor.into());
             }
         }
+        self.history.misordered_successors = self.epoch_log.list_misordered_successors();
         self.record_strays();
         for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
             self.record_overflows(id);
