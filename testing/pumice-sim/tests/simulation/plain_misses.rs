@@ -2,13 +2,13 @@
 
 use std::cell::Cell;
 use std::collections::HashMap;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 
 use pumice_check::Micros;
 use pumice_gateway::Event;
-use pumice_sim::{BACKEND_PORT, End, FilterAction, ProcessId, SECOND, SERVICE};
-use pumice_wire::{Frame, InnerAddress, Packet};
+use pumice_sim::{BACKEND_PORT, Datagram, End, FilterAction, ProcessId, SECOND, SERVICE};
+use pumice_wire::{Frame, InnerAddress, Packet, PacketBuilder, SegmentHeader, TcpFlags, Tuple};
 
 use crate::plain_site::Site;
 
@@ -227,4 +227,38 @@ fn retransmissions_during_a_lookup_do_not_reach_a_late_holder() {
     (flows.iter()).for_each(|&[opener, _]| site.cluster.send(opener, b"request"));
     site.cluster.run_for(1350 * MILLISECOND);
     assert_eq!(payload_count.get(), flows.len());
+}
+
+#[test]
+fn flood_of_stray_acks_ends_the_guesses_until_flows_are_claimed_again() {
+    let (mut site, flows) = create_weighted_site(1);
+    let [source, destination] =
+        [site.peer, site.gateways[1]].map(|id| site.cluster.get_address(id));
+    let header = SegmentHeader {
+        flags: TcpFlags::ACK,
+        ..SegmentHeader::default()
+    };
+    for index in 0..20_000 {
+        let tuple = Tuple {
+            source: SocketAddr::from((Ipv4Addr::from_bits(0x6440_0000 + index), 5000)).into(),
+            destination: SERVICE,
+        };
+        let frame = Frame::Plain {
+            token: Default::default(),
+            packet: &PacketBuilder::for_plain_header(tuple, &header).to_vec(),
+        };
+        (site.cluster).inject(0, Datagram::from_frame(source, destination, frame));
+        site.cluster.run_for(100);
+    }
+    let count_guesses = |site: &Site| site.cluster.sum_counters().get_event(Event::HolderGuessed);
+    let flood_count = count_guesses(&site);
+    assert!(
+        (1..100).contains(&flood_count),
+        "flood_count = {flood_count}"
+    );
+    site.cluster.run_for(5 * SECOND);
+    let (requesting_flows, pushed_flows) = flows.split_at(500);
+    run_storm(&mut site, requesting_flows);
+    run_push_storm(&mut site, pushed_flows);
+    assert!(count_guesses(&site) > flood_count + 400);
 }
