@@ -48,7 +48,14 @@ fn oversized_segment_of_a_plain_peer_is_split() {
             &backend,
             PacketBuilder::for_plain_header(tuple, &header),
         );
-        header.flags = TcpFlags::ACK | TcpFlags::FIN;
+        header.flags = TcpFlags::SYN | TcpFlags::ACK;
+        let syn_ack = Frame::Plain {
+            token: (backend.credential.as_ref().unwrap()).compute_link_token(backend.incarnation),
+            packet: &PacketBuilder::for_plain_header(tuple.reverse(), &header).to_vec(),
+        };
+        gateway.send_frame(&backend, syn_ack);
+        (header.flags, header.acknowledgment) =
+            (TcpFlags::ACK | TcpFlags::FIN, header.sequence + 1);
         let payload = Vec::from_iter((0..payload_length).map(|index| (index % 251) as u8));
         let segment = PacketBuilder {
             payload: [&payload, &[]],
