@@ -126,8 +126,8 @@ The bursts of about 60 ms were single announcements, and were not traced. The th
 
 The tests once failed when the machine paused, and were given a `timeout` of 2 s and BFD at 40 × 50 ms. No test then showed that the default timers leave live gateways alone. The longer timers did expose one fault: 3 s after its link went down, a gateway was isolated, and `/ready` named only the isolation.
 
-They now run at the defaults again, and are stricter than at first: `ip monitor` on the router shows even a brief withdrawal of a survivor. A thread on each core, with a real-time priority above the gateways', measures pauses. A failed check is excused only if one of those threads was 40 ms late within that check's own window, and the test then prints `EXCUSED`.
-An excuse that always applied would make the check void, so the windows were counted: 1 of 31 had such a pause at a load average of 100 to 130 on 32 cores, and none needed it. The election and the watchdog's count of silence also have tests on a virtual clock. The limit of 1 s for a hung worker is on the sum of the health thread's own waits.
+They now run at the defaults again, and are stricter than at first: `ip monitor` on the router shows even a brief withdrawal of a survivor. A thread on each core, with a real-time priority above the gateways', measures pauses. If a check fails and one of those threads was 40 ms late within that check's own window, the test starts again, at most four times.
+At first such a failure was excused, which let a pause hide an unrelated fault. At a load average of 100 to 130 on 32 cores, 1 of 31 windows had a pause, and no check failed. The election and the watchdog's count of silence also have tests on a virtual clock. The limit of 1 s for a hung worker is on the sum of the health thread's own waits.
 
 ## A second withdrawal after BIRD has paused
 

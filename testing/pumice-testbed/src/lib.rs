@@ -35,7 +35,7 @@ pub use delayed_link::DelayedLink;
 pub use failover_site::{FailoverSettings, FailoverSite};
 pub use filter::{FilterAction, LinkFilter};
 pub use namespace::{Namespace, NamespaceGuard};
-pub use pause_window::PauseWindow;
+pub use pause_window::{PauseWindow, repeat_after_pause};
 pub use process::Process;
 pub use routing_monitor::RoutingMonitor;
 

@@ -1,9 +1,11 @@
 //! Measures the pauses of the test machine, independently of the processes under test.
 //!
 //! A hypervisor or a kernel without preemption can stop even real-time threads for longer than a
-//! gateway's timers. The failover that follows is correct, and a test may excuse only that one.
+//! gateway's timers. The failover that follows is correct, so the test starts again. It passes only
+//! with a run in which every check holds.
 
 use std::io::{self, Write};
+use std::panic::{self, AssertUnwindSafe};
 use std::process::Command;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
@@ -16,6 +18,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_PAUSE: Duration = Duration::from_millis(40);
 /// The router reacts to a pause within this time.
 const REACTION_TIME: Duration = Duration::from_millis(300);
+
+const MAX_RUN_COUNT: usize = 5;
+const PAUSE_PREFIX: &str = "after a pause of";
 
 /// One for each core, for the life of the process.
 static SAMPLERS: LazyLock<Vec<Arc<Mutex<Samples>>>> =
@@ -43,20 +48,16 @@ impl PauseWindow {
         }
     }
 
-    /// Panics with `message` unless `condition` holds or a core has paused within this window.
+    /// Panics with `message` unless `condition` holds. If a core has paused within this window,
+    /// [`repeat_after_pause`] then runs the test again.
     #[track_caller]
-    pub fn assert_unless_paused(self, condition: bool, message: &str) {
-        if condition {
-            return;
+    pub fn assert_or_repeat(self, condition: bool, message: &str) {
+        if !condition {
+            match self.find_pause() {
+                Some(length) => panic!("{PAUSE_PREFIX} {length:?}: {message}"),
+                None => panic!("{message}, and no core has paused for {MIN_PAUSE:?}"),
+            }
         }
-        let Some(length) = self.find_pause() else {
-            panic!("{message}, and no core has paused for {MIN_PAUSE:?}");
-        };
-        let thread = std::thread::current();
-        let name = thread.name().unwrap_or("test");
-        let line = format!("EXCUSED {name}: {message}, after a pause of {length:?}\n");
-        // The test harness captures `eprintln!`, but not the stream itself.
-        let _ = io::stderr().write_all(line.as_bytes());
     }
 
     /// The length of a pause within this window, if there is one.
@@ -68,6 +69,25 @@ impl PauseWindow {
             .map(|(_, length)| length)
             .max()
     }
+}
+
+/// Runs `test`, and again if [`PauseWindow::assert_or_repeat`] fails after a pause. Any other failure,
+/// and that of the last run, is the test's.
+pub fn repeat_after_pause(mut test: impl FnMut()) {
+    for _ in 1..MAX_RUN_COUNT {
+        let Err(payload) = panic::catch_unwind(AssertUnwindSafe(&mut test)) else {
+            return;
+        };
+        let message = payload.downcast_ref::<String>();
+        let Some(message) = message.filter(|message| message.starts_with(PAUSE_PREFIX)) else {
+            panic::resume_unwind(payload);
+        };
+        let thread = std::thread::current();
+        let line = format!("REPEATED {} {message}\n", thread.name().unwrap_or("test"));
+        // The test harness captures `eprintln!`, but not the stream itself.
+        let _ = io::stderr().write_all(line.as_bytes());
+    }
+    test();
 }
 
 /// A pause is known only at its end.
@@ -98,4 +118,26 @@ fn start_sampler(core: usize) -> Arc<Mutex<Samples>> {
         }
     });
     samples
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_failure_after_a_pause_is_repeated_and_a_clean_run_is_needed() {
+        for (prefix, failure_count, expected) in [
+            (PAUSE_PREFIX, 2, (true, 3)),
+            (PAUSE_PREFIX, usize::MAX, (false, MAX_RUN_COUNT)),
+            ("without a pause", 1, (false, 1)),
+        ] {
+            let mut run_count = 0;
+            let test = || {
+                run_count += 1;
+                assert!(run_count > failure_count, "{prefix}: a planted failure");
+            };
+            let result = panic::catch_unwind(AssertUnwindSafe(|| repeat_after_pause(test)));
+            assert_eq!((result.is_ok(), run_count), expected);
+        }
+    }
 }

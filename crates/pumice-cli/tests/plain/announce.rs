@@ -6,7 +6,7 @@ use std::time::Duration;
 use pumice_io::Signal;
 use pumice_testbed::{
     Namespace, PauseWindow, Process, RoutingMonitor, check_requirements, expect_failure,
-    wait_for_value, wait_until,
+    repeat_after_pause, wait_for_value, wait_until,
 };
 
 use crate::failover_fixture::{ALL_GATEWAYS, FailoverTest};
@@ -32,31 +32,37 @@ fn find_watchdog(gateway: &Process) -> Option<String> {
 
 #[test]
 fn only_the_flows_of_a_dead_stopped_or_draining_gateway_move() {
-    if let Some(mut test) = start_test("") {
-        test.run_process_faults();
-    }
+    repeat_after_pause(|| {
+        if let Some(mut test) = start_test("") {
+            test.run_process_faults();
+        }
+    });
 }
 
 #[test]
 fn power_loss_is_detected_by_bfd_and_not_by_the_hold_timer() {
-    let Some(mut test) = start_test("") else {
-        return;
-    };
-    let bird = test.site.router_bird.take().unwrap();
-    wait_until("every BFD session has a timeout of 150 ms", || {
-        let sessions = bird.run_command("show bfd sessions");
-        sessions.matches("0.010    0.150").count() == ALL_GATEWAYS.len()
+    repeat_after_pause(|| {
+        let Some(mut test) = start_test("") else {
+            return;
+        };
+        let bird = test.site.router_bird.take().unwrap();
+        wait_until("every BFD session has a timeout of 150 ms", || {
+            let sessions = bird.run_command("show bfd sessions");
+            sessions.matches("0.010    0.150").count() == ALL_GATEWAYS.len()
+        });
+        test.expect_failover(0, |test| test.site.cut_power(0));
+        let protocols = bird.run_command("show protocols");
+        assert!(protocols.contains("BFD session down"), "{protocols}");
     });
-    test.expect_failover(0, |test| test.site.cut_power(0));
-    let protocols = bird.run_command("show protocols");
-    assert!(protocols.contains("BFD session down"), "{protocols}");
 }
 
 #[test]
 fn flood_withdraws_only_a_dead_gateway() {
-    if let Some(mut test) = start_test("") {
-        test.run_flood(80);
-    }
+    repeat_after_pause(|| {
+        if let Some(mut test) = start_test("") {
+            test.run_flood(80);
+        }
+    });
 }
 
 /// TCP's backoff makes heavy loss as long as a total one.
@@ -76,22 +82,24 @@ fn known_issue_flood_that_drops_bgp_segments_for_20_s_withdraws_nothing() {
 
 #[test]
 fn gateway_whose_bird_has_paused_is_withdrawn_only_once() {
-    let Some(mut test) = start_test("") else {
-        return;
-    };
-    let signal_bird = |test: &mut FailoverTest, index, signal| {
-        let bird = test.site.gateway_birds.get_mut(&index).unwrap();
-        bird.process.send_signal(signal);
-    };
-    for index in ALL_GATEWAYS {
-        test.expect_failover(index, |test| signal_bird(test, index, Signal::STOP));
-        signal_bird(&mut test, index, Signal::CONT);
-        test.expect_gateways(&ALL_GATEWAYS);
-        test.site.wait_for_bfd();
-    }
-    // A router that rejects the packets of a gateway's new session ends BGP when the old one times out.
-    let output = (test.site.router_bird.as_ref().unwrap().process).read_output();
-    assert!(!output.contains("mismatched remote id"), "{output}");
+    repeat_after_pause(|| {
+        let Some(mut test) = start_test("") else {
+            return;
+        };
+        let signal_bird = |test: &mut FailoverTest, index, signal| {
+            let bird = test.site.gateway_birds.get_mut(&index).unwrap();
+            bird.process.send_signal(signal);
+        };
+        for index in ALL_GATEWAYS {
+            test.expect_failover(index, |test| signal_bird(test, index, Signal::STOP));
+            signal_bird(&mut test, index, Signal::CONT);
+            test.expect_gateways(&ALL_GATEWAYS);
+            test.site.wait_for_bfd();
+        }
+        // A router that rejects the packets of a gateway's new session ends BGP when the old one times out.
+        let output = (test.site.router_bird.as_ref().unwrap().process).read_output();
+        assert!(!output.contains("mismatched remote id"), "{output}");
+    });
 }
 
 /// FRR 8.4 follows the last notification for a prefix, whatever other routes the table has.
@@ -135,17 +143,20 @@ fn sample_failure_and_return(test: &mut FailoverTest, index: usize) -> [Vec<Opti
 
 #[test]
 fn returning_gateway_takes_only_an_equal_share_and_no_flow_moves_between_others() {
-    let Some(mut test) = start_test("") else {
-        return;
-    };
-    let window = PauseWindow::open();
-    let [_, during, after] = sample_failure_and_return(&mut test, 0);
-    let moves = during.iter().zip(&after).filter(|(old, new)| old != new);
-    let targets = Vec::from_iter(moves.map(|(_, new)| *new));
-    window.assert_unless_paused(
-        targets.iter().all(|&target| target == Some(0)) && targets.len() < after.len() * 45 / 100,
-        &format!("of {} flows, these moved: {targets:?}", after.len()),
-    );
+    repeat_after_pause(|| {
+        let Some(mut test) = start_test("") else {
+            return;
+        };
+        let window = PauseWindow::open();
+        let [_, during, after] = sample_failure_and_return(&mut test, 0);
+        let moves = during.iter().zip(&after).filter(|(old, new)| old != new);
+        let targets = Vec::from_iter(moves.map(|(_, new)| *new));
+        window.assert_or_repeat(
+            targets.iter().all(|&target| target == Some(0))
+                && targets.len() < after.len() * 45 / 100,
+            &format!("of {} flows, these moved: {targets:?}", after.len()),
+        );
+    });
 }
 
 #[test]
@@ -164,63 +175,69 @@ fn known_issue_returning_gateway_takes_only_its_former_flows() {
 
 #[test]
 fn gateway_that_cannot_forward_is_the_last_resort() {
-    if let Some(mut test) = start_test("") {
-        test.run_forwarding_faults();
-    }
+    repeat_after_pause(|| {
+        if let Some(mut test) = start_test("") {
+            test.run_forwarding_faults();
+        }
+    });
 }
 
 #[test]
 fn gateway_whose_link_is_down_loses_its_flows_until_it_returns() {
-    let Some(mut test) = start_test("") else {
-        return;
-    };
-    test.expect_failover(1, |test| test.site.set_link_state(1, false));
-    wait_until(
-        "the gateway names the link, also once it is isolated",
-        || {
-            let response = test.fetch_page(1, "/ready");
-            assert!(response.contains("the link of eth0 is down"), "{response}");
-            response.contains("hears no endpoint and no peer")
-        },
-    );
-    test.site.set_link_state(1, true);
-    test.expect_gateways(&ALL_GATEWAYS);
+    repeat_after_pause(|| {
+        let Some(mut test) = start_test("") else {
+            return;
+        };
+        test.expect_failover(1, |test| test.site.set_link_state(1, false));
+        wait_until(
+            "the gateway names the link, also once it is isolated",
+            || {
+                let response = test.fetch_page(1, "/ready");
+                assert!(response.contains("the link of eth0 is down"), "{response}");
+                response.contains("hears no endpoint and no peer")
+            },
+        );
+        test.site.set_link_state(1, true);
+        test.expect_gateways(&ALL_GATEWAYS);
+    });
 }
 
 #[test]
 fn reloads_of_bird_and_a_restart_of_the_route_copier_move_nothing() {
-    let Some(mut test) = start_test("") else {
-        return;
-    };
-    // After a failover and a return, the buckets differ from those of a new group.
-    test.expect_failover(0, |test| test.signal_gateway(0, Signal::KILL));
-    test.site.start_gateway(0);
-    let window = PauseWindow::open();
-    let before = test.expect_gateways(&ALL_GATEWAYS);
-    test.site.route_copier = None;
-    let site = &test.site;
-    let monitor = RoutingMonitor::start(&site.router);
-    let mut copier = site.start_pumice(&site.router, "resilient-routes");
-    for _ in 0..5 {
-        for bird in site.gateway_birds.values().chain(&site.router_bird) {
-            let output = bird.run_command("configure");
-            assert!(output.contains("Reconfigured"), "{output}");
+    repeat_after_pause(|| {
+        let Some(mut test) = start_test("") else {
+            return;
+        };
+        // After a failover and a return, the buckets differ from those of a new group.
+        test.expect_failover(0, |test| test.signal_gateway(0, Signal::KILL));
+        test.site.start_gateway(0);
+        let window = PauseWindow::open();
+        let before = test.expect_gateways(&ALL_GATEWAYS);
+        test.site.route_copier = None;
+        let site = &test.site;
+        let monitor = RoutingMonitor::start(&site.router);
+        let mut copier = site.start_pumice(&site.router, "resilient-routes");
+        for _ in 0..5 {
+            for bird in site.gateway_birds.values().chain(&site.router_bird) {
+                let output = bird.run_command("configure");
+                assert!(output.contains("Reconfigured"), "{output}");
+            }
+            assert_echoes(&test.open_connections(&test.client));
         }
-        assert_echoes(&test.open_connections(&test.client));
-    }
-    copier.wait_for_output("copying routes");
-    let changes = monitor.stop(&site.router);
-    window.assert_unless_paused(!changes.contains("192.0.2.1"), &changes);
-    let is_unchanged = test.expect_gateways(&ALL_GATEWAYS) == before;
-    window.assert_unless_paused(is_unchanged, "flows have moved");
+        copier.wait_for_output("copying routes");
+        let changes = monitor.stop(&site.router);
+        window.assert_or_repeat(!changes.contains("192.0.2.1"), &changes);
+        let is_unchanged = test.expect_gateways(&ALL_GATEWAYS) == before;
+        window.assert_or_repeat(is_unchanged, "flows have moved");
 
-    // BIRD's own routes then carry the flows.
-    copier.send_signal(Signal::TERM);
-    copier.wait_for_success();
-    assert_eq!(test.site.router.run("ip nexthop show"), "");
-    test.expect_gateways(&ALL_GATEWAYS);
-    test.site.cut_power(2);
-    test.expect_gateways(&[0, 1]);
+        // BIRD's own routes then carry the flows.
+        copier.send_signal(Signal::TERM);
+        copier.wait_for_success();
+        assert_eq!(test.site.router.run("ip nexthop show"), "");
+        test.expect_gateways(&ALL_GATEWAYS);
+        test.site.cut_power(2);
+        test.expect_gateways(&[0, 1]);
+    });
 }
 
 #[test]
@@ -259,18 +276,20 @@ fn packets_for_an_unused_announced_address_reach_a_gateway_once() {
 
 #[test]
 fn client_on_the_gateways_subnet_is_not_redirected_to_one_gateway() {
-    let Some(mut test) = start_test("") else {
-        return;
-    };
-    let client = test.site.add_switch_host(100);
-    client.set_sysctl("net/ipv4/conf/eth0/accept_redirects", "1");
-    client.run("nft add table inet test ; add counter inet test redirects ; add chain inet test input { type filter hook input priority 0 ; }");
-    client.run("nft add rule inet test input icmp type redirect counter name redirects");
-    client.run("nft add rule inet test input icmpv6 type nd-redirect counter name redirects");
-    test.connections = test.open_connections(&client);
-    test.expect_failover(0, |test| test.signal_gateway(0, Signal::KILL));
-    let counter = client.run("nft list counter inet test redirects");
-    assert!(counter.contains("packets 0 "), "{counter}");
+    repeat_after_pause(|| {
+        let Some(mut test) = start_test("") else {
+            return;
+        };
+        let client = test.site.add_switch_host(100);
+        client.set_sysctl("net/ipv4/conf/eth0/accept_redirects", "1");
+        client.run("nft add table inet test ; add counter inet test redirects ; add chain inet test input { type filter hook input priority 0 ; }");
+        client.run("nft add rule inet test input icmp type redirect counter name redirects");
+        client.run("nft add rule inet test input icmpv6 type nd-redirect counter name redirects");
+        test.connections = test.open_connections(&client);
+        test.expect_failover(0, |test| test.signal_gateway(0, Signal::KILL));
+        let counter = client.run("nft list counter inet test redirects");
+        assert!(counter.contains("packets 0 "), "{counter}");
+    });
 }
 
 #[test]
@@ -394,9 +413,11 @@ fn loss_of_one_of_40_next_hops_moves_only_its_flows() {
 
 #[test]
 fn gateway_without_a_default_route_or_its_address_loses_its_flows() {
-    if let Some(mut test) = start_test("") {
-        test.run_routing_faults();
-    }
+    repeat_after_pause(|| {
+        if let Some(mut test) = start_test("") {
+            test.run_routing_faults();
+        }
+    });
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use pumice_testbed::{Process, check_requirements, wait_until};
+use pumice_testbed::{Process, check_requirements, repeat_after_pause, wait_until};
 
 use crate::failover_fixture::{ALL_GATEWAYS, FailoverTest};
 
@@ -17,27 +17,30 @@ fn find_thread_id(process: &Process, thread_name: &str) -> String {
 
 #[test]
 fn flows_leave_a_gateway_until_its_blocked_worker_resumes() {
-    if !check_requirements(&["strace"]) {
-        return;
-    }
-    let Some(mut test) = FailoverTest::start("[announce]") else {
-        return;
-    };
-    test.expect_gateways(&ALL_GATEWAYS);
-    test.connections = test.open_connections(&test.client);
+    repeat_after_pause(|| {
+        if !check_requirements(&["strace"]) {
+            return;
+        }
+        let Some(mut test) = FailoverTest::start("[announce]") else {
+            return;
+        };
+        test.expect_gateways(&ALL_GATEWAYS);
+        test.connections = test.open_connections(&test.client);
 
-    // The worker holds no lock while it polls, so no other thread blocks with it.
-    let thread_id = find_thread_id(&test.site.gateways[&0], "worker-0");
-    let command = format!("strace -p {thread_id} -e trace=/poll -e inject=/poll:delay_enter=600s");
-    let mut tracer = None;
-    test.expect_failover(0, |test| {
-        let process = tracer.insert(test.site.gateway_hosts[0].start(&command));
-        process.wait_for_output("attached");
-    });
-    wait_until("`/ready` names the blocked thread", || {
-        (test.fetch_page(0, "/ready")).contains("thread `worker-0` makes no progress")
-    });
+        // The worker holds no lock while it polls, so no other thread blocks with it.
+        let thread_id = find_thread_id(&test.site.gateways[&0], "worker-0");
+        let command =
+            format!("strace -p {thread_id} -e trace=/poll -e inject=/poll:delay_enter=600s");
+        let mut tracer = None;
+        test.expect_failover(0, |test| {
+            let process = tracer.insert(test.site.gateway_hosts[0].start(&command));
+            process.wait_for_output("attached");
+        });
+        wait_until("`/ready` names the blocked thread", || {
+            (test.fetch_page(0, "/ready")).contains("thread `worker-0` makes no progress")
+        });
 
-    drop(tracer);
-    test.expect_gateways(&ALL_GATEWAYS);
+        drop(tracer);
+        test.expect_gateways(&ALL_GATEWAYS);
+    });
 }

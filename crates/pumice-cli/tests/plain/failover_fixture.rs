@@ -125,7 +125,7 @@ impl FailoverTest {
         let moved_count = moves
             .filter(|&(old, new)| *old != Some(index) && old != new)
             .count();
-        window.assert_unless_paused(
+        window.assert_or_repeat(
             moved_count == 0 && withdrawn.len() == 1,
             &format!("gateways {withdrawn:?} were withdrawn for a fault of {index}, and {moved_count} flows of survivors moved"),
         );
@@ -145,7 +145,7 @@ impl FailoverTest {
         ));
         std::thread::sleep(FLOOD_DURATION);
         let withdrawn = self.site.list_withdrawals(monitor);
-        window.assert_unless_paused(
+        window.assert_or_repeat(
             withdrawn.is_empty(),
             &format!("the live gateways {withdrawn:?} were withdrawn"),
         );
@@ -236,7 +236,7 @@ impl FailoverTest {
         self.enable_long_drains();
         let window = self.expect_failover(0, |test| test.signal_gateway(0, Signal::TERM));
         let response = self.fetch_page(0, "/ready");
-        window.assert_unless_paused(response.ends_with("draining\n"), &response);
+        window.assert_or_repeat(response.ends_with("draining\n"), &response);
 
         // A draining gateway is better than none.
         for index in [1, 2] {
@@ -266,7 +266,7 @@ impl FailoverTest {
             drop(test.site.gateway_hosts[2].run("ip -4 address flush dev eth0"))
         });
         let response = self.fetch_page(2, "/ready");
-        window.assert_unless_paused(response.contains("10.1.1.4 is not assigned"), &response);
+        window.assert_or_repeat(response.contains("10.1.1.4 is not assigned"), &response);
     }
 
     /// Makes one host, and then all, stop forwarding in each way.
@@ -301,7 +301,7 @@ impl FailoverTest {
             assert_echoes(&self.open_connections(&self.client));
             let response = self.fetch_page(*index, "/ready");
             for expected in ["HTTP/1.1 503", "pumice-last-resort: true", cause] {
-                window.assert_unless_paused(response.contains(expected), &response);
+                window.assert_or_repeat(response.contains(expected), &response);
             }
             set_fault(self, *index, command, false);
         }

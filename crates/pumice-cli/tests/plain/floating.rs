@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use pumice_io::Signal;
-use pumice_testbed::{wait_for_value, wait_until};
+use pumice_testbed::{repeat_after_pause, wait_for_value, wait_until};
 
 use crate::failover_fixture::{ALL_GATEWAYS, FailoverTest};
 use crate::fixture::assert_echoes;
@@ -60,17 +60,21 @@ fn disable_unreachability_detection(test: &FailoverTest) {
 
 #[test]
 fn only_the_flows_of_a_dead_stopped_or_draining_gateway_move() {
-    if let Some(mut test) = start_with_next_hops() {
-        disable_unreachability_detection(&test);
-        test.run_process_faults();
-    }
+    repeat_after_pause(|| {
+        if let Some(mut test) = start_with_next_hops() {
+            disable_unreachability_detection(&test);
+            test.run_process_faults();
+        }
+    });
 }
 
 #[test]
 fn flood_withdraws_only_a_dead_gateway() {
-    if let Some(mut test) = start_with_next_hops() {
-        test.run_flood(90);
-    }
+    repeat_after_pause(|| {
+        if let Some(mut test) = start_with_next_hops() {
+            test.run_flood(90);
+        }
+    });
 }
 
 #[test]
@@ -82,22 +86,26 @@ fn router_prefers_each_rank_to_the_next() {
 
 #[test]
 fn gateway_that_cannot_forward_is_the_last_resort() {
-    if let Some(mut test) = start_with_next_hops() {
-        test.run_forwarding_faults();
-    }
+    repeat_after_pause(|| {
+        if let Some(mut test) = start_with_next_hops() {
+            test.run_forwarding_faults();
+        }
+    });
 }
 
 #[test]
 fn gateway_that_cannot_receive_or_has_no_link_loses_its_addresses() {
-    let Some(mut test) = start_with_next_hops() else {
-        return;
-    };
-    disable_unreachability_detection(&test);
-    test.expect_failover(0, |test| test.drop_frames("oifname port2"));
-    test.site.switch.run("nft flush ruleset");
-    test.expect_failover(1, |test| test.site.set_link_state(1, false));
-    test.site.set_link_state(1, true);
-    test.expect_gateways(&ALL_GATEWAYS);
+    repeat_after_pause(|| {
+        let Some(mut test) = start_with_next_hops() else {
+            return;
+        };
+        disable_unreachability_detection(&test);
+        test.expect_failover(0, |test| test.drop_frames("oifname port2"));
+        test.site.switch.run("nft flush ruleset");
+        test.expect_failover(1, |test| test.site.set_link_state(1, false));
+        test.site.set_link_state(1, true);
+        test.expect_gateways(&ALL_GATEWAYS);
+    });
 }
 
 #[test]
@@ -124,19 +132,21 @@ fn partition_between_gateways_breaks_no_flow_and_heals() {
 
 #[test]
 fn failover_reaches_a_router_that_ignores_announcements_and_loses_half_of_its_frames() {
-    let Some(mut test) = start_with_next_hops() else {
-        return;
-    };
-    disable_unreachability_detection(&test);
-    let router = &test.site.router;
-    router.set_sysctl("net/ipv4/conf/eth0/drop_gratuitous_arp", "1");
-    router.set_sysctl("net/ipv6/conf/eth0/drop_unsolicited_na", "1");
-    router.run("nft add table netdev test ; add chain netdev test input { type filter hook ingress device eth0 priority 0 ; }");
-    router.run("nft add rule netdev test input meta protocol arp numgen random mod 2 0 drop");
-    router.run(
+    repeat_after_pause(|| {
+        let Some(mut test) = start_with_next_hops() else {
+            return;
+        };
+        disable_unreachability_detection(&test);
+        let router = &test.site.router;
+        router.set_sysctl("net/ipv4/conf/eth0/drop_gratuitous_arp", "1");
+        router.set_sysctl("net/ipv6/conf/eth0/drop_unsolicited_na", "1");
+        router.run("nft add table netdev test ; add chain netdev test input { type filter hook ingress device eth0 priority 0 ; }");
+        router.run("nft add rule netdev test input meta protocol arp numgen random mod 2 0 drop");
+        router.run(
         "nft add rule netdev test input icmpv6 type nd-neighbor-solicit numgen random mod 2 0 drop",
     );
-    test.expect_failover(0, |test| test.site.cut_power(0));
+        test.expect_failover(0, |test| test.site.cut_power(0));
+    });
 }
 
 #[test]
@@ -193,51 +203,59 @@ fn floating_addresses_follow_the_configuration() {
 
 #[test]
 fn restarted_gateway_takes_over_from_all_others() {
-    let Some(mut test) = start_with_next_hops() else {
-        return;
-    };
-    test.expect_failover(0, |test| test.signal_gateway(0, Signal::KILL));
-    test.site.start_gateway(0);
-    for index in [1, 2] {
-        test.site.cut_power(index);
-    }
-    test.expect_gateways(&[0]);
+    repeat_after_pause(|| {
+        let Some(mut test) = start_with_next_hops() else {
+            return;
+        };
+        test.expect_failover(0, |test| test.signal_gateway(0, Signal::KILL));
+        test.site.start_gateway(0);
+        for index in [1, 2] {
+            test.site.cut_power(index);
+        }
+        test.expect_gateways(&[0]);
+    });
 }
 
 #[test]
 fn gateways_forward_no_packet_for_a_next_hop() {
-    let Some(mut test) = start_with_next_hops() else {
-        return;
-    };
-    for host in &test.site.gateway_hosts {
-        host.run("nft add table inet test ; add chain inet test forward { type filter hook forward priority 0 ; } ; add rule inet test forward iifname eth0 oifname eth0 counter");
-    }
-    // The router answers each announcement's solicitation, at the next hop's address.
-    test.expect_failover(0, |test| test.signal_gateway(0, Signal::STOP));
-    test.signal_gateway(0, Signal::CONT);
-    test.expect_gateways(&ALL_GATEWAYS);
-    for host in &test.site.gateway_hosts {
-        let rules = host.run("nft list ruleset");
-        assert!(rules.contains("packets 0 "), "{rules}");
-    }
+    repeat_after_pause(|| {
+        let Some(mut test) = start_with_next_hops() else {
+            return;
+        };
+        for host in &test.site.gateway_hosts {
+            host.run("nft add table inet test ; add chain inet test forward { type filter hook forward priority 0 ; } ; add rule inet test forward iifname eth0 oifname eth0 counter");
+        }
+        // The router answers each announcement's solicitation, at the next hop's address.
+        test.expect_failover(0, |test| test.signal_gateway(0, Signal::STOP));
+        test.signal_gateway(0, Signal::CONT);
+        test.expect_gateways(&ALL_GATEWAYS);
+        for host in &test.site.gateway_hosts {
+            let rules = host.run("nft list ruleset");
+            assert!(rules.contains("packets 0 "), "{rules}");
+        }
+    });
 }
 
 #[test]
 fn gateway_without_a_default_route_or_its_address_loses_its_flows() {
-    if let Some(mut test) = start_with_next_hops() {
-        test.run_routing_faults();
-    }
+    repeat_after_pause(|| {
+        if let Some(mut test) = start_with_next_hops() {
+            test.run_routing_faults();
+        }
+    });
 }
 
 #[test]
 fn gateway_that_is_cut_off_only_from_the_router_loses_its_addresses() {
-    let Some(mut test) = start_with_next_hops() else {
-        return;
-    };
-    disable_unreachability_detection(&test);
-    test.expect_failover(0, |test| test.drop_frames("iifname port2 oifname port1"));
-    wait_until("the gateway names the router", || {
-        (test.fetch_page(0, "/ready")).contains("no default router on eth0 answers")
+    repeat_after_pause(|| {
+        let Some(mut test) = start_with_next_hops() else {
+            return;
+        };
+        disable_unreachability_detection(&test);
+        test.expect_failover(0, |test| test.drop_frames("iifname port2 oifname port1"));
+        wait_until("the gateway names the router", || {
+            (test.fetch_page(0, "/ready")).contains("no default router on eth0 answers")
+        });
     });
 }
 

@@ -180,7 +180,9 @@ fn measure_outage(program: &Path, arguments: &Arguments, fault: Fault, design: D
             .sum::<u64>()
     };
     let old_retransmission_count = count_retransmissions(&site);
-    let old_drop_counts = site.count_drops();
+    // A stopped gateway would not answer.
+    let old_drop_counts =
+        matches!(fault, Fault::Storm | Fault::Overload).then(|| site.count_drops());
     let monitor = RoutingMonitor::start(&site.network.router);
     // The delay is random, since the detection depends on the phase of the heartbeats.
     let due_time = read_clock() + LEAD_DURATION.mul_f64(rand::random_range(1.0..2.0));
@@ -196,12 +198,12 @@ fn measure_outage(program: &Path, arguments: &Arguments, fault: Fault, design: D
         sleep(TRAIL_DURATION);
     });
     let retransmission_count = count_retransmissions(&site) - old_retransmission_count;
-    let mut drop_counts = site.count_drops();
-    drop_counts.retain(|name, count| {
-        *count = count.saturating_sub(old_drop_counts.get(name).copied().unwrap_or(0));
-        *count > 0
-    });
-    if matches!(fault, Fault::Storm | Fault::Overload) {
+    if let Some(old_counts) = old_drop_counts {
+        let mut drop_counts = site.count_drops();
+        drop_counts.retain(|name, count| {
+            *count = count.saturating_sub(old_counts.get(name).copied().unwrap_or(0));
+            *count > 0
+        });
         eprintln!("drops: {drop_counts:?}");
     }
 
