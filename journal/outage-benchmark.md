@@ -54,3 +54,40 @@ XDP is slower here than the TUN device. A guess, not tested: with XDP a veth has
 
 The gateways read less than their capacity, since the kernel's receive path takes the core first. Under `[floating]`, no gateway logged a fault of its own, and each flow that answered ended at its first gateway. The 795 changes equal about 35 failovers of one gateway's addresses.
 [Later runs](failover-tables.md#failovers-under-a-flood) found two causes: slow bursts of announcements, and heartbeats that the kernel's backlog drops with the flood.
+
+## With a round trip of 20 ms, at `0f573302`
+
+Two faults of the benchmark were removed first:
+
+- The target is for clients at 20 ms, and the links had no delay. The kernel has no `netem`, so two threads carry each client host's packets between TUN devices.
+- A flow counted as broken 20 s after the load, although one that has stalled for some time retransmits only after as much again. The wait now includes that, up to Linux's 120 s.
+
+Each entry is one run: the longest stall for IPv4 / IPv6, and the longest single exchange. Up to ten light sites shared the VM, whose CPUs waited for their host for 16 s or less in each set. The last three runs of Pumice's first two columns are at `a3c06190`.
+
+| design | power | SIGKILL | SIGSTOP | no forwarding | restart |
+|---|---|---|---|---|---|
+| announce | 273/273 (256), 279/279 (256), 288/281 (254), 277/277 (254), 283/283 (255) | 277/277 (253), 276/276 (254), 273/273 (255), 277/277 (255), 272/272 (254) | 280/280 (255) | 509/509, 514/513, 511/511 | 46/46, 41/41, 52/51 |
+| floating | 332/332 (257), 284/268 (254), 277/277 (255), 332/333 (255), 284/284 (255) | 283/283 (257), 280/281 (255), 281/280 (255), 327/327 (255), 277/277 (255) | 281/281 (255) | 521/509, 508/508, 510/510 | 44/44, 54/55, 41/41 |
+| keepalived | 283/280 (257), 279/279 (252), 35/34 | 39/38, 43/44, 24/24 | 36/36, 44/45, 24/24 | all 300 unanswered, three times | 47/47, 24/24, 32/32 |
+
+SIGSTOP has one run, since the benchmark then waited 90 s for the stopped gateway's counters. keepalived's 35 ms was not traced.
+The runs of about 330 ms had no longer exchange than the others, so a flow lost its request about 50 ms later. The likely cause, not traced: the backend's agent resends a lost response through another gateway, and the client's next request still meets the dead one.
+
+| storm | p99.9 | maximum for IPv4 / IPv6 | longest exchange | clients' retransmissions |
+|---|---|---|---|---|
+| announce | 402, 380, 422 | 403/403, 380/381, 429/423 | 311, 312, 331 | 29,003, 24,074, 32,918 |
+| floating | 332, 338, 331 | 337/337, 342/340, 340/334 | 279, 291, 279 | 15,869, 16,246, 15,888 |
+| keepalived | 321, 334, 341 | 324/325, 339/339, 344/315 | 266, 268, 265 | 14,575, 17,845, 15,910 |
+
+No exchange was long enough for a second retransmission, no gateway dropped a packet of a flow, and no other flow moved. What is left is the detection and one retransmission: `[announce]` is later by BFD's 150 ms against 100 ms. These runs differ from the former ones in the scheduler, the delay and the waits for the host, so they do not say which gained how much.
+The XDP gateways of both builds did not start on the VM's Linux 6.18, so XDP has no runs.
+
+| overload | packets a second: capacity, offered, read | router changes | broken | longest exchange, s |
+|---|---|---|---|---|
+| announce, 90 s | 304,000, 608,000, 148,000 | 0 | 0 | 168 |
+| floating, 90 s | 275,000, 550,000, 181,000 | 0 | 0 | 173 |
+| announce, 600 s, loaded machine | 257,000, 422,000, 123,000 | 4 | 0 | 712 |
+| floating, 600 s, loaded machine | 186,000, 363,000, 172,000 | 650 | 0 | 669 |
+
+The last two used a development build on a shared machine with a load average of about 100, where other work also ran on the gateways' cores. Their backlogs dropped 2.7 and 2.9 million frames, and those of the first two none, so the first two do not test the [remedy for loss](silence-under-a-flood.md).
+The changes were not traced. A gateway that is confined to one core has no standby thread elsewhere, and that machine pauses cores, but no pause was measured in those runs.
