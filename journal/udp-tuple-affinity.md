@@ -1,7 +1,5 @@
 # Tuple affinity for UDP
 
-This design is model-checked, and not built. `affinity = "tuple"` is refused until it is.
-
 ## Problem
 
 A DTLS or QUIC flow must keep its backend through gateway deaths and scaling. As for plain TCP, the backend holds the flow, and its threshold lets a gateway find it. But a datagram does not say whether its flow is new. So a gateway that finds no holder opens the flow, and two gateways with different views can both do so.
@@ -48,6 +46,45 @@ The model reaches the open case of the first draft, and two provisional records.
 - While two provisional records cannot be confirmed, gateways may disagree. Preferring the more recently used one narrows that, and is not modelled.
 - It has no third backend, no rejection by an overloaded target, and no restart of an agent. A restored record must keep whether it is confirmed.
 
-## What exists for it
+## What building it added
 
-`Part` carries any new frame with a packet, and frames 157 to 169 and the heartbeat's tags 14 and 15 are free. `DatagramForward` toward a backend has no offer, so it suits a cached holder, whose agent would return an unknown tuple. `DatagramDirect` has the record's lifetime, which connection ids need. A mapping's slot in the state file has a magic of its own, and a record can take another.
+The model takes three things as given: that a gateway's acknowledgment means that its workers have the threshold, that a gateway with the evidence knows every backend, and that it is free to skip a silent one.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Acknowledging a threshold | Any accepted heartbeat that was built after the threshold rose. The controller adds a risen threshold to a short list beside the index, and publishes that before it answers | A heartbeat extension with a version: the echoed uptime already names the heartbeat. Rebuilding the index for each rise: a pass over all endpoints |
+| A gateway that does not acknowledge | The backend waits for a lease and 1.5 periods, so a lapsed gateway's thresholds stay valid that long | Making the lookup wait: the target answers at once without a reservation, so only new flows wait, and recoveries ask on |
+| Evidence that is four periods old | The backend also confirms only while every listed gateway accepts it. So a new backend that one gateway has not heard makes only provisional records | Waiting for evidence that is newer than the reservation, as an RST does: every flow would start provisional, and cost two lookups |
+| The lookups' table | One of its own, with the index, the cache type and the scheduler of plain TCP | `LookupTable`: it has one segment for each lookup, and stages that lead to an RST |
+| TCP first in one queue | While TCP's lookups are queued, all but 2,000 UDP lookups a second are dropped as they leave it | A class of its own: a queue in every holder of every site |
+| A cancelled reservation | The opening has no packet. The packets follow it, come back, and start a new lookup three times at most | A timer with jitter |
+| Idle time | Datagrams of either direction renew a record | Only the client's: a CoAP observer sends none |
+
+### What the seeds found
+
+1. **Relay hints were the wrong signal.** The first version relayed a new flow if a hint named a peer that hears a silent backend. Hints name only endpoints that at most half of the gateways reach, so one cut link among three gateways moved flows (seed 3). A silent backend is now disputed until every peer in contact lists it as silent or has no lease that this gateway lacks.
+2. **A silent backend's threshold goes stale.** A gateway that had been isolated for 2.9 s heard one backend again, and did not list the holder, which had raised its threshold meanwhile (seed 209). Its peers were out of contact, so nobody disputed that. Once the 1.5 periods are over, a backend that cannot be skipped now blocks every new flow, and peers that fall silent with it dispute it for six periods.
+3. A record that yields loses the reply that its server is preparing. The seeds allow that for flows that have moved.
+
+Seeds 0 to 999 then passed, each with six of ten kinds of fault.
+
+### The storm
+
+300,000 flows at 100 backends reach one worker within 250 ms. A datagram costs it 1 µs and a frame 0.25 µs. Nothing is echoed.
+
+| version | same backends | doubled backends |
+|---|---|---|
+| Every timeout repeats all queries and frees the slot | 1.45 s | 12% delivered after 10 s |
+| Only lost queries and probes are repeated, and only a silent endpoint frees the slot | 1.45 s | 3.91 s, 5.1 queries for each flow |
+| A worker with 256 lookups also asks one candidate, and two more for each denial | 1.45 s | 3.77 s, 4.7 queries |
+| So does one with unread input | 1.45 s | 2.41 s, 2.4 queries |
+
+The first collapsed, with 13 million queries: answers took over 100 ms, and each timeout repeated their queries. Asking in stages only for lookups that had waited in the scheduler did not help, because the backlog was in the socket.
+
+A new flow's first datagram waits 2 round trips at the median with 3,000 backends, and 3 if its backend must raise its threshold. The maximum over versions was 4.7 at a round trip of 0.5 ms and 3.8 at 2 ms, since two heartbeats are at least 2 ms apart. A busy worker should add about log2 of the candidates, which was not measured.
+
+### Still open
+
+- A backend that returns after `holder_timeout` keeps its confirmed records, beside any that were confirmed meanwhile. The model has no such timeout.
+- Any silent backend makes every new record of its service provisional, so under constant churn none is confirmed. Those flows keep their backends, but each recovery asks all candidates.
+- The storm has not been compared with plain TCP's on one machine.

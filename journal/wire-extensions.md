@@ -38,7 +38,7 @@ Keeping the groups would have given equal bytes, at the price of a third kind of
 | Watchers | 11 | | 135 to 139 | A heartbeat promises the next one within a shorter period, and a watcher broadcasts a suspicion. |
 | Over 255 gateways | 12 | | | `answering_gateway_count` as 16 bits. The positional byte saturates. |
 | Any number of services | 13 | 13 | 140 to 144 | The digest of the offers, which a gateway requests in pages when it differs. The positional list keeps the first 16. |
-| UDP and ping | 14 and 15 | 14 | 150 to 169 | Thresholds for UDP, and their acknowledgment. Frames for parts of a datagram, direct delivery, reservation, opening and grants. A sealed record marks the protocol with a flag. |
+| UDP and ping | 14 and 15 | 14 | 150 to 169 | The tags are unused: the thresholds for UDP share the list of TCP's, and any accepted heartbeat acknowledges them. Frames for parts of a datagram, direct delivery, reservation, opening and grants. A sealed record marks the protocol with a flag. |
 | Use of egress rules | 16 | | | A host's flows and refusals on its five fullest blocks. |
 | Paths and NATs | | 15 | 170 to 179 | The answer counts the failures of the gateway's host. 170 binds a flow to its device's key, and 171 lists former gateways for waking a device. The rest is for the proof in a first resend. |
 

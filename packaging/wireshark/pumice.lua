@@ -206,6 +206,11 @@ local read_config_report = define_list(define_group("configuration", {
 local read_packet_info = define_group("packet info", {
     define_integer("fragment_length", 2), define_integer("is_internal", 1),
 })
+local read_udp_tuple = define_group("tuple", { define_address("source"), define_address("destination") })
+local read_reservation = define_hex("reservation", 8)
+local read_flow_offer = define_group("flow offer", {
+    read_port, define_integer("idle_seconds", 4), read_threshold, read_quota,
+})
 local read_generation = define_integer("mapping_generation", 8)
 local read_flow = define_group("flow", {
     define_integer("ip_protocol", 1), define_address("source"), define_address("destination"),
@@ -498,6 +503,16 @@ local frames = {
         read_ip, read_port, read_port, read_generation, define_integer("cache_seconds", 2),
     })) } },
     [156] = { "MappingRevoked", { read_flow, read_generation } },
+    [157] = { "DatagramQuery", { read_lookup_id, read_udp_tuple, define_list(read_flow_offer) } },
+    [158] = { "DatagramAnswer", {
+        read_lookup_id, read_udp_tuple,
+        define_enum("record_state", { "absent", "provisional", "confirmed", "rejected", "over quota" }),
+        read_reservation,
+    } },
+    [159] = { "DatagramOpen", { read_udp_tuple, read_reservation, define_integer("is_lookup_complete", 1) } },
+    [160] = { "DatagramYield", { read_udp_tuple, read_reservation } },
+    [161] = { "DatagramRecheck", { read_udp_tuple, read_flow_offer } },
+    [162] = { "DatagramHeld", { read_link_token, define_integer("return_count", 1), read_packet_info, read_packet } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -2,16 +2,20 @@
 //!
 //! The inside endpoint translates each packet, so that any gateway can forward it without state.
 
+mod affinity;
+mod flow_records;
 mod gateway_probes;
 mod grants;
 mod mappings;
 mod reply_records;
+mod reservations;
 mod table;
 
+pub use flow_records::SavedRecord;
 pub use mappings::SavedMapping;
 pub(crate) use table::{DatagramTable, Uplink};
 
-use pumice_wire::FlowKey;
+use pumice_wire::{FlowKey, Tuple};
 
 /// Something that the transport of UDP and ping must act on before the next [`flush`](crate::Agent::flush).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +26,10 @@ pub enum DatagramNotice {
     Save(SavedMapping),
     /// The saved mapping of this inner flow has ended.
     Remove(FlowKey),
+    /// A successor needs this record, which replaces any other of its tuple.
+    SaveRecord(SavedRecord),
+    /// The saved record of this tuple has ended.
+    RemoveRecord(Tuple),
 }
 
 /// The totals of UDP and ping since the agent started.
@@ -39,6 +47,10 @@ pub struct DatagramCounters {
     pub refused_count: u64,
     /// New flows that found no free public port, or a full table.
     pub exhausted_count: u64,
+    /// Clients' flows that have got a record.
+    pub opened_count: u64,
+    /// Provisional records that have ended because another backend has the confirmed one.
+    pub yielded_count: u64,
     /// Packets of which a fragment or a part did not arrive.
     pub incomplete_count: u64,
 }

@@ -22,3 +22,4 @@ pub(crate) use flow::{Handshake, PlainFlow, PlainRecord};
 pub(crate) use port_pools::FinalNumbers;
 pub(crate) use sequence_window::Match;
 pub(crate) use table::PlainTable;
+pub(crate) use thresholds::Thresholds;

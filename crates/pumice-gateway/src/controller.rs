@@ -142,6 +142,7 @@ impl Controller {
                 remote_services: BTreeSet::new(),
                 policy: Arc::clone(&policy),
                 plain: Arc::default(),
+                datagram_holders: Arc::default(),
                 has_peer_with_old_key: false,
                 gateway_list: Arc::default(),
                 datagram_flags: DatagramFlags::empty(),
@@ -449,6 +450,7 @@ impl Controller {
             | self.directory.registry.take_snapshot_change()
             | (std::mem::replace(&mut self.published_flags, flags) != flags)
             | self.membership.take_snapshot_change()
+            | std::mem::take(&mut self.placement.has_raised_threshold)
             | std::mem::take(&mut self.is_snapshot_stale)
         {
             let has_healthy_backend = |key| self.placement.has_healthy_backend(key);
@@ -473,6 +475,7 @@ impl Controller {
                 remote_services: peers.remote_services.clone(),
                 policy: Arc::clone(&self.policy),
                 plain: Arc::clone(&self.placement.plain_snapshot),
+                datagram_holders: Arc::clone(&self.placement.datagram_holders),
                 has_peer_with_old_key: self.key_coordinator.has_peer_with_old_key,
                 gateway_list: Arc::clone(self.membership.get_gateway_list()),
                 datagram_flags: flags,

@@ -109,6 +109,8 @@ labelled_enum! {
         ConnectionlessRelayed = "connectionless_relayed",
         /// The last missing fragment of a peer's packet arrived.
         PacketReassembled = "packet_reassembled",
+        /// No backend held a UDP flow with tuple affinity, so it was opened at one.
+        DatagramFlowPlaced = "datagram_flow_placed",
         /// A host was granted public ports for a UDP or ping flow.
         MappingGranted = "mapping_granted",
         /// A ping to a service or egress address was answered.

@@ -1,10 +1,15 @@
 //! The settings and tables behind UDP and ping. `docs/udp.md` describes the design.
 //!
-//! The inside endpoint translates each packet, and a gateway finds that endpoint from the packet alone.
+//! The inside endpoint translates each packet, and a gateway finds that endpoint from the packet alone, or by
+//! asking the backends that may hold its flow.
 
 mod fragments;
+mod holders;
+mod lookups;
 mod policy;
 
 pub(crate) use fragments::Fragments;
+pub(crate) use holders::{DatagramHolders, ServiceGaps};
+pub(crate) use lookups::{FlowLookup, FlowLookups, HeldPacket, PacketOrigin, Step};
 pub use policy::{Affinity, DatagramService};
-pub(crate) use policy::{DatagramPolicy, validate_datagram_services};
+pub(crate) use policy::{DatagramPolicy, DatagramServicePolicy, validate_datagram_services};

@@ -85,6 +85,10 @@ impl Limiter {
             && rate.is_none_or(|rate| check_bucket(&self.bucket, rate.get()))
     }
 
+    pub fn has_connection_limit(&self) -> bool {
+        self.limits.connections.is_some()
+    }
+
     /// What the acceptor must enforce for `source`.
     pub fn find_quota(&self, source: Client) -> Option<SourceQuota> {
         let max_count = self.limits.connections_per_source?.get();
@@ -113,6 +117,14 @@ pub(crate) struct Client {
 }
 
 impl Client {
+    /// The sender of a UDP packet with `tuple`.
+    pub fn from_origin(tuple: &pumice_wire::Tuple, origin: crate::datagram::PacketOrigin) -> Self {
+        Self {
+            ip: origin.inside_ip.unwrap_or(tuple.source.ip),
+            is_inside: origin.inside_ip.is_some(),
+        }
+    }
+
     pub fn new(opener: crate::Locator, inner_ip: IpAddr) -> Self {
         match opener {
             crate::Locator::Outside(underlay) => Self {

@@ -178,6 +178,11 @@ impl Policy {
             .is_some_and(|id| endpoint_id.0 - id.0 <= 1 << pumice_wire::MAX_GROUP_HOST_BITS)
     }
 
+    /// The TCP and the UDP service at each address.
+    pub fn iter_all_services(&self) -> impl Iterator<Item = &ServicePolicy> + Clone {
+        self.services.values().chain(self.datagrams.iter_services())
+    }
+
     pub fn find_service(&self, address: InnerAddress) -> Option<&ServicePolicy> {
         self.services.get(&address)
     }

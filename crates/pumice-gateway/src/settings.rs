@@ -158,7 +158,7 @@ pub enum SettingsError {
     #[error("the UDP service at {0} has the name of a TCP service; give it a name of its own")]
     MixedProtocols(InnerAddress),
     #[error(
-        "the UDP service at {0} has no connections to count; use `limits.rate` and `limits.rate_per_source`, which count datagrams"
+        "the UDP service at {0} has no affinity, and so no connections to count; use `limits.rate` and `limits.rate_per_source`, which count datagrams"
     )]
     DatagramConnectionLimit(InnerAddress),
     #[error("route prefix {0} is listed twice")]

@@ -38,6 +38,7 @@ pub(crate) struct Snapshot {
     pub remote_services: BTreeSet<BalancerKey>,
     pub policy: Arc<Policy>,
     pub plain: Arc<PlainSnapshot>,
+    pub datagram_holders: Arc<crate::datagram::DatagramHolders>,
     /// Whether a peer still has a key that this gateway lacks, and endpoints may have backups under it.
     pub has_peer_with_old_key: bool,
     pub gateway_list: Arc<GatewayList>,

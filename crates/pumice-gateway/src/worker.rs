@@ -1,6 +1,7 @@
 //! The data path of one thread.
 
 mod answers;
+mod datagram_affinity;
 mod datagram_inbound;
 mod datagram_outbound;
 mod dispatch;
@@ -165,7 +166,10 @@ impl Worker {
                 holders,
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
             ),
-            datagrams: datagram_inbound::DatagramState::new(seed),
+            datagrams: datagram_inbound::DatagramState::new(
+                config.get_worker_share(config.max_held_bytes),
+                seed,
+            ),
             waiting: waiting::WaitingSegments::new(
                 config.get_worker_share(config.max_recovery_count),
             ),
@@ -223,6 +227,7 @@ impl Worker {
         }
         turn.handle_overdue_requests();
         turn.handle_lookup_ticks(4 * MAX_TIMERS_PER_TURN);
+        turn.handle_flow_lookup_ticks(4 * MAX_TIMERS_PER_TURN);
         turn.handle_datagram_timeouts(MAX_TIMERS_PER_TURN);
         turn.resume_waiting_segments();
         turn.answer_list_watches();
@@ -323,7 +328,9 @@ impl Worker {
         WorkerGauges {
             cached_flow_count: self.state.cache.len(),
             cache_bytes: self.state.cache.get_allocated_bytes(),
-            recovery_count: self.state.recoveries.len() + self.state.plain.lookups.len(),
+            recovery_count: self.state.recoveries.len()
+                + self.state.plain.lookups.len()
+                + self.state.datagrams.lookups.len(),
             held_packet_count: held_packets.get_packet_count() + self.state.plain.lookups.len(),
             held_bytes: held_packets.get_used_bytes()
                 + self.state.datagrams.get_used_bytes()
@@ -335,6 +342,21 @@ impl Worker {
     /// Microseconds from a miss to the forwarding of its packet.
     pub fn get_recovery_latency(&self) -> &Histogram<u64> {
         &self.state.recovery_latency
+    }
+}
+
+impl WorkerState {
+    /// When the oldest lookup arrived of those that wait only for the worker, if any in the scheduler is for TCP.
+    fn get_tcp_backlog_time(&self) -> Option<Instant> {
+        (self
+            .scheduler
+            .get_oldest_time(crate::scheduler::Class::Lookup))
+        .filter(|_| self.plain.lookups.has_queued_segments())
+    }
+
+    /// Whether TCP flows wait for their recovery, so that UDP gets only a fixed rate.
+    fn has_tcp_backlog(&self) -> bool {
+        self.scheduler.has_backlog() || self.get_tcp_backlog_time().is_some()
     }
 }
 

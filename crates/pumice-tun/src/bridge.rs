@@ -128,6 +128,8 @@ pub(super) struct Bridge {
     saved_cookies: SavedCookies,
     /// The slot of each saved mapping, by its inner flow.
     mapping_slots: std::collections::HashMap<pumice_wire::FlowKey, u32>,
+    /// The slot of each saved record of a client's UDP flow.
+    record_slots: std::collections::HashMap<pumice_wire::Tuple, u32>,
     connections: Connections,
     /// The slots that share a tuple with another, until the sockets have shown which are live.
     pub conflicting_slots: Vec<SavedSlot>,
@@ -161,6 +163,7 @@ impl Bridge {
             inner_addresses,
             saved_cookies: SavedCookies::default(),
             mapping_slots: Default::default(),
+            record_slots: Default::default(),
             connections: Connections::default(),
             conflicting_slots: Vec::new(),
             checks: BTreeSet::new(),

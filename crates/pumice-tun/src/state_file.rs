@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pumice_agent::SavedMapping;
+use pumice_agent::{SavedMapping, SavedRecord};
 use pumice_wire::codec::{Field, read_bytes};
 use pumice_wire::{Backup, MAX_CONFIG_COPY_LENGTH};
 use rustix::fs::OFlags;
@@ -29,6 +29,8 @@ const MAGIC: [u8; 4] = *b"PUMA";
 const COOKIE_MAGIC: [u8; 4] = *b"PUMC";
 /// That of a [`SavedMapping`], which an earlier release frees too.
 const MAPPING_MAGIC: [u8; 4] = *b"PUMM";
+/// The same for a [`SavedRecord`].
+const UDP_RECORD_MAGIC: [u8; 4] = *b"PUMU";
 const VERSION: u16 = 1;
 const IDENTITY_SLOT: u32 = 0;
 /// Every flow needs the identity, so its slot has a copy here, with another checksum.
@@ -54,6 +56,7 @@ pub(super) struct StateFile {
     /// Those that [`Self::read_flows`] has passed, with their slots.
     cookie_records: Vec<(u32, CookieRecord)>,
     mappings: Vec<(u32, SavedMapping)>,
+    udp_records: Vec<(u32, SavedRecord)>,
     /// The copy of the cluster configuration has a file of its own: `CRC-32 (4) | copy`. As the query
     /// socket, it is beside the configured path, not beside a symbolic link's target.
     copy_path: PathBuf,
@@ -102,6 +105,7 @@ impl StateFile {
             free_slots: Vec::new(),
             cookie_records: Vec::new(),
             mappings: Vec::new(),
+            udp_records: Vec::new(),
             copy_path: path.with_added_extension("config"),
             config_copy: Arc::default(),
             copy_retry_at: None,
@@ -155,6 +159,7 @@ impl StateFile {
         self.free_slots.clear();
         self.cookie_records.clear();
         self.mappings.clear();
+        self.udp_records.clear();
         for slot in FIRST_FLOW_SLOT..self.slot_count {
             reader.read_exact(&mut bytes)?;
             if bytes == [0; SLOT_LENGTH] {
@@ -163,6 +168,8 @@ impl StateFile {
                 self.cookie_records.push((slot, record));
             } else if let Some(mapping) = decode_slot(MAPPING_MAGIC, &mut bytes) {
                 self.mappings.push((slot, mapping));
+            } else if let Some(record) = decode_slot(UDP_RECORD_MAGIC, &mut bytes) {
+                self.udp_records.push((slot, record));
             } else if !decode_slot(MAGIC, &mut bytes)
                 .filter(|((flow, _), _): &((FlowRecord, _), _)| flow.tuple.has_one_family())
                 .is_some_and(|((flow, backup), trailer)| restore(slot, flow, backup, trailer))
@@ -226,6 +233,15 @@ impl StateFile {
 
     pub fn write_mapping(&self, slot: u32, mapping: &SavedMapping) -> io::Result<()> {
         self.write_slot(MAPPING_MAGIC, slot, mapping)
+    }
+
+    /// The records of UDP flows that the last [`Self::read_flows`] has found, with their slots.
+    pub fn take_udp_records(&mut self) -> Vec<(u32, SavedRecord)> {
+        std::mem::take(&mut self.udp_records)
+    }
+
+    pub fn write_udp_record(&self, slot: u32, record: &SavedRecord) -> io::Result<()> {
+        self.write_slot(UDP_RECORD_MAGIC, slot, record)
     }
 
     pub fn clear_flow(&mut self, slot: u32) -> io::Result<()> {
@@ -510,6 +526,40 @@ mod tests {
         .unwrap();
         assert_eq!(file.read_flows(|_, _, _, _| true).unwrap(), 0);
         assert_eq!(file.take_mappings(), [(FIRST_FLOW_SLOT, mapping)]);
+    }
+
+    #[test]
+    fn released_udp_record_slot_is_read_and_written_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        let create_tuple = |text: &str| pumice_wire::Tuple {
+            source: std::net::SocketAddr::from(([198, 51, 100, 1], 5000)).into(),
+            destination: text.parse::<std::net::SocketAddr>().unwrap().into(),
+        };
+        let record = SavedRecord {
+            tuple: create_tuple("192.0.2.1:5684"),
+            inner_tuple: create_tuple("10.0.0.7:5685"),
+            offer: pumice_wire::FlowOffer {
+                port: 5685,
+                idle_seconds: 300,
+                threshold: pumice_wire::Threshold {
+                    service_id: pumice_wire::ServiceId(5),
+                    kind: pumice_wire::FlowHashKind::Tuple,
+                    max_draw: 1000,
+                },
+                quota: None,
+            },
+            is_confirmed: true,
+            is_internal: false,
+        };
+        let slot_bytes = include_bytes!("../../../golden/v3/udp-record-slot.bin");
+        assert_eq!(&encode_slot(UDP_RECORD_MAGIC, &record), slot_bytes);
+        let mut file = create_file(&directory.path().join("state"), 0);
+        (file
+            .file
+            .write_all_at(slot_bytes, get_offset(FIRST_FLOW_SLOT)))
+        .unwrap();
+        assert_eq!(file.read_flows(|_, _, _, _| true).unwrap(), 0);
+        assert_eq!(file.take_udp_records(), [(FIRST_FLOW_SLOT, record)]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use core::fmt;
 use core::net::IpAddr;
 
-use crate::{Tuple, wire_enum, wire_struct};
+use crate::{SourceQuota, Threshold, Tuple, wire_enum, wire_struct};
 
 wire_enum! {
     /// A transport, with its IPv4 protocol number.
@@ -100,6 +100,50 @@ wire_struct! {
         pub port: u16,
         /// How long the backend translates replies after the flow's latest datagram.
         pub reply_seconds: u32,
+    }
+}
+
+wire_struct! {
+    /// A gateway's placement of a UDP flow with tuple affinity.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct FlowOffer {
+        /// The inner port that the server has bound.
+        pub port: u16,
+        /// The service's `idle_timeout`.
+        pub idle_seconds: u32,
+        /// What the backend must report while it holds the flow.
+        pub threshold: Threshold,
+        /// The limit on the flows of the client's address.
+        pub quota: Option<SourceQuota>,
+    }
+}
+
+impl FlowOffer {
+    /// How long the flow lasts without a datagram in either direction.
+    pub fn get_idle_timeout(&self) -> core::time::Duration {
+        core::time::Duration::from_secs(self.idle_seconds.into())
+    }
+}
+
+/// For this long after a lease with the heartbeat `period` has ended, the gateway's thresholds still cover the backend's
+/// UDP flows, because the backend waits that long before it reserves a tuple without that gateway's acknowledgment.
+pub fn get_threshold_grace(period: core::time::Duration) -> core::time::Duration {
+    period * 3 / 2
+}
+
+wire_enum! {
+    /// What a backend has of a UDP tuple.
+    pub enum RecordState {
+        /// No record.
+        Absent = 0,
+        /// A record, of which another backend may have one too.
+        Provisional = 1,
+        /// The only confirmed record.
+        Confirmed = 2,
+        /// No record, and it cannot take the offered flow. Another backend may.
+        Rejected = 3,
+        /// No record, and the client's address has as many as the offer allows.
+        OverQuota = 4,
     }
 }
 

@@ -386,6 +386,31 @@ frames! {
     MappingAnswer = 155 { flow: crate::FlowKey, grant: Option<crate::PortGrant> }
     /// Gateway to inside endpoint: this generation of the configuration forbids the public `flow`.
     MappingRevoked = 156 { flow: crate::FlowKey, generation: u64 }
+    /// Gateway to backend: do you hold this UDP `tuple`? With an offer it reserves the tuple, and without one it
+    /// cancels its reservation.
+    DatagramQuery = 157 { lookup_id: u64, tuple: crate::Tuple, offer: Option<crate::FlowOffer> }
+    /// The answer. `reservation` is 0 without one, and the backend answers again once it can make one.
+    DatagramAnswer = 158 { lookup_id: u64, tuple: crate::Tuple, state: crate::RecordState, reservation: u64 }
+    /// Gateway to backend: no candidate has had a confirmed record since this reservation, so hold the flow.
+    DatagramOpen = 159 {
+        tuple: crate::Tuple,
+        reservation: u64,
+        /// Whether the gateway has asked every backend that could hold it.
+        is_complete: bool,
+    }
+    /// Gateway to backend: another has the confirmed record, so end your provisional one.
+    DatagramYield = 160 { tuple: crate::Tuple, reservation: u64 }
+    /// Backend to gateway: run a lookup that confirms or ends my provisional record.
+    DatagramRecheck = 161 { tuple: crate::Tuple, offer: crate::FlowOffer }
+    /// Gateway to backend: a client's packet for a flow that the backend probably holds. One that does not sends
+    /// the frame back.
+    DatagramHeld = 162 {
+        token: LinkToken,
+        /// How often backends have sent the packet back before.
+        return_count: u8,
+        info: crate::PacketInfo,
+        packet: &'a [u8],
+    }
 }
 
 impl<'a> Frame<'a> {
@@ -436,6 +461,7 @@ impl<'a> Frame<'a> {
                 | Self::PlainReturn { .. }
                 | Self::DatagramForward { .. }
                 | Self::DatagramDirect { .. }
+                | Self::DatagramHeld { .. }
                 | Self::Unreachable { .. }
                 | Self::Queued { .. }
                 | Self::Redirect { .. }

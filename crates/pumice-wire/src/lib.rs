@@ -82,7 +82,10 @@ pub use datagram::{
     Frames, HEADER_LENGTH, PROTOCOL_VERSION, TRAILER_LENGTH, Trailer, get_datagram_limit,
     get_max_segment_size,
 };
-pub use datagram_flow::{DirectOffer, FlowKey, PacketInfo, PartHeader, PortGrant, Protocol};
+pub use datagram_flow::{
+    DirectOffer, FlowKey, FlowOffer, PacketInfo, PartHeader, PortGrant, Protocol, RecordState,
+    get_threshold_grace,
+};
 #[cfg(feature = "std")]
 pub use datagram_packet::{DatagramPacket, PacketKind, Unreachable, build_datagram_packet};
 #[cfg(feature = "std")]

@@ -46,6 +46,13 @@ impl<K: Hash + Eq, V> RecentMap<K, V> {
         self.generations[0].insert(key, (value, now + lifetime));
     }
 
+    /// Removes the value of `key`, if it has one.
+    pub fn remove(&mut self, key: &K) {
+        self.generations
+            .iter_mut()
+            .for_each(|map| _ = map.remove(key));
+    }
+
     /// The number of entries, of which some may have expired.
     pub fn count_entries(&self) -> usize {
         self.generations.iter().map(HashMap::len).sum()

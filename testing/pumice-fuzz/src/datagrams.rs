@@ -67,10 +67,11 @@ pub fn run_packets(input: &[u8]) {
         weight: 1,
     };
     (cluster.settings.datagram_services).extend(services.into_iter().map(|service| {
-        DatagramService {
-            service,
-            affinity: Affinity::None,
-        }
+        let affinity = match service.address.ip.is_ipv4() {
+            true => Affinity::None,
+            false => Affinity::Tuple,
+        };
+        DatagramService::new(service, affinity)
     }));
     let [gateway] = cluster.add_gateways();
     let (address, host) = (cluster.get_address(gateway), cluster.add_client(1));

@@ -142,6 +142,7 @@ impl Agent {
             self.stop_agent(state);
         } else if effects.is_accepted {
             self.start_reseal(now, &ack);
+            self.answer_waiting_requests(now);
         }
         self.update_inside_list(now);
         self.cluster.check_anycast_source(now, &ack);
@@ -161,7 +162,7 @@ impl Agent {
                     .complete_offer(now, &credential.claims, offer);
             }
         }
-        offers.extend(self.datagrams.listeners.get_offers(|_| 0));
+        offers.extend(self.datagrams.iter_offers());
         let heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
@@ -169,7 +170,10 @@ impl Agent {
             key_usages: self.key_usages.get_report(),
             key_counts: self.key_usages.list_key_counts(),
             egress_uses: self.plain.egress_usage.build_report(now),
-            thresholds: self.plain.thresholds.build_report(now),
+            thresholds: (self.plain.thresholds.build_report(now).into_iter())
+                .chain(self.datagrams.iter_thresholds(now))
+                .take(pumice_wire::MAX_THRESHOLDS)
+                .collect(),
             socket_identity: self.config.socket_identity,
             handover_mark: pumice_wire::HANDOVER_MARK,
             ..base_heartbeat

@@ -5,7 +5,7 @@ use pumice_wire::{Frame, InnerAddress, Instant, ParseError, Protocol};
 use super::{Agent, Arrival};
 use crate::cluster::DropReason;
 use crate::datagram::{DatagramTable, Uplink};
-use crate::{DatagramNotice, ListenError, Listener, SavedMapping};
+use crate::{DatagramNotice, ListenError, Listener, SavedMapping, SavedRecord};
 
 impl Agent {
     /// Lets the host open flows of those `protocols` that are not TCP.
@@ -51,12 +51,19 @@ impl Agent {
 
     /// The next notice about UDP and ping.
     pub fn poll_datagram_notice(&mut self) -> Option<DatagramNotice> {
-        self.datagrams.notices.pop_front()
+        self.datagrams.poll_notice()
     }
 
     /// Continues a predecessor's outbound flow, and returns whether it is valid.
     pub fn restore_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
         self.datagrams.restore_mapping(now, mapping)
+    }
+
+    /// Continues a client's flow that a predecessor has held, and returns whether it is valid. Call it before the
+    /// first heartbeat.
+    pub fn restore_record(&mut self, now: Instant, record: SavedRecord) -> bool {
+        (self.config.credential.as_ref())
+            .is_some_and(|own| self.datagrams.restore_record(now, &own.claims, record))
     }
 
     /// Whether [`Self::end_idle_mappings`] is due.
@@ -73,7 +80,7 @@ impl Agent {
         self.datagrams.end_idle_flows(now, is_socket_open);
     }
 
-    /// Whether a client's datagram has arrived so recently that a drain must wait.
+    /// Whether a client's datagram has arrived so recently, or its flow has such a record, that a drain must wait.
     pub fn is_serving_datagrams(&self, now: Instant) -> bool {
         self.datagrams.is_serving(now)
     }
@@ -90,6 +97,12 @@ impl Agent {
     pub(super) fn handle_datagram_timeouts(&mut self, now: Instant) {
         if let Some((table, mut uplink)) = self.open_uplink(now) {
             table.handle_timeout(&mut uplink);
+        }
+    }
+
+    pub(super) fn answer_waiting_requests(&mut self, now: Instant) {
+        if let Some((table, mut uplink)) = self.open_uplink(now) {
+            table.answer_waiting_requests(&mut uplink);
         }
     }
 

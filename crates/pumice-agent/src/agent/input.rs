@@ -163,6 +163,10 @@ impl Agent {
             Frame::Part { .. }
             | Frame::DatagramForward { .. }
             | Frame::DatagramDirect { .. }
+            | Frame::DatagramHeld { .. }
+            | Frame::DatagramQuery { .. }
+            | Frame::DatagramOpen { .. }
+            | Frame::DatagramYield { .. }
             | Frame::MappingAnswer { .. }
             | Frame::MappingRevoked { .. } => self.handle_datagram_frame(arrival, &frame),
             Frame::Syn { .. } => self.handle_syn(arrival, &frame, deliver),

@@ -52,6 +52,17 @@ enum Takeover {
     Complete,
 }
 
+/// Which gateways have a recent report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Publication {
+    /// One may have this endpoint in lease by an older heartbeat, or may yet receive such a heartbeat.
+    Pending,
+    /// Each has accepted it, or can have no lease from an older one.
+    Partial,
+    /// Each listed one has accepted it, and still answers.
+    Universal,
+}
+
 #[derive(Debug)]
 pub(crate) struct Registration {
     claims: Claims,
@@ -313,6 +324,31 @@ impl Registration {
         self.deadline = now;
     }
 
+    /// Which gateways have a heartbeat that was built after `time`. One is sent soon to each that has none on its way.
+    pub fn publish_report(&mut self, now: Instant, time: Instant) -> Publication {
+        let (mut is_pending, mut is_universal) = (self.leases.is_empty(), true);
+        for lease in self.leases.values_mut() {
+            let is_accepted = lease.accepted_report_at > time;
+            is_universal &= is_accepted && lease.is_valid(now) || !lease.is_listed;
+            // A lease starts at most a round trip after its heartbeat, and after the gateway was last heard.
+            let latest_start =
+                time.min(lease.last_heard.max(lease.last_answered)) + lease.get_round_trip();
+            let lease_end = latest_start + lease.period * LEASE_PERIOD_COUNT;
+            if !is_accepted && now < lease_end + pumice_wire::get_threshold_grace(lease.period) {
+                is_pending = true;
+                if lease.last_sent <= time {
+                    lease.expedite_heartbeat(now.max(time + Duration::from_micros(1)));
+                    self.deadline = self.deadline.min(lease.next_heartbeat);
+                }
+            }
+        }
+        match (is_pending, is_universal) {
+            (true, _) => Publication::Pending,
+            (false, false) => Publication::Partial,
+            (false, true) => Publication::Universal,
+        }
+    }
+
     /// Replaces heartbeats with goodbyes, from `time` on.
     pub fn start_leaving(&mut self, time: Instant) {
         self.is_leaving = true;
@@ -362,6 +398,15 @@ impl Registration {
             lease.last_echoed_uptime_millis = ack.echoed_uptime_millis;
             lease.unechoed_count = 0;
             lease.is_accepted = ack.verdict == Verdict::Accepted;
+            if lease.is_accepted {
+                let uptime = Duration::from_millis(ack.echoed_uptime_millis - 1);
+                let is_latest =
+                    (lease.last_sent - self.start_time).as_millis() == uptime.as_millis();
+                lease.accepted_report_at = match is_latest {
+                    true => lease.last_sent,
+                    false => self.start_time + uptime,
+                };
+            }
             lease.unknown_service_mask = ack.unknown_service_mask;
             lease.leased_count = ack.leased_count;
             self.has_new_failure |= lease.host_failure_count != ack.host_failure_count;

@@ -57,9 +57,10 @@ impl ReplyRecords {
         tuple: &Tuple,
         server: InnerAddress,
         placement: Placement,
+        is_held: impl Fn(&Tuple) -> bool,
     ) -> Option<Tuple> {
         let inner_tuple = self.find_inner_tuple(now, tuple, server).or_else(|| {
-            iter_candidates(tuple, server).find(|own| self.0.get(now, &own.reverse()).is_none())
+            iter_inner_tuples(tuple, server).find(|own| !self.has_record(now, own) && !is_held(own))
         })?;
         let record = ReplyRecord {
             service: tuple.destination,
@@ -70,6 +71,10 @@ impl ReplyRecords {
         Some(inner_tuple)
     }
 
+    pub fn has_record(&self, now: Instant, inner_tuple: &Tuple) -> bool {
+        self.0.get(now, &inner_tuple.reverse()).is_some()
+    }
+
     /// The tuple with which `server` sees the client's datagrams of `tuple`, if they have a record.
     pub fn find_inner_tuple(
         &self,
@@ -77,7 +82,7 @@ impl ReplyRecords {
         tuple: &Tuple,
         server: InnerAddress,
     ) -> Option<Tuple> {
-        iter_candidates(tuple, server).find(|own| {
+        iter_inner_tuples(tuple, server).find(|own| {
             (self.0.get(now, &own.reverse()))
                 .is_some_and(|record| record.get_outer_tuple(&own.reverse()) == tuple.reverse())
         })
@@ -96,7 +101,11 @@ impl ReplyRecords {
     }
 }
 
-fn iter_candidates(tuple: &Tuple, server: InnerAddress) -> impl Iterator<Item = Tuple> {
+/// The tuples that `server` may see for a client's `tuple`, the preferred one first.
+pub(super) fn iter_inner_tuples(
+    tuple: &Tuple,
+    server: InnerAddress,
+) -> impl Iterator<Item = Tuple> {
     let substitutes = (1..CANDIDATE_COUNT).map(|seed| {
         MIN_SUBSTITUTE_PORT + hash_tuple(seed, tuple) as u16 % (u16::MAX - MIN_SUBSTITUTE_PORT)
     });
@@ -134,8 +143,9 @@ mod tests {
             gateway: GatewayKey::NONE,
             is_internal: false,
         };
-        let mut insert_record =
-            |tuple| (records.insert_record(Instant::ZERO, &tuple, server, placement)).unwrap();
+        let mut insert_record = |tuple| {
+            (records.insert_record(Instant::ZERO, &tuple, server, placement, |_| false)).unwrap()
+        };
         let inner_tuples = tuples.map(&mut insert_record);
         assert_eq!(tuples.map(insert_record), inner_tuples);
         assert_eq!(inner_tuples[0].source, tuples[0].source);

@@ -1,16 +1,19 @@
 //! Translates the packets of UDP and ping between a host and the gateways.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use pumice_wire::{
     Claims, DatagramPacket, FlowKey, FragmentKey, Frame, FrameParts, InnerAddress, Instant,
     IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
-    REASSEMBLY_TIMEOUT, Reassembler, Tuple, Unreachable, hash_tuple, join_fragments,
+    REASSEMBLY_TIMEOUT, Reassembler, ServiceOffer, Threshold, Tuple, Unreachable, hash_tuple,
+    join_fragments,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::affinity::{Server, TupleAffinity};
+use super::flow_records::{SavedRecord, Stage};
 use super::gateway_probes::GatewayProbes;
 use super::grants::{Grants, RequestTimeout};
 use super::mappings::Mappings;
@@ -40,12 +43,15 @@ pub(crate) struct DatagramTable {
     /// Those of which the host may open flows.
     pub outbound_protocols: Vec<Protocol>,
     pub listeners: Listeners,
-    pub notices: VecDeque<DatagramNotice>,
+    notices: VecDeque<DatagramNotice>,
     parts: FrameParts,
     counters: DatagramCounters,
     mappings: Mappings,
     grants: Grants,
     replies: ReplyRecords,
+    affinity: TupleAffinity,
+    /// The payload that the server on each port has received and sent.
+    payload_bytes: BTreeMap<u16, [u64; 2]>,
     probes: GatewayProbes,
     /// The host's own fragments.
     fragments: Reassembler<FragmentKey>,
@@ -65,6 +71,8 @@ impl DatagramTable {
             mappings: Mappings::default(),
             grants: Grants::new(),
             replies: ReplyRecords::new(),
+            affinity: TupleAffinity::new(ChaCha8Rng::from_rng(&mut rng)),
+            payload_bytes: BTreeMap::new(),
             probes: GatewayProbes::default(),
             fragments: Reassembler::new(REASSEMBLY_TIMEOUT),
             drain_end: Instant::ZERO,
@@ -86,7 +94,48 @@ impl DatagramTable {
     }
 
     pub fn is_serving(&self, now: Instant) -> bool {
-        now < self.drain_end
+        now < self.drain_end || self.affinity.records.has_answered_flows()
+    }
+
+    pub fn poll_notice(&mut self) -> Option<DatagramNotice> {
+        (self.affinity.records.notices.pop_front()).or_else(|| self.notices.pop_front())
+    }
+
+    pub fn iter_offers(&self) -> impl Iterator<Item = ServiceOffer> {
+        let offers = (self.listeners).get_offers(|port| self.affinity.records.count_flows(port));
+        offers.into_iter().map(|offer| {
+            let bytes = self.payload_bytes.get(&offer.port).unwrap_or(&[0; 2]);
+            ServiceOffer {
+                payload_kibibytes: bytes.map(|count| (count >> 10) as u32).into(),
+                ..offer
+            }
+        })
+    }
+
+    pub fn iter_thresholds(&self, now: Instant) -> impl Iterator<Item = Threshold> {
+        (self.affinity.records.thresholds.build_report(now)).into_iter()
+    }
+
+    pub fn restore_record(&mut self, now: Instant, claims: &Claims, record: SavedRecord) -> bool {
+        let server = record.inner_tuple.destination;
+        self.listeners.has_port(server.port)
+            && claims.get_address_for(server.ip) == Some(server.ip)
+            && claims.services.contains(&record.offer.threshold.service_id)
+            && (self.affinity.records).insert(now, record, Stage::Established)
+    }
+
+    /// Call it after a gateway has accepted a heartbeat.
+    pub fn answer_waiting_requests(&mut self, uplink: &mut Uplink<'_>) {
+        let (affinity, server) = self.split_affinity();
+        affinity.answer_waiting_requests(uplink, &server);
+    }
+
+    fn split_affinity(&mut self) -> (&mut TupleAffinity, Server<'_>) {
+        let server = Server {
+            listeners: &self.listeners,
+            replies: &self.replies,
+        };
+        (&mut self.affinity, server)
     }
 
     pub fn restore_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
@@ -126,25 +175,24 @@ impl DatagramTable {
         let (now, flow, source) = (uplink.now, packet.flow, packet.flow.tuple.source);
         let is_server = flow.protocol == Protocol::Udp && self.listeners.has_port(source.port);
         let route = match packet.kind {
-            _ if is_server => (self.replies.use_record(now, &flow.tuple))
-                .map(|record| (record.get_outer_tuple(&flow.tuple), Some(record.placement))),
+            _ if is_server => self.route_reply(uplink, &packet),
             PacketKind::Error => (self.mappings.find_public_address(&flow)).map(|source| {
                 let tuple = Tuple {
                     source,
                     ..flow.tuple
                 };
-                (tuple, None)
+                (tuple, GatewayKey::NONE, false)
             }),
             PacketKind::EchoReply => None,
             _ => match self.mappings.record_sent(now, &flow) {
-                Some(outer_flow) => Some((outer_flow.tuple, None)),
+                Some(outer_flow) => Some((outer_flow.tuple, GatewayKey::NONE, false)),
                 None if self.may_open_flow(uplink, &flow) => {
                     return self.open_flow(uplink, &packet, fragment_length);
                 }
                 None => None,
             },
         };
-        let Some((tuple, placement)) = route else {
+        let Some((tuple, gateway, is_internal)) = route else {
             self.counters.unmapped_count += 1;
             return Ok(());
         };
@@ -152,17 +200,86 @@ impl DatagramTable {
         if packet.kind == PacketKind::Error {
             bytes = DatagramPacket::parse(&bytes)?.shorten_error()?;
         }
-        let gateway = placement.map_or(GatewayKey::NONE, |own| own.gateway);
         let frame = Frame::DatagramForward {
             token: uplink.token,
             info: PacketInfo {
                 fragment_length,
-                is_internal: placement.is_some_and(|own| own.is_internal),
+                is_internal,
             },
             packet: &bytes,
         };
         self.counters.sent_count += u64::from(self.send_frame(uplink, &tuple, gateway, &frame));
         Ok(())
+    }
+
+    /// The tuple with which a server's `packet` leaves, its gateway, and whether its client is inside.
+    fn route_reply(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        packet: &DatagramPacket<'_>,
+    ) -> Option<(Tuple, GatewayKey, bool)> {
+        let (now, inner_tuple) = (uplink.now, &packet.flow.tuple);
+        let records = &mut self.affinity.records;
+        let route = if let Some(tuple) = records.find_tuple(&inner_tuple.reverse()) {
+            let record = *records.get(&tuple)?;
+            if packet.kind == PacketKind::Error {
+                records.record_refusal(now, &tuple);
+            } else if records.record_reply(now, &tuple) {
+                self.request_recheck(uplink, &tuple);
+            }
+            (tuple.reverse(), record.gateway, record.saved.is_internal)
+        } else {
+            let record = self.replies.use_record(now, inner_tuple)?;
+            let (tuple, placement) = (record.get_outer_tuple(inner_tuple), record.placement);
+            (tuple, placement.gateway, placement.is_internal)
+        };
+        self.count_payload(packet, inner_tuple.source.port, 1);
+        Some(route)
+    }
+
+    fn count_payload(&mut self, packet: &DatagramPacket<'_>, port: u16, direction_index: usize) {
+        if packet.kind == PacketKind::Udp {
+            self.payload_bytes.entry(port).or_default()[direction_index] +=
+                packet.get_payload().len() as u64;
+        }
+    }
+
+    fn request_recheck(&mut self, uplink: &mut Uplink<'_>, tuple: &Tuple) {
+        if let Some(&record) = self.affinity.records.get(tuple) {
+            let frame = Frame::DatagramRecheck {
+                tuple: *tuple,
+                offer: record.saved.offer,
+            };
+            self.send_frame(uplink, &tuple.reverse(), record.gateway, &frame);
+        }
+    }
+
+    /// Delivers the packet of a [`Frame::DatagramHeld`], or returns false if its flow has no record.
+    fn receive_held_packet(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        arrival: &Arrival,
+        info: PacketInfo,
+        bytes: &[u8],
+    ) -> Result<bool, ParseError> {
+        let packet = DatagramPacket::parse(bytes)?;
+        packet.verify_checksum()?;
+        let (records, tuple) = (&mut self.affinity.records, &packet.flow.tuple);
+        let record = records
+            .get(tuple)
+            .filter(|_| packet.flow.protocol == Protocol::Udp);
+        let Some(inner_tuple) = record.map(|record| record.saved.inner_tuple) else {
+            return Ok(false);
+        };
+        if packet.kind == PacketKind::Udp {
+            self.drain_end = uplink.now + DRAIN_DELAY;
+            if records.record_request(uplink.now, tuple, arrival.key, info.is_internal) {
+                self.request_recheck(uplink, tuple);
+            }
+        }
+        self.count_payload(&packet, inner_tuple.destination.port, 0);
+        self.deliver_packet(&packet, &inner_tuple, info.fragment_length)?;
+        Ok(true)
     }
 
     /// A misrouted datagram of the agent itself would return to it for ever.
@@ -223,7 +340,9 @@ impl DatagramTable {
         frame: &Frame<'_>,
     ) -> Result<(), DropReason> {
         match *frame {
-            Frame::DatagramForward { token, .. } | Frame::DatagramDirect { token, .. }
+            Frame::DatagramForward { token, .. }
+            | Frame::DatagramDirect { token, .. }
+            | Frame::DatagramHeld { token, .. }
                 if token != uplink.token =>
             {
                 return Err(DropReason::Unauthenticated);
@@ -243,6 +362,37 @@ impl DatagramTable {
                     is_internal: info.is_internal,
                 };
                 self.receive_packet(uplink, packet, info.fragment_length, Some(placement))?;
+            }
+            Frame::DatagramHeld { info, packet, .. } => {
+                if !self.receive_held_packet(uplink, arrival, info, packet)? {
+                    (uplink.cluster.link).push_divisible_frame(
+                        arrival.sender,
+                        &mut self.parts,
+                        frame,
+                    );
+                }
+            }
+            Frame::DatagramQuery {
+                lookup_id,
+                tuple,
+                offer,
+            } => {
+                let (affinity, server) = self.split_affinity();
+                affinity.handle_query(uplink, &server, arrival, (lookup_id, tuple, offer));
+            }
+            Frame::DatagramOpen {
+                tuple,
+                reservation,
+                is_complete,
+            } => {
+                let (affinity, server) = self.split_affinity();
+                let is_opened =
+                    affinity.open_flow(uplink, &server, (tuple, reservation, is_complete));
+                self.counters.opened_count += u64::from(is_opened);
+            }
+            Frame::DatagramYield { tuple, reservation } => {
+                let is_ended = self.affinity.yield_flow(uplink, &tuple, reservation);
+                self.counters.yielded_count += u64::from(is_ended);
             }
             Frame::MappingAnswer { flow, grant } => {
                 let packets = self.grants.handle_answer(uplink.now, &flow, grant);
@@ -289,8 +439,17 @@ impl DatagramTable {
             self.counters.filtered_count += 1;
             return Ok(());
         };
+        self.deliver_packet(&packet, &tuple, fragment_length)
+    }
+
+    fn deliver_packet(
+        &mut self,
+        packet: &DatagramPacket<'_>,
+        tuple: &Tuple,
+        fragment_length: u16,
+    ) -> Result<(), ParseError> {
         self.counters.delivered_count += 1;
-        let bytes = packet.translate(&tuple);
+        let bytes = packet.translate(tuple);
         if fragment_length == 0 {
             self.notices.push_back(DatagramNotice::Deliver(bytes));
         } else {
@@ -317,7 +476,13 @@ impl DatagramTable {
             (Protocol::Udp, PacketKind::Error) => self.replies.find_inner_tuple(now, tuple, server),
             (Protocol::Udp, _) => {
                 self.drain_end = now + DRAIN_DELAY;
-                (self.replies).insert_record(now, tuple, server, placement)
+                self.count_payload(packet, server.port, 0);
+                // The service may have had tuple affinity, and the record then translates the replies.
+                let records = &self.affinity.records;
+                (records.get(tuple).map(|record| record.saved.inner_tuple)).or_else(|| {
+                    let is_held = |own: &Tuple| records.find_tuple(own).is_some();
+                    (self.replies).insert_record(now, tuple, server, placement, is_held)
+                })
             }
             _ => None,
         }
@@ -339,6 +504,7 @@ impl DatagramTable {
         let deadlines = [
             self.mappings.get_deadline(),
             self.grants.get_deadline(),
+            self.affinity.records.get_deadline(),
             self.fragments.get_deadline(),
             self.parts.incomplete_frames.get_deadline(),
         ];
@@ -350,6 +516,7 @@ impl DatagramTable {
             self.remove_saved_mapping(mapping);
         }
         self.send_requests(uplink);
+        self.affinity.records.remove_expired(uplink.now);
         self.fragments.drop_expired(uplink.now);
         self.parts.incomplete_frames.drop_expired(uplink.now);
         self.counters.incomplete_count +=

@@ -16,6 +16,8 @@ struct Usage {
     flow_count: u32,
     /// Covers SYN cookies, and keeps short flows from changing the report with each connection.
     retained_until: Instant,
+    /// Every report that was built after this time has covered it.
+    live_since: Instant,
 }
 
 /// A histogram of draws, for each service and kind of flow hash.
@@ -25,16 +27,32 @@ pub(crate) struct Thresholds(BTreeMap<Threshold, Usage>);
 impl Thresholds {
     /// Covers `threshold` for the lifetime of a cookie. Returns whether that raises the report.
     pub fn reserve(&mut self, now: Instant, threshold: Threshold) -> bool {
+        let is_covered = self.iter_covering_usages(now, threshold).next().is_some();
+        let covered_at = (!self.get_usage(threshold).is_live(now))
+            .then(|| self.find_cover_time(now, threshold).unwrap_or(now));
+        let usage = self.get_usage(threshold);
+        usage.live_since = covered_at.unwrap_or(usage.live_since);
+        usage.retained_until = now + MAX_COOKIE_AGE;
+        !is_covered
+    }
+
+    /// The time after which every report has covered `threshold`, if [`Self::reserve`] has made them.
+    pub fn find_cover_time(&self, now: Instant, threshold: Threshold) -> Option<Instant> {
+        let usages = self.iter_covering_usages(now, threshold);
+        usages.map(|usage| usage.live_since).min()
+    }
+
+    fn iter_covering_usages(
+        &self,
+        now: Instant,
+        threshold: Threshold,
+    ) -> impl Iterator<Item = &Usage> {
         let highest = Threshold {
             max_draw: u32::MAX,
             ..threshold
         };
-        let is_covered = self
-            .0
-            .range(threshold..=highest)
-            .any(|(_, usage)| usage.is_live(now));
-        self.get_usage(threshold).retained_until = now + MAX_COOKIE_AGE;
-        !is_covered
+        let usages = self.0.range(threshold..=highest).map(|(_, usage)| usage);
+        usages.filter(move |usage| usage.is_live(now))
     }
 
     pub fn add_flow(&mut self, threshold: Threshold) {

@@ -93,6 +93,12 @@ fn build_scrape((status, statistics): (Status, Statistics)) -> Scrape {
     ] {
         scrape.add_counter("agent_datagrams", [("result", result.into())], count as f64);
     }
+    for (name, count) in [
+        ("agent_udp_opens", datagrams.opened_count),
+        ("agent_udp_yields", datagrams.yielded_count),
+    ] {
+        scrape.add_counter(name, [], count as f64);
+    }
     for (address, counts) in statistics.gateways {
         for (name, count) in [
             ("agent_timeouts", counts.timeout_count),
@@ -139,6 +145,8 @@ fn find_help(name: &str) -> &'static str {
         "agent_drops" => "Frames and segments dropped, by reason.",
         "agent_flows" => "Flows that have not ended.",
         "agent_gateways" => "Known gateways.",
+        "agent_udp_opens" => "Clients' UDP flows with affinity that have opened here.",
+        "agent_udp_yields" => "Those that have ended because their former backend has returned.",
         "agent_mappings" => "Outbound flows of UDP and ping.",
         "agent_migrations" => "Proofs of a new underlay address.",
         "agent_moves" => "Unanswered flows that left a gateway.",

@@ -25,6 +25,7 @@ mod slow_server;
 #[allow(dead_code, reason = "the TUN agent's tests use the rest")]
 mod streams;
 mod udp;
+mod udp_affinity;
 mod udp_fixture;
 mod udp_programs;
 mod zones;

@@ -56,6 +56,8 @@ struct ServiceEntry {
     /// Present for UDP, whose key is `services[udp/ADDRESS]`.
     #[serde(skip_serializing_if = "is_default")]
     affinity: Option<Affinity>,
+    #[serde(skip_serializing_if = "is_default")]
+    idle_timeout_millis: Option<u64>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -78,8 +80,8 @@ impl Entries {
             ),
         ]);
         let datagram_services =
-            (shared.datagram_services.iter()).map(|own| (&own.service, Some(own.affinity)));
-        for (service, affinity) in
+            (shared.datagram_services.iter()).map(|own| (&own.service, Some(own)));
+        for (service, udp) in
             (shared.services.iter().map(|own| (own, None))).chain(datagram_services)
         {
             let name = shared.service_names.get(&service.service_id);
@@ -94,10 +96,13 @@ impl Entries {
                 slow_start_millis: balancing.slow_start.as_millis() as u64,
                 fails_closed: balancing.fails_closed,
                 holder_timeout_millis: (balancing.holder_timeout).map(|own| own.as_millis() as u64),
-                affinity,
+                affinity: udp.map(|own| own.affinity),
+                idle_timeout_millis: (udp.map(|own| own.idle_timeout))
+                    .filter(|&timeout| timeout != DatagramService::DEFAULT_IDLE_TIMEOUT)
+                    .map(|timeout| timeout.as_millis() as u64),
             };
             let address = SocketAddr::from(service.address);
-            let prefix = affinity.map_or("", |_| UDP_KEY_PREFIX);
+            let prefix = udp.map_or("", |_| UDP_KEY_PREFIX);
             entries.insert(format!("services[{prefix}{address}]"), encode_json(&entry));
         }
         for OutsideRoute { prefix, underlay } in &shared.routes {
@@ -240,7 +245,12 @@ fn add_service(shared: &mut SharedConfig, address: SocketAddr, entry: ServiceEnt
         limits: entry.limits,
     };
     match entry.affinity {
-        Some(affinity) => (shared.datagram_services).push(DatagramService { service, affinity }),
+        Some(affinity) => (shared.datagram_services).push(DatagramService {
+            service,
+            affinity,
+            idle_timeout: (entry.idle_timeout_millis)
+                .map_or(DatagramService::DEFAULT_IDLE_TIMEOUT, Duration::from_millis),
+        }),
         None => shared.services.push(service),
     }
 }

@@ -177,7 +177,7 @@ impl RetiredEntry {
 pub(super) struct Coverage {
     services: BTreeMap<SocketAddr, ServiceId>,
     balancing: BTreeMap<ServiceId, crate::Balancing>,
-    /// A UDP service without affinity holds no flow, so it is never retired.
+    /// A UDP service is never retired: its flows end with it.
     datagram_addresses: Vec<InnerAddress>,
     reservations: Vec<Reservation>,
 }

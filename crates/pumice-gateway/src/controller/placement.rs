@@ -26,6 +26,7 @@ use super::endpoint_directory::{Entry, Registry};
 use super::membership::{Peers, Visibility};
 use super::{LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
 use crate::balancer::Balancer;
+use crate::datagram::DatagramHolders;
 use crate::plain::PlainSnapshot;
 use crate::snapshot::BalancerKey;
 
@@ -49,6 +50,9 @@ pub(super) struct Placement {
     /// The index of the last report's first `ServiceDigests`, among those for all services.
     first_service_page: usize,
     pub plain_snapshot: Arc<PlainSnapshot>,
+    pub datagram_holders: Arc<DatagramHolders>,
+    /// Whether workers need `datagram_holders` before this turn's heartbeats are answered. The caller clears it.
+    pub has_raised_threshold: bool,
 }
 
 impl Placement {
@@ -63,6 +67,8 @@ impl Placement {
             next_count: (Instant::ZERO, 0),
             first_service_page: 0,
             plain_snapshot: Arc::default(),
+            datagram_holders: Arc::default(),
+            has_raised_threshold: false,
         }
     }
 
@@ -163,6 +169,13 @@ impl Placement {
             holders,
             service_draws,
         });
+        let affine_ids = context.policy.datagrams.affine_service_ids.iter();
+        let gaps = affine_ids.map(|&id| (id, digest.find_gaps(context, peers, id)));
+        self.datagram_holders = Arc::new(self.datagram_holders.build_next(
+            (now, context.leases.heartbeat_period),
+            digest.holders.iter().any(|member| now < member.lease_end),
+            gaps.collect(),
+        ));
         true
     }
 
@@ -175,6 +188,22 @@ impl Placement {
         let has_new_policy = std::mem::replace(&mut self.policy_revision, revision) != revision;
         let other_ids = registry.known_ids.iter().take_while(|_| has_new_policy);
         for &endpoint_id in registry.changed_ids.iter().chain(other_ids) {
+            let affine_ids = &context.policy.datagrams.affine_service_ids;
+            let entry = (registry.entries.get(&endpoint_id)).filter(|_| !affine_ids.is_empty());
+            for threshold in entry.iter().flat_map(|entry| &entry.report.thresholds) {
+                if affine_ids.contains(&threshold.service_id)
+                    && entry.is_some_and(|own| {
+                        own.is_leased(context.now)
+                            && (own.endpoint.credential.claims.services)
+                                .contains(&threshold.service_id)
+                    })
+                    && !digest.holders.covers_threshold(endpoint_id, threshold)
+                {
+                    let holders = Arc::make_mut(&mut self.datagram_holders);
+                    holders.raised_thresholds.push((endpoint_id, *threshold));
+                    self.has_raised_threshold = true;
+                }
+            }
             (digest.holders).replace_members(
                 (context.now, context.config.heartbeat_period),
                 endpoint_id,
@@ -345,8 +374,8 @@ impl Placement {
 }
 
 fn store_connection_counts(context: &Context<'_>, registry: &Registry) {
-    let services = context.policy.settings.services.iter();
-    let limited = services.filter(|service| service.limits.connections.is_some());
+    let services = context.policy.iter_all_services();
+    let limited = services.filter(|service| service.limiter.has_connection_limit());
     let mut counts = HashMap::<_, u64>::from_iter(limited.clone().map(|own| (own.service_id, 0)));
     if counts.is_empty() {
         return;
@@ -359,9 +388,7 @@ fn store_connection_counts(context: &Context<'_>, registry: &Registry) {
         }
     }
     for service in limited {
-        if let Some(policy) = context.policy.find_service(service.address) {
-            (policy.limiter.connection_count).store(counts[&service.service_id], Relaxed);
-        }
+        (service.limiter.connection_count).store(counts[&service.service_id], Relaxed);
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use ipnet::IpNet;
-use pumice_wire::{FlowKey, InnerAddress, Protocol};
+use pumice_wire::{FlowKey, InnerAddress, Protocol, ServiceId};
 
 use crate::keys::KeyedHasher;
 use crate::policy::ServicePolicy;
@@ -15,10 +16,26 @@ use crate::{Service, SettingsError, SharedConfig};
 /// An address whose UDP datagrams are balanced over the backends of a service.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DatagramService {
-    /// The keys that a TCP service has too. Its rates count datagrams.
+    /// The keys that a TCP service has too. Without affinity, its rates count datagrams.
     pub service: Service,
     /// What keeps a client's datagrams at one backend.
     pub affinity: Affinity,
+    /// How long a flow with affinity lasts without a datagram.
+    pub idle_timeout: Duration,
+}
+
+impl DatagramService {
+    /// The default of `idle_timeout`.
+    pub const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_mins(5);
+
+    /// A service with the default `idle_timeout`.
+    pub fn new(service: Service, affinity: Affinity) -> Self {
+        Self {
+            service,
+            affinity,
+            idle_timeout: Self::DEFAULT_IDLE_TIMEOUT,
+        }
+    }
 }
 
 /// What keeps the datagrams of a UDP flow at one backend.
@@ -27,10 +44,26 @@ pub struct DatagramService {
 pub enum Affinity {
     /// Nothing but the hash of its tuple, so it may move when the backends change.
     None,
+    /// A record at that backend, which gateways look up by the client's address and port.
+    Tuple,
+}
+
+pub(crate) struct DatagramServicePolicy {
+    pub common: ServicePolicy,
+    pub idle_seconds: u32,
+    affinity: Affinity,
+}
+
+impl DatagramServicePolicy {
+    pub fn has_affinity(&self) -> bool {
+        self.affinity != Affinity::None
+    }
 }
 
 pub(crate) struct DatagramPolicy {
-    services: HashMap<InnerAddress, ServicePolicy>,
+    services: HashMap<InnerAddress, DatagramServicePolicy>,
+    /// The services of which an address has affinity.
+    pub affine_service_ids: BTreeSet<ServiceId>,
     /// The service addresses and egress prefixes, retired ones included.
     own_prefixes: PrefixMap<()>,
     /// That of the configuration.
@@ -44,11 +77,21 @@ impl DatagramPolicy {
         generation: u64,
         source_hasher: KeyedHasher,
     ) -> Self {
-        let services = shared.datagram_services.iter().map(|own| &own.service);
+        let services = shared.datagram_services.iter();
+        let build_policy = |own: &DatagramService| DatagramServicePolicy {
+            common: ServicePolicy::new(&own.service, source_hasher),
+            idle_seconds: (own.idle_timeout.as_millis().div_ceil(1000).try_into())
+                .unwrap_or(u32::MAX),
+            affinity: own.affinity,
+        };
         let prefixes = shared.iter_plain_prefixes().chain(retired_prefixes);
         Self {
+            affine_service_ids: (services.clone())
+                .filter(|own| own.affinity != Affinity::None)
+                .map(|own| own.service.service_id)
+                .collect(),
             services: services
-                .map(|service| (service.address, ServicePolicy::new(service, source_hasher)))
+                .map(|own| (own.service.address, build_policy(own)))
                 .collect(),
             own_prefixes: prefixes.map(|prefix| (prefix, ())).collect(),
             generation,
@@ -56,8 +99,13 @@ impl DatagramPolicy {
     }
 
     /// The UDP service to which `flow` goes.
-    pub fn find_service(&self, flow: &FlowKey) -> Option<&ServicePolicy> {
+    pub fn find_service(&self, flow: &FlowKey) -> Option<&DatagramServicePolicy> {
         (self.services.get(&flow.tuple.destination)).filter(|_| flow.protocol == Protocol::Udp)
+    }
+
+    /// The limits and the identifier of the UDP service at each address.
+    pub fn iter_services(&self) -> impl Iterator<Item = &ServicePolicy> + Clone {
+        self.services.values().map(|own| &own.common)
     }
 
     pub fn is_own_ip(&self, ip: IpAddr) -> bool {
@@ -76,16 +124,20 @@ impl DatagramPolicy {
 pub(crate) fn validate_datagram_services(shared: &SharedConfig) -> Result<(), SettingsError> {
     let tcp_ids = BTreeSet::from_iter(shared.services.iter().map(|service| service.service_id));
     let mut addresses = BTreeSet::new();
-    for DatagramService { service, .. } in &shared.datagram_services {
+    for DatagramService {
+        service, affinity, ..
+    } in &shared.datagram_services
+    {
         if !addresses.insert(service.address) {
             return Err(SettingsError::DuplicateService(service.address));
         } else if tcp_ids.contains(&service.service_id) {
             return Err(SettingsError::MixedProtocols(service.address));
-        } else if (service
-            .limits
-            .connections
-            .or(service.limits.connections_per_source))
-        .is_some()
+        } else if *affinity == Affinity::None
+            && (service
+                .limits
+                .connections
+                .or(service.limits.connections_per_source))
+            .is_some()
         {
             return Err(SettingsError::DatagramConnectionLimit(service.address));
         }

@@ -352,6 +352,11 @@ impl LookupTable {
         self.lookups.len() - self.awaiting_count
     }
 
+    /// Whether the scheduler has a segment.
+    pub fn has_queued_segments(&self) -> bool {
+        self.queued_bytes > 0
+    }
+
     pub fn get_used_bytes(&self) -> usize {
         self.used_bytes + self.queued_bytes
     }

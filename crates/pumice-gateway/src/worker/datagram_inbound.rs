@@ -1,27 +1,26 @@
 //! Forwards UDP and ICMP packets toward inside endpoints, and answers those for the cluster itself.
 
-use std::net::IpAddr;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{
-    DatagramPacket, DirectOffer, EndpointId, FlowKey, FragmentKey, Frame, FrameParts, Instant,
-    IpPacket, PacketInfo, PacketKind, Piece, RecentMap, RefuseReason, Route, Tuple, Unreachable,
-    is_routable, join_fragments, mix_bits,
+    DatagramPacket, DirectOffer, EndpointId, FlowHashKind, FlowKey, FragmentKey, Frame, FrameParts,
+    Instant, IpPacket, PacketInfo, PacketKind, Piece, RecentMap, RefuseReason, Route, Tuple,
+    Unreachable, is_routable, join_fragments, mix_bits,
 };
 
 use super::Turn;
 use super::placement::Failure;
 use crate::balancer::Backend;
 use crate::counters::REFUSAL_LABELS;
-use crate::datagram::Fragments;
+use crate::datagram::{DatagramServicePolicy, FlowLookups, Fragments, PacketOrigin};
 use crate::directory::Endpoint;
 use crate::limits::Client;
-use crate::policy::ServicePolicy;
-use crate::scheduler::Class;
+use crate::plain::HolderCache;
 use crate::snapshot::BalancerKey;
 use crate::statistics::DATAGRAM_FAMILY;
 use crate::token_bucket::TokenBucket;
-use crate::{Algorithm, DropReason, Event};
+use crate::{DropReason, Event};
 
 /// A backend translates its server's replies for this long after a flow's latest datagram.
 const REPLY_SECONDS: u32 = 5;
@@ -34,12 +33,17 @@ const LOGGED_FLOW_CAPACITY: usize = 1 << 16;
 /// A busy flow gets a record at this interval, since no packet marks its end.
 pub(super) const LOG_INTERVAL: Duration = Duration::from_secs(120);
 
-/// A worker's state for UDP and ping. Losing it loses only incomplete packets.
+/// A worker's state for UDP and ping. Losing it loses only incomplete and held packets.
 pub(super) struct DatagramState {
     pub parts: FrameParts,
     pub logged_flows: RecentMap<(FlowKey, EndpointId), ()>,
     /// Makes the identifications of IPv6 fragments.
     pub fragment_counter: u64,
+    pub lookups: FlowLookups,
+    /// The likely holders of flows with affinity. It is allocated for the first of them.
+    pub holders: Option<HolderCache>,
+    pub holder_seed: u64,
+    pub lookup_budget: TokenBucket,
     fragments: Fragments,
     echo_budget: TokenBucket,
     error_budget: TokenBucket,
@@ -47,11 +51,15 @@ pub(super) struct DatagramState {
 }
 
 impl DatagramState {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(max_held_bytes: usize, seed: u64) -> Self {
         Self {
             parts: FrameParts::new(mix_bits(seed)),
             logged_flows: RecentMap::new(LOGGED_FLOW_CAPACITY),
             fragment_counter: mix_bits(!seed),
+            lookups: FlowLookups::new(max_held_bytes, mix_bits(seed ^ 1)),
+            holders: None,
+            holder_seed: mix_bits(seed ^ 2),
+            lookup_budget: TokenBucket::default(),
             fragments: Fragments::new(),
             echo_budget: TokenBucket::default(),
             error_budget: TokenBucket::default(),
@@ -62,31 +70,24 @@ impl DatagramState {
     pub fn get_deadline(&self) -> Option<Instant> {
         let deadlines = [
             self.fragments.get_deadline(),
+            self.lookups.get_deadline(),
             self.parts.incomplete_frames.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        self.fragments.get_used_bytes() + self.parts.incomplete_frames.get_used_bytes()
+        self.fragments.get_used_bytes()
+            + self.lookups.get_used_bytes()
+            + self.parts.incomplete_frames.get_used_bytes()
     }
-}
-
-/// How a whole packet has reached this worker.
-#[derive(Clone, Copy, Default)]
-pub(super) struct PacketOrigin {
-    /// The inner address of the endpoint that has sent it, if one has.
-    pub inside_ip: Option<IpAddr>,
-    pub info: PacketInfo,
-    pub is_relayed: bool,
 }
 
 impl<'a> Turn<'a> {
     /// Handles a connectionless packet, or a fragment of one, that a router has sent here.
     pub(super) fn handle_outside_packet(&mut self, bytes: &[u8]) -> Result<(), DropReason> {
         let state = &mut *self.state;
-        if (state.scheduler.has_backlog()
-            || state.scheduler.get_oldest_time(Class::Lookup).is_some())
+        if state.has_tcp_backlog()
             && !(state.datagrams.backlog_budget).try_acquire(self.now, BACKLOG_PACKET_RATE)
         {
             return Err(DropReason::DatagramShed);
@@ -224,7 +225,7 @@ impl<'a> Turn<'a> {
         };
         let host = snapshot.directory.find_by_inner_address(inner_ip);
         let Some(host) = host.filter(|host| host.is_leased(self.now)) else {
-            return self.relay_to_peer(packet, origin);
+            return self.relay_to_peer(packet, origin, None);
         };
         let frame = Frame::DatagramForward {
             token: host.link_token,
@@ -237,37 +238,27 @@ impl<'a> Turn<'a> {
 
     fn forward_to_service(
         &mut self,
-        service: &ServicePolicy,
+        service: &DatagramServicePolicy,
         packet: &DatagramPacket<'_>,
         origin: PacketOrigin,
     ) -> Result<(), DropReason> {
         let tuple = &packet.flow.tuple;
-        let client = Client {
-            ip: origin.inside_ip.unwrap_or(tuple.source.ip),
-            is_inside: origin.inside_ip.is_some(),
-        };
-        let result = self
-            .place_datagram(service, tuple, client)
-            .and_then(|placement| {
-                (service
-                    .limiter
-                    .try_admit(self.now, client)
-                    .then_some(placement))
-                .ok_or(Failure::Refused(RefuseReason::LimitReached))
-            });
-        let label = match result {
-            Ok(_) => "forwarded",
-            Err(Failure::Refused(reason)) => REFUSAL_LABELS[reason as usize],
-            Err(Failure::Unreachable) => return self.relay_to_peer(packet, origin),
-        };
-        (self.state.statistics).count_result(Some(tuple.destination), (DATAGRAM_FAMILY, label));
-        let (backend, port) = match result {
-            Ok(placement) => placement,
-            Err(Failure::Refused(RefuseReason::LimitReached)) => {
-                return Err(DropReason::DatagramRefused);
+        let client = Client::from_origin(tuple, origin);
+        if service.has_affinity() && service.common.allows_opener(client.is_inside, client.ip) {
+            return self.forward_with_affinity(service, packet, origin);
+        }
+        let (backend, port) = match self.place_datagram(service, tuple, client, None) {
+            Ok((backend, port, _)) if service.common.limiter.try_admit(self.now, client) => {
+                (backend, port)
             }
-            Err(_) => return self.refuse_packet(packet, origin, DropReason::DatagramRefused),
+            result => {
+                let failure = result
+                    .err()
+                    .unwrap_or(Failure::Refused(RefuseReason::LimitReached));
+                return self.fail_datagram(packet, origin, failure, None);
+            }
         };
+        self.count_datagram(tuple, "forwarded");
         let frame = Frame::DatagramDirect {
             token: backend.link_token,
             offer: DirectOffer {
@@ -281,19 +272,45 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    /// The backend and its port for the datagrams of `client` with `tuple`. Gateways with equal views agree.
+    pub(super) fn count_datagram(&mut self, tuple: &Tuple, label: &'static str) {
+        (self.state.statistics).count_result(Some(tuple.destination), (DATAGRAM_FAMILY, label));
+    }
+
+    /// Refuses a packet for a service, or relays it to `peer_address` or else to any peer.
+    pub(super) fn fail_datagram(
+        &mut self,
+        packet: &DatagramPacket<'_>,
+        origin: PacketOrigin,
+        failure: Failure,
+        peer_address: Option<SocketAddr>,
+    ) -> Result<(), DropReason> {
+        let Failure::Refused(reason) = failure else {
+            return self.relay_to_peer(packet, origin, peer_address);
+        };
+        self.count_datagram(&packet.flow.tuple, REFUSAL_LABELS[reason as usize]);
+        match reason {
+            RefuseReason::LimitReached | RefuseReason::Overloaded => {
+                Err(DropReason::DatagramRefused)
+            }
+            _ => self.refuse_packet(packet, origin, DropReason::DatagramRefused),
+        }
+    }
+
+    /// The backend for the datagrams of `client` with `tuple`, its port, and what its hash covers. Gateways with equal
+    /// views agree. With affinity it is the first after `rejecter_id` in rendezvous order, and so has a low draw.
     pub(super) fn place_datagram(
         &self,
-        service: &ServicePolicy,
+        service: &DatagramServicePolicy,
         tuple: &Tuple,
         client: Client,
-    ) -> Result<(&'a Endpoint, u16), Failure> {
+        rejecter_id: Option<EndpointId>,
+    ) -> Result<(&'a Endpoint, u16, FlowHashKind), Failure> {
         let snapshot = self.snapshot;
         let key = BalancerKey {
-            service_id: service.service_id,
+            service_id: service.common.service_id,
             is_ipv4: tuple.source.ip.is_ipv4(),
         };
-        if !service.allows_opener(client.is_inside, client.ip) {
+        if !service.common.allows_opener(client.is_inside, client.ip) {
             return Err(Failure::Refused(RefuseReason::AccessDenied));
         } else if snapshot.remote_services.contains(&key) {
             return Err(Failure::Unreachable);
@@ -304,10 +321,10 @@ impl<'a> Turn<'a> {
                 false => Failure::Unreachable,
             });
         };
-        let hasher = &snapshot.policy.placement_hasher;
-        let flow_hash = match balancer.algorithm {
-            Algorithm::SourceAffinity => hasher.hash(&tuple.source.ip),
-            _ => hasher.hash(tuple),
+        let (hasher, kind) = (&snapshot.policy.placement_hasher, balancer.get_hash_kind());
+        let flow_hash = match kind {
+            FlowHashKind::Source => hasher.hash(&tuple.source.ip),
+            FlowHashKind::Tuple => hasher.hash(tuple),
         };
         let select_backend = |backend: &Backend, allows_overdue| {
             let endpoint = (snapshot.directory).get_leased(self.now, backend.endpoint_id)?;
@@ -316,11 +333,15 @@ impl<'a> Turn<'a> {
             let is_usable = ![inner_ip, Some(endpoint.address.ip())]
                 .contains(&Some(tuple.source.ip))
                 && (allows_overdue || self.now < endpoint.overdue_at.load());
-            is_usable.then_some((endpoint, backend.port))
+            is_usable.then_some((endpoint, backend.port, kind))
         };
         ([false, true].into_iter())
             .find_map(|allows_overdue| {
-                balancer.pick(flow_hash, |own| select_backend(own, allows_overdue))
+                let select = |own: &Backend| select_backend(own, allows_overdue);
+                match service.has_affinity() {
+                    true => balancer.pick_next(flow_hash, rejecter_id, select),
+                    false => balancer.pick(flow_hash, select),
+                }
             })
             .ok_or(Failure::Unreachable)
     }
@@ -353,9 +374,11 @@ impl<'a> Turn<'a> {
         &mut self,
         packet: &DatagramPacket<'_>,
         origin: PacketOrigin,
+        peer_address: Option<SocketAddr>,
     ) -> Result<(), DropReason> {
         let source = packet.flow.tuple.source;
-        let route = (self.select_peer_route(source.into(), source.port as u8))
+        let route = (peer_address.map(|address| self.get_peer_route(address, source.port as u8)))
+            .or_else(|| self.select_peer_route(source.into(), source.port as u8))
             .filter(|_| !origin.is_relayed)
             .ok_or(DropReason::ReceiverUnreachable)?;
         self.send_relayed_packet(&route, packet.ip.bytes, origin);
@@ -372,7 +395,7 @@ impl<'a> Turn<'a> {
         self.count_event(Event::ConnectionlessRelayed);
     }
 
-    fn forward_to_endpoint(&mut self, endpoint: &'a Endpoint, frame: &Frame<'_>) {
+    pub(super) fn forward_to_endpoint(&mut self, endpoint: &'a Endpoint, frame: &Frame<'_>) {
         let route = self.get_inside_route(endpoint);
         (self.state.datagrams.parts).push_frame(&mut self.state.outbox, &route, frame);
         self.count_event(Event::ConnectionlessForwarded);

@@ -6,8 +6,9 @@ use pumice_wire::{
 };
 
 use super::Turn;
-use super::datagram_inbound::{LOG_INTERVAL, PacketOrigin};
+use super::datagram_inbound::LOG_INTERVAL;
 use super::input::{Input, Sender};
+use crate::datagram::PacketOrigin;
 use crate::directory::Endpoint;
 use crate::limits::Client;
 use crate::record::Side;
@@ -35,6 +36,30 @@ impl<'a> Turn<'a> {
                 },
                 _,
             ) => self.forward_inside_packet(input, token, info, packet),
+            (
+                &Frame::DatagramHeld {
+                    token,
+                    return_count,
+                    info,
+                    packet,
+                },
+                _,
+            ) => self.handle_datagram_return(input, token, (return_count, info), packet),
+            (
+                &Frame::DatagramAnswer {
+                    lookup_id,
+                    tuple,
+                    state,
+                    reservation,
+                },
+                Sender::Inside(backend),
+            ) => {
+                self.handle_flow_answer(backend.get_id(), (lookup_id, tuple), state, reservation);
+                Ok(())
+            }
+            (&Frame::DatagramRecheck { tuple, offer }, Sender::Inside(backend)) => {
+                self.handle_recheck(backend, tuple, offer)
+            }
             (&Frame::MappingRequest { flow }, Sender::Inside(host)) => {
                 self.answer_request(host, flow)
             }
@@ -50,6 +75,7 @@ impl<'a> Turn<'a> {
                     inside_ip,
                     info,
                     is_relayed: true,
+                    return_count: 0,
                 };
                 self.handle_relayed_packet(packet, origin)
             }
@@ -153,7 +179,7 @@ impl<'a> Turn<'a> {
         let origin = PacketOrigin {
             inside_ip,
             info,
-            is_relayed: false,
+            ..PacketOrigin::default()
         };
         self.route_outward(&packet, origin)
     }
@@ -168,7 +194,8 @@ impl<'a> Turn<'a> {
         {
             return None;
         } else if let Some(service) = policy.datagrams.find_service(&flow.reverse()) {
-            return (claims.services.contains(&service.service_id)).then_some(Side::Acceptor);
+            return (claims.services.contains(&service.common.service_id))
+                .then_some(Side::Acceptor);
         }
         let inner_ip = claims.get_address_for(source_ip)?;
         let is_allowed = source_ip == inner_ip && policy.datagrams.is_internal(flow)

@@ -153,6 +153,9 @@ impl<'a> Turn<'a> {
             Frame::Part { .. }
             | Frame::DatagramForward { .. }
             | Frame::DatagramRelay { .. }
+            | Frame::DatagramHeld { .. }
+            | Frame::DatagramAnswer { .. }
+            | Frame::DatagramRecheck { .. }
             | Frame::MappingRequest { .. } => self.handle_datagram_frame(input, &frame),
             Frame::Backup { backup } => self.handle_backup(input, backup),
             Frame::Deny {

@@ -104,41 +104,40 @@ impl Worker {
         }
     }
 
-    /// What this worker would now do with a packet of the connectionless `flow`, whose sender is `sender_id`.
+    /// What this worker would now do with a packet of the connectionless `flow`, whose sender is `sender_id`,
+    /// and whether it goes to a service with affinity. Such a flow is taken to be new.
     pub fn predict_datagram(
         &mut self,
         now: Instant,
         flow: FlowKey,
         sender_id: EndpointId,
-    ) -> Prediction {
+    ) -> (Prediction, bool) {
         let turn = self.start_turn(now);
         let (snapshot, tuple) = (turn.snapshot, flow.tuple);
         let client = Client {
             ip: tuple.source.ip,
             is_inside: sender_id.is_inside(),
         };
-        match (
-            snapshot.policy.datagrams.find_service(&flow),
-            snapshot.directory.get(sender_id),
-        ) {
-            (_, None) if client.is_inside => Prediction::Redirected,
-            (Some(service), _) if !service.limiter.would_admit(now, client) => {
-                Prediction::Refused(RefuseReason::LimitReached)
-            }
-            (Some(service), _) => (turn.place_datagram(service, &tuple, client)).map_or_else(
-                Prediction::from,
-                |(backend, port)| {
-                    let ip = backend.credential.claims.get_address_for(client.ip);
-                    let ip = ip.unwrap_or(tuple.destination.ip);
-                    Prediction::Offered(backend.get_locator(), InnerAddress { ip, port })
-                },
-            ),
-            (None, Some(host)) => (turn.find_mapping_block(host, &flow))
-                .map_or_else(Prediction::Refused, |block| {
-                    Prediction::Granted(block.ip, *block.ports.start(), *block.ports.end())
-                }),
-            (None, None) => Prediction::Refused(RefuseReason::NoRoute),
-        }
+        let service = snapshot.policy.datagrams.find_service(&flow);
+        let prediction =
+            match (service, snapshot.directory.get(sender_id)) {
+                (_, None) if client.is_inside => Prediction::Redirected,
+                (Some(service), _) if !service.common.limiter.would_admit(now, client) => {
+                    Prediction::Refused(RefuseReason::LimitReached)
+                }
+                (Some(service), _) => (turn.place_datagram(service, &tuple, client, None))
+                    .map_or_else(Prediction::from, |(backend, port, _)| {
+                        let ip = backend.credential.claims.get_address_for(client.ip);
+                        let ip = ip.unwrap_or(tuple.destination.ip);
+                        Prediction::Offered(backend.get_locator(), InnerAddress { ip, port })
+                    }),
+                (None, Some(host)) => (turn.find_mapping_block(host, &flow))
+                    .map_or_else(Prediction::Refused, |block| {
+                        Prediction::Granted(block.ip, *block.ports.start(), *block.ports.end())
+                    }),
+                (None, None) => Prediction::Refused(RefuseReason::NoRoute),
+            };
+        (prediction, service.is_some_and(|own| own.has_affinity()))
     }
 
     /// Up to `max_count` cached flows from `cursor` on, and the cursor of the rest. A flow that

@@ -15,7 +15,6 @@ use crate::config::Owner;
 use crate::counters::REFUSAL_LABELS;
 use crate::directory::Endpoint;
 use crate::plain::{FlowHashes, is_routable};
-use crate::scheduler::Class;
 use crate::snapshot::BalancerKey;
 use crate::{DropReason, Event, Locator, PortBlock};
 
@@ -185,7 +184,7 @@ impl<'a> Turn<'a> {
         check_limits: impl FnOnce(&Self, Tuple, Locator) -> Result<(), Failure>,
     ) -> Result<(&'a Endpoint, PlainOffer), Failure> {
         self.check_admission(None, *tuple, EndpointId::OUTSIDE)?;
-        let oldest_at = self.state.scheduler.get_oldest_time(Class::Lookup);
+        let oldest_at = self.state.get_tcp_backlog_time();
         if (self.state.plain.lookups).is_overloaded(self.now - oldest_at.unwrap_or(self.now)) {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }

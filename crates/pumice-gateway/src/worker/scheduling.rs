@@ -46,6 +46,8 @@ pub(super) enum Request {
         digest: u64,
         packet: Box<[u8]>,
     },
+    /// The lookup of a UDP tuple, whose packets [`FlowLookups`](crate::datagram::FlowLookups) holds.
+    FlowLookup(pumice_wire::Tuple),
 }
 
 impl Turn<'_> {
@@ -231,6 +233,10 @@ impl Turn<'_> {
                 let result = self.resume_packet(&source, &bytes, entry.arrived_at);
                 self.state.queued_packet_buffer = bytes;
                 result
+            }
+            Request::FlowLookup(tuple) => {
+                self.resume_flow_lookup(&tuple);
+                Ok(())
             }
             Request::Syn(offer) => {
                 (self.start_offer(&offer)).or(Err(DropReason::ReceiverUnreachable))

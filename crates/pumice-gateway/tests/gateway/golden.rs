@@ -209,6 +209,19 @@ fn every_frame_type_has_its_bytes() {
         tuple,
     };
     let udp_packet = pumice_wire::build_datagram_packet(&flow, b"query");
+    let flow_offer = pumice_wire::FlowOffer {
+        port: 5684,
+        idle_seconds: 300,
+        threshold: pumice_wire::Threshold {
+            service_id: pumice_wire::ServiceId(5),
+            kind: pumice_wire::FlowHashKind::Tuple,
+            max_draw: 1000,
+        },
+        quota: Some(pumice_wire::SourceQuota {
+            source_key: 6,
+            max_count: 2,
+        }),
+    };
     let udp_token = pumice_wire::LinkToken {
         endpoint_id,
         secret: token,
@@ -294,6 +307,12 @@ fn every_frame_type_has_its_bytes() {
         Frame::MappingRequest { flow },
         Frame::MappingAnswer { flow, grant: Some(pumice_wire::PortGrant { public_ip: tuple.source.ip, port_range: (1024, 2047), generation: 3, cache_seconds: 60 }) },
         Frame::MappingRevoked { flow, generation: 4 },
+        Frame::DatagramQuery { lookup_id: 9, tuple, offer: Some(flow_offer) },
+        Frame::DatagramAnswer { lookup_id: 9, tuple, state: pumice_wire::RecordState::Provisional, reservation: 7 },
+        Frame::DatagramOpen { tuple, reservation: 7, is_complete: true },
+        Frame::DatagramYield { tuple, reservation: 7 },
+        Frame::DatagramRecheck { tuple, offer: flow_offer },
+        Frame::DatagramHeld { token: udp_token, return_count: 1, info: Default::default(), packet: &udp_packet },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -18,7 +18,7 @@ pub(super) async fn explain_datagram(
         tuple.destination.port = 0;
     }
     let flow = FlowKey { protocol, tuple };
-    let prediction = node.workers[0]
+    let (prediction, has_affinity) = node.workers[0]
         .call(move |state| state.worker.predict_datagram(read_clock(), flow, sender_id))
         .await?;
     let (outcome, reason) = match prediction {
@@ -27,7 +27,10 @@ pub(super) async fn explain_datagram(
                 acceptor: locator.into(),
                 address: address.into(),
             },
-            "A UDP service without affinity has the address. A hash picks the backend for each datagram, so the flow may move when the backends or their weights change.".into(),
+            match has_affinity {
+                true => "A UDP service with tuple affinity has the address. A new flow opens at this backend, and one that another backend holds stays there.",
+                false => "A UDP service without affinity has the address. A hash picks the backend for each datagram, so the flow may move when the backends or their weights change.",
+            }.into(),
         ),
         Prediction::Granted(ip, first_port, last_port) => (
             Outcome::Forward {

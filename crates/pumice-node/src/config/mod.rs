@@ -190,13 +190,16 @@ pub struct ServiceConfig {
         skip_serializing_if = "is_default"
     )]
     pub protocol: pumice_wire::Protocol,
-    /// What keeps a UDP client's datagrams at one backend. A UDP service needs it.
+    /// What keeps a UDP client's datagrams at one backend. The default is the tuple.
     #[serde(
         default,
         deserialize_with = "deserialize_option_ignoring_case",
         skip_serializing_if = "is_default"
     )]
     pub affinity: Option<pumice_gateway::Affinity>,
+    /// How long a UDP flow with affinity lasts without a datagram.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub idle_timeout: Option<ConfigDuration>,
     /// Who may connect to `address`. Without it, only inside endpoints may, and loading warns.
     #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
     pub access: Option<Access>,
@@ -219,6 +222,11 @@ pub struct ServiceConfig {
 }
 
 impl ServiceConfig {
+    /// The affinity of a UDP service.
+    pub fn get_affinity(&self) -> Option<pumice_gateway::Affinity> {
+        (!self.protocol.is_tcp()).then(|| self.affinity.unwrap_or(pumice_gateway::Affinity::Tuple))
+    }
+
     /// A public service with consistent hashing and no slow start.
     pub fn new(name: impl Into<String>, address: SocketAddr) -> Self {
         Self {
@@ -226,6 +234,7 @@ impl ServiceConfig {
             address,
             protocol: Default::default(),
             affinity: None,
+            idle_timeout: None,
             access: Some(Access::Public),
             allowed_sources: None,
             limits: Limits::default(),

@@ -116,7 +116,9 @@ impl SharedKeys {
         let tcp_services = self.services.iter().filter(|own| own.protocol.is_tcp());
         let datagram_services = self.services.iter().filter_map(|service| {
             Some(DatagramService {
-                affinity: service.affinity?,
+                affinity: service.get_affinity()?,
+                idle_timeout: (service.idle_timeout)
+                    .map_or(DatagramService::DEFAULT_IDLE_TIMEOUT, |own| own.0),
                 service: build_service(service),
             })
         });
@@ -227,16 +229,19 @@ impl From<&SharedConfig> for SharedKeys {
         let convert_prefixes =
             |prefixes: &Vec<IpNet>| prefixes.iter().copied().map(Prefix).collect();
         let datagram_services =
-            (config.datagram_services.iter()).map(|own| (&own.service, Some(own.affinity)));
+            (config.datagram_services.iter()).map(|own| (&own.service, Some(own)));
         let services = (config.services.iter().map(|own| (own, None))).chain(datagram_services);
-        let mut services = Vec::from_iter(services.map(|(service, affinity)| {
+        let mut services = Vec::from_iter(services.map(|(service, udp)| {
             let balancing = config.get_balancing(service.service_id);
             let name = config.service_names.get(&service.service_id);
             ServiceConfig {
                 name: name.cloned().unwrap_or_default(),
                 address: service.address.into(),
-                protocol: affinity.map_or(Protocol::Tcp, |_| Protocol::Udp),
-                affinity,
+                protocol: udp.map_or(Protocol::Tcp, |_| Protocol::Udp),
+                affinity: udp.map(|own| own.affinity),
+                idle_timeout: (udp.map(|own| own.idle_timeout))
+                    .filter(|&timeout| timeout != DatagramService::DEFAULT_IDLE_TIMEOUT)
+                    .map(Into::into),
                 access: Some(service.access),
                 allowed_sources: service.allowed_sources.as_ref().map(convert_prefixes),
                 limits: service.limits,
@@ -293,6 +298,7 @@ mod tests {
             services = [
                 {name = 'b', address = '192.0.2.1:80', access = 'inside', algorithm = 'source-affinity', slow_start = '1500ms', holder_timeout = '10s', fail_open = false},
                 {name = 'a', address = '[2001:db8::1]:80', access = 'public', allowed_sources = ['10.0.0.0/8'], limits = {connections = 7}},
+                {name = 'c', address = '[2001:db8::1]:80', access = 'public', protocol = 'udp', affinity = 'tuple', idle_timeout = '2h'},
             ]
             egress = [
                 {inner = '10.0.0.9', public = '198.51.100.9', ports = '2000-2999', destinations = ['100.64.0.0/10']},

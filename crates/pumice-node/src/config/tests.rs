@@ -122,12 +122,17 @@ fn each_invalid_value_names_its_key_and_cause() {
             "connections_per_source",
         ),
         (
-            "plain = {}\nservices = [{name = 'dns', address = '192.0.2.1:53', protocol = 'udp'}]",
-            "services[0].affinity",
-            "needs `affinity = \"none\"`",
+            "plain = {}\nservices = [{name = 'dns', address = '192.0.2.1:53', protocol = 'udp', affinity = 'none', idle_timeout = '1m'}]",
+            "services[0].idle_timeout",
+            "`affinity = \"tuple\"`",
         ),
         (
-            "plain = {}\nservices = [{name = 'dns', address = '192.0.2.1:53', protocol = 'udp', affinity = 'tuple'}]",
+            "plain = {}\nservices = [{name = 'coap', address = '192.0.2.1:53', protocol = 'udp', idle_timeout = '0s'}]",
+            "services[0].idle_timeout",
+            "1s",
+        ),
+        (
+            "plain = {}\nservices = [{name = 'dns', address = '192.0.2.1:53', protocol = 'udp', affinity = 'sticky'}]",
             "services[0].affinity",
             "`none`",
         ),

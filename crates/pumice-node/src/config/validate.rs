@@ -284,11 +284,18 @@ impl SharedKeys {
                     "expected `tcp` or `udp`",
                 )?,
                 (Protocol::Tcp, Some(_)) => refuse(key, "it needs `protocol = \"udp\"`")?,
-                (Protocol::Udp, None) => refuse(
-                    key,
-                    "a UDP service needs `affinity = \"none\"`, with which a client's datagrams may move to another backend when the backends change; no other affinity is supported",
-                )?,
                 _ => {}
+            }
+            if let Some(timeout) = service.idle_timeout {
+                let key = format!("services[{index}].idle_timeout");
+                if service.get_affinity() != Some(pumice_gateway::Affinity::Tuple) {
+                    refuse(
+                        &key,
+                        "it needs `protocol = \"udp\"` and `affinity = \"tuple\"`",
+                    )?;
+                }
+                let range = Duration::from_secs(1).into()..=Duration::from_hours(7 * 24).into();
+                check_range(&key, timeout, range)?;
             }
             if let Some(slow_start) = service.slow_start {
                 let key = format!("services[{index}].slow_start");

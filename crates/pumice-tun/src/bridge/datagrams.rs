@@ -1,4 +1,4 @@
-//! UDP and ping: the agent's packets for the kernel, and its mappings in the state file.
+//! UDP and ping: the agent's packets for the kernel, and its mappings and records in the state file.
 
 use std::io;
 use std::net::SocketAddr;
@@ -31,6 +31,13 @@ impl Bridge {
                 }
                 DatagramNotice::Remove(flow) => (self.mapping_slots.remove(&flow))
                     .map_or(Ok(()), |slot| self.state_file.clear_flow(slot)),
+                DatagramNotice::SaveRecord(record) => {
+                    let slot = *(self.record_slots.entry(record.tuple))
+                        .or_insert_with(|| self.state_file.allocate_slot());
+                    self.state_file.write_udp_record(slot, &record)
+                }
+                DatagramNotice::RemoveRecord(tuple) => (self.record_slots.remove(&tuple))
+                    .map_or(Ok(()), |slot| self.state_file.clear_flow(slot)),
             };
             if let Err(error) = result {
                 self.count_state_file_error(&error);
@@ -38,11 +45,18 @@ impl Bridge {
         }
     }
 
-    /// Continues the mappings that the last read of the state file has found.
+    /// Continues the mappings and records that the last read of the state file has found.
     pub(super) fn restore_mappings(&mut self, now: Instant) -> io::Result<()> {
         for (slot, mapping) in self.state_file.take_mappings() {
             if self.agent.restore_mapping(now, mapping) {
                 self.mapping_slots.insert(mapping.flow, slot);
+            } else {
+                self.state_file.clear_flow(slot)?;
+            }
+        }
+        for (slot, record) in self.state_file.take_udp_records() {
+            if self.agent.restore_record(now, record) {
+                self.record_slots.insert(record.tuple, slot);
             } else {
                 self.state_file.clear_flow(slot)?;
             }

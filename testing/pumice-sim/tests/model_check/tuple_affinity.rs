@@ -1,6 +1,6 @@
 //! The placement of one UDP tuple with affinity, as `journal/udp-tuple-affinity.md` designs it. Two gateways may
 //! each prefer either of two backends. Gateways restart cold, leases lapse and return, and reservations, lookups
-//! and records time out. The product does not have this protocol yet.
+//! and records time out.
 
 use stateright::{Model, Property};
 

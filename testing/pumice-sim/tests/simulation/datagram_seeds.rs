@@ -291,12 +291,8 @@ impl Run {
 
 #[test]
 fn datagrams_are_never_altered_or_duplicated_and_resume_after_every_fault() {
-    let seeds = std::env::var("DATAGRAM_SEEDS").unwrap_or("0..10".into());
-    let (first, end) = seeds
-        .split_once("..")
-        .expect("DATAGRAM_SEEDS is FIRST..END");
     let mut fault_counts = BTreeMap::<_, usize>::new();
-    for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
+    for seed in get_seed_range(0..10) {
         println!("seed {seed}");
         let mut run = Run::new(seed);
         run.update_routes();

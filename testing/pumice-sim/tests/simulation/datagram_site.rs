@@ -17,13 +17,15 @@ use pumice_wire::{
 
 pub const PEER_IPS: [&str; 2] = ["198.18.0.1", "2001:db8:9::1"];
 pub const UDP_SERVICES: [InnerAddress; 2] = [SERVICE, SERVICE_V6];
-const SERVER_PORT: u16 = 5300;
+pub const SERVER_PORT: u16 = 5300;
 const MTU: u16 = 1500;
 
 pub struct DatagramSite {
     pub cluster: TestCluster,
     /// The IP packets that gateways have sent to the peers.
     pub peer_inbox: Rc<RefCell<Vec<Vec<u8>>>>,
+    /// What the hosts would write to their state files.
+    pub state_changes: Vec<(ProcessId, DatagramNotice)>,
     /// By receiving host, or `None` for the peers.
     fragments: Reassembler<(Option<ProcessId>, FragmentKey)>,
     identification: u16,
@@ -39,6 +41,16 @@ pub fn create_udp_flow(source: InnerAddress, destination: InnerAddress) -> FlowK
     }
 }
 
+/// The seeds of `DATAGRAM_SEEDS`, or else `default`.
+pub fn get_seed_range(default: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    std::env::var("DATAGRAM_SEEDS").map_or(default, |seeds| {
+        let (first, end) = seeds
+            .split_once("..")
+            .expect("DATAGRAM_SEEDS is FIRST..END");
+        first.parse().unwrap()..end.parse().unwrap()
+    })
+}
+
 /// `version_index` is 0 for IPv4 and 1 for IPv6.
 pub fn get_peer_address(version_index: usize, port: u16) -> InnerAddress {
     let ip = PEER_IPS[version_index].parse().unwrap();
@@ -48,13 +60,18 @@ pub fn get_peer_address(version_index: usize, port: u16) -> InnerAddress {
 impl DatagramSite {
     /// Starts no process. Each host has 16 public ports.
     pub fn new(seed: u64) -> Self {
+        Self::with_affinity(seed, Affinity::None)
+    }
+
+    pub fn with_affinity(seed: u64, affinity: Affinity) -> Self {
         let mut cluster = TestCluster::with_seed(seed);
         cluster.gateway_config.holder_timeout = Some(Duration::from_secs(60));
-        cluster.settings.datagram_services =
-            Vec::from(UDP_SERVICES.map(|address| DatagramService {
-                service: Service::new_public(ServiceId::from_name("udp"), address),
-                affinity: Affinity::None,
-            }));
+        cluster.settings.datagram_services = Vec::from(UDP_SERVICES.map(|address| {
+            DatagramService::new(
+                Service::new_public(ServiceId::from_name("udp"), address),
+                affinity,
+            )
+        }));
         let rules = [
             ("172.16.0.0/25", "192.0.2.128/31"),
             ("fd00::/121", "2001:db8:3::/127"),
@@ -75,6 +92,7 @@ impl DatagramSite {
         Self {
             cluster,
             peer_inbox,
+            state_changes: Vec::new(),
             fragments: Reassembler::new(REASSEMBLY_TIMEOUT),
             identification: 0,
         }
@@ -162,7 +180,10 @@ impl DatagramSite {
                 let notices = std::iter::from_fn(|| stack.get_agent_mut().poll_datagram_notice());
                 Vec::from_iter(notices.filter_map(|notice| match notice {
                     DatagramNotice::Deliver(packet) => Some(packet),
-                    _ => None,
+                    change => {
+                        self.state_changes.push((host, change));
+                        None
+                    }
                 }))
             }),
         };

@@ -1,5 +1,7 @@
 //! Tests of whole clusters on the virtual clock.
 
+mod affinity_seeds;
+mod affinity_site;
 mod anycast_paths;
 mod anycast_resends;
 mod anycast_return_routes;
@@ -48,6 +50,7 @@ mod steering;
 mod stream_integrity;
 mod superseded_process;
 mod trust;
+mod tuple_affinity;
 mod unanswered_heartbeats;
 mod unanswered_segments;
 mod vanished_peers;

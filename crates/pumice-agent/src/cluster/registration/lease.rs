@@ -30,6 +30,8 @@ pub(super) struct Lease {
     /// When a segment from the gateway last had new content or a new acknowledgment.
     pub last_progress: Instant,
     pub last_echoed_uptime_millis: u64,
+    /// The gateway has accepted a heartbeat that was built at or after this time.
+    pub accepted_report_at: Instant,
     /// Of the last two heartbeats that were answered, the later one first.
     round_trips: [Duration; 2],
     /// The source address of the last heartbeat that was answered.
@@ -66,6 +68,7 @@ impl Lease {
             last_heard: now,
             last_progress: now,
             last_echoed_uptime_millis: 0,
+            accepted_report_at: Instant::ZERO,
             round_trips: [Duration::ZERO; 2],
             observed_address: None,
             unanswered_count: 0,

@@ -20,6 +20,9 @@ use super::peer_agreement::{PeerAgreement, ServiceReport};
 use super::recent_draws::RecentDraws;
 use crate::SharedConfig;
 use crate::controller::CONTACT_PERIOD_COUNT;
+use crate::controller::context::Context;
+use crate::controller::membership::Peers;
+use crate::datagram::ServiceGaps;
 use crate::plain::{DrawBound, HolderIndex};
 
 /// A bound of recent draws is not used if it would make more of a service's backends candidates.
@@ -348,6 +351,60 @@ impl DirectoryDigest {
             insert_thresholds(&mut index, member, |id| services.get(&id)?.recent_bound);
         }
         index
+    }
+
+    /// What a lookup for the UDP service `service_id` cannot ask. A silent backend is disputed until each peer in
+    /// contact reports it as silent too, or shows that it has no lease which this gateway lacks.
+    pub(super) fn find_gaps(
+        &self,
+        context: &Context<'_>,
+        peers: &Peers,
+        service_id: ServiceId,
+    ) -> ServiceGaps {
+        let (now, service) = (context.now, Some(service_id));
+        let timeout = (context.policy.settings).get_holder_timeout(service, self.holder_timeout);
+        // A silent member is among the partial ones, so the usual service needs no pass.
+        let has_candidates = self.holders.get_listing(service).has_partial_members();
+        let members = self.holders.iter().take_while(|_| has_candidates);
+        let silent_members = Vec::from_iter(members.filter(|member| {
+            (member.lease_end..member.lease_end + timeout).contains(&now)
+                && member.services.contains(&service_id)
+        }));
+        let mut gaps = ServiceGaps {
+            silent_since: silent_members.iter().map(|member| member.lease_end).min(),
+            ..ServiceGaps::default()
+        };
+        let contact_timeout = context.config.heartbeat_period * CONTACT_PERIOD_COUNT;
+        for peer in (self.peers.values()).filter(|peer| now - peer.heard_at < contact_timeout) {
+            let agreed_at = peer.get_agreed_at(service);
+            let mut is_better = agreed_at < peer.agreement.sent_at;
+            for member in &silent_members {
+                if agreed_at < member.lease_end
+                    && !peer.silent_bounds.contains_key(&member.endpoint_id)
+                {
+                    gaps.disputed_ids.insert(member.endpoint_id);
+                    is_better = true;
+                }
+            }
+            let member =
+                (peers.iter()).find(|own| Some(own.control_address) == peer.control_address);
+            (gaps.better_peers).extend(member.filter(|_| is_better).map(|own| own.data_address));
+        }
+        // Peers that fall silent together with backends may show that this gateway is the one that is cut off.
+        let recent_losses =
+            (self.losses.values()).filter(|loss| now < loss.0 + contact_timeout * 2);
+        if let Some(heard_at) = recent_losses.map(|&(heard_at, _)| heard_at).min() {
+            let members = silent_members
+                .iter()
+                .filter(|own| heard_at < own.lease_end + contact_timeout);
+            gaps.disputed_ids
+                .extend(members.map(|member| member.endpoint_id));
+        }
+        gaps.disputed_since = (silent_members.iter())
+            .filter(|member| gaps.disputed_ids.contains(&member.endpoint_id))
+            .map(|member| member.lease_end)
+            .min();
+        gaps
     }
 
     /// `may_hold` says whether the `holder_timeout` of a service still runs.

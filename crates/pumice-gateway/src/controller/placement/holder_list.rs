@@ -95,6 +95,10 @@ impl Listing {
         (self.partial_hashes.values().copied()).take(count.unwrap_or(0))
     }
 
+    pub fn has_partial_members(&self) -> bool {
+        !self.partial_hashes.is_empty()
+    }
+
     /// Whether this listing has every member and every lease of one with `digest` and `partial_hashes`.
     ///
     /// A lease that only the peer has must remain a disagreement: this gateway would otherwise take that
@@ -170,6 +174,17 @@ impl HolderList {
             Some(service_id) => self.listings.services.get(&service_id).unwrap_or(&EMPTY),
             None => &self.listings.all,
         }
+    }
+
+    /// Whether a member with the identifier `endpoint_id` has `threshold` or a higher one.
+    pub fn covers_threshold(&self, endpoint_id: EndpointId, threshold: &Threshold) -> bool {
+        let members = self.members.get(&endpoint_id).into_iter().flatten();
+        members
+            .flat_map(|(member, _)| &member.thresholds)
+            .any(|own| {
+                (own.service_id, own.kind) == (threshold.service_id, threshold.kind)
+                    && own.max_draw >= threshold.max_draw
+            })
     }
 
     pub fn take_changed_services(&mut self) -> BTreeSet<ServiceId> {

@@ -1,0 +1,145 @@
+//! UDP services with tuple affinity, while every gateway is killed and the backends double.
+
+use std::net::UdpSocket;
+
+use pumice_testbed::{Process, wait_until};
+
+use crate::fixture::{InsideHost, Site};
+use crate::udp_fixture::*;
+
+/// Its UDP services have the default affinity.
+fn start_affine_site(programs: &[&str]) -> Option<Site> {
+    Site::start_edited(programs, "", |config| {
+        add_udp_entries(config).replace(", affinity = 'none'", "")
+    })
+}
+
+/// Doubles the two `backends` and kills every gateway, twice. `check_progress` runs before and after each step.
+fn run_faults<T>(
+    site: &mut Site,
+    backends: &mut Vec<(InsideHost, T)>,
+    add_backend: impl Fn(&Site, usize) -> (InsideHost, T),
+    mut check_progress: impl FnMut(),
+) {
+    check_progress();
+    backends.extend([3, 4].map(|id| add_backend(site, id)));
+    for round in 0..2 {
+        site.replace_gateways();
+        if round == 1 {
+            site.restart_endpoint(&mut backends[0].0);
+            site.restart_endpoint(&mut backends[1].0);
+        }
+        check_progress();
+        assert!(site.sum_counter("event.session_recovered") > 0);
+    }
+}
+
+#[test]
+fn flows_keep_their_backends_through_new_gateways_new_backends_and_restarted_agents() {
+    let Some(mut site) = start_affine_site(&[]) else {
+        return;
+    };
+    let add_backend = |site: &Site, id| add_echo_backend(site, id, "");
+    let mut backends = Vec::from([1, 2].map(|id| add_backend(&site, id)));
+    let open_sockets = |site: &Site| -> [UdpSocket; 40] {
+        std::array::from_fn(|index| connect_socket(&site.peer, UDP_SERVICES[index % 2]))
+    };
+    let sockets = open_sockets(&site);
+    assert_echo(&sockets[0], 1);
+    let explanation = site.run_pumice(&format!(
+        "explain --admin unix:0.sock --protocol udp --from 10.9.1.2:5000 --to {}",
+        UDP_SERVICES[0]
+    ));
+    assert!(explanation.contains("tuple affinity"), "{explanation}");
+    run_faults(&mut site, &mut backends, add_backend, || {
+        for (socket, length) in sockets.iter().zip([1, 1400, 5000].into_iter().cycle()) {
+            assert_echo(socket, length);
+        }
+    });
+    let mut holder_indexes = std::collections::BTreeMap::new();
+    for (index, (_, server)) in backends.iter().enumerate() {
+        for source in server.sources.try_iter() {
+            assert_eq!(
+                *holder_indexes.entry(source).or_insert(index),
+                index,
+                "{source}"
+            );
+        }
+    }
+    assert!(holder_indexes.len() == 40 && holder_indexes.values().all(|&index| index < 2));
+    open_sockets(&site)
+        .iter()
+        .for_each(|socket| assert_echo(socket, 1));
+    assert!((backends[2..].iter()).any(|(_, server)| server.sources.try_recv().is_ok()));
+}
+
+/// Waits until each client has printed `text` twice more.
+fn wait_for_more_lines(clients: &[Process], text: &str) {
+    let count_lines = |client: &Process| client.read_output().matches(text).count();
+    let old_counts = Vec::from_iter(clients.iter().map(count_lines));
+    for (client, old_count) in clients.iter().zip(old_counts) {
+        wait_until(client.get_description(), || {
+            count_lines(client) >= old_count + 2
+        });
+    }
+}
+
+#[test]
+fn libcoap_keeps_its_dtls_sessions() {
+    let Some(mut site) = start_affine_site(&["coap-server-openssl", "coap-client-openssl"]) else {
+        return;
+    };
+    // The server takes the port after that of its option for DTLS.
+    let add_backend = |site: &Site, id: usize| {
+        let host = add_udp_backend(site, id, "");
+        let command = format!(
+            "coap-server-openssl -A 10.0.0.{id} -p {} -k secret",
+            UDP_PORT - 1
+        );
+        let server = host.namespace.start(&command);
+        (host, server)
+    };
+    let mut backends = Vec::from([1, 2].map(|id| add_backend(&site, id)));
+    // Each sends a request a second in one session, which another backend could not decrypt.
+    let command = "stdbuf -oL coap-client-openssl -k secret -u user -G 250 -B 250 -v 6 coaps://192.0.2.1:80/time";
+    let clients = [(); 8].map(|()| site.peer.start(command));
+    run_faults(&mut site, &mut backends, add_backend, || {
+        wait_for_more_lines(&clients, "c:2.05");
+    });
+}
+
+#[test]
+fn ngtcp2_keeps_its_quic_connections() {
+    let Some(mut site) = start_affine_site(&["gtlsserver", "gtlsclient", "openssl"]) else {
+        return;
+    };
+    let command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -keyout key.pem -out certificate.pem";
+    site.start_program(&site.peer, command).wait_for_success();
+    std::fs::write(site.get_path("file"), [7; 3000]).unwrap();
+    // With one stream at a time, the requests of a connection outlast the faults.
+    let add_backend = |site: &Site, id: usize| {
+        let host = add_udp_backend(site, id, "");
+        let command = format!(
+            "gtlsserver --quiet --max-streams-bidi=1 --timeout=120s 10.0.0.{id} {UDP_PORT} key.pem certificate.pem"
+        );
+        let server = site.start_program(&host.namespace, &command);
+        (host, server)
+    };
+    let mut backends = Vec::from([1, 2].map(|id| add_backend(&site, id)));
+    // Linux adds no delay here, so the loss of datagrams is what slows the clients down.
+    let command = "gtlsclient --no-quic-dump --no-http-dump --tx-loss=0.1 --timeout=120s --handshake-timeout=60s \
+                   --nstreams=1000000 192.0.2.1 80 https://test/file";
+    let clients = [(); 6].map(|()| site.peer.start(command));
+    run_faults(&mut site, &mut backends, add_backend, || {
+        wait_for_more_lines(&clients, "[:status: 200]");
+    });
+    for client in &clients {
+        assert_eq!(
+            client
+                .read_output()
+                .matches("QUIC handshake has completed")
+                .count(),
+            1
+        );
+    }
+}

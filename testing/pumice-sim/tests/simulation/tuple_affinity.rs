@@ -1,0 +1,446 @@
+//! Scripted cases of tuple affinity for UDP, and its costs. The ignored tests print measurements.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use pumice_gateway::Event;
+use pumice_sim::{Datagram, FilterAction, Micros, Processor, SECOND};
+use pumice_wire::{EndpointId, EvictionTarget, Frame, PacketBuilder, SegmentHeader, TcpFlags};
+
+use crate::affinity_site::*;
+
+fn is_flow_query(datagram: &Datagram) -> bool {
+    (datagram.iter_frames()).any(|frame| matches!(frame, Frame::DatagramQuery { .. }))
+}
+
+#[test]
+fn flows_follow_weights_and_stay_through_a_doubling_a_drain_and_new_gateways() {
+    let (mut site, gateways) = AffinitySite::new(0).start::<2>(2);
+    site.set_weight(site.backends[0], 3);
+    site.run_for(2 * SECOND);
+    let holders = site.exchange(gateways[0], 0..1000);
+    let count = holders
+        .values()
+        .filter(|&&id| id == site.backends[0])
+        .count();
+    assert!(
+        holders.len() == 1000 && (700..800).contains(&count),
+        "count = {count}"
+    );
+    assert!(site.records.values().all(|&is_confirmed| is_confirmed));
+    site.add_backends(2);
+    site.set_weight(site.backends[0], 0);
+    let gateways = gateways.map(|gateway| site.site.cluster.restart_gateway(gateway));
+    site.site.cluster.wait_until_ready();
+    assert_eq!(site.exchange(gateways[1], 0..1000), holders);
+    site.run_for(5 * SECOND);
+    let new_holders = site.exchange(gateways[0], 1000..1100);
+    assert_eq!(new_holders.len(), 100);
+    assert!(!new_holders.values().any(|&id| id == site.backends[0]));
+}
+
+#[test]
+fn dead_gateway_delays_no_recovery_that_raises_a_threshold() {
+    let (mut site, [first, second]) = AffinitySite::new(0).start(2);
+    let holders = site.exchange(first, 0..100);
+    site.add_backends(2);
+    site.run_for(3 * SECOND);
+    site.site.cluster.kill(first);
+    assert_eq!(site.exchange(second, 0..100), holders);
+}
+
+#[test]
+fn gateway_that_lacks_a_threshold_delays_the_reservation() {
+    let (mut site, [first, second]) = AffinitySite::new(0).start(1);
+    let rule = site.site.cluster.cut_link(site.backends[0], second);
+    assert_eq!(site.exchange(first, 0..1).len(), 0);
+    site.site.cluster.network.remove_rule(rule);
+    site.run_for(SECOND);
+    assert_eq!(site.exchange(first, 0..1).len(), 1);
+}
+
+#[test]
+fn gateways_with_different_targets_open_one_record() {
+    let (mut site, gateways) = AffinitySite::new(0).start::<2>(2);
+    site.exchange(gateways[0], 1000..2000);
+    // Only the first gateway learns the new weight.
+    let cluster = &mut site.site.cluster;
+    let addresses = gateways.map(|gateway| cluster.get_address(gateway));
+    let backend_address = cluster.get_address(site.backends[0]);
+    cluster
+        .network
+        .add_filter(FilterAction::Drop, move |datagram| {
+            (datagram.source, datagram.destination) == (backend_address, addresses[1])
+                && datagram.is_lease_traffic()
+        });
+    site.set_weight(site.backends[0], 100);
+    site.run_for(SECOND / 5);
+    for _ in 0..2 {
+        for (index, address) in (0..200).flat_map(|index| addresses.map(|own| (index, own))) {
+            site.send_request(address, index, 8);
+        }
+        site.run_for(SECOND / 5);
+    }
+    assert!(
+        site.site
+            .cluster
+            .sum_counters()
+            .get_event(Event::PacketReturned)
+            > 0
+    );
+    let mut holders = BTreeMap::new();
+    for (index, backend) in site.take_deliveries() {
+        assert_eq!(
+            *holders.entry(index).or_insert(backend),
+            backend,
+            "flow {index}"
+        );
+    }
+    assert!(holders.len() > 100, "{} flows have opened", holders.len());
+}
+
+#[test]
+fn moved_flow_returns_to_its_confirmed_holder_after_the_moving_gateway_has_died() {
+    let (mut site, [first, second]) = AffinitySite::new(0).start(2);
+    let holder = site.exchange(first, 0..1)[&0];
+    site.site.cluster.set_paused(holder, true);
+    site.run_for(6 * SECOND);
+    let substitute = site.exchange(second, 0..1)[&0];
+    assert!(!site.records[&(0, substitute)] && site.list_records(0).len() == 2);
+    site.site.cluster.kill(first);
+    site.site.cluster.update_membership();
+    site.site.cluster.set_paused(holder, false);
+    site.run_for(HOLDER_TIMEOUT + 10 * SECOND);
+    assert_eq!(site.exchange(second, 0..1)[&0], substitute);
+    assert_eq!(site.exchange(second, 0..1)[&0], holder);
+    assert_eq!(site.list_records(0), [(holder, true)]);
+}
+
+#[test]
+fn backend_that_returns_after_holder_timeout_keeps_its_record_until_that_is_idle() {
+    let mut site = AffinitySite::new(0);
+    site.site.cluster.settings.datagram_services[0].idle_timeout = Duration::from_secs(60);
+    let (mut site, [gateway, _]) = site.start(2);
+    let holder = site.exchange(gateway, 0..1)[&0];
+    site.site.cluster.set_paused(holder, true);
+    site.run_for(HOLDER_TIMEOUT + 10 * SECOND);
+    // The check for a second confirmed record must not count this one.
+    site.records.clear();
+    let substitute = site.exchange(gateway, 0..1)[&0];
+    site.site.cluster.set_paused(holder, false);
+    site.run_for(10 * SECOND);
+    assert_eq!(site.list_records(0), [(substitute, true)]);
+    assert_eq!(site.exchange(gateway, 0..1)[&0], substitute);
+    site.records.insert((0, holder), true);
+    site.run_for(20 * SECOND);
+    assert_eq!(site.list_records(0), [(substitute, true)]);
+}
+
+#[test]
+fn crash_moves_only_the_flows_of_its_backend() {
+    let (mut site, [first, second]) = AffinitySite::new(0).start(3);
+    let mut holders = site.exchange(first, 0..100);
+    let dead = site.backends[0];
+    site.site.cluster.kill(dead);
+    site.records.retain(|&(_, backend), _| backend != dead);
+    holders.retain(|_, backend| *backend != dead);
+    assert_eq!(site.exchange(second, 0..100), holders);
+    site.run_for(5 * SECOND);
+    let new_holders = site.exchange(first, 0..200);
+    assert_eq!(new_holders.len(), 200);
+    assert!(
+        holders
+            .iter()
+            .all(|(index, backend)| new_holders[index] == *backend)
+    );
+}
+
+#[test]
+fn backend_reports_its_bytes_and_drains_until_its_flow_ends() {
+    let mut site = AffinitySite::new(0);
+    site.site.cluster.settings.datagram_services[0].idle_timeout = Duration::from_secs(10);
+    let (mut site, [gateway]) = site.start(1);
+    (0..8).for_each(|_| site.send_request(site.site.cluster.get_address(gateway), 0, 1024));
+    for is_serving in [true, false] {
+        site.run_for(6 * SECOND);
+        let check_drain =
+            |stack: &mut pumice_agent::Stack, now| stack.get_agent_mut().is_serving_datagrams(now);
+        assert_eq!(
+            site.site
+                .cluster
+                .update_stack(site.backends[0], check_drain),
+            is_serving
+        );
+    }
+    let controller = &site.site.cluster.get_gateway(gateway).unwrap().controller;
+    assert_eq!(
+        controller.get_service_bytes()[&pumice_wire::ServiceId::from_name("udp")],
+        [8192; 2]
+    );
+}
+
+#[test]
+fn eviction_moves_a_flow_at_once() {
+    let (mut site, [gateway, _]) = AffinitySite::new(0).start(2);
+    let holder = site.exchange(gateway, 0..1)[&0];
+    let index = site.backends.iter().position(|&id| id == holder).unwrap();
+    site.site.cluster.kill(holder);
+    site.records.clear();
+    let target = EvictionTarget::Endpoint(EndpointId(index as u32 + 1));
+    site.site.cluster.evict(gateway, target);
+    site.run_for(SECOND / 10);
+    assert_eq!(site.exchange(gateway, 0..1)[&0], site.backends[1 - index]);
+}
+
+#[test]
+fn flow_ends_after_its_idle_timeout() {
+    let mut site = AffinitySite::new(0);
+    site.site.cluster.settings.datagram_services[0].idle_timeout = Duration::from_secs(10);
+    let (mut site, [gateway]) = site.start(2);
+    let holder = site.exchange(gateway, 0..1)[&0];
+    site.set_weight(holder, 0);
+    site.run_for(8 * SECOND);
+    assert_eq!(site.exchange(gateway, 0..1)[&0], holder);
+    site.run_for(10 * SECOND);
+    assert_ne!(site.exchange(gateway, 0..1)[&0], holder);
+}
+
+#[test]
+fn limits_count_flows_and_spare_the_open_ones() {
+    for is_rate in [false, true] {
+        let mut site = AffinitySite::new(0);
+        let limits = &mut site.site.cluster.settings.datagram_services[0]
+            .service
+            .limits;
+        *[&mut limits.connections, &mut limits.rate][usize::from(is_rate)] = NonZeroU32::new(10);
+        let (mut site, [gateway]) = site.start(2);
+        let holders = site.exchange(gateway, 0..10);
+        site.run_for(2 * SECOND);
+        let new_count = site.exchange(gateway, 10..100).len();
+        assert_eq!(
+            (holders.len(), new_count),
+            (10, if is_rate { 10 } else { 0 })
+        );
+        assert_eq!(site.exchange(gateway, 0..10), holders);
+    }
+}
+
+#[test]
+fn source_has_at_most_its_quota_of_flows_at_a_backend() {
+    let mut site = AffinitySite::new(0);
+    let limits = &mut site.site.cluster.settings.datagram_services[0]
+        .service
+        .limits;
+    limits.connections_per_source = NonZeroU32::new(3);
+    let (mut site, [gateway]) = site.start(1);
+    for port in 1..=10 {
+        let mut flow = create_flow(0);
+        flow.tuple.source.port = port;
+        let packet = pumice_wire::build_datagram_packet(&flow, b"");
+        (site.site).send_from_peer(site.site.cluster.get_address(gateway), &packet);
+    }
+    site.site.cluster.run_for(SECOND);
+    assert_eq!(site.site.receive_packets(Some(site.backends[0])).len(), 3);
+}
+
+#[test]
+fn flood_of_new_flows_takes_bounded_memory_and_yields_to_tcp_lookups() {
+    const MAX_BYTES: usize = 20 << 20;
+    let mut site = AffinitySite::new(0);
+    site.site.cluster.gateway_config.max_held_bytes = MAX_BYTES;
+    site.site.cluster.gateway_config.worker_count = 1;
+    let (mut site, [gateway]) = site.start(1);
+    let cluster = &mut site.site.cluster;
+    let address = cluster.get_address(gateway);
+    cluster.listen(
+        site.backends[0],
+        8080,
+        Some(cluster.settings.services[0].service_id),
+    );
+    cluster.run_for(2 * SECOND);
+    // These handshakes raise the backend's threshold, so that a TCP miss joins its queue.
+    let send_segment = |site: &mut AffinitySite, index, flags| {
+        let header = SegmentHeader {
+            flags,
+            ..SegmentHeader::default()
+        };
+        let segment = PacketBuilder::for_plain_header(create_flow(index).tuple, &header).to_vec();
+        site.site.send_from_peer(address, &segment);
+    };
+    (1..100).for_each(|index| send_segment(&mut site, index, TcpFlags::SYN));
+    let cluster = &mut site.site.cluster;
+    cluster.run_for(SECOND);
+    cluster
+        .network
+        .add_filter(FilterAction::Delay(10_000), is_flow_query);
+    (0..60_000).for_each(|index| site.send_request(address, index, 8));
+    site.site.cluster.run_for(1000);
+    let held_bytes = site.site.cluster.get_gateway(gateway).unwrap().workers[0]
+        .get_gauges()
+        .held_bytes;
+    assert!(
+        (MAX_BYTES * 9 / 10..=MAX_BYTES).contains(&held_bytes),
+        "held_bytes = {held_bytes}"
+    );
+    send_segment(&mut site, 0, TcpFlags::ACK | TcpFlags::FIN);
+    site.site.cluster.network.is_recording = true;
+    site.site.cluster.run_for(SECOND / 2);
+    let sent = site.site.cluster.network.sent.iter();
+    let mut frames = sent.flat_map(|(_, datagram)| datagram.iter_frames());
+    assert!(frames.any(|frame| matches!(frame, Frame::PlainAnswer { .. })));
+    drop(frames);
+    let opened_count = site.site.receive_packets(Some(site.backends[0])).len();
+    assert!(opened_count < 4000, "opened_count = {opened_count}");
+}
+
+/// The delays of the first datagrams of new flows beyond that of a cached one, in inside round trips, and the
+/// queries for each.
+fn measure_openings(
+    site: &mut AffinitySite,
+    flow_indexes: std::ops::Range<u32>,
+) -> (Vec<f64>, f64) {
+    let cluster = &mut site.site.cluster;
+    let (address, latency) = (
+        cluster.get_address(cluster.list_gateways()[0]),
+        cluster.network.latency,
+    );
+    let count_queries =
+        |site: &AffinitySite| site.site.cluster.sum_counters().get_event(Event::QuerySent);
+    let (old_count, mut delays) = (count_queries(site), Vec::new());
+    let is_forwarded = std::rc::Rc::new(std::cell::Cell::new(false));
+    let is_sent = is_forwarded.clone();
+    site.site.cluster.network.add_rule(move |datagram| {
+        if (datagram.iter_frames()).any(|frame| matches!(frame, Frame::DatagramHeld { .. })) {
+            is_sent.set(true);
+        }
+        FilterAction::Pass
+    });
+    for index in flow_indexes {
+        let [first, cached] = [(); 2].map(|()| {
+            is_forwarded.set(false);
+            site.send_request(address, index, 8);
+            let delay = site.site.cluster.wait_until(|_| is_forwarded.get());
+            site.site.cluster.run_for(10 * latency);
+            delay
+        });
+        delays.push((first - cached) as f64 / (2 * latency) as f64);
+    }
+    delays.sort_by(f64::total_cmp);
+    let query_count = (count_queries(site) - old_count) as f64 / delays.len() as f64;
+    (delays, query_count)
+}
+
+#[test]
+fn first_datagram_waits_at_most_five_round_trips() {
+    let (mut site, [_, _]) = AffinitySite::new(0).start(30);
+    let (delays, _) = measure_openings(&mut site, 0..300);
+    assert!(delays[0] >= 1.0 && delays[299] <= 5.0, "{delays:?}");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_first_datagram_with_3000_backends() {
+    for latency in [250, 1000] {
+        let mut site = AffinitySite::new(0);
+        site.site.cluster.network.latency = latency;
+        let (mut site, [gateway, _, _]) = site.start(3000);
+        for first_index in [0, 150_000] {
+            let address = site.site.cluster.get_address(gateway);
+            for index in 1000..first_index {
+                site.send_request(address, index, 8);
+                site.site.cluster.run_for(20);
+            }
+            site.site.cluster.run_for(2 * SECOND);
+            let (delays, query_count) =
+                measure_openings(&mut site, first_index..first_index + 1000);
+            println!(
+                "one-way {latency} µs, {first_index} flows: median {}, p99 {}, max {} round trips; {query_count} queries",
+                delays[500], delays[990], delays[999]
+            );
+        }
+    }
+}
+
+/// The time in which a gateway with a finite CPU delivers a datagram of each flow of its dead peer, which are sent
+/// within 250 ms and repeated after each second, and the queries for each flow.
+fn measure_storm(flow_count: u32, backend_count: usize, added_count: usize) -> (Micros, f64) {
+    let mut site = AffinitySite::new(0);
+    site.site.cluster.gateway_config.worker_count = 1;
+    let (mut site, [first, second]) = site.start(backend_count);
+    let (mut holders, mut end_index) = (BTreeMap::new(), flow_count);
+    for start in (0..flow_count).step_by(50_000) {
+        holders.extend(site.exchange(first, start..flow_count.min(start + 50_000)));
+    }
+    assert_eq!(holders.len(), flow_count as usize);
+    site.add_backends(added_count);
+    site.run_for(5 * SECOND);
+    // The added backends get flows of their own, and so thresholds.
+    end_index += 100 * added_count as u32;
+    site.exchange(first, flow_count..end_index);
+    let cluster = &mut site.site.cluster;
+    cluster.kill(first);
+    cluster.set_processor(second, Processor::new(1, 1 << 20));
+    let (address, start) = (cluster.get_address(second), cluster.now());
+    let mut indexes = Vec::new();
+    while !holders.is_empty() {
+        let elapsed = site.site.cluster.now() - start;
+        assert!(elapsed < 10 * SECOND, "{} flows remain", holders.len());
+        if elapsed % SECOND == 0 {
+            indexes = holders.keys().copied().collect();
+        }
+        for index in indexes.split_off(indexes.len().saturating_sub(flow_count as usize / 25)) {
+            site.send_request(address, index, 8);
+        }
+        site.site.cluster.run_for(TICK);
+        for backend in site.backends.clone() {
+            for bytes in site.site.receive_packets(Some(backend)) {
+                let client = pumice_wire::DatagramPacket::parse(&bytes)
+                    .unwrap()
+                    .flow
+                    .tuple
+                    .source;
+                let index = get_flow_index(client);
+                assert_eq!(
+                    holders.remove(&index).unwrap_or(backend),
+                    backend,
+                    "flow {index}"
+                );
+            }
+        }
+    }
+    let query_count = site.site.cluster.sum_counters().get_event(Event::QuerySent);
+    (
+        site.site.cluster.now() - start,
+        query_count as f64 / f64::from(flow_count),
+    )
+}
+
+#[test]
+fn storm_moves_no_flow_and_takes_one_query_for_each() {
+    let (duration, query_count) = measure_storm(10_000, 10, 0);
+    assert!(
+        duration < SECOND && query_count == 1.0,
+        "{duration} µs, {query_count} queries"
+    );
+}
+
+#[test]
+fn storm_after_a_doubling_repeats_no_late_query() {
+    let (duration, query_count) = measure_storm(100_000, 30, 30);
+    assert!(
+        duration < 2 * SECOND && query_count < 5.0,
+        "{duration} µs, {query_count} queries"
+    );
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_storm_of_300_000_flows() {
+    for added_count in [0, 100] {
+        let (duration, query_count) = measure_storm(300_000, 100, added_count);
+        println!(
+            "{added_count} added backends: {duration} µs, {query_count} queries for each flow"
+        );
+    }
+}
