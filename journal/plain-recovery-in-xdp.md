@@ -37,6 +37,24 @@ The largest items in the program were the two accesses to the holder's bucket, w
 
 **Roofline.** A push is four frames: the push, the response that becomes the query, the claim that becomes the response, and the ACK. At 0.9 µs each, 50,000 flows take 180 ms of a core, which is just within the storm's 200 ms. A slower core builds a queue, and beyond 200 ms of delay both ends retransmit.
 
+## Results
+
+These runs alternated on a machine with a load average of 70 to 150 on 32 cores, where other work shared the gateways' cores. They show the direction, and test no target. Times are in ms.
+
+| | 0.3.1 | `f64f0e1c` |
+|---|---|---|
+| `storm-plain-per-core`: stall p99.9 | 7,799 (P4 missed); 905; 807 | 553; 754; 569 |
+| its longest recovery | 10,397; 620; 413 | 229; 325; 220 |
+| its gateway CPU for a flow, where measurable | 11.3; 11.6 µs | 7.6 µs |
+| 50,000 pushes on one core: longest stall | 1,422; 2,037 (P4 missed); 1,273 | **2,952 (P4 missed)**; 676; 677 |
+
+The run of 2,952 ms was not traced. It looks like the profile above: once the tables overflow, the program forwards every retransmitted push and starves the worker that has the rest.
+Single runs of the same build: the pushes stalled for at most 233 ms, at 4.0 µs a flow, when both ends' timeout was 1 s. 40,000 requests after the backends doubled took 526 ms, and 20,000 with two crashed candidates 229 ms.
+
+`plain_cost 3000` gave a miss of 4.2 to 4.6 µs with AVX-512 on that machine, and 4.8 to 5.1 on a quiet one whose vector width was not recorded. Version 0.3.1 took 8.7. A miss among 100 backends took 2.6 µs, so most of the rest is the lookup itself, with its signed query and answer. The target of 3 µs is missed.
+
+Not measured: the storms of 300,000 flows, the comparison with conntrackd, the path without XDP, and why XDP was slower in [the outage benchmark's storm](outage-benchmark.md). Half of that storm's flows are IPv6 over an IPv4 underlay, whose replies took a ring, a worker and the TUN device. They now stay in the program.
+
 ## Late backends
 
 In the simulator, 3 of 30 backends get everything 700 ms late, and 6,000 clients send. In the scaled case the backends have doubled since most flows opened. Times are p99 / longest in ms, until the request arrives.
