@@ -79,7 +79,7 @@ The runs of about 330 ms had no longer exchange than the others, so a flow lost 
 | floating | 332, 338, 331 | 337/337, 342/340, 340/334 | 279, 291, 279 | 15,869, 16,246, 15,888 |
 | keepalived | 321, 334, 341 | 324/325, 339/339, 344/315 | 266, 268, 265 | 14,575, 17,845, 15,910 |
 
-No exchange was long enough for a second retransmission, no gateway dropped a packet of a flow, and no other flow moved. What is left is the detection and one retransmission: `[announce]` is later by BFD's 150 ms against 100 ms. These runs differ from the former ones in the scheduler, the delay and the waits for the host, so they do not say which gained how much.
+No exchange was long enough for a second retransmission, the gateways' devices dropped two packets in each run, and no other flow moved. What is left is the detection and one retransmission: `[announce]` is later by BFD's 150 ms against 100 ms. These runs differ from the former ones in the scheduler, the delay and the waits for the host, so they do not say which gained how much.
 The XDP gateways of both builds did not start on the VM's Linux 6.18, so XDP has no runs.
 
 | overload | packets a second: capacity, offered, read | router changes | broken | longest exchange, s |
@@ -91,3 +91,4 @@ The XDP gateways of both builds did not start on the VM's Linux 6.18, so XDP has
 
 The last two used a development build on a shared machine with a load average of about 100, where other work also ran on the gateways' cores. Their backlogs dropped 2.7 and 2.9 million frames, and those of the first two none, so the first two do not test the [remedy for loss](silence-under-a-flood.md).
 The changes were not traced. A gateway that is confined to one core has no standby thread elsewhere, and that machine pauses cores, but no pause was measured in those runs.
+A repeat of `[floating]` for 220 s, with 446,000 packets a second against a capacity of 238,000, had a real-time sampler on each gateway's core. It saw two pauses, of 50 and 83 ms, and no gateway logged a change of its addresses, so it found no cause.
