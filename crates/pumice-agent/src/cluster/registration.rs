@@ -141,6 +141,11 @@ impl Registration {
         })
     }
 
+    /// Whether a datagram from the gateway `key` has arrived after `time`.
+    pub fn is_heard_after(&self, key: GatewayKey, time: Instant) -> bool {
+        (self.leases.get(&key)).is_some_and(|lease| lease.last_heard > time)
+    }
+
     /// Records a datagram from the gateway `key`.
     #[inline]
     pub fn record_datagram(&mut self, now: Instant, key: GatewayKey) {

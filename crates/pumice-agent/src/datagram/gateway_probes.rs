@@ -13,6 +13,9 @@ use crate::cluster::discovery::GatewayKey;
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A gateway is avoided once it has been silent through three probes of a busy host.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
+/// Probes start only with a packet, so an idle host prefers a gateway that it has heard within this time. It
+/// exceeds the shortest heartbeat period, and is below the 2 s within which datagrams must pass again.
+pub(super) const MAX_EVIDENCE_AGE: Duration = Duration::from_millis(1500);
 /// A probe's token rounds its send time down by less than this.
 const TOKEN_RESOLUTION: Duration = Duration::from_micros(100);
 /// Above the gateways of any cluster. Beyond it, all are forgotten.

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::affinity::{Server, TupleAffinity};
 use super::flow_records::{SavedRecord, Stage};
-use super::gateway_probes::GatewayProbes;
+use super::gateway_probes::{GatewayProbes, MAX_EVIDENCE_AGE};
 use super::grants::{Grants, RequestTimeout};
 use super::mappings::Mappings;
 use super::reply_records::{Placement, ReplyRecords};
@@ -591,22 +591,31 @@ impl DatagramTable {
             false => host.gateways.select_best(flow_hash),
         };
         let first_target = host.gateways.get_target(key, flow_hash);
+        let mut unheard_target = None;
         for _ in 0..host.gateways.get_list().len().min(MAX_CANDIDATE_COUNT) {
             let gateways = &cluster.hosts[LOCAL_HOST as usize].gateways;
             let target = gateways.get_target(key, flow_hash)?;
+            let is_heard = (cluster.registration.as_ref())
+                .is_some_and(|own| own.is_heard_after(key, *now - MAX_EVIDENCE_AGE));
+            if !is_heard && unheard_target.is_some() {
+                key = gateways.select_successor(flow_hash, key);
+                continue;
+            }
             let verdict =
                 (self.probes).check_gateway(*now, key, |time| gateways.is_heard_after(key, time));
-            let is_selected = !verdict.is_silent && gateways.is_usable(key);
-            if !is_selected {
+            let is_candidate = !verdict.is_silent && gateways.is_usable(key);
+            if !(is_candidate && is_heard) {
                 key = gateways.select_successor(flow_hash, key);
             }
             if verdict.should_probe {
                 cluster.send_probe(*now, LOCAL_HOST, target.address);
             }
-            if is_selected {
-                return Some(target);
+            match (is_candidate, is_heard) {
+                (true, true) => return Some(target),
+                (true, false) => unheard_target = Some(target),
+                (false, _) => {}
             }
         }
-        first_target
+        unheard_target.or(first_target)
     }
 }

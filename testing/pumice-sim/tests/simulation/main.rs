@@ -11,6 +11,7 @@ mod closed_window;
 mod configuration;
 mod congestion;
 mod cookie_handover;
+mod datagram_idle_hosts;
 mod datagram_seeds;
 mod datagram_site;
 mod datagrams;
