@@ -34,6 +34,18 @@ The first draft selected `ipproto tcp`. But `ip route get` asks for UDP without 
 
 tun-rs enables UDP segmentation offload on the device. A program with `UDP_SEGMENT`, as QUIC stacks are, would then have had its datagrams sent as one. The agent turns that offload off.
 
+## What the rules got wrong
+
+Six faults showed on hosts with containers, resolvers and servers of their own. We looked for one design that removes them, and there is none: a policy rule sees only addresses, ports and the protocol, and in three cases two packets with opposite needs agree in all of those.
+
+| fault | cause | chosen | rejected, and why |
+|---|---|---|---|
+| With `rp_filter=1`, a container's TCP resumed 12.4 s after its agent's restart (0.3.1: 0.8 s), and its UDP learnt no path MTU | After the host's NAT, an ICMP error's reverse path is the lookup of a container's ping, which must keep its former path | `rp_filter=2` on the device. Linux uses the greater of the two values, so 2 overrides `all=1` | Always 2: it would add a filter to hosts that have none. A mark with `src_valid_mark`: it needs tc or nftables, and a bit that no other program uses. Rewriting the error's source: it breaks `tracepath`, and fails if ICMP is not routed |
+| A wildcard server on port 51820 answered from the egress address | Its route lookup equals that of a client on that port | Leave out `ip_local_reserved_ports`. Without a reservation it stays open | Asking `sock_diag`: it does not say whether a port was chosen, and WireGuard as a client has the same socket. Narrowing the range: it changes every program's ports |
+| A local resolver could not look up a seed once all gateways were gone | Its queries went to the device | With a loopback resolver, no route takes port 53. A resolver on the inner address stays open, and the manual no longer advises it | Relaying its queries over the underlay while no gateway answers: they would bypass the egress rules |
+| An idle host lost a third of a burst 2.3 s after a gateway's death | Probes start with the first packet | Prefer a gateway that was heard within 1.5 s, which heartbeats provide up to 3,000 endpoints | Probing while idle: it undoes the bound on heartbeats. Holding the packet for a probe's answer: it would cover large clusters too, but adds a round trip to every sparse datagram there, and to one direction of NTP |
+| After a rollback, 0.3.1 copied a leftover `lookup main suppress_prefixlength N` without the suppression | It copies every rule whose attributes it knows | The rule also suppresses a device group that nobody has | Deleting a dropped prefix's rules: its containers' established flows need them. A `uidrange` of all users: a user namespace refuses it |
+
 ## Amplification
 
 An ICMP error must quote two headers, so the answer to an empty datagram is 56 bytes for 28 over IPv4. Errors are cut to the length of their cause where that is possible, the backend kernel's too, and a worker sends 1,000 a second.

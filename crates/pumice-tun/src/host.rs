@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::future::poll_fn;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -21,6 +21,9 @@ const REPAIR_INTERVAL: Duration = Duration::from_millis(200);
 /// changes, and those that follow a repair would wait for [`REPAIR_INTERVAL`].
 const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
 const DNS_PORT: u16 = 53;
+/// The name servers of the host, and those of systemd-resolved.
+const RESOLVER_FILES: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"];
+const RESOLVED_STUB_IP: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 53));
 /// IPv4 and TCP headers without options.
 const IPV4_HEADERS_LENGTH: u16 = 40;
 
@@ -91,11 +94,10 @@ impl HostSetup {
         let ports = &mut self.settings.exempt_ports;
         let old_count = ports.len();
         if old_count == 0 && has_named_seeds {
-            ports.extend(
-                read_name_servers()
-                    .into_iter()
-                    .map(|ip| (Some(ip), DNS_PORT)),
-            );
+            let [host_text, resolved_text] =
+                RESOLVER_FILES.map(|path| std::fs::read_to_string(path).unwrap_or_default());
+            let servers = list_upstream_servers(&host_text, &resolved_text);
+            ports.extend(servers.into_iter().map(|ip| (ip, DNS_PORT)));
         }
         ports.extend(gateways.map(|gateway| (None, gateway.port())));
         if ports.len() > old_count {
@@ -178,15 +180,22 @@ impl HostSetup {
     }
 }
 
-/// The name servers of the host and of systemd-resolved. Without them, an agent that knows no live gateway
-/// could not look up its seeds.
-fn read_name_servers() -> Vec<IpAddr> {
-    let texts = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"]
-        .map(|path| std::fs::read_to_string(path).unwrap_or_default());
-    (texts.iter().flat_map(|text| text.lines()))
-        .filter_map(|line| line.strip_prefix("nameserver")?.trim().parse().ok())
-        .filter(|ip: &IpAddr| !ip.is_loopback())
-        .collect()
+/// The servers to which a lookup's queries may go, by the texts of [`RESOLVER_FILES`]. Without them, an agent
+/// that knows no live gateway could not look up its seeds. `None` is every address, since the servers of another
+/// resolver on this host are unknown.
+fn list_upstream_servers(host_text: &str, resolved_text: &str) -> BTreeSet<Option<IpAddr>> {
+    let parse_servers = |text: &str| {
+        let parse_line = |line: &str| line.strip_prefix("nameserver")?.trim().parse().ok();
+        Vec::<IpAddr>::from_iter(text.lines().filter_map(parse_line))
+    };
+    let mut servers = parse_servers(host_text);
+    servers.retain(|&ip| ip != RESOLVED_STUB_IP);
+    servers.extend(parse_servers(resolved_text));
+    // Without a server, the C library asks the loopback address.
+    match servers.is_empty() || servers.iter().any(IpAddr::is_loopback) {
+        true => BTreeSet::from([None]),
+        false => servers.into_iter().map(Some).collect(),
+    }
 }
 
 /// Whether the disjoint prefixes of `parts` cover most of `route`, as those of version 0.3.1 do around gateways.
@@ -245,4 +254,28 @@ pub(super) fn check_conflicts(
         )));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn local_resolver_other_than_systemd_resolved_may_ask_any_server() {
+        let list_servers = |ip, resolved_text| {
+            Vec::from_iter(list_upstream_servers(
+                &format!("nameserver {ip}\n"),
+                resolved_text,
+            ))
+        };
+        let expected = ["192.0.2.53".parse().ok()];
+        assert_eq!(list_servers("192.0.2.53", ""), expected);
+        assert_eq!(
+            list_servers("127.0.0.53", "nameserver 192.0.2.53"),
+            expected
+        );
+        assert_eq!(list_servers("::1", "nameserver 192.0.2.53"), [None]);
+        assert_eq!(list_servers("127.0.0.53", "nameserver 127.0.0.1"), [None]);
+        assert_eq!(list_servers("", ""), [None]);
+    }
 }

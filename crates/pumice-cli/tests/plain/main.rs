@@ -28,4 +28,5 @@ mod udp;
 mod udp_affinity;
 mod udp_fixture;
 mod udp_programs;
+mod udp_routing;
 mod zones;

@@ -389,15 +389,7 @@ fn container_behind_the_hosts_masquerade_has_udp_and_ping() {
     };
     let options = "--route 10.9.1.0/24 --route fd09:1::/64 --route-protocols udp,icmp";
     let (host, server) = (add_agent(&site, 3, options), start_peer_server(&site));
-    let container = host.namespace.add_host("container", 90);
-    host.namespace.enable_forwarding();
-    for command in [
-        "add table inet nat",
-        "add chain inet nat output { type nat hook postrouting priority 100 ; }",
-        "add rule inet nat output oifname pumice0 masquerade",
-    ] {
-        host.namespace.run(&format!("nft {command}"));
-    }
+    let container = add_masqueraded_container(&host.namespace);
     for (address, ip) in PEER_SERVERS.into_iter().zip(PEER_IPS) {
         let socket = connect_socket(&container, address);
         [10, 1452, 5000]

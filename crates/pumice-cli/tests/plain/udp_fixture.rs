@@ -62,6 +62,19 @@ pub fn add_echo_backend(site: &Site, id: usize, extra_options: &str) -> (InsideH
     (host, server)
 }
 
+pub fn add_masqueraded_container(host: &Namespace) -> Namespace {
+    let container = host.add_host("container", 90);
+    host.enable_forwarding();
+    for command in [
+        "add table inet nat",
+        "add chain inet nat output { type nat hook postrouting priority 100 ; }",
+        "add rule inet nat output oifname pumice0 masquerade",
+    ] {
+        host.run(&format!("nft {command}"));
+    }
+    container
+}
+
 pub struct EchoServer {
     /// The source of each datagram, in order.
     pub sources: std::sync::mpsc::Receiver<SocketAddr>,

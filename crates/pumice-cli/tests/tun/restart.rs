@@ -75,6 +75,36 @@ fn sockets_see_no_error_while_no_agent_runs() {
     }
 }
 
+/// The sockets of `host` whose retransmission timeout has doubled at least five times.
+fn count_backoffs(host: &Namespace) -> usize {
+    let sockets = host.run("ss -Htni");
+    let exponents = (sockets.split_whitespace()).filter_map(|field| field.strip_prefix("backoff:"));
+    exponents
+        .filter(|text| text.parse::<u8>().unwrap() >= 5)
+        .count()
+}
+
+#[test]
+fn restarted_agent_ends_the_backoff_of_a_container_with_strict_reverse_path_filtering() {
+    let Some(network) = Network::start(&["ss", "nstat", "nft"]) else {
+        return;
+    };
+    let (container, mut agents, pairs) = open_translated_flows(&network);
+    network
+        .client
+        .set_sysctl("net/ipv4/conf/all/rp_filter", "1");
+    agents[0].process.kill();
+    (&pairs[1].0).write_all(b"queued").unwrap();
+    wait_until("the socket has backed off", || {
+        count_backoffs(&container) == 1
+    });
+    agents[0].restart(&network.client);
+    std::io::Read::read_exact(&mut &pairs[1].1, &mut [0; 6]).unwrap();
+    // Linux counts each ICMP error that has reached the container.
+    let counters = container.run("nstat --ignore --noupdate IcmpInDestUnreachs");
+    assert!(counters.contains("IcmpInDestUnreachs"), "{counters}");
+}
+
 #[test]
 fn restarted_agent_ends_the_backoff_of_its_sockets() {
     let Some(network) = Network::start(&["ss"]) else {
@@ -87,18 +117,12 @@ fn restarted_agent_ends_the_backoff_of_its_sockets() {
     for (_, server) in &pairs {
         (&*server).write_all(b"queued").unwrap();
     }
-    let count_backoffs = || {
-        let sockets = network.backend.run("ss -Htni");
-        let exponents =
-            (sockets.split_whitespace()).filter_map(|field| field.strip_prefix("backoff:"));
-        exponents
-            .filter(|text| text.parse::<u8>().unwrap() >= 5)
-            .count()
-    };
-    wait_until("both sockets have backed off", || count_backoffs() == 2);
+    wait_until("both sockets have backed off", || {
+        count_backoffs(&network.backend) == 2
+    });
     // Nothing acknowledges the data, so only the agent can lower the exponent.
     agents[1].restart(&network.backend);
-    assert_eq!(count_backoffs(), 0);
+    assert_eq!(count_backoffs(&network.backend), 0);
     agents[0].restart(&network.client);
     for (client, server) in &pairs {
         std::io::Read::read_exact(&mut &*client, &mut [0; 6]).unwrap();

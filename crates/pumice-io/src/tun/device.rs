@@ -13,12 +13,15 @@ use netlink_packet_route::RouteNetlinkMessage::{
     NewQdisc, NewRoute,
 };
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
-use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
+use netlink_packet_route::link::{
+    AfSpecInet, AfSpecUnspec, InetDevConfRequest, LinkAttribute, LinkFlags, LinkMessage,
+};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteMessage, RouteMetric, RouteProtocol, RouteScope, RouteType,
 };
 use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
 
+use super::kernel_settings::{LOOSE_RP_FILTER, is_rp_filter_strict};
 use super::netlink::Netlink;
 use super::policy_rules::{delete_rules, update_rules};
 use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, ROUTE_TABLE, get_family};
@@ -118,6 +121,9 @@ impl Device {
             self.remove_default_qdisc()?;
             requests.push(("link".to_owned(), NewLink(link)));
         }
+        requests.extend(
+            (self.build_rp_filter_change()).map(|link| ("rp_filter".to_owned(), NewLink(link))),
+        );
         for &ip in &settings.addresses {
             requests.push((format!("address {ip}"), NewAddress(self.build_address(ip))));
             let default_prefix = IpNet::new_assert(ip, 0);
@@ -230,6 +236,20 @@ impl Device {
         let mut link = LinkMessage::default();
         link.header.index = self.get_index();
         link
+    }
+
+    /// Makes a strict `rp_filter` loose on this device. After the host's NAT has translated an ICMP error, its
+    /// reverse path is that of a container's ping to the error's source, which need not be the device.
+    fn build_rp_filter_change(&self) -> Option<LinkMessage> {
+        let is_strict = (self.link.attributes.iter())
+            .any(|own| matches!(own, LinkAttribute::IfName(name) if is_rp_filter_strict(name)));
+        let request =
+            AfSpecInet::DevConfRequest(vec![InetDevConfRequest::RpFilter(LOOSE_RP_FILTER)]);
+        let mut link = self.build_link();
+        link.attributes = vec![LinkAttribute::AfSpecUnspec(vec![AfSpecUnspec::Inet(vec![
+            request,
+        ])])];
+        is_strict.then_some(link)
     }
 
     fn build_address(&self, ip: IpAddr) -> AddressMessage {
@@ -406,6 +426,7 @@ impl RoutingMonitor {
         let groups = [
             libc::RTNLGRP_LINK,
             libc::RTNLGRP_IPV4_IFADDR,
+            libc::RTNLGRP_IPV4_NETCONF,
             libc::RTNLGRP_IPV4_ROUTE,
             libc::RTNLGRP_IPV4_RULE,
             libc::RTNLGRP_IPV6_IFADDR,

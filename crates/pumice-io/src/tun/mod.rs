@@ -4,6 +4,7 @@
 mod conntrack;
 mod device;
 mod interface;
+mod kernel_settings;
 mod netlink;
 mod next_hop;
 mod next_hop_objects;

@@ -14,6 +14,7 @@ use netlink_packet_route::rule::{
 use netlink_packet_route::{AddressFamily, IpProtocol};
 use pumice_wire::Protocol;
 
+use super::kernel_settings::read_ephemeral_ports;
 use super::netlink::Netlink;
 use super::prefix_rules::{build_prefix_rules, find_routed_prefix, iter_exemptions};
 use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
@@ -33,7 +34,10 @@ const LINK_LOCAL_IPV6: IpNet =
 /// With the broadcast address.
 const MULTICAST_IPV4: IpNet = IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(224, 0, 0, 0)), 3);
 const MULTICAST_IPV6: IpNet = IpNet::new_assert(IpAddr::V6(Ipv6Addr::from_bits(0xff << 120)), 8);
-const DEFAULT_EPHEMERAL_PORTS: (u16, u16) = (32_768, 60_999);
+
+/// A group that no device has, so suppressing it changes no lookup. After a rollback, version 0.3.1 would
+/// otherwise copy a prefix's lookups into its default route, without their `suppressed_length`.
+const UNUSED_DEVICE_GROUP: u32 = FIRST_TABLE;
 
 /// The rules of a default route, at four consecutive priorities that end with the address rule's. A
 /// route in the main table would also take the agent's datagrams, other UDP, and the replies of the
@@ -161,6 +165,8 @@ impl Rule {
             (self.source_ports.map(build_range)).map(RuleAttribute::SourcePortRange),
             (self.destination_ports.map(build_range)).map(RuleAttribute::DestinationPortRange),
             self.suppressed_length.map(RuleAttribute::SuppressPrefixLen),
+            (self.suppressed_length.filter(|&length| length > 0))
+                .map(|_| RuleAttribute::SuppressIfGroup(UNUSED_DEVICE_GROUP)),
         ];
         message.attributes = attributes.into_iter().flatten().collect();
         message
@@ -344,24 +350,20 @@ fn build_default_route_rules(
             rules.push(rule);
         }
     }
-    rules.extend(protocols.map(|protocol| Rule {
-        protocol,
+    for protocol in protocols {
         // The replies of a server on a wildcard address have no source address either.
-        source_ports: (protocol == Some(Protocol::Udp)).then(read_ephemeral_ports),
-        table: address_rule.table,
-        ..build_rule(UseDevice, Action::Lookup)
-    }));
-    rules
-}
-
-/// The ports that Linux gives to unbound sockets of both IP versions.
-fn read_ephemeral_ports() -> (u16, u16) {
-    let text =
-        std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
-    match Vec::from_iter(text.split_whitespace().map(str::parse::<u16>))[..] {
-        [Ok(first), Ok(last)] => (first.min(ALL_PORTS.1), last.min(ALL_PORTS.1)),
-        _ => DEFAULT_EPHEMERAL_PORTS,
+        let port_ranges = match protocol {
+            Some(Protocol::Udp) => Vec::from_iter(read_ephemeral_ports().into_iter().map(Some)),
+            _ => vec![None],
+        };
+        rules.extend(port_ranges.into_iter().map(|source_ports| Rule {
+            protocol,
+            source_ports,
+            table: address_rule.table,
+            ..build_rule(UseDevice, Action::Lookup)
+        }));
     }
+    rules
 }
 
 /// Deletes `rules`, which are in the order of their priorities. A default route's `UseDevice` must not
@@ -490,4 +492,32 @@ pub(super) fn delete_rules(
             || find_routed_prefix(rule).is_some_and(|prefix| routes.contains(&prefix))
     });
     delete_in_safe_order(netlink, own_rules)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Version 0.3.1 copies each rule that has only these attributes.
+    #[test]
+    fn rollback_does_not_copy_the_main_table_lookup_of_a_prefix() {
+        use RuleAttribute::{Destination, Priority, Protocol, SuppressPrefixLen, Table};
+        let settings = DeviceSettings {
+            mtu: 1280,
+            ipv4_mtu: 1280,
+            addresses: Vec::new(),
+            routes: vec!["192.0.2.0/24".parse().unwrap()],
+            protocols: vec![pumice_wire::Protocol::Tcp],
+            has_datagrams: false,
+            exempt_ports: BTreeSet::new(),
+        };
+        let rules = build_prefix_rules(&settings, AddressFamily::Inet, DEFAULT_PRIORITY);
+        let rule = rules.iter().find(|rule| rule.table == MAIN_TABLE).unwrap();
+        let message = rule.build_message(AddressFamily::Inet);
+        assert_eq!(Rule::from_message(&message), *rule);
+        assert!(!message.attributes.iter().all(|attribute| matches!(
+            attribute,
+            Destination(_) | Priority(_) | Protocol(_) | SuppressPrefixLen(_) | Table(_)
+        )));
+    }
 }

@@ -1,0 +1,193 @@
+//! Which of a host's UDP its routes take, and which packets of the device its kernel accepts.
+
+use std::io::ErrorKind;
+use std::net::{SocketAddr, UdpSocket};
+use std::process::Command;
+use std::time::Duration;
+
+use pumice_testbed::{Namespace, Process, expect_failure};
+
+use crate::fixture::{PROGRAM, Site};
+use crate::udp_fixture::*;
+
+const PEER_SERVER: &str = "10.9.1.2:7000";
+const NAME_SERVER: &str = "10.9.1.2:53";
+/// A packet that has not arrived after this long counts as dropped.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Starts a wildcard server on `port` of host 3, and returns whether it answers from each address that was asked.
+fn check_reply_sources(site: &Site, host: &Namespace, port: u16) -> [bool; 2] {
+    let _server = EchoServer::start(host, &[format!("[::]:{port}")]);
+    ["10.9.23.2", "[fd09:23::2]"].map(|ip| {
+        let address = format!("{ip}:{port}");
+        let socket = open_socket(&site.peer, &address);
+        let source = transfer_message(&socket, b"request", |message| {
+            socket.send_to(message, &address).unwrap();
+        });
+        source.to_string() == address
+    })
+}
+
+#[test]
+fn default_route_leaves_out_the_replies_of_servers_on_reserved_ports() {
+    let Some(site) = start_site(&[]) else {
+        return;
+    };
+    let mut host = add_agent(&site, 3, ALL_ROUTES);
+    let reserved_ports = "5000,32768,51820,60001-61000";
+    (host.namespace).set_sysctl("net/ipv4/ip_local_reserved_ports", reserved_ports);
+    site.restart_endpoint(&mut host);
+    host.process.wait_for_output("the agent is ready");
+    for port in [32_768, 51_820, 60_001, 60_999] {
+        let results = check_reply_sources(&site, &host.namespace, port);
+        assert_eq!(results, [true; 2], "{port}");
+    }
+    for port in [32_769, 51_819, 51_821, 60_000] {
+        let command = format!("ip route get 10.9.1.2 ipproto udp sport {port} dport 7000");
+        assert!(host.namespace.run(&command).contains("pumice0"), "{port}");
+    }
+}
+
+#[test]
+fn known_issue_wildcard_server_on_an_ephemeral_port_replies_from_its_own_address() {
+    const MESSAGE: &str = "the replies come from the server's address";
+    let Some(site) = start_site(&[]) else {
+        return;
+    };
+    let host = add_agent(&site, 3, ALL_ROUTES);
+    let results = check_reply_sources(&site, &host.namespace, 51_820);
+    expect_failure(MESSAGE, || assert_eq!(results, [true; 2], "{MESSAGE}"));
+}
+
+#[test]
+fn container_gets_icmp_errors_with_strict_reverse_path_filtering() {
+    let Some(site) = start_site(&["nft"]) else {
+        return;
+    };
+    let host = add_agent(&site, 3, "--route 10.9.1.2 --route-protocols udp");
+    let container = add_masqueraded_container(&host.namespace);
+    host.namespace
+        .set_sysctl("net/ipv4/conf/all/rp_filter", "1");
+    // As udev does after the device has appeared.
+    (host.namespace).set_sysctl("net/ipv4/conf/pumice0/rp_filter", "1");
+    site.router.run("ip link set link1 mtu 1300");
+    site.peer.run("ip link set eth0 mtu 1300");
+    let _server = EchoServer::start(&site.peer, &[PEER_SERVER.into()]);
+    assert_echo(&connect_socket(&container, PEER_SERVER), 1400);
+    let error = read_refusal(&container, "10.9.1.2:7001");
+    assert_eq!(error, ErrorKind::ConnectionRefused);
+}
+
+#[test]
+fn known_issue_container_gets_icmp_errors_from_an_address_without_a_route() {
+    const MESSAGE: &str = "the container's socket has an error";
+    let Some(site) = start_site(&["nft"]) else {
+        return;
+    };
+    let host = add_agent(&site, 3, "--route 10.9.1.2 --route-protocols udp");
+    let container = add_masqueraded_container(&host.namespace);
+    (host.namespace).set_sysctl("net/ipv4/conf/all/rp_filter", "0");
+    (host.namespace).set_sysctl("net/ipv4/conf/pumice0/rp_filter", "0");
+    host.namespace.run("ip route add 10.9.8.0/21 via 10.9.23.1");
+    host.namespace.run("ip route delete default");
+    let error = read_refusal(&container, "10.9.1.2:7001");
+    assert_eq!(error, ErrorKind::ConnectionRefused);
+    (host.namespace).set_sysctl("net/ipv4/conf/all/rp_filter", "2");
+    let socket = connect_socket(&container, "10.9.1.2:7002");
+    socket.set_read_timeout(Some(LOSS_TIMEOUT)).unwrap();
+    socket.send(b"request").unwrap();
+    let error = receive_datagram(&socket).unwrap_err().kind();
+    expect_failure(MESSAGE, || {
+        assert_eq!(error, ErrorKind::ConnectionRefused, "{MESSAGE}")
+    });
+}
+
+/// Starts an agent with default routes and a seed that is a name, on a host whose resolver is on its loopback
+/// address. Then it kills every gateway.
+fn isolate_host_with_local_resolver(site: &mut Site) -> (Process, Namespace) {
+    let mut host = add_agent(site, 3, ALL_ROUTES);
+    host.process.kill();
+    let mut script = String::new();
+    for (name, text) in [
+        ("hosts", "10.9.10.2 gateways.test\n"),
+        ("nsswitch.conf", "hosts: files dns\n"),
+        ("resolv.conf", "nameserver 127.0.0.1\n"),
+    ] {
+        std::fs::write(site.get_path(name), text).unwrap();
+        script += &format!("mount --bind {name} /etc/{name} && ");
+    }
+    script += &format!(
+        "exec {PROGRAM} agent --state-file 3.state --credential 3.credential --gateway gateways.test:7400 {ALL_ROUTES}"
+    );
+    let mut process = host.namespace.spawn(
+        Command::new("unshare")
+            .args(["--mount", "sh", "-c", &script])
+            .current_dir(site.get_path("")),
+    );
+    process.wait_for_output("the agent is ready");
+    (0..2).for_each(|index| site.kill_gateway(index));
+    (process, host.namespace)
+}
+
+#[test]
+fn local_resolver_can_look_up_a_seed_without_a_gateway() {
+    let Some(mut site) = start_site(&["unshare", "mount"]) else {
+        return;
+    };
+    let (_agent, host) = isolate_host_with_local_resolver(&mut site);
+    let _server = EchoServer::start(&site.peer, &[NAME_SERVER.into()]);
+    assert_echo(&connect_socket(&host, NAME_SERVER), 10);
+    let route = host.run("ip route get 10.9.1.2 ipproto udp sport 40000 dport 7000");
+    assert!(route.contains("pumice0"), "{route}");
+}
+
+#[test]
+fn known_issue_local_resolver_on_the_inner_address_can_look_up_a_seed_without_a_gateway() {
+    const MESSAGE: &str = "the query reaches the name server";
+    let Some(mut site) = start_site(&["unshare", "mount"]) else {
+        return;
+    };
+    let (_agent, host) = isolate_host_with_local_resolver(&mut site);
+    let server = EchoServer::start(&site.peer, &[NAME_SERVER.into()]);
+    let socket = host.call(|| UdpSocket::bind("10.0.0.3:0")).unwrap();
+    socket.send_to(b"query", NAME_SERVER).unwrap();
+    let result = server.sources.recv_timeout(LOSS_TIMEOUT);
+    expect_failure(MESSAGE, || assert!(result.is_ok(), "{MESSAGE}"));
+}
+
+#[test]
+fn anycast_host_serves_and_keeps_its_mappings_through_each_gateway() {
+    const ANYCAST_KEY: &str = "anycast = '10.9.99.9:7400'\n";
+    let Some(mut site) = start_site(&["ping"]) else {
+        return;
+    };
+    for index in 0..2 {
+        site.kill_gateway(index);
+        site.gateway_hosts[index].run("ip address add 10.9.99.9/32 dev lo");
+        site.start_edited_gateway(index, |own| ANYCAST_KEY.to_owned() + &add_udp_entries(own));
+    }
+    site.router.run("ip route add 10.9.99.9 via 10.9.10.2");
+    std::fs::write(site.get_path("host.toml"), ANYCAST_KEY).unwrap();
+    let (host, _server) = add_echo_backend(&site, 3, &format!("--config host.toml {ALL_ROUTES}"));
+    let addresses = [PEER_SERVER, "[fd09:1::2]:7000"];
+    let peer_server = EchoServer::start(&site.peer, &addresses.map(String::from));
+    let outbound_sockets = addresses.map(|address| connect_socket(&host.namespace, address));
+    let inbound_sockets = UDP_SERVICES.map(|address| connect_socket(&site.peer, address));
+    let check_flows = || {
+        for socket in outbound_sockets.iter().chain(&inbound_sockets) {
+            for length in [10, 1452, 5000] {
+                assert_echo(socket, length);
+            }
+        }
+        host.namespace.run("ping -c 1 -w 20 10.9.1.2");
+    };
+    check_flows();
+    site.kill_gateway(0);
+    site.router.run("ip route replace 10.9.99.9 via 10.9.11.2");
+    check_flows();
+    let mut sources = Vec::<SocketAddr>::from_iter(peer_server.sources.try_iter());
+    sources.sort();
+    sources.dedup();
+    let ips = Vec::from_iter(sources.iter().map(|source| source.ip().to_string()));
+    assert_eq!(ips, ["198.51.100.0", "2001:db8:3::3"]);
+}
