@@ -48,7 +48,7 @@ The four special checks of 0.3.1 (changed layout, narrowed destinations, changed
 - An order to reset could not complete in a cluster without a live endpoint, since releases waited for readiness. An order declares the silent endpoints' flows lost, so it needs none.
 - An egress selector names addresses and ports, not a layout. After a fork that gave the same ports two layouts, flows of the surviving one count for the retired one too, and delay its release.
 
-## What a tester found
+## What real processes showed
 
 An independent model tester broke five rules on real processes, each by a case that the model leaves out: it assumes that gateways know every host, and that some holder of the latest copy is heard first.
 

@@ -54,7 +54,7 @@ Sending only the difference would remove the decoding. It was not tried.
 
 The first version of the benchmark alternated small and large changes. Once removed services stayed in the configuration as dormant entries, its "small" changes took up to 525 ms, so they now come first.
 
-## Files and rollbacks after a tester's trial
+## Files and rollbacks after a trial on real processes
 
 | find | cause | change |
 |---|---|---|

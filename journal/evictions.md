@@ -28,7 +28,7 @@ The first seeds with evictions, in which a successor starts at the instant of th
 Bounding by the known epochs alone needs no clock, and fixed those. But a seed with plain peers then evicted an identifier through a gateway that knew only the predecessor, and the present process lived on.
 The final rule has both. The epoch bound covers what the ordering gateway knows. The time is compared with a process's uptime, on the clock of a gateway that has the eviction, and no longer with an epoch that a lagging gateway may have fixed.
 
-A TUN agent keeps its incarnation when it restarts with another `--zone`. A tester moved one into a zone that had been evicted earlier, and that eviction reset its flows. The state file and the heartbeat now have the uptime of the change, which also works at a gateway that has never heard the former zone.
+A TUN agent keeps its incarnation when it restarts with another `--zone`. When one was moved into a zone that had been evicted earlier, that eviction reset its flows. The state file and the heartbeat now have the uptime of the change, which also works at a gateway that has never heard the former zone.
 
 The answer to an evicted process carries the bound. Without it, the process ran on for four periods, as it must when a dead predecessor may be the cause, and a restarted TUN agent could not tell that its state file was the problem.
 
@@ -39,7 +39,7 @@ A gateway that returns from a pause drains and exits. It has no state that could
 
 ## Senders that have backed off
 
-An RST answers a segment, and after 30 s of silence a Linux client's next one is 20 s away. Each retransmission also cost a query to every live candidate: 8.5 in the study of a dead zone.
+An RST answers a segment, and after 30 s of silence a Linux client's next one is 20 s away. Each retransmission also cost a query to every live candidate: 8.5 on average, measured with a dead zone.
 So a worker remembers a denied segment's tuple and numbers while a candidate is silent or the history is short. A retransmission asks only the first candidate, if the others in lease are still exactly those that have denied it. In the simulator, with 36 backends, a first segment costs 7.2 queries and a retransmission 0.64.
 
 Two shortcuts would reset live flows:

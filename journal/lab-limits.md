@@ -37,8 +37,8 @@ one survivor has one core, and the generator has six.
 
 ## A gateway CPU cost of zero
 
-A study reported `gateway_cpu_us_per_flow` as 0 with XDP and without `gateway_cores`. Three such runs gave 8.2, 12.6 and 25.3 µs,
-and the study's script prints a null as 0. Two cases did give a false figure, and now give null: gateways that no supervisor
+`gateway_cpu_us_per_flow` seemed to be 0 with XDP and without `gateway_cores`. Three such runs gave 8.2, 12.6 and 25.3 µs,
+and the zero was a null that a script had printed as 0. Two cases did give a false figure, and now give null: gateways that no supervisor
 samples, and receive threads that the lab cannot see, which do nearly all of an XDP gateway's work.
 
 ## Payloads at the wrong backend

@@ -32,9 +32,9 @@ Unless a row says otherwise, a trial used real processes of `7dca984`, once, on 
 | A restarted TUN agent takes a huge idle time from a socket in SYN-SENT, which could reset a live flow. | Read, and `TCP_INFO` of loopback sockets on Linux 7.3, without Pumice. | Does not apply. Such a socket did report 38,551 s, but `list_sockets`, the only source of restored idle times, omits that state. Once established, it reported 0.4 s. |
 | `set_keepalive` is skipped while a NAT's optional probe waits. | | Already [fixed](bugs/nat-probe-hides-a-dead-peer.md). |
 | An abort while the TUN agent is down is never passed on. | | Already [fixed](bugs/vanished-socket-resets-no-peer.md). |
-| A restored flow's window probes are not resent, and one to a `TCP_DEFER_ACCEPT` server stalls. | The tester's script for the second: 10 of 10 at once. | Already [fixed](bugs/restart-stalls-silent-sockets.md). |
-| Plain flows hang after an outage of 100 s. | | Not repeated. The tester blamed the plain peer's own closed socket; the like case at an agent is [fixed](bugs/closed-socket-loses-its-data-in-an-outage.md). |
-| A seed without `peers` gives out a list of itself. | The tester's script: 10 of 10 flows lived. | Already [fixed](bugs/seed-erases-gateway-list.md). |
+| A restored flow's window probes are not resent, and one to a `TCP_DEFER_ACCEPT` server stalls. | The reproduction script for the second: 10 of 10 at once. | Already [fixed](bugs/restart-stalls-silent-sockets.md). |
+| Plain flows hang after an outage of 100 s. | | Not repeated. The suspected cause was the plain peer's own closed socket; the like case at an agent is [fixed](bugs/closed-socket-loses-its-data-in-an-outage.md). |
+| A seed without `peers` gives out a list of itself. | The reproduction script: 10 of 10 flows lived. | Already [fixed](bugs/seed-erases-gateway-list.md). |
 | SIGTERM resets the connections in the accept queue of `connect`, and a failed PROXY header drops the server's message. | | Already [fixed](bugs/proxy-discards-acknowledged-bytes.md). |
 | A silent first address of `--to NAME` uses the whole timeout. | | Already [fixed](bugs/serve-misses-its-server.md). |
 | A foreign rule at priority 2 or 3 breaks a default route. | | Already [fixed](bugs/default-route-skipped-its-address-rule.md). |
@@ -52,12 +52,12 @@ Unless a row says otherwise, a trial used real processes of `7dca984`, once, on 
 | A slow resolver builds a backlog for `serve --to NAME`. | | Not tried: it affects only new connections. |
 | Allowances of `writable()` never expire. | | Not tried: it concerns the memory budget, and loses no byte. |
 | DNAT of a service port to a container never connects. | | Not tried: [the manual](../docs/agent.md#limits) asks for an agent in the container. |
-| Transfers are slow for seconds after a path changes its rate or delay. | | Not tried: no flow broke in the testers' runs. |
+| Transfers are slow for seconds after a path changes its rate or delay. | | Not tried: no flow broke in the runs that showed it. |
 | systemd kills a gateway that stays `starting`. | | Not tried: the units cannot run on this machine. |
 
 ## What the journal had left open
 
-A figure means that the tester's script was run again.
+A figure means that the reproduction script was run again.
 
 | suspicion | trial | result |
 |---|---|---|
@@ -73,13 +73,13 @@ A figure means that the tester's script was run again.
 | A lost last ACK times out the backend's socket. | A clean close after 0.8 s. | Already [fixed](bugs/lost-last-ack-at-a-move.md). |
 | A restart, or another window scale, breaks a TUN backend's unaccepted connections. | 0 of 100 broke, in each. | Already fixed: [1](bugs/restart-resets-unaccepted-connections.md), [2](bugs/replayed-syn-gets-other-options.md). |
 | Stale bytes pass a sequence wrap without timestamps. | Not run again: it needs idle cores. | Already fixed: [1](bugs/kernel-without-timestamps-accepts-stale-bytes.md), [2](bugs/paused-gateway-sends-stale-plain-segments.md). |
-| 89 of 15,000 connections hang at a TUN backend. | Three runs of a tester on 0.3.0. | Did not show. |
+| 89 of 15,000 connections hang at a TUN backend. | Three runs on 0.3.0. | Did not show. |
 | An overload that outlasts `user_timeout` resets flows. | The fleet replacement above. | Reproduced with a `user_timeout` of 10 s; a documented limit. |
 | A storm on a starved VM had 204 flows with some violation. | The starved runs above. | That build's failover is gone. With the default `user_timeout`, starvation broke only time bounds. |
-| An upgrade from 0.1.0 resets flows. | Not run again. | By design: the versions do not interoperate. A tester lost no TUN flow by the changelog's steps. |
+| An upgrade from 0.1.0 resets flows. | Not run again. | By design: the versions do not interoperate. No TUN flow was lost by the changelog's steps. |
 | A backend that no gateway hears for `holder_timeout` loses its plain flows; an outside server changes its address; two acceptors share an inner address. | | Not tried: each breaks a documented assumption. Removing a service with plain flows is a known issue. |
 
-## First suspicions of the testers
+## First suspicions
 
 These were tried earlier. Each file has the result.
 
@@ -102,7 +102,7 @@ These were tried earlier. Each file has the result.
 
 **Responses 100 to 170 s after a client's half-close are lost.** Linux alone loses the same, because connection tracking removes the entry after 60 s (`nf_conntrack_tcp_timeout_close_wait`).
 With a masqueraded client, a port redirect at the server, or both, Linux alone and Pumice each lost 0 of 12 responses after 50 s, and 48 of 48 after 100, 135, 170 and 200 s. The server was reset, and the client kept waiting.
-Pumice lost 0 of 20 without a NAT, and 0 of 20 with that timeout at 3,600 s. The same trial showed [two losses that Linux alone does not have](bugs/expired-entry-ends-a-half-closed-flow.md). One is a reset of late readers, which the tester had seen after 170 s beside a restart of all gateways, and which took 200 s here.
+Pumice lost 0 of 20 without a NAT, and 0 of 20 with that timeout at 3,600 s. The same trial showed [two losses that Linux alone does not have](bugs/expired-entry-ends-a-half-closed-flow.md). One is a reset of late readers, which had first shown after 170 s beside a restart of all gateways, and which took 200 s here.
 
 **Responses of closed sockets were lost at a TUN agent's restart or upgrade in an outage,** 4 and 46 of 200. Both are [traced](bugs/closed-sockets-lost-at-a-restart.md).
 
@@ -115,7 +115,7 @@ The product keeps its [assumption](../docs/guarantees.md#assumptions) that both 
 
 ## Devices that miss new gateways
 
-A [dropped list watch](bugs/gateway-restart-drops-a-list-watch.md) does not explain all of that tester's runs on `2ae139a6`.
+A [dropped list watch](bugs/gateway-restart-drops-a-list-watch.md) does not explain all of those runs on `2ae139a6`.
 
 **Untraced: 1 or 2 of 6 idle devices stalled although a keepalive was due between the restart and the old gateways' end.** That showed in four cases, each run once. The simulator's idle device renewed its watch and kept its flow.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Both polls run on tokio's blocking threads, and health changes do not wait for the weight.
 
-The same tester found that a restarted TUN agent with a weight file refused connections: it offered the weight 0 until its first poll. It now reads the file before it starts.
+The same runs showed that a restarted TUN agent with a weight file refused connections: it offered the weight 0 until its first poll. It now reads the file before it starts.
 
 **Tests.** `connections_continue_while_the_weight_file_or_the_credential_cannot_be_read`, with FIFOs, and `first_offer_has_the_weight_of_the_file`.

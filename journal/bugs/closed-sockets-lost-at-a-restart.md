@@ -22,7 +22,7 @@ This showed in one of 44 runs with a restart, in which 22 of 1,000 responses wer
 The device's driver dropped the retransmission, which Linux takes for local congestion and repeats after 0.5 s. That second timeout ended the sockets. A little later the kernel has deactivated the device's queue, and the drop is silent.
 
 With one socket, a short limit and 0.3.1, the agent was killed around such a timeout. The response was lost in both runs whose retransmission reached the driver, and in none of the other seven.
-The tester's run has no capture, so that it had this cause is inferred from the consecutive clients and the rarity.
+The failed run has no capture, so that it had this cause is inferred from the consecutive clients and the rarity.
 
 **Not fixed.** Linux alone ends these sockets at the first of the two timeouts, and no agent runs at either, so it is a [limit](../../docs/guarantees.md#limits-of-tcp). A queueing discipline on the device might hide the drop, at the price of its lock for every packet; that was not tried.
 

@@ -4,6 +4,6 @@
 
 **Root cause.** The cookie's SYN-ACK agreed to timestamps, and the agent put those of the handshake on every segment of the kernel. The client took the connection's age for a round trip.
 
-**Fix.** None of its own. The bridge now supplies the timestamps of every flow whose kernel has none, and echoes the peer's latest. The tester's case then stalled for 0.3 s after each death.
+**Fix.** None of its own. The bridge now supplies the timestamps of every flow whose kernel has none, and echoes the peer's latest. The reproduction then stalled for 0.3 s after each death.
 
 **Test.** `cookie_flow_echoes_the_clients_latest_timestamp`.

@@ -6,7 +6,7 @@ A full accept queue at the handshake had the same effect on up to 17 of 40 flows
 **Cause.** [The empty segment that ends the deferral](restart-resets-unaccepted-connections.md) was 8 sequence numbers ahead. Connection tracking took those for unacknowledged data until the client had sent 8 bytes, and kept the entry for 300 s instead of 5 days.
 
 **Fix.** The segment is now 4 ahead, the least that cannot validate a SYN cookie. If [such a flow](entry-refresh-shortens-a-clients-nat-entry.md) has received only 1 to 3 bytes, it gets an old ACK at each check, once a minute, which refreshes its entry.
-With that timeout lowered to 5 s, the tester's cases lost 0 of 8 and 0 of 40 pushes.
+With that timeout lowered to 5 s, the reproductions lost 0 of 8 and 0 of 40 pushes.
 
 **Rejected.** Ending the deferral with the data itself would again reset such a flow if the agent is killed before the socket has answered.
 

@@ -5,7 +5,7 @@
 **Cause.** The resumed gateway delivered the first flight, the sender repeated it needlessly, and the client's answers differed only in their D-SACK blocks. Linux's connection tracking (`tcp_in_window`) counts a segment with the direction, numbers and window of the previous one as a retransmission.
 From the third it applies `nf_conntrack_tcp_timeout_max_retrans`, 300 s, until a different segment passes. These ACKs were the flow's last packets.
 
-The tester also saw short timeouts at the plain server of a TUN agent's outbound flows. Two captures showed the mirror image: the server's retransmissions waited in the paused gateway, and the inside end answered them with four identical ACKs.
+The same runs showed short timeouts at the plain server of a TUN agent's outbound flows. Two captures showed the mirror image: the server's retransmissions waited in the paused gateway, and the inside end answered them with four identical ACKs.
 
 **Fix.** The agent counts each direction's duplicate ACKs of a plain flow, so the fix covers both transports. After two in a row it sends one pure ACK once the flow has been idle for 3 s, which is longer than a paused gateway keeps its queue.
 If its own last ACK was a duplicate, the window field is lower by 1. No TCP answers that ACK, and the next needs data or a FIN in between, so it cannot loop. A gap of 3 s ends a run, so keepalives draw none.

@@ -17,7 +17,7 @@ The client got 1,153 bytes and a reset. It got every byte with 0.3.0, and with a
 It saves the segment's first bytes at once. The first early ACK waits for a quarter of the limit, so that a peer behind a very slow link can still show another `SND.UNA`. No final timeout comes that soon.
 
 **Cost.** The inference is wrong if RACK's reordering window exceeds 1 s, and the peer then stays silent for 25 s. The early ACK would discard bytes that the peer lacks, and the flow would time out.
-That window is normally a quarter of the minimum RTT. The bound was 2 s at first, which left out the tester's case, a restart 1.7 s before the retransmission. Either value is a judgment, not a measurement.
+That window is normally a quarter of the minimum RTT. The bound was 2 s at first, which left out the reproduction, a restart 1.7 s before the retransmission. Either value is a judgment, not a measurement.
 
 **Tests.** `closed_socket_keeps_its_data_if_a_new_agent_sees_a_retransmission_near_the_limit` and `closed_socket_with_one_segment_in_flight_keeps_its_data_near_the_limit`.
 

@@ -10,7 +10,7 @@ Test: `late_destination_causes_no_refusal_of_another`.
 
 ## The race for each freed port
 
-The same tester had seen connects of up to 40 s with hundreds of clients and tens of thousands of ports.
+The same runs had shown connects of up to 40 s with hundreds of clients and tens of thousands of ports.
 
 **Cause.** The acceptor suggested a freed port to every SYN that conflicted until one had returned with it, so all but one conflicted again. Each freed tuple also cleared the record of failed searches, and the next SYN scanned the whole range.
 

@@ -11,5 +11,5 @@ With 256 such endpoints, the slowest took 0.13 s.
 
 ## An earlier attempt
 
-The tester coded a fix that sends the relays of every unnamed holder to the named peers while a report is full. With 24 gateways, that took the late requests from 2 of 10 to at most 1.
+Another fix was written that sends the relays of every unnamed holder to the named peers while a report is full. With 24 gateways, that took the late requests from 2 of 10 to at most 1.
 It was left out: that margin is thin, and by reading it again draws the relays of unrelated backends to those peers. A report of several pages was not tried.

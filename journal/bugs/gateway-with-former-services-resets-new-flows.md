@@ -5,7 +5,7 @@
 **Cause.** A gateway takes the candidates from its own settings. It asked the former name's backends, or nobody, and took that for a denial.
 
 **Fix.** A port that no host's block has draws no RST. Within `holder_timeout` of a peer's differing plan, neither does an address that a backend of only other services reports.
-That first version still reset all 20 of the tester's flows, whose gateway had been dead for longer. So a peer whose last plan this gateway has not applied counts until this one's next reload.
+That first version still reset all 20 flows of the failing case, whose gateway had been dead for longer. So a peer whose last plan this gateway has not applied counts until this one's next reload.
 A false positive of the address filter only withholds an RST in that time.
 
 **Not taken.** No RST at all while plans differ would delay every lost flow's reset after each rolling reload.

@@ -1,7 +1,7 @@
 # A revoked group's host could still send
 
 **Found by** an independent model tester. A host of a revoked group that dropped the gateways' answers kept writing to a plain server from the cluster's public address.
-The tester suspected the same of an endpoint whose cluster secret was retired, and the new tests showed both, also toward a device with a cached session.
+The same was suspected of an endpoint whose cluster secret was retired, and the new tests showed both, also toward a device with a cached session.
 
 **Root cause.** A sender needs a directory entry but no lease, so that a late heartbeat stalls nothing. Revoking an identifier removes its entry. Revoking a group or retiring a secret only ended the lease.
 

@@ -17,4 +17,4 @@ the value counts bytes, and a segment with an echo over 2.5 GiB old is dropped a
 [gets each SYN twice](added-timestamps-split-segments.md). Flows that an earlier release opened stay without timestamps.
 
 **Tests.** `old_segment_is_discarded_after_a_wrap_on_hosts_without_timestamps` moves 3 GiB, restarts the agent and repeats an old segment. `flow_has_timestamps_if_one_host_uses_none` covers each role.
-The tester's case passed three times out of three.
+The reproduction passed three times out of three.

@@ -4,7 +4,7 @@
 
 **Fix.** Hosts without flows have a backup too, and it is now requested. If it has another `via`, the gateway opens no flow to those addresses until its start check ends. Openers repeat their SYN, as for any unreachable acceptor.
 Keeping the former `via` meanwhile would open flows there that the later change would collide with. The gateway's backups carry the former routes meanwhile, for peers that start later.
-The first version replaced no backup for those 30 s. A tester's fuzzer of plan changes then stalled a flow of an egress rule that one restart had added and the next had removed.
+The first version replaced no backup for those 30 s. A fuzzer of plan changes then stalled a flow of an egress rule that one restart had added and the next had removed.
 
 **Cost.** A restart of all gateways with another `via` delays the new flows of that route by 30 s. A reload and a rolling restart refuse that change altogether. Each endpoint sends one more datagram after a restart with another plan.
 

@@ -10,7 +10,7 @@ Any network that delays a copy can cause this. Pumice makes the copy after about
 
 **Fix.** The copy is a harmless duplicate while the server has the connection. So for 2.5 s after an outbound flow has resent its first bytes, the host delays the segment that would end the server's state:
 the ACK of the server's FIN, which leaves it in `LAST-ACK`, or its own RST. Data and both FINs pass at once. This needs nothing of the gateway, so it also covers an old one, a paused virtual machine and a queue in the network.
-The tester's script then showed no repeat after pauses of 0.15, 1.5 and 1.85 s.
+The reproduction script then showed no repeat after pauses of 0.15, 1.5 and 1.85 s.
 
 **Cost.** Only flows that resent their first bytes pay. The server learns of their abort up to 2.5 s later, and repeats its FIN meanwhile. They keep their public port until then, and a proxy delays its exit: 2.6 to 2.8 s instead of 0.4 to 1.1 s.
 A host with 30 ports that aborted 20 such flows about every 1.7 s had 30 of 120 connections refused, and none before.

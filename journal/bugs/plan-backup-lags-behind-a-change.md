@@ -1,6 +1,6 @@
 # A plan backup lagged four heartbeats behind a change
 
-**Found by** a tester's fuzzer of plan changes, on real processes. An egress rule was added, and about 4 s later all gateways restarted without it. A flow of that rule stalled in 2 of 2 runs, and in 0 of 1 after the fix. The cause is from reading.
+**Found by** a fuzzer of plan changes, on real processes. An egress rule was added, and about 4 s later all gateways restarted without it. A flow of that rule stalled in 2 of 2 runs, and in 0 of 1 after the fix. The cause is from reading.
 
 **Cause.** Gateways replaced a backup only at every fourth heartbeat. That limits the traffic of gateways whose plans differ, but applied to all.
 

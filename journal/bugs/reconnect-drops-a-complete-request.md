@@ -4,7 +4,7 @@
 
 **Cause.** The [reconnection](busy-server-resets-a-late-handshake.md) ended when the stream had failed, although that held acknowledged data and a FIN.
 
-**Fix.** It continues for a stream that has its FIN, within the same limits. In the tester's case two messages now arrive. The third flow never completes its handshake, so nothing of it was acknowledged.
+**Fix.** It continues for a stream that has its FIN, within the same limits. In the reproduction two messages now arrive. The third flow never completes its handshake, so nothing of it was acknowledged.
 
 **Cost.** Such a stream keeps its buffer for up to 5 min.
 

@@ -5,7 +5,7 @@
 **Cause.** A relay went to a random peer, and only once. A plain peer doubles the interval of its retransmissions, so it makes about ten attempts.
 
 **Fix.** Each gateway tells its peers which of its endpoints in lease at most half of the gateways answer. Seven relays in eight go to a peer that has named one that the relaying gateway lacks.
-A peer that is not ready counts if no ready one has that endpoint: the same tester saw a backend's only gateway withdraw, because it had lost the other endpoints.
+A peer that is not ready counts if no ready one has that endpoint: in the same runs a backend's only gateway withdrew, because it had lost the other endpoints.
 The eighth stays random, since a relay can have other causes. The choice needs no holder, which a plain segment does not name.
 
 **Cost.** One frame to each peer in each period, only while such an endpoint exists. Several such endpoints with different gateways share the attempts. An endpoint of the previous release reports no count, and gets no help.

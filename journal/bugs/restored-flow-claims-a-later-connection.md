@@ -11,4 +11,4 @@ The agent asks a socket in TIME-WAIT for its numbers with an old ACK, which conn
 **Cost.** The peer retransmits a segment that meets a cold gateway before the socket has answered.
 
 **Tests.** `restored_time_wait_behind_a_firewall_claims_no_connection_of_another_backend`, and `first_data_segment_claims_only_its_bytes_and_the_exact_sequence_number`, which replaces a test that asserted the wide claim.
-The tester's first case, which had failed about half of the time, passed ten times out of ten.
+The first reproduction, which had failed about half of the time, passed ten times out of ten.

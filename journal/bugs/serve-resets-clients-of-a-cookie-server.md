@@ -5,7 +5,7 @@
 **Cause.** `serve` took a completed `connect` for an accepted connection. In a burst Linux answers with SYN cookies, and drops the final ACK while its queue is full. It then accepts only the first segment, and resets any other, or a keepalive.
 Only [a PROXY header](proxy-header-resets-a-cookie-servers-connection.md) was guarded against that.
 
-**Fix.** `serve` writes at most one segment, and sends more data or the FIN only once the server has acknowledged it or has sent something. The tester's 100 clients were then all served, in three runs.
+**Fix.** `serve` writes at most one segment, and sends more data or the FIN only once the server has acknowledged it or has sent something. The reproduction's 100 clients were then all served, in three runs.
 A limit of 536 bytes was rejected, since it would split the requests of servers that read only once.
 
 A socket cannot repeat its final ACK, so a silent client's lost handshake shows only when the server resets the first keepalive. If neither end has sent anything, `serve` then connects again. With a server that sends first, all 100 clients were served within 40 s, in three runs.

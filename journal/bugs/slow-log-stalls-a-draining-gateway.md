@@ -7,7 +7,7 @@ Its longest stall was 0.1 s before that change, and the whole drain in version 0
 
 **Cause.** After half of `drain_timeout`, a worker writes its log itself, so that the exit loses no record. It forwards nothing during a write.
 
-**Test.** `known_issue_slow_log_delays_no_established_flow_during_a_drain` shows that the worker's turn waits for the write. Only the tester's script has run the drain with real processes.
+**Test.** `known_issue_slow_log_delays_no_established_flow_during_a_drain` shows that the worker's turn waits for the write. Only the reproduction script has run the drain with real processes.
 
 ## Status
 

@@ -11,4 +11,4 @@ A gateway counts a packet of an endpoint that it does not know yet as `unauthent
 
 **Cost.** After a slow start, the first gateway of a cluster waits 2 s for its peers, as after a fast one.
 
-**Test.** `gateway_waits_for_a_directory_after_a_slow_start` covers the controller. Only the tester's script has run the runtime's call.
+**Test.** `gateway_waits_for_a_directory_after_a_slow_start` covers the controller. Only the reproduction script has run the runtime's call.

@@ -18,7 +18,7 @@ The check runs before the first heartbeat is answered, so the summaries survive.
 | it has a backup under the key that it calls retired | A rotation retires no such key. |
 | it remembers no keys | Otherwise one that was not restarted would block the return to an older file. |
 
-The tester's cases (partition, restart, simultaneous start, repair by reload, and three without a running current gateway at first) each passed 3 of 3 runs.
+The reproductions (partition, restart, simultaneous start, repair by reload, and three without a running current gateway at first) each passed 3 of 3 runs.
 
 **Cost.** A return of all gateways to an older file now needs a restart of the inside endpoints in a cluster of several, as it did in a cluster of one.
 Two gateways that lack the active key open no flow for up to 120 s, as a single one did. Each key check makes one more pass over the endpoints.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a drain takes up to two writes longer, within `drain_timeout`. In its second half, a slow write delays the flows that still use the gateway. A second signal, or a write that outlasts `drain_timeout`, still loses the records.
 
-**Test.** `stop_writes_the_records_that_wait_for_a_background_write` covers the writer. Only the tester's script has run the drain with a slow disk.
+**Test.** `stop_writes_the_records_that_wait_for_a_background_write` covers the writer. Only the reproduction script has run the drain with a slow disk.

@@ -9,6 +9,6 @@ A third found that an outage of 40 s stranded a plain client that waited for a g
 
 **Cost.** A forged plain SYN draws 12 SYN-ACKs instead of 6, for at most 1,024 SYNs in 31 s.
 
-**A wrong alarm.** One tester's case still counted 5 flows. Their clients had completed a cookie handshake before they closed, and the sockets were in the accept queue.
+**A wrong alarm.** One reproduction still counted 5 flows. Their clients had completed a cookie handshake before they closed, and the sockets were in the accept queue.
 
 **Tests.** `handshake_that_the_transport_never_answers_expires` and `plain_client_that_waits_for_a_greeting_outlasts_an_outage`.
