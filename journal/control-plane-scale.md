@@ -28,7 +28,9 @@ The alternative was a timer for each entry, and running sums for the lease check
 
 Two smaller costs showed only after a mass departure. A change copied a shard of the workers' map, and with it the reference counts of 800 departed entries; those now have a map with 4,096 shards. And each snapshot copied the set of late backends.
 
-A change was reported before workers could use it, so that a peer knew of an endpoint that only this gateway had heard, even if it died at once. The later rule that the loss of a peer unsettles the cluster covers that. The immediate report remains for a drain and for peers of version 0.3.
+A change was reported before workers could use it, so that a peer knew of an endpoint that only this gateway had heard, even if it died at once. I first reported at most four changes a second, since the loss of a peer unsettles the cluster, with exceptions for a drain and for peers of version 0.3.
+That was wrong. A gateway that crashes and restarts within 3 s has lost no peer, and adopts the full history of one that has not yet noticed the crash. It could then reset a live flow of the unreported endpoint (`restarted_gateway_adopts_no_history_that_lacks_the_last_endpoint_of_its_predecessor`).
+Now each new member or lease is reported at once, only removals wait, and the exceptions are gone. That costs one datagram for each peer and registration, or fewer under load. The table's figures are from before that.
 
 The period now counts the lapsed endpoints that have not yet been challenged eight times, or that have sent a stale heartbeat. Counting all that have lapsed within ten leases would diverge: at 100 crashes a second, each second of period adds 3,000 entries, which is 1.5 s.
 

@@ -36,7 +36,7 @@ Keeping the groups would have given equal bytes, at the price of a third kind of
 | Zones | 10 and 17 | 10 | | A hash of the zone's name. Only inside endpoints have a zone, and they hear each gateway's in its answers, so `List` is unchanged. |
 | Evictions | | 11 | 130 to 134 | An eviction is (identifier, address or zone; cluster time), and covers the epochs below that time. It was to be stored in the configuration, and became [a set of its own](evictions.md). |
 | Watchers | 11 | | 135 to 139 | A heartbeat promises the next one within a shorter period, and a watcher broadcasts a suspicion. |
-| Over 255 gateways | 12 | | | `answering_gateway_count` as 16 bits. The positional byte saturates. |
+| Over 255 gateways | 12 | | | Reserved for `answering_gateway_count` as 16 bits, and not built. The positional byte saturates, also at every endpoint of version 0.3, so a gateway takes 255 for a partition. |
 | Any number of services | 13 | 13 | 140 to 144 | The digest of the offers, which a gateway requests in pages when it differs. The positional list keeps the first 16. |
 | UDP and ping | 14 and 15 | 14 | 150 to 169 | The tags are unused: the thresholds for UDP share the list of TCP's, and any accepted heartbeat acknowledges them. Frames for parts of a datagram, direct delivery, reservation, opening and grants. A sealed record marks the protocol with a flag. |
 | Use of egress rules | 16 | | | A host's flows and refusals on its five fullest blocks. |

@@ -461,8 +461,7 @@ impl Controller {
                 self.broadcast_status(now);
             }
             let (context, peers) = (borrow_context!(self, now), self.membership.get_peers());
-            let is_draining = self.get_state() == GatewayState::Draining;
-            (self.placement).report_digest_change(context, peers, is_draining, &mut self.outbox);
+            (self.placement).report_digest_change(context, peers, &mut self.outbox);
             self.placement
                 .publish_connection_counts(context, &self.directory.registry);
             let (visibility, relay_hints) = (

@@ -213,24 +213,20 @@ impl Placement {
         digest.match_digests();
     }
 
-    /// Reports a changed list before workers can use it, or under churn a few times a period.
-    ///
-    /// A peer resets no flow of an endpoint that only this gateway has heard, even if this gateway dies before
-    /// the report, because the loss unsettles it. That holds neither for a drain nor for version 0.3.
+    /// Reports a new member or lease before workers can use it, since this gateway may be the only one to have
+    /// it and may then die. Other changes are reported at most a few times a period.
     pub fn report_digest_change(
         &mut self,
         context: &Context<'_>,
         peers: &Peers,
-        is_draining: bool,
         outbox: &mut Outbox,
     ) {
         let (reported_digest, reported_at) = self.reported_change;
         let min_interval = context.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD;
-        if let Some(digest) = &self.digest
-            && digest.get_digest() != reported_digest
-            && (context.now - reported_at >= min_interval
-                || is_draining
-                || digest.has_outdated_peer())
+        if let Some(digest) = &mut self.digest
+            && (digest.holders.take_addition()
+                || digest.get_digest() != reported_digest
+                    && context.now - reported_at >= min_interval)
         {
             self.reported_change = (digest.get_digest(), context.now);
             self.send_digest(context, peers, outbox, &[]);
@@ -248,10 +244,8 @@ impl Placement {
             || context.leases.heartbeat_period > context.config.heartbeat_period;
         let mut service_pages =
             encode_pages(digest.iter_service_reports(now).take_while(|_| is_needed));
-        // Even without entries, the frame shows this gateway's version.
-        service_pages.resize(service_pages.len().max(1), Vec::new());
         self.first_service_page =
-            (self.first_service_page + MAX_SERVICE_PAGE_COUNT) % service_pages.len();
+            (self.first_service_page + MAX_SERVICE_PAGE_COUNT) % service_pages.len().max(1);
         service_pages.rotate_left(self.first_service_page);
         service_pages.truncate(MAX_SERVICE_PAGE_COUNT);
         let bound_frames =
@@ -427,7 +421,7 @@ fn iter_members<'a>(
 
 #[cfg(test)]
 mod tests {
-    use pumice_wire::{GatewayState, ServiceId, ServiceOffer};
+    use pumice_wire::{Datagram, GatewayState, ServiceId, ServiceOffer};
 
     use super::*;
     use crate::controller::fixture::{
@@ -531,5 +525,75 @@ mod tests {
                 has_full_history
             );
         }
+    }
+
+    /// Gateway 1 alone hears endpoint 8, crashes and restarts. Gateway 2 has not noticed that loss yet.
+    #[test]
+    fn restarted_gateway_adopts_no_history_that_lacks_the_last_endpoint_of_its_predecessor() {
+        for (endpoint_ids, has_full_history) in [(&[7][..], true), (&[7, 8], false)] {
+            let (fixtures, mut outbox) = ([1, 2].map(create_plain_fixture), create_outbox());
+            let [own, peer] = &fixtures;
+            let [mut predecessor, mut survivor] = [(own, 1), (peer, 2)]
+                .map(|(fixture, id)| Placement::new(&fixture.create_context(0), id));
+            let deliver_reports =
+                |outbox: &mut Outbox, receiver: &mut Placement, index: usize, millis| {
+                    let (fixture, sender) = (&fixtures[index], &fixtures[1 - index]);
+                    for datagram in take_datagrams(outbox) {
+                        receiver.handle_report(
+                            &fixture.create_context(millis),
+                            &create_peers(fixture, 2 - index as u8),
+                            sender.config.control_address,
+                            &parse_first_frame(&datagram),
+                        );
+                    }
+                };
+            let context = peer.create_context(20_000);
+            survivor.apply_entry_changes(&context, &peer.create_registry(&[7], 20_000));
+            for (millis, ids) in [(20_000, &[7][..]), (20_100, endpoint_ids)] {
+                let context = own.create_context(millis);
+                predecessor.apply_entry_changes(&context, &own.create_registry(ids, millis));
+                predecessor.report_digest_change(&context, &create_peers(own, 2), &mut outbox);
+                deliver_reports(&mut outbox, &mut survivor, 1, millis);
+            }
+
+            let context = own.create_context(21_000);
+            let mut successor = Placement::new(&context, 3);
+            successor.apply_entry_changes(&context, &own.create_registry(&[7], 21_000));
+            let peers = create_peers(peer, 1);
+            survivor.send_reports(&peer.create_context(21_000), &peers, &mut outbox);
+            deliver_reports(&mut outbox, &mut successor, 0, 21_000);
+            assert_eq!(
+                check_full_history(&mut successor, own, 21_000),
+                has_full_history
+            );
+        }
+    }
+
+    #[test]
+    fn reports_of_more_services_than_fit_take_turns() {
+        let (fixture, mut outbox) = (create_plain_fixture(1), create_outbox());
+        let mut context = fixture.create_context(10_000);
+        context.leases.heartbeat_period *= 2;
+        let mut placement = Placement::new(&context, 1);
+        let period = fixture.config.heartbeat_period;
+        let recent_draws = &mut placement.digest.as_mut().unwrap().recent_draws;
+        recent_draws.update_services((Instant::ZERO, period), period, (0..2000).map(ServiceId));
+        let mut service_ids = std::collections::BTreeSet::new();
+        let counts = [(); 2].map(|()| {
+            placement.send_reports(&context, &create_peers(&fixture, 2), &mut outbox);
+            for datagram in take_datagrams(&mut outbox) {
+                for frame in Datagram::parse(&datagram).unwrap().iter_frames() {
+                    if let Ok(Frame::ServiceDigests { mut services, .. }) = frame {
+                        let read_report =
+                            || peer_agreement::ServiceReport::read(&mut services).ok();
+                        service_ids
+                            .extend(std::iter::from_fn(read_report).map(|own| own.service_id));
+                    }
+                }
+            }
+            service_ids.len()
+        });
+        assert!((1000..1200).contains(&counts[0]), "{counts:?}");
+        assert_eq!(counts[1], 2000);
     }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use pumice_gateway::{Controller, DirectoryEvent, DirectoryEventKind, SettingsError, UnreadyCause};
 use pumice_wire::GatewayInfo;
 
-/// A heartbeat counts the gateways that answer it in one byte.
-const MAX_GATEWAY_COUNT: usize = u8::MAX as usize;
+/// A heartbeat counts the gateways that answer it in one byte, which saturates.
+const MAX_GATEWAY_COUNT: usize = u8::MAX as usize - 1;
 
 #[derive(Default)]
 pub(crate) struct EventLogger {
@@ -45,7 +45,7 @@ impl EventLogger {
         if gateway_count > MAX_GATEWAY_COUNT && self.gateways.len() <= MAX_GATEWAY_COUNT {
             tracing::error!(
                 gateway_count,
-                "a cluster supports at most {MAX_GATEWAY_COUNT} gateways, or it cannot detect every partition; remove some"
+                "a cluster supports at most {MAX_GATEWAY_COUNT} gateways, or it assumes a partition and withholds the RSTs of lost plain flows; remove some"
             );
         }
         let mut old_states = BTreeMap::from_iter(

@@ -349,3 +349,31 @@ impl Peers {
         list
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pumice_wire::ServiceId;
+
+    use super::*;
+    use crate::controller::fixture::create_gateway;
+
+    #[test]
+    fn services_beyond_a_full_list_of_unserved_ones_count_as_unserved() {
+        let create_key = |id: usize| BalancerKey {
+            service_id: ServiceId(id as u64),
+            is_ipv4: true,
+        };
+        for (count, expected) in [(MAX_UNSERVED_COUNT - 1, true), (MAX_UNSERVED_COUNT, false)] {
+            let report = PeerReport {
+                gateway: create_gateway(2, GatewayState::Ready),
+                advertised_address: None,
+                leased_count: 1,
+                unserved_services: (1..=count).map(create_key).collect(),
+                arrived_at: Instant::ZERO,
+                expires_at: Instant::MAX,
+            };
+            let results = [0, 1, 1000].map(|id| report.is_serving(&create_key(id)));
+            assert_eq!(results, [true, false, expected]);
+        }
+    }
+}

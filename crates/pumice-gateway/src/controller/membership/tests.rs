@@ -183,3 +183,27 @@ fn relay_group_names_only_endpoints_without_a_lease_here() {
     };
     assert_eq!(*membership.get_relay_hints().groups, [expected_group]);
 }
+
+/// With a count of 255, any number of further gateways may be unheard.
+#[test]
+fn saturated_count_of_gateways_is_taken_for_a_partition() {
+    for (gateway_count, is_partitioned) in [(254, false), (255, true)] {
+        let mut fixture = Fixture::new(1);
+        fixture.leases.leased_count = 1;
+        let (mut membership, context) = (create_membership(&fixture), fixture.create_context(5000));
+        let peers = (2..=gateway_count).map(|index| create_gateway(index, GatewayState::Ready));
+        let members = peers.clone().map(|peer| (peer.data_address, peer));
+        membership.replace_members(&context, members.collect());
+        for peer in peers {
+            membership.handle_status(&context, (peer, None), 1, &[]);
+        }
+        let mut registry = fixture.create_registry(&[1], 5000);
+        for entry in registry.entries.iter_present_mut() {
+            entry.report.answering_gateway_count = gateway_count;
+        }
+        membership.update_visibility(&context, &mut registry, PERIOD / 4);
+        let visibility = membership.get_visibility();
+        assert!(!visibility.has_partial_directory);
+        assert_eq!(visibility.is_partitioned(&context), is_partitioned);
+    }
+}

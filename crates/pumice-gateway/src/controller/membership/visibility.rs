@@ -265,8 +265,10 @@ impl Visibility {
 
     /// Whether other gateways may get endpoints, and then die, without this one learning of either.
     /// Endpoints count a dead gateway for less than a lease, so one that they count for longer runs.
+    /// A saturated count may include any number of unheard gateways.
     pub fn is_partitioned(&self, context: &Context<'_>) -> bool {
         self.is_isolated
+            || self.last_answering_count == u8::MAX
             || self.is_cut_off
             || self.has_unheard_gateway
                 && context.now - self.all_heard_at > context.leases.get_lease_duration()

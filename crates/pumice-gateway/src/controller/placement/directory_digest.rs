@@ -90,11 +90,6 @@ impl DirectoryDigest {
         self.holders.get_listing(None).digest
     }
 
-    /// Whether a peer is of version 0.3, and so may trust its list although this gateway has just died.
-    pub fn has_outdated_peer(&self) -> bool {
-        self.peers.values().any(|peer| !peer.has_service_digests)
-    }
-
     pub fn has_unmatched_peer(&self) -> bool {
         (self.peers.values()).any(|peer| !peer.agreement.is_matched())
     }
@@ -169,7 +164,6 @@ impl DirectoryDigest {
         reports: impl Iterator<Item = ServiceReport>,
     ) {
         if let Some(peer) = self.peers.get_mut(&process_id) {
-            peer.has_service_digests = true;
             for report in reports {
                 let own = self.holders.get_listing(Some(report.service_id));
                 peer.record_service((now, subtract_delay(now, period)), own, &report);

@@ -156,9 +156,15 @@ pub(super) struct HolderList {
     members: IndexMap<EndpointId, SmallVec<[(Member, MemberState); 1]>, FixedState>,
     listings: Listings,
     gateway_count: usize,
+    /// Whether a member or a lease has been added since [`Self::take_addition`].
+    has_addition: bool,
 }
 
 impl HolderList {
+    pub fn take_addition(&mut self) -> bool {
+        std::mem::take(&mut self.has_addition)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Member> {
         self.members.values().flatten().map(|(member, _)| member)
     }
@@ -199,7 +205,9 @@ impl HolderList {
         members: impl Iterator<Item = Member>,
     ) {
         let list = self.members.entry(endpoint_id).or_default();
+        let mut old_states = SmallVec::<[_; 2]>::new();
         for (member, state) in list.drain(..) {
+            old_states.push((member.incarnation, state));
             self.listings.apply(&member, state, Listing::remove_term);
         }
         for member in members {
@@ -209,6 +217,10 @@ impl HolderList {
             for draws in member.accepted_draws.iter() {
                 draws.rotate_generations(now, period, member.reported_at);
             }
+            self.has_addition |= !old_states.iter().any(|&(incarnation, old_state)| {
+                incarnation == member.incarnation
+                    && (old_state != MemberState::Silent || state == MemberState::Silent)
+            });
             self.listings.apply(&member, state, Listing::add_term);
             list.push((member, state));
         }
@@ -301,5 +313,20 @@ mod tests {
         let [left, right] = [&lapsed, &leased].map(list_digests);
         assert_eq!([0, 1, 2].map(|i| left[i] == right[i]), [false, true, false]);
         assert!(!lapsed.get_listing(None).is_superset(right[0], &[]));
+    }
+
+    #[test]
+    fn list_with_too_many_silent_members_is_no_subset_of_one_with_more_leases() {
+        for (count, expected) in [(MAX_PARTIAL_COUNT, true), (MAX_PARTIAL_COUNT + 1, false)] {
+            let silent = Vec::from_iter((1..=count as u32).map(|id| (id, 1000)));
+            let [mut peer, mut own] = [(); 2].map(|()| create_list(&silent));
+            insert_backend(&mut own, 1, 5000);
+            for list in [&mut peer, &mut own] {
+                list.advance_to(create_instant(2000), 3);
+            }
+            let (peer, own) = (peer.get_listing(None), own.get_listing(None));
+            let hashes = Vec::from_iter(peer.iter_partial_hashes());
+            assert_eq!(own.is_superset(peer.digest, &hashes), expected);
+        }
     }
 }

@@ -81,8 +81,6 @@ pub(super) struct PeerAgreement {
     /// On all endpoints.
     pub agreement: Agreement,
     pub services: HashMap<ServiceId, PeerService>,
-    /// Whether it sends `ServiceDigests`, which version 0.3 does not.
-    pub has_service_digests: bool,
     /// The peer's own bound for each silent backend, which it computed after the given time.
     pub silent_bounds: BTreeMap<EndpointId, (DrawBound, Instant)>,
 }

@@ -369,4 +369,16 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn more_than_256_rules_are_refused() {
+        let rules = Vec::from_iter((0..=256).map(|index| {
+            let (high, low) = (index / 256, index % 256);
+            let prefixes = [10, 100].map(|network| format!("{network}.64.{high}.{low}/32"));
+            create_rule(&[&prefixes[0]], &[&prefixes[1]], BlockSize::Automatic)
+        }));
+        let validate_rules = crate::plain::egress::validate_egress_rules;
+        assert_eq!(validate_rules(&rules[..256]), Ok(()));
+        assert_eq!(validate_rules(&rules), Err(EgressError::TooManyRules));
+    }
 }
