@@ -41,5 +41,6 @@ On Linux's TCP (`crates/pumice-cli/tests/plain/zones.rs`), a zone that was cut o
 
 ### Why some reconnecting devices wait 2 s
 
-This follows from the code and from waits of exactly 2,005 ms, and no experiment has isolated it. A SYN that is shed or delayed for 1 s is repeated, so the built-in TCP takes no sample of the round trip (Karn's rule), and its timeout stays at 2 s.
-One more loss, of the request or of the update that opens a cookie's window, then costs that timeout. It is not fixed.
+A SYN that was shed was repeated after 1 s, so the built-in TCP took no sample of the round trip (Karn's rule), and its timeout stayed at 2 s. One more loss then cost that timeout, which matches the waits of exactly 2,005 ms.
+`answer_to_a_repeated_syn_measures_the_round_trip` isolates it, and failed with 2,000 ms. The timestamps count bytes and not time, but each copy of a SYN now has the next value, and an echo of the latest gives a sample.
+Without timestamps, or if the first copy is answered late, the backoff remains, as RFC 6298 requires.

@@ -79,6 +79,13 @@ impl Connection {
         if !header.flags.contains(TcpFlags::SYN) {
             return Events::empty();
         }
+        // Each copy of the SYN has its own timestamp, so an echo of the latest is a sample that ends the backoff.
+        if self.path.rtt.is_backed_off()
+            && (header.timestamps.zip(self.get_timestamps()))
+                .is_some_and(|(peer, own)| peer.echo == own.value)
+        {
+            self.flags.remove(Flags::SYN_REPEATED);
+        }
         self.apply_peer_syn(config, header);
         self.complete_handshake(now);
         self.flags.insert(Flags::ACK_PENDING);
@@ -107,6 +114,9 @@ impl Connection {
         }
         if self.flags.contains(Flags::SYN_SENT) {
             self.flags.insert(Flags::SYN_REPEATED);
+            if self.state == State::SynSent {
+                self.timestamps.value = self.timestamps.value.wrapping_add(1).max(1);
+            }
         } else {
             self.timestamps.value = Timestamps::compute_initial_value(now);
         }

@@ -1,5 +1,5 @@
-use pumice_tcp::{Events, State};
-use pumice_wire::SegmentHeader;
+use pumice_tcp::{Connection, Events, State};
+use pumice_wire::{SegmentHeader, Timestamps};
 
 use crate::script::*;
 
@@ -120,4 +120,39 @@ fn extreme_options_are_clamped() {
     let mut script = Script::in_established_with(build_config(), &syn);
     script.write(50);
     script.expect(&[(ACK, 1, 1, 48), (ACK, 49, 1, 2)]);
+}
+
+/// Repeats a SYN after 1 s, answers its copy `copy_index` after 20 ms, and loses the request.
+/// Returns the milliseconds until the request is repeated.
+fn measure_first_timeout(copy_index: usize) -> u128 {
+    let mut script = Script::in_syn_sent();
+    script.config.use_timestamps = true;
+    script.connection = Connection::connect(&script.config, LOCAL_START);
+    let mut syns = script.poll_headers();
+    assert_eq!(script.expire_timer(), 1000);
+    syns.extend(script.poll_headers());
+    script.advance(20);
+    let syn_ack = SegmentHeader {
+        timestamps: (syns[copy_index].0.timestamps).map(|syn| Timestamps {
+            value: 1,
+            echo: syn.value,
+        }),
+        ..build_syn(SYN | ACK)
+    };
+    assert_eq!(script.receive_header(&syn_ack, b""), Events::ESTABLISHED);
+    script.write(64);
+    assert_eq!(script.poll_headers().len(), 1);
+    script.expire_timer()
+}
+
+#[test]
+fn answer_to_a_repeated_syn_measures_the_round_trip() {
+    let timeout_millis = measure_first_timeout(1);
+    assert!(timeout_millis <= 300, "{timeout_millis} ms");
+}
+
+#[test]
+fn late_answer_to_the_first_syn_keeps_the_backoff() {
+    let timeout_millis = measure_first_timeout(0);
+    assert!(timeout_millis >= 1000, "{timeout_millis} ms");
 }
