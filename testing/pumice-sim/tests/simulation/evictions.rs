@@ -392,3 +392,48 @@ fn waiting_segment_resets_no_flow_whose_holder_returns() {
         0
     );
 }
+
+/// The gateways have no `state_directory`.
+#[test]
+fn evicted_endpoint_returns_without_its_reset_flows_after_all_gateways_restart_at_once() {
+    let (mut cluster, gateways, connection) = create_agent_flow();
+    let backend = connection.acceptor.process;
+    cluster.set_paused(backend, true);
+    cluster.evict(gateways[0], BACKEND);
+    cluster.run_for(2 * SECOND);
+    assert!(send_request(&mut cluster, connection.opener).is_some());
+    for gateway in gateways {
+        cluster.restart_gateway(gateway);
+    }
+    cluster.set_paused(backend, false);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(get_state(&cluster, backend), AgentState::Ready);
+    assert!(send_request(&mut cluster, connection.acceptor).is_some());
+    let new = cluster.connect(connection.opener.process, SERVICE);
+    cluster.exchange(new.opener, new.acceptor);
+}
+
+#[test]
+fn eviction_of_a_gateway_resets_the_plain_flows_of_a_backend_that_only_it_has_heard() {
+    for is_evicted in [false, true] {
+        let mut site = Site::new();
+        let [first, second] = site.gateways;
+        let process = site.cluster.add_backend(1);
+        site.cluster.cut_link(process, second);
+        site.cluster.run_for(5 * SECOND);
+        let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.run_for(SECOND);
+        site.cluster.exchange(opener, End { process, index: 0 });
+        site.cluster.add_backend(2);
+        site.cluster.run_for(70 * SECOND);
+        site.cluster.kill(first);
+        site.route_through(1);
+        site.cluster.run_for(10 * SECOND);
+        if is_evicted {
+            let target = EvictionTarget::Gateway(site.cluster.get_address(first));
+            site.cluster.evict(second, target);
+        }
+        let error = send_request(&mut site.cluster, opener);
+        assert_eq!(error, is_evicted.then_some(FlowError::ResetByPeer));
+    }
+}

@@ -12,6 +12,7 @@ mod configuration;
 mod congestion;
 mod cookie_handover;
 mod datagram_idle_hosts;
+mod datagram_restarts;
 mod datagram_seeds;
 mod datagram_site;
 mod datagrams;

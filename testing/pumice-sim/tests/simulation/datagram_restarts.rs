@@ -1,0 +1,72 @@
+//! What UDP loses at an agent's restart beyond the datagrams in flight.
+
+use pumice_agent::DatagramNotice;
+use pumice_sim::{SECOND, SERVICE};
+use pumice_wire::{DatagramPacket, build_datagram_packet};
+
+use crate::datagram_site::*;
+
+/// One socket sends to `server_port` twice a second for a minute, from one public port.
+fn assert_lasting_mapping_is_saved(server_port: u16) {
+    let (mut site, _, host) = DatagramSite::new(0).start_default();
+    let server = get_peer_address(0, server_port);
+    let flow = create_udp_flow(site.get_socket_address(host, server.ip, 5000), server);
+    for _ in 0..120 {
+        site.send_from_host(host, build_datagram_packet(&flow, b"request"));
+        site.cluster.run_for(SECOND / 2);
+    }
+    let packets = site.receive_packets(None);
+    let mut sources = Vec::from_iter(
+        (packets.iter()).map(|bytes| DatagramPacket::parse(bytes).unwrap().flow.tuple.source),
+    );
+    sources.dedup();
+    assert_eq!((packets.len(), sources.len()), (120, 1));
+    let is_saved = site.cluster.update_stack(host, |stack, _| {
+        std::iter::from_fn(|| stack.get_agent_mut().poll_datagram_notice())
+            .any(|notice| matches!(notice, DatagramNotice::Save(_)))
+    });
+    assert!(is_saved, "the mapping is not saved");
+}
+
+#[test]
+fn lasting_mapping_is_saved() {
+    assert_lasting_mapping_is_saved(7000);
+}
+
+#[test]
+#[should_panic(expected = "the mapping is not saved")]
+fn known_issue_lasting_mapping_to_port_53_is_saved() {
+    assert_lasting_mapping_is_saved(53);
+}
+
+/// The server answers one request with a datagram each second. No part of its record is saved, so a new
+/// process stands for the restarted agent.
+#[test]
+#[should_panic(expected = "the replies have stopped")]
+fn known_issue_stream_of_replies_outlasts_a_restart_of_its_agent() {
+    let (mut site, [gateway, _], mut host) = DatagramSite::new(0).start_default();
+    let request = create_udp_flow(get_peer_address(0, 7000), SERVICE);
+    let address = site.cluster.get_address(gateway);
+    site.send_from_peer(address, &build_datagram_packet(&request, b"request"));
+    site.cluster.run_for(SECOND / 10);
+    let packet = site.receive_packets(Some(host)).pop().unwrap();
+    let tuple = DatagramPacket::parse(&packet).unwrap().flow.tuple;
+    let reply = build_datagram_packet(&create_udp_flow(tuple.destination, tuple.source), b"reply");
+    let count_replies = |site: &mut DatagramSite, host| {
+        for _ in 0..10 {
+            site.cluster.update_stack(host, |stack, now| {
+                _ = stack.get_agent_mut().send_ip_packet(now, &reply);
+            });
+            site.cluster.run_for(SECOND);
+        }
+        site.receive_packets(None).len()
+    };
+    assert_eq!(count_replies(&mut site, host), 10);
+    site.cluster.kill(host);
+    host = site.add_host(1);
+    site.cluster.run_for(2 * SECOND);
+    assert!(
+        count_replies(&mut site, host) > 0,
+        "the replies have stopped"
+    );
+}
