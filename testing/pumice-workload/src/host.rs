@@ -112,8 +112,6 @@ impl<'a> Host<'a> {
             .find_lifetime(id.endpoint)
             .map_or(0, |lifetime| lifetime.start);
         let mut config = plan.get_agent_config(credential, start);
-        // Inside endpoints choose gateways themselves also behind routers, as docs/ecmp.md recommends.
-        config.anycast = config.anycast.filter(|_| config.credential.is_none());
         let link = plan.get_link(id);
         config.is_plain_peer = link.is_plain;
         let zone = plan

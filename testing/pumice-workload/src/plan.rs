@@ -246,11 +246,12 @@ impl Plan {
     /// Returns the product's defaults with the scenario's overrides, for a host started at `time`.
     pub fn get_agent_config(&self, credential: Option<Credential>, time: Micros) -> AgentConfig {
         let scenario = self.schedule.scenario();
+        let uses_anycast = scenario.cluster.steering != Steering::Endpoint
+            && (credential.is_none() || scenario.cluster.inside_anycast);
         AgentConfig {
             credential,
             seeds: self.get_seeds(time),
-            anycast: (scenario.cluster.steering != Steering::Endpoint)
-                .then_some(self.options.anycast),
+            anycast: uses_anycast.then_some(self.options.anycast),
             is_tracing: true,
             attach_backup: scenario.cluster.attach_backup,
             user_timeout: scenario.get_user_timeout(),

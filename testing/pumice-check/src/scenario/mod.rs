@@ -103,6 +103,8 @@ pub struct Cluster {
     /// Who chooses a packet's gateway.
     #[serde(deserialize_with = "deserialize_ignoring_case")]
     pub steering: Steering,
+    /// Whether inside endpoints also leave the choice of a gateway to the emulated routers.
+    pub inside_anycast: bool,
     /// How long emulated routers keep using a failed gateway.
     pub detection_delay: ConfigDuration,
     /// The number of zones; see [`Self::find_zone`].
@@ -148,6 +150,7 @@ impl Default for Cluster {
             workers: 1,
             gateway_cores: None,
             steering: Steering::Endpoint,
+            inside_anycast: false,
             detection_delay: Duration::from_secs(1).into(),
             zones: 1,
             backends: 0,

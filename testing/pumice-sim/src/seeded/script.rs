@@ -64,6 +64,7 @@ pub const VANISH_OFFSET: u64 = 1000 * OTHER_SIZE_OFFSET;
 /// Adding this to any seed below it repeats its script with a model of the XDP program in each gateway.
 pub const OFFLOAD_OFFSET: u64 = 2 * VANISH_OFFSET;
 /// Adding this to any seed below it repeats its script with zones, and evicts each process that stops.
+/// In half of those seeds, inside endpoints choose gateways themselves also behind routers.
 pub const ZONE_OFFSET: u64 = 2 * OFFLOAD_OFFSET;
 
 /// Settings that scenario files cannot express.
@@ -162,6 +163,7 @@ impl Script {
             let mut script = Self::generate(seed % ZONE_OFFSET);
             let cluster = &mut script.scenario.cluster;
             cluster.zones = 2 + seed as u32 % 2;
+            cluster.inside_anycast = seed / 4 % 2 == 0;
             return script;
         }
         if let Some(seed) = seed.checked_sub(OFFLOAD_OFFSET) {
@@ -367,6 +369,7 @@ fn draw_cluster(generator: &mut Generator, user_timeout: Micros) -> Cluster {
             Steering::Ecmp,
             Steering::EcmpModulo,
         ]),
+        inside_anycast: true,
         detection_delay: to_duration(generator.draw_scale(10 * MILLISECOND..=SECOND)),
         backends,
         services: generator.draw_count(1..=backends.min(2)),
