@@ -8,6 +8,7 @@ use crate::{EndRecord, Promise, Side, UnknownSessionRecord};
 impl Checker<'_> {
     /// A late segment at its own endpoint, or at that endpoint's successor, is harmless. So an arrival
     /// counts only if this host has a record of its session that names two other ends.
+    /// The plain flows of one tuple share a session, so a record expires once a later flow is established.
     pub(super) fn check_misdeliveries(
         &mut self,
         arrivals: &[UnknownSessionRecord],
@@ -34,8 +35,15 @@ impl Checker<'_> {
                 };
                 end.endpoint.target != receiver && peer.is_some_and(|peer| peer != receiver)
             };
-            if let known_ends @ [end, ..] = &session_ends[&session][..]
-                && known_ends.iter().all(excludes_receiver)
+            let known_ends = session_ends[&session].iter();
+            let latest_opened_at = (known_ends.clone())
+                .filter(|end| end.side == Side::Opener)
+                .filter(|end| end.established_at.is_some_and(|time| time <= at))
+                .map(|end| end.opened_at)
+                .max();
+            let mut current_ends = known_ends.filter(|end| Some(end.opened_at) >= latest_opened_at);
+            if let Some(end) = current_ends.clone().next()
+                && current_ends.all(excludes_receiver)
             {
                 let detail = format_args!(
                     "a segment of session {session:#x} reached {receiver}, which is neither of its ends"

@@ -283,6 +283,32 @@ fn p2_fails_when_another_backend_discards_a_segment_of_the_flow() {
 }
 
 #[test]
+fn p2_fails_when_a_former_holder_discards_a_segment_of_the_next_flow_on_its_tuple() {
+    for (at, is_violated) in [(SECOND, false), (3 * SECOND, true)] {
+        let mut run = Run::new();
+        let former = *run.get_end(FLOW, Acceptor);
+        let mut peer = run.get_end(FLOW, Opener).peer.unwrap();
+        peer.target = Target::new(Role::Backend, 1);
+        let next = run.get_end(OTHER_FLOW, Opener);
+        (next.session, next.peer) = (former.session, Some(peer));
+        (next.opened_at, next.established_at) = (2 * SECOND, Some(2 * SECOND));
+        let accepted = run.get_end(OTHER_FLOW, Acceptor);
+        (accepted.session, accepted.opened_at) = (former.session, 2 * SECOND);
+        run.0.unknown_sessions.push(UnknownSessionRecord {
+            receiver: former.endpoint.target,
+            session: former.session,
+            at,
+        });
+        let report = run.check_alone().to_string();
+        assert_eq!(
+            report.contains("neither of its ends"),
+            is_violated,
+            "{report}"
+        );
+    }
+}
+
+#[test]
 fn p4_exempts_an_unreachable_holder() {
     for (resumed_at, expected) in [(7 * SECOND, &[][..]), (4 * SECOND, &[P4])] {
         let mut run = Run::new();
