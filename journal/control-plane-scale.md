@@ -58,7 +58,7 @@ Heartbeats after the segment had a second use: they show a gateway that this one
 
 Extending the model meant listing the ways in which a backend gets a flow, and one had no SYN-ACK: the handover of a client with a SYN cookie. Its draw was never recorded, so the flow could be reset while its backend was silent. `silent_backend_keeps_a_flow_that_it_has_taken_over_with_a_cookie` covers it.
 
-Outbound flows still need the digest of all endpoints, so steady crashes delay their RSTs.
+Outbound flows still need the digest of all endpoints, so steady crashes delay their RSTs. That is a known issue: a digest for each host would not fit a report.
 
 ## Watchers
 
@@ -75,7 +75,16 @@ A false suspicion must end quickly, or the few unsuspected backends would get al
 Watchers added a feedback loop. With six benchmarks at once, each controller got about a fifth of a core, took its queued heartbeats for missing ones, and challenged their senders: 29 to 35% CPU, and a median delay of up to 11 s. Now an endpoint is late only if the socket has been emptied since its heartbeat was due.
 The scripted backends got the agent's pacing in the same step, so I cannot say what each gained. Together they gave 18 to 28% and medians of up to 1.1 s, but the p99 stayed at 8 to 69 s: the threads waited for a core three to four times as long as they ran. Alone, the same scenarios kept up.
 
-I also ran 2,000 plain seeds with a period of several seconds. None reset a live flow. 31 failed checks that assume a lease of 3 s: 46 late resets, and one outbound flow that its server had not accepted when the run ended. I did not trace those.
+I also ran 2,000 plain seeds with a period of several seconds. None reset a live flow. 31 failed checks that assume a lease of 3 s: 46 late resets, and one outbound flow that its server had not accepted when the run ended.
+
+A later sweep, with `max_heartbeat_rate = 1`, failed 28 of the first 2,000 plain seeds, all by late resets. The unaccepted flow did not recur, and remains untraced.
+
+| seeds | cause | result |
+|---|---|---|
+| 23 | The final check starts `holder_timeout` and 20 s after the faults. A lease of three long periods precedes that timeout, and two periods follow a gateway's start or end. | They pass if the check waits 20 s longer, so these are the documented waits. |
+| 5 | A retired service had no record of recent draws, so its evidence needed two heartbeat periods. A lookup waits 10 s, so with a period of 15 s the RST might never come. | Fixed: `lost_flow_of_a_retired_service_is_reset_within_5_s_although_heartbeats_are_rare`. |
+
+With the fix, and a check that waits 30 s longer, all 2,000 pass.
 
 ## 40 XDP gateways on ten cores
 

@@ -389,6 +389,11 @@ impl RetiredIndex {
         self.services.is_empty() && self.egress.is_empty()
     }
 
+    /// The retired services whose flows may go on. Some may repeat.
+    pub fn iter_live_service_ids(&self) -> impl Iterator<Item = ServiceId> {
+        (self.services.values().flatten()).filter_map(|&(id, is_reset)| (!is_reset).then_some(id))
+    }
+
     /// The owners of the plain flows between `address` and `peer`, each with whether they are reset.
     pub fn iter_owners(
         &self,

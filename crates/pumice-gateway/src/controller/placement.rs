@@ -152,7 +152,9 @@ impl Placement {
         digest.match_digests();
         // The last report of a backend in lease is usually younger than this.
         let window = context.leases.heartbeat_period * (LEASE_PERIOD_COUNT + 1);
-        let service_ids = (context.policy.settings.services.iter()).map(|own| own.service_id);
+        let service_ids = (context.policy.settings.services.iter())
+            .map(|own| own.service_id)
+            .chain(context.policy.retired.iter_live_service_ids());
         let service_draws =
             (digest.recent_draws).update_services((now, period), window, service_ids);
         let is_partitioned = visibility.is_partitioned(context)

@@ -5,6 +5,7 @@ use pumice_check::Micros;
 use pumice_sim::{BACKEND_PORT, End, FilterAction, ProcessId, RuleId, SECOND, SERVICE};
 use pumice_wire::Frame;
 
+use crate::fixtures::clear_caches;
 use crate::plain_site::Site;
 
 /// A site with the heartbeat period of 30,000 endpoints, 15 s, and `COUNT` backends.
@@ -64,6 +65,26 @@ fn lost_flow_is_reset_within_5_s_although_heartbeats_are_15_s_apart() {
     let (mut site, [backend]) = create_large_site();
     let openers = create_lost_flows(&mut site, backend);
     site.cluster.run_for(SECOND);
+    for opener in openers {
+        let error = send_and_wait(&mut site, opener, 5 * SECOND);
+        assert_eq!(error, Some(FlowError::ResetByPeer));
+    }
+}
+
+/// One flow stays live, so that the service is not released.
+#[test]
+fn lost_flow_of_a_retired_service_is_reset_within_5_s_although_heartbeats_are_rare() {
+    let (mut site, [backend]) = create_large_site();
+    let openers = create_lost_flows(&mut site, backend);
+    site.cluster.run_for(SECOND);
+    site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(SECOND);
+    let mut settings = site.cluster.settings.clone();
+    settings.services.clear();
+    (site.cluster).update_gateway(site.gateways[0], |gateway, now| {
+        gateway.controller.replace_settings(now, settings).unwrap()
+    });
+    site.cluster.run_for(100 * SECOND);
     for opener in openers {
         let error = send_and_wait(&mut site, opener, 5 * SECOND);
         assert_eq!(error, Some(FlowError::ResetByPeer));
@@ -148,4 +169,52 @@ fn silent_backend_keeps_a_flow_that_it_has_taken_over_with_a_cookie() {
     site.cluster.run_for(30 * SECOND);
     let flows = &site.cluster.get_endpoint(second).unwrap().flows;
     assert_eq!(flows[0].received, b"request");
+}
+
+/// Loses an outbound flow, whose server then sends. With `has_crashes`, two backends crash each second. The
+/// lease of each ends 2 s earlier at one of the gateways, as if its heartbeats there had another phase.
+fn assert_outbound_flow_is_reset(has_crashes: bool) {
+    let mut site = Site::new();
+    site.cluster.network.is_recording = false;
+    let client = site.cluster.add_client(1);
+    let backends = Vec::from_iter((2..26).map(|id| site.cluster.add_backend(id)));
+    site.cluster.run_for(70 * SECOND);
+    let opener = (site.cluster).start_connect(client, 0, site.get_server_address());
+    site.cluster.run_for(5 * SECOND);
+    let process = site.peer;
+    let acceptor = End { process, index: 0 };
+    site.cluster.exchange(opener, acceptor);
+    site.cluster.run_for(SECOND);
+    site.cluster.kill(client);
+    site.cluster.add_client(1);
+    for gateway in site.gateways {
+        clear_caches(&mut site.cluster, gateway);
+    }
+    for index in 0..10 {
+        for side in (0..2).filter(|_| has_crashes) {
+            (site.cluster).cut_link(backends[2 * (index + 2) + side], site.gateways[side]);
+            site.cluster.kill(backends[2 * index + side]);
+        }
+        if index == 5 {
+            site.cluster.send(acceptor, b"response");
+        }
+        site.cluster.run_for(SECOND);
+    }
+    let error = site.cluster.get_flow(acceptor).error;
+    assert_eq!(
+        error,
+        Some(FlowError::ResetByPeer),
+        "the server has no RST after 5 s"
+    );
+}
+
+#[test]
+fn lost_outbound_flow_is_reset_within_5_s() {
+    assert_outbound_flow_is_reset(false);
+}
+
+#[test]
+#[should_panic(expected = "the server has no RST after 5 s")]
+fn known_issue_lost_outbound_flow_is_reset_within_5_s_while_backends_crash() {
+    assert_outbound_flow_is_reset(true);
 }
