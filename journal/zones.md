@@ -35,6 +35,8 @@ These runs had routers that kept a backend's replies in its zone, which the lab'
 
 In the last run, 99.9% of the flows were reset within 7.9 s. The rest, and the failures of P2 in the invalid run, are not explained.
 A later run of a quarter of the flows, with the scenario's own `ecmp` and a debug build at a load of 50 to 91, took 3.8 s, 10.4 s and 18.9 s, and the promises held. The cause of that longer tail was not isolated.
+An overloaded variant ran after a gateway had begun to cache a plain client's backend only at its SYN-ACK: 200,000 flows and 100,000 reconnections, a debug build, and everything on two cores of a machine at a load of 65 to 93.
+P2 held for all 218,745 established flows, which fits that fix as the cause, but one run does not prove it. The run was far beyond capacity and invalid: the generator was 0.9 s late, 18,745 reconnections succeeded, and stalls exceeded the `user_timeout` of 40 s, with 151,964 violations of P1, 40,073 of P4 and 60,565 of P5.
 The lab counted 1.2% of the inside bytes across zones with agents, and 20.5% in the table's last run, which includes the queries for the dead zone's flows.
 
 On Linux's TCP (`crates/pumice-cli/tests/plain/zones.rs`), a zone that was cut off and lost a gateway served 20 exchanges and 20 new connections in at most 63 ms. After a zone's eviction, the last client that had backed off was reset in 2.15 s.
