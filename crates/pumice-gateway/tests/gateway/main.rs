@@ -18,3 +18,4 @@ mod rotation;
 mod route_changes;
 mod segment_sizes;
 mod service_limits;
+mod stale_entries;
