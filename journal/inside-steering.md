@@ -36,4 +36,23 @@ The one other test that failed was `shedding_gateways_keep_p4_with_either_steeri
 | choose gateways, and the model's routers spread datagrams without a segment | 0.6 s | **13,900** | 7,500 |
 
 Nearly every late flow had one gateway. The model's routers give that one every datagram without a segment, and it received 27,600 probes of devices and six times the SYNs of its neighbour. Spreading those removes the stall, but the probes then double and cost connections.
-Why that gateway keeps up when backends use `anycast` was not found. So the rules stay, and the stall is a known issue of the recommended setting.
+So the rules stayed.
+
+## The cause
+
+[One scheduler](one-scheduler.md) later lowered that stall to 1.8 s, but not the probes. Counts of each frame type showed a loop with two stable states.
+A new device with `anycast` probed until it heard any gateway, beside its SYN. Once the sockets for SYNs overflowed, the gateways answered about 2,700 probes in 4 s in place of as many SYNs. They then answered fewer SYNs than arrived, so the sockets stayed full.
+With `anycast` at the backends, the gateways began to shed earlier (30 of 40 after 1 s, against 13), and stayed in the other state.
+
+A device now sends no such probe while its first handshake is pending, as was already so without `anycast`. Each row is one run.
+
+| backends | datagrams without a segment | longest stall, before; after | completed connections | probes |
+|---|---|---|---|---|
+| use `anycast` | to one gateway | 0.6 s; 0.3 s | 18,400; 18,500 | 1,200; 120 |
+| use `anycast` | spread | 0.4 s; 0.4 s | 18,100; 18,400 | 950; 120 |
+| choose gateways | to one gateway | 1.8 s; 0.8 s | 17,900; 17,800 | 25,100; 1,900 |
+| choose gateways | spread | 0.5 s; 0.9 s | **14,000; 17,700** | 54,800; 1,900 |
+
+The third row is erratic: 0.5% fewer or more connections gave 1.2 and 1.1 s before, and 2.8 and 1.3 s after. The last row gave 0.6 to 1.0 s at three nearby rates.
+In the third row one gateway gets every device's denial of a late SYN-ACK. Each costs four datagrams, which takes about half of that gateway. Real routers hash a denial by its sender's address, so they spread them.
+The socket for SYNs still overflows during the recoveries, so a connection can take 14 to 23 s until it is accepted or refused, against 3 to 4 s with `anycast` at the backends.

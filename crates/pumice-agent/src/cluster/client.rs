@@ -588,6 +588,8 @@ impl ClusterClient {
         match prober.link.anycast {
             // Behind routers a host needs no list. It probes only to learn that the cluster exists.
             Some(_) if host.horizon.is_some() => host.refresh_timer = RefreshTimer::STOPPED,
+            // The answer to its SYN shows that too. In an overload, probes would displace those answers.
+            Some(_) if host.connect_limiter.is_first_handshake_pending() => {}
             Some(address) => prober.send_probe(address),
             // The SYNs of a new host already try one seed after another. With one seed, it first awaits
             // their answer, since a refused host needs no list.

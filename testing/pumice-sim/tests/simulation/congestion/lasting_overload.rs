@@ -143,6 +143,16 @@ fn shedding_gateways_keep_p4_if_only_devices_use_anycast() {
 }
 
 #[test]
+fn probes_of_new_devices_displace_no_refusals_at_shedding_gateways_behind_routers() {
+    let storm = Storm {
+        are_backends_steering: true,
+        are_control_datagrams_spread: true,
+        ..create_shedding_storm(true)
+    };
+    check_overload(storm, 2 * SECOND, 16_000);
+}
+
+#[test]
 fn probes_of_waiting_openers_do_not_prolong_a_storm_at_shedding_gateways() {
     let storm = Storm {
         burst_time: SINGLE_LOSS.burst_time,

@@ -32,6 +32,7 @@ const SINGLE_LOSS: Storm = Storm {
     duration: 20 * SECOND,
     is_routed: false,
     are_backends_steering: false,
+    are_control_datagrams_spread: false,
     has_shared_hosts: false,
     shedding_divisor: 1,
     user_timeout: 120 * SECOND,

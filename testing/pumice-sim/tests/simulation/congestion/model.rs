@@ -78,6 +78,8 @@ pub struct Storm {
     pub is_routed: bool,
     /// Whether backends choose gateways themselves even so.
     pub are_backends_steering: bool,
+    /// Whether routers spread the datagrams without a segment. Otherwise one gateway gets them all.
+    pub are_control_datagrams_spread: bool,
     /// Whether the flows of each of the four outside hosts share its knowledge of gateways.
     pub has_shared_hosts: bool,
     /// Scales the gateways' `shedding_syn_count` down. With 1, no queue of the model reaches it.
@@ -167,18 +169,22 @@ impl Model {
             router,
             tick_time: Rc::default(),
         };
-        model.route_around(0);
+        model.route_around(storm, 0);
         model
     }
 
     /// Hashes each direction's inner source port over the gateways from `victim_count` on.
-    fn route_around(&self, victim_count: usize) {
+    fn route_around(&self, storm: Storm, victim_count: usize) {
         let Some(router) = &self.router else { return };
         let addresses =
             Vec::from_iter(self.gateways.iter().map(|&id| self.cluster.get_address(id)));
         let gateway_count = addresses.len();
+        let control_hash = Cell::new(0);
         router.set_routing(move |datagram| {
-            let hash = datagram.iter_packets().next().map_or(0, |packet| {
+            let step = 7919 * usize::from(storm.are_control_datagrams_spread);
+            control_hash.set((control_hash.get() + step) % 65_536);
+            let packet = datagram.iter_packets().next();
+            let hash = packet.map_or(control_hash.get(), |packet| {
                 usize::from(packet.tuple.source.port ^ packet.tuple.destination.port)
             });
             let survivor = victim_count + hash / gateway_count % (gateway_count - victim_count);
@@ -356,7 +362,7 @@ impl Storm {
                 for &victim in &model.gateways[..self.victim_count] {
                     model.cluster.kill(victim);
                 }
-                model.route_around(self.victim_count);
+                model.route_around(self, self.victim_count);
                 traffic = model.record_traffic(&connections);
                 let mut random = ChaCha8Rng::seed_from_u64(0);
                 (model.cluster.network).add_filter(FilterAction::Drop, move |_| {
