@@ -796,6 +796,25 @@ fn first_backend_waits_one_lease_at_a_gateway_with_an_unset_clock() {
     );
 }
 
+/// The backend has had one acceptance, and has neither a flow nor a lease when the gateway returns.
+#[test]
+fn gateway_with_an_unset_clock_registers_a_young_survivor_at_once() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    cluster.run_for(5 * SECOND);
+    cluster.add_backend(1);
+    cluster.run_for(SECOND / 2);
+    cluster.kill(gateway);
+    cluster.run_for(5 * SECOND);
+    cluster.gateway_wall_clock_millis -= UNSET_LAG_MILLIS;
+    let gateway = cluster.restart_gateway(gateway);
+    cluster.run_for(SECOND);
+    let states = cluster.update_gateway(gateway, |gateway, now| {
+        Vec::from_iter((gateway.controller.iter_endpoints(now)).map(|endpoint| endpoint.state))
+    });
+    assert_eq!(states, Some(vec![EndpointState::Leased]));
+}
+
 /// Starts backend 1, which gets its challenge. The returned rule drops its answers.
 fn add_challenged_backend(cluster: &mut TestCluster) -> (ProcessId, RuleId) {
     let backend = cluster.add_backend(1);

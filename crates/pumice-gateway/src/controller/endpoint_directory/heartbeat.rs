@@ -231,7 +231,13 @@ impl HeartbeatRules<'_> {
             self.counters.count_event(event);
         }
         let precedence = heartbeat.precedence;
-        if precedence.is_leased || precedence.settled_epoch.is_some() || heartbeat.flow_count > 0 {
+        // Only an endpoint in lease gets a copy of the configuration.
+        let has_copy = (heartbeat.config.as_ref()).is_some_and(|own| own.version.generation > 0);
+        if precedence.is_leased
+            || precedence.settled_epoch.is_some()
+            || heartbeat.flow_count > 0
+            || has_copy
+        {
             self.cluster_clock.record_survivor();
         }
         let own_entry = (self.registry.entries.get(&endpoint_id))
