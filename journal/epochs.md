@@ -73,8 +73,10 @@ After these fixes, 1 of 50,000 seeds from 620000000 fails, and none of 15,000 wi
 | seeds | cause | change |
 |---|---|---|
 | 780022986 (P1) | The cluster time jumped by a day between the challenges and the acceptances of two processes. Each acceptance raised an epoch and then fixed it, after the gateway had recorded the former value. The successor's first flows were sealed with that value, so the old process's denial reset them. | A gateway challenges a new process again if its nonce predates a jump. The epoch that it records is then the final one, apart from steps below 1 s. |
-| 780006137, 4780006137 | A restarted gateway accepted a successor 12 ms after its start, before any survivor's heartbeat. A real one waits up to 2 s for an endpoint with a copy of the configuration, but the seeds had set that wait to zero. | Only the gateways of time zero skip the wait. |
+| 780006137, 4780006137 | A restarted gateway accepted a successor 12 ms after its start, before any survivor's heartbeat. A real one waits up to 2 s for an endpoint with a copy of the configuration, but the seeds had set that wait to zero. | A gateway skips the wait only if no endpoint has a copy. Skipping it only at time zero failed seeds 4000890200205 and 2000890301988, whose endpoints had flows before any copy existed. |
 | 770011498, 770011787, 880005943, 20247, 23603 | The stated assumption does not hold, as above, yet the checker demanded a reset within 2 s. | It demands the documented `user_timeout` if no running process had registered or been registered, a gateway's wall clock was then behind the predecessor's epoch, and the successor's epoch is lower. |
+| 4000890201472 (P5) | A gateway with an unset clock waited 3 s for a survivor, although two answered. They had been accepted for less than a lease before a longer outage, and had no flows. | A copy of the configuration also marks a survivor. |
+| 4000890205412 (P6) | A gateway heard only a superseded process, which then crashed. The checker counted its lease from the start of its successor. | It counts that lease from the crash. The bound after a registered successor is unchanged. |
 
 The first idea for the first row was that an acceptance raises no epoch. But a gateway with an unset clock answers nothing while it waits for a survivor, so its acceptance is the first answer with the right time.
 Seed 620033508 still fails. The first survivor that its gateway hears has missed the jump, and ends the wait.

@@ -66,7 +66,9 @@ impl Checker<'_> {
         }
         let log = &self.summary.log;
         let link = log.scenario.get_inside_link();
-        let lease_end = stop.finished_at + log.lease;
+        // A process that outlives its `move` renews its lease at each gateway that has not heard the successor.
+        let late_stop = (self.superseded_stops.iter()).find(|stop| stop.0 == departed);
+        let lease_end = late_stop.map_or(stop.finished_at, |stop| stop.1) + log.lease;
         let goodbye =
             (stop.action == Action::Drain && was_registered(own_lifetime)).then_some(stop);
         let successor = successor.filter(|_| is_successor_registered);

@@ -59,6 +59,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         windows: &history.windows,
         answers: &history.answers,
         superseded_endpoints: &history.superseded_endpoints,
+        superseded_stops: &history.superseded_stops,
         misordered_successors: &history.misordered_successors,
         late_acknowledgements: &history.late_acknowledgements,
         tuple_uses: Vec::new(),
@@ -132,6 +133,7 @@ struct Checker<'a> {
     /// Sorted.
     answers: &'a [AnswerRecord],
     superseded_endpoints: &'a [crate::Endpoint],
+    superseded_stops: &'a [(crate::Endpoint, crate::Micros)],
     misordered_successors: &'a [(crate::Endpoint, crate::Endpoint)],
     /// Sorted by flow and side.
     late_acknowledgements: &'a [LateAcknowledgementRecord],

@@ -56,6 +56,8 @@ pub struct History {
     /// The lifetimes whose process outlived its `move`, and so accepted flows until it was fenced. No
     /// stream has them.
     pub superseded_endpoints: Vec<crate::Endpoint>,
+    /// When the process of each of those lifetimes stopped, if it did. No stream has them.
+    pub superseded_stops: Vec<(crate::Endpoint, Micros)>,
     /// Pairs of a lifetime and a successor with a lower epoch, after a loss of the cluster time. That successor
     /// resets none of the former's flows. No stream has them.
     pub misordered_successors: Vec<(crate::Endpoint, crate::Endpoint)>,
@@ -78,6 +80,7 @@ impl History {
             answers: Vec::new(),
             foreign_gateway: None,
             superseded_endpoints: Vec::new(),
+            superseded_stops: Vec::new(),
             misordered_successors: Vec::new(),
         }
     }

@@ -349,6 +349,22 @@ fn p6_fails_for_traffic_after_the_bound() {
 }
 
 #[test]
+fn p6_counts_the_lease_of_a_superseded_process_from_its_stop_only_if_the_successor_was_missed() {
+    for (is_missed, bound) in [(true, 8500), (false, 3600)] {
+        for (excess, expected) in [(0, &[][..]), (1, &[P6])] {
+            let mut run = create_run_with_stray(Action::Move, bound * MILLISECOND + excess, None);
+            let departed = run.0.strays[0].departed;
+            run.0.superseded_stops.push((departed, 5 * SECOND));
+            if is_missed {
+                run.add_fault(Action::Isolate, GATEWAY, 2 * SECOND);
+                run.add_fault(Action::Heal, GATEWAY, 4 * SECOND);
+            }
+            run.assert_violations(expected);
+        }
+    }
+}
+
+#[test]
 fn p6_allows_the_lease_to_a_gateway_that_missed_the_successor() {
     for (at, expected) in [(6 * SECOND, &[][..]), (7 * SECOND, &[P6])] {
         let mut run = create_run_with_stray(Action::Move, at, None);

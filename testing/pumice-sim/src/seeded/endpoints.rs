@@ -36,7 +36,7 @@ pub struct LoadEndpoint<'a> {
     answer_monitor: AnswerMonitor,
     /// The sessions that it has accepted since it was superseded. Absent until then.
     pub late_sessions: Option<Vec<SessionId>>,
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
 }
 
 impl Process for LoadEndpoint<'_> {

@@ -51,8 +51,8 @@ impl Run<'_> {
             )),
             requests_unbundled: self.script.has_offload,
             expects_peers: self.plan.options.gateways.len() > 1,
-            // The load starts within the first `DISCOVERY_TIMEOUT`, when no endpoint can have a copy yet.
-            discovery_timeout: DISCOVERY_TIMEOUT * u32::from(self.cluster.now() > 0),
+            // The load starts at once, so a new cluster skips the wait for an endpoint with a copy.
+            discovery_timeout: DISCOVERY_TIMEOUT * u32::from(self.has_config_copy()),
             ..defaults
         };
         let mut gateway = Gateway::new(
@@ -83,6 +83,14 @@ impl Run<'_> {
         }
         self.set_superseded_addresses(id);
         id
+    }
+
+    /// Whether any running inside endpoint has a copy of the cluster configuration.
+    fn has_config_copy(&self) -> bool {
+        (self.list_hosts().into_iter().map(|(id, _)| id))
+            .chain(self.iter_superseded_hosts().map(|(_, id)| id))
+            .filter_map(|id| self.cluster.get_endpoint(id))
+            .any(|own| own.host.get_stack().get_agent().get_config_copy().is_some())
     }
 
     /// A table that the seed has shrunk to a few entries is an injected loss: the 2 s bounds cannot

@@ -141,6 +141,9 @@ impl Run<'_> {
         let instance = self.instances.entry(target).or_default();
         for id in std::mem::take(&mut instance.superseded_processes) {
             self.finish_host(id, Outcome::Died);
+            let endpoint = self.cluster.get_endpoint(id).map(|own| own.endpoint);
+            let endpoint = endpoint.filter(|own| self.history.superseded_endpoints.contains(own));
+            (self.history.superseded_stops).extend(endpoint.map(|own| (own, self.cluster.now())));
             self.cluster.kill(id);
         }
     }

@@ -178,3 +178,10 @@ fn resend_is_prompt_after_routers_withdraw_a_failed_gateway() {
 fn known_issue_resend_is_prompt_after_an_outage_with_long_delays() {
     assert_seeds_pass(&[810_354_887]);
 }
+
+/// `journal/epochs.md` has the cause.
+#[test]
+#[should_panic(expected = "a superseded client:1 is Ready")]
+fn known_issue_successor_wins_if_the_first_survivor_has_missed_a_jump_of_the_cluster_time() {
+    assert_seeds_pass(&[620_033_508]);
+}
