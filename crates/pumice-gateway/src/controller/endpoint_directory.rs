@@ -149,6 +149,29 @@ impl EndpointDirectory {
         }
     }
 
+    /// The cluster time for an answer to `heartbeat`. A process that is certainly older than the one in lease
+    /// gets it without the jumps since that one's epoch, which would make it the successor.
+    fn read_time_for_receiver(
+        &self,
+        now: Instant,
+        receiver: &Receiver,
+        heartbeat: Option<&Heartbeat>,
+    ) -> u64 {
+        let cluster_time_millis = self.cluster_clock.read_millis(now);
+        let holder = (self.registry.entries.get(&receiver.signer.endpoint_id)).filter(|entry| {
+            entry.is_leased(now) && entry.endpoint.get_incarnation() != receiver.signer.incarnation
+        });
+        let holder_time_millis = holder.zip(heartbeat).and_then(|(holder, heartbeat)| {
+            // The holder has sent its report after `proven_at`.
+            let report_age_millis = (now - holder.report.proven_at).as_millis() as u64;
+            let max_uptime_millis =
+                (holder.report.uptime_millis).saturating_add(report_age_millis + 1);
+            (heartbeat.uptime_millis > max_uptime_millis)
+                .then(|| holder.endpoint.epoch.saturating_add(max_uptime_millis))
+        });
+        cluster_time_millis.min(holder_time_millis.unwrap_or(u64::MAX))
+    }
+
     /// `verdict` with a new nonce, as the answer to `heartbeat` if there is one. It is absent if the
     /// receiver's secret has been removed.
     pub fn build_ack(
@@ -189,7 +212,7 @@ impl EndpointDirectory {
         let has_extensions = heartbeat.is_none_or(|heartbeat| heartbeat.cluster_time_millis != 0);
         let ack = HeartbeatAck {
             cluster_time_millis: u64::from(has_extensions)
-                * self.cluster_clock.read_millis(now).max(1),
+                * self.read_time_for_receiver(now, receiver, heartbeat).max(1),
             host_failure_count: u16::from(has_extensions) * self.host_failure_count,
             zone: match has_extensions {
                 true => context.config.zone,

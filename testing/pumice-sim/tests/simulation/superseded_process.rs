@@ -861,3 +861,26 @@ fn old_process_resets_no_flow_that_its_successor_accepted_just_after_a_jump_of_t
     cluster.network.remove_rule(cut);
     cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received == b"request");
 }
+
+/// No gateway has answered the old process when its successor registers and another host advances the time.
+#[test]
+fn old_process_that_is_first_heard_after_a_jump_of_the_cluster_time_is_fenced() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<1>();
+    let device = cluster.add_device();
+    cluster.run_for(5 * SECOND);
+    let old_process = cluster.add_backend(1);
+    cluster.set_paused(old_process, true);
+    cluster.run_for(2 * SECOND);
+    cluster.add_backend(1);
+    cluster.run_for(2 * SECOND);
+    let flow = cluster.connect(device, SERVICE);
+    cluster.wall_clock_millis += DAY_MILLIS;
+    cluster.add_client(2);
+    cluster.run_for(SECOND);
+    cluster.set_paused(old_process, false);
+    cluster.run_for(10 * SECOND);
+    let state = cluster.update_stack(old_process, |stack, _| stack.get_status().state);
+    assert_eq!(state, AgentState::Fenced);
+    exchange_all(&mut cluster, &[flow]);
+}
