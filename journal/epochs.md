@@ -77,9 +77,18 @@ After these fixes, 1 of 50,000 seeds from 620000000 fails, and none of 15,000 wi
 | 770011498, 770011787, 880005943, 20247, 23603 | The stated assumption does not hold, as above, yet the checker demanded a reset within 2 s. | It demands the documented `user_timeout` if no running process had registered or been registered, a gateway's wall clock was then behind the predecessor's epoch, and the successor's epoch is lower. |
 | 4000890201472 (P5) | A gateway with an unset clock waited 3 s for a survivor, although two answered. They had been accepted for less than a lease before a longer outage, and had no flows. | A copy of the configuration also marks a survivor. |
 | 4000890205412 (P6) | A gateway heard only a superseded process, which then crashed. The checker counted its lease from the start of its successor. | It counts that lease from the crash. The bound after a registered successor is unchanged. |
+| 5200376 (P1), 5216153 | An old process that no gateway had answered was first heard after a jump, followed it, and fenced its running successor. | A gateway compares the two uptimes. A process that is certainly the older gets the time that the other's epoch implies. |
 
 The first idea for the first row was that an acceptance raises no epoch. But a gateway with an unset clock answers nothing while it waits for a survivor, so its acceptance is the first answer with the right time.
-Seed 620033508 still fails. The first survivor that its gateway hears has missed the jump, and ends the wait.
+
+These still fail, and are known issues:
+
+| seeds | cause |
+|---|---|
+| 620033508 | The first survivor that a restarted gateway hears has missed the jump, and ends the wait. |
+| 891010712 | The two processes start 22 ms apart. The bound on the holder's uptime comes from its nonce, so it is up to a period too high. Seed 4000891212001 has the same symptom, and was not traced. |
+| 4000891201470, 4000891210406, 4000891214494 | An eviction covers epochs up to 100 ms above the evicted one, but not beyond the order. The replacement starts at the order with a clock that is behind, and rounding and the path's delay put its epoch just before it. Three more of these 15,000 seeds with zones have such a schedule. |
+| 4000891202555 | A gateway with an unset clock replaces an evicted one, is paused for 1.7 s, and then counts as evicted. Probably it computes its start from a cluster time that has waited in its socket. |
 
 ## An old process that returns
 

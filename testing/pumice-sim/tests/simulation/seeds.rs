@@ -185,3 +185,23 @@ fn known_issue_resend_is_prompt_after_an_outage_with_long_delays() {
 fn known_issue_successor_wins_if_the_first_survivor_has_missed_a_jump_of_the_cluster_time() {
     assert_seeds_pass(&[620_033_508]);
 }
+
+/// `journal/epochs.md` has the causes of these two.
+#[test]
+#[should_panic(expected = "gateway:0 is Ready and serves [], not")]
+fn known_issue_eviction_of_a_young_endpoint_spares_a_replacement_whose_clock_is_behind() {
+    assert_seeds_pass(&[4_000_891_201_470]);
+}
+
+#[test]
+#[should_panic(expected = "gateway:1 is Draining")]
+fn known_issue_eviction_spares_a_paused_gateway_with_an_unset_clock() {
+    assert_seeds_pass(&[4_000_891_202_555]);
+}
+
+/// The two processes start 22 ms apart.
+#[test]
+#[should_panic(expected = "a superseded client:0 is Ready")]
+fn known_issue_quick_successor_outranks_a_process_that_is_first_heard_after_a_jump() {
+    assert_seeds_pass(&[891_010_712]);
+}
