@@ -76,6 +76,19 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [loss-probes-without-sack](loss-probes-without-sack.md) | How do resends spare a slow link if the peer has no SACK? |
 | [tun-socket-evidence](tun-socket-evidence.md) | When may the TUN agent take a socket for gone? |
 | [flow-log-proofs](flow-log-proofs.md) | What can a log say about a device's address after a loss? |
+| [silence-under-a-flood](silence-under-a-flood.md) | When does a silent peer count as dead, if one's own host drops frames? |
+| [one-scheduler](one-scheduler.md) | How do all misses share one queue, and where did an overload's extra packets come from? |
+| [plain-recovery-in-xdp](plain-recovery-in-xdp.md) | How does the XDP program recover a flow whose peer has no agent? |
+| [resend-budget](resend-budget.md) | How are resends paced without letting vanished peers delay live ones? |
+| [inside-steering](inside-steering.md) | Should inside endpoints choose gateways behind routers? |
+| [early-address-proof](early-address-proof.md) | Can a device prove its address in its first resend? |
+| [control-plane-scale](control-plane-scale.md) | What do 30,000 backends, churn and crashes cost a controller? |
+| [evictions](evictions.md) | How does an operator declare a process dead at every gateway? |
+| [zones](zones.md) | How do flows stay in their zone, and what does a zone's loss cost? |
+| [udp](udp.md) | How do UDP and ping outlive a gateway? |
+| [udp-tuple-affinity](udp-tuple-affinity.md) | How does a UDP flow get exactly one backend, with no handshake? |
+| [egress-blocks](egress-blocks.md) | How do a rule's hosts change without moving a block of ports? |
+| [egress-port-reuse](egress-port-reuse.md) | How is a public port reused without waiting for TIME-WAIT? |
 
 ## Verification
 
@@ -100,6 +113,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [flaky-tests](flaky-tests.md) | Why did the process tests fail on a busy machine? |
 | [storm-phases](storm-phases.md) | Where does the time of a full-size storm go? |
 | [outage-benchmark](outage-benchmark.md) | How long do Linux clients stall from a fault, beside keepalived? |
+| [lab-limits](lab-limits.md) | What did the lab itself add to its figures? |
 
 ## Bugs
 
