@@ -65,8 +65,9 @@ The model takes three things as given: that a gateway's acknowledgment means tha
 1. **Relay hints were the wrong signal.** The first version relayed a new flow if a hint named a peer that hears a silent backend. Hints name only endpoints that at most half of the gateways reach, so one cut link among three gateways moved flows (seed 3). A silent backend is now disputed until every peer in contact lists it as silent or has no lease that this gateway lacks.
 2. **A silent backend's threshold goes stale.** A gateway that had been isolated for 2.9 s heard one backend again, and did not list the holder, which had raised its threshold meanwhile (seed 209). Its peers were out of contact, so nobody disputed that. Once the 1.5 periods are over, a backend that cannot be skipped now blocks every new flow, and peers that fall silent with it dispute it for six periods.
 3. A record that yields loses the reply that its server is preparing. The seeds allow that for flows that have moved.
+4. **A record that never got a datagram took a flow back.** A partition began between an opening and its packet, the flow opened elsewhere, and a later lookup preferred the empty record (seed 1246). Such a record now ends after 250 ms, before any gateway may skip its backend.
 
-Seeds 0 to 999 then passed, each with six of ten kinds of fault.
+Seeds 0 to 1399 then passed, each with six of ten kinds of fault.
 
 ### The storm
 

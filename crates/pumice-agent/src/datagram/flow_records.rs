@@ -10,7 +10,10 @@ use super::DatagramNotice;
 use crate::cluster::discovery::GatewayKey;
 use crate::plain::Thresholds;
 
-/// A record whose server has sent nothing ends this long after its opening.
+/// A record whose first datagram is lost ends before any gateway may skip this backend. It could otherwise take its
+/// flow from the backend that has answered it meanwhile.
+const UNUSED_TIMEOUT: Duration = Duration::from_millis(250);
+/// A record whose server has sent nothing ends this long after its first datagram.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_secs(30);
 /// A record ends once its server's port has been closed this long. A restart of the server takes less.
 const CLOSED_PORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -50,6 +53,7 @@ pub(super) struct Record {
     /// That of the client's latest datagram.
     pub gateway: GatewayKey,
     stage: Stage,
+    has_request: bool,
     end_time: Instant,
     /// Its key in [`FlowRecords::timers`], which is not after `end_time`.
     check_time: Instant,
@@ -145,13 +149,14 @@ impl FlowRecords {
         }
         let end_time = now
             + match stage {
-                Stage::Unanswered => UNANSWERED_TIMEOUT.min(offer.get_idle_timeout()),
+                Stage::Unanswered => UNUSED_TIMEOUT,
                 _ => offer.get_idle_timeout(),
             };
         let record = Record {
             saved,
             gateway: GatewayKey::NONE,
             stage,
+            has_request: stage != Stage::Unanswered,
             end_time,
             check_time: end_time,
             recheck_time: now + RECHECK_INTERVAL,
@@ -207,6 +212,9 @@ impl FlowRecords {
             return false;
         };
         (record.gateway, record.saved.is_internal) = (gateway, is_internal);
+        if !std::mem::replace(&mut record.has_request, true) {
+            record.end_time = now + UNANSWERED_TIMEOUT.min(record.saved.offer.get_idle_timeout());
+        }
         record.stage != Stage::Unanswered && self.renew_record(now, tuple, Stage::Established)
     }
 
@@ -341,7 +349,9 @@ mod tests {
         let mut records = FlowRecords::new(10);
         let tuples = [1, 2].map(|port| {
             records.insert(Instant::ZERO, create_record(port), Stage::Unanswered);
-            create_record(port).tuple
+            let tuple = create_record(port).tuple;
+            records.record_request(Instant::ZERO, &tuple, GatewayKey::NONE, false);
+            tuple
         });
         records.record_reply(create_instant(1), &tuples[1]);
         for tuple in &tuples {

@@ -181,6 +181,30 @@ fn backend_reports_its_bytes_and_drains_until_its_flow_ends() {
 }
 
 #[test]
+fn record_whose_first_datagram_is_lost_takes_no_flow_back() {
+    let (mut site, [first, second]) = AffinitySite::new(0).start(2);
+    // Only a datagram in parts travels apart from its opening.
+    let rule = (site.site.cluster.network).add_filter(FilterAction::Drop, |datagram| {
+        let has_frame =
+            |type_number| (datagram.iter_frames()).any(|frame| frame.get_type() == type_number);
+        has_frame(150) && !has_frame(159)
+    });
+    (0..20).for_each(|index| {
+        site.send_request(site.site.cluster.get_address(first), index, 1440);
+        site.run_for(TICK);
+    });
+    assert_eq!(site.take_deliveries(), []);
+    site.site.cluster.network.remove_rule(rule);
+    site.site.cluster.set_paused(site.backends[0], true);
+    site.run_for(6 * SECOND);
+    let holders = site.exchange(first, 0..20);
+    assert_eq!(holders.len(), 20);
+    site.site.cluster.set_paused(site.backends[0], false);
+    site.run_for(2 * SECOND);
+    assert_eq!(site.exchange(second, 0..20), holders);
+}
+
+#[test]
 fn eviction_moves_a_flow_at_once() {
     let (mut site, [gateway, _]) = AffinitySite::new(0).start(2);
     let holder = site.exchange(gateway, 0..1)[&0];
