@@ -287,7 +287,8 @@ fn idle_device_follows_a_route_through_another_router() {
         // The second router has a NAT, and the device keeps its source address.
         let address = family.format_address(HOST_SUBNET, 9);
         (network.router).run(&format!("ip address add {address} dev host nodad"));
-        network.set_nat(1, "", RANDOM_PORTS);
+        // An inbound datagram must not create the first tracking entry, since its replies would bypass the NAT.
+        network.set_nat(1, "", &format!("{RANDOM_PORTS} ; oifname host drop"));
         let next_hop = family.get_ip(HOST_SUBNET, 9);
         (network.host.namespace).run(&format!("ip route replace default via {next_hop}"));
         wait_until("every flow has migrated", || {
