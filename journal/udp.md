@@ -32,6 +32,8 @@ The first version took a reply for an inside client's if the directory had its d
 A route in the main table takes every protocol, and no policy rule can skip one route of a table. So a `--route` moved to a table of its own, behind rules that let the unlisted protocols pass. That deleted the splitting of prefixes around gateways and the repair of rival routes.
 The first draft selected `ipproto tcp`. But `ip route get` asks for UDP without ports, and would have shown the former path, so the rules skip UDP with a port and ICMP instead. They follow the address rules, or a backend's replies could take a longer prefix of the main table.
 
+The routed audit then connected none of its 196 flows from TUN agents. Its hosts have an `unreachable` route around each prefix, and Linux applies `suppress_prefixlength` only to an IPv4 lookup that succeeds, so the rule for longer prefixes ended the lookup with that error. While such a route is the best one for a prefix, the agent now adds its own to the main table, which the rule suppresses. The unlisted protocols had no path there anyway. Mirroring the longer prefixes as `throw` routes would have needed a dump at each repair on every host, and routes that outlive the device.
+
 tun-rs enables UDP segmentation offload on the device. A program with `UDP_SEGMENT`, as QUIC stacks are, would then have had its datagrams sent as one. The agent turns that offload off.
 
 ## What the rules got wrong

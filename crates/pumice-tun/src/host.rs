@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use pumice_io::tun::{
-    Device, DeviceSettings, RoutingMonitor, TunQueue, find_routed_prefix, list_host_addresses,
+    Device, DeviceSettings, RoutingMonitor, TunQueue, find_routed_prefix, has_rejected_prefix,
+    list_host_addresses,
 };
 use pumice_io::{ReadReadiness, read_clock};
 use pumice_wire::{Instant, Protocol, get_max_segment_size};
@@ -42,6 +43,8 @@ pub(super) struct HostSetup {
     settings: DeviceSettings,
     /// Whether no repair has succeeded since `settings` changed.
     has_new_settings: bool,
+    /// Whether the main table may have routes to the device.
+    may_have_main_routes: bool,
     monitor: RoutingMonitor,
     monitor_readiness: ReadReadiness,
     /// The device that the queues are attached to, once a repair has found it.
@@ -73,6 +76,7 @@ impl HostSetup {
             has_new_settings: true,
             monitor_readiness: ReadReadiness::register(&monitor)?,
             monitor,
+            may_have_main_routes: true,
             device_index: None,
             device_alias: None,
             is_detached: false,
@@ -159,8 +163,8 @@ impl HostSetup {
             // No other program has caused these changes.
             change_count = 0;
         }
-        if is_first {
-            device.delete_main_routes(&self.settings)?;
+        if self.may_have_main_routes || has_rejected_prefix(&self.settings) {
+            self.may_have_main_routes = device.update_main_routes(&self.settings)?;
         }
         let addresses = list_host_addresses()?;
         let repair = Repair {

@@ -355,3 +355,31 @@ fn routed_prefix_takes_only_tcp_and_yields_to_a_longer_prefix() {
     assert!(route.contains("dev eth0"), "{route}");
     assert_eq!(agent.get_status().counters.host_repairs, 0);
 }
+
+#[test]
+fn routed_prefix_takes_precedence_over_a_shorter_reject_route() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let client = &network.client;
+    client.run("ip route add unreachable 192.0.0.0/16");
+    client.run("ip route add unreachable 2001:db8:2::/48");
+    client.run("ip route add 192.0.2.128/25 via 10.9.1.1");
+    // The host's default route is preferred to this one.
+    client.run("ip route add unreachable default metric 4096");
+    let _agents = network.start_agents();
+    let listener = network.listen();
+    assert_services_work(&network, &listener);
+    let has_main_route = || client.run("ip route").contains("192.0.2.0/24");
+    for route_type in ["blackhole", "prohibit"] {
+        client.run("ip route delete 192.0.0.0/16");
+        wait_until("UDP has its former path", || {
+            (client.run("ip route get 192.0.2.1 ipproto udp dport 53")).contains("dev eth0")
+        });
+        client.run(&format!("ip route add {route_type} 192.0.0.0/16"));
+        wait_until("the main table has a route for the prefix", has_main_route);
+        assert_services_work(&network, &listener);
+        let route = client.run("ip route get 192.0.2.129 ipproto tcp dport 80");
+        assert!(route.contains("dev eth0"), "{route}");
+    }
+}

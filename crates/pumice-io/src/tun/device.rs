@@ -2,6 +2,8 @@
 
 pub(super) mod transit;
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
@@ -23,6 +25,7 @@ use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
 
 use super::kernel_settings::{LOOSE_RP_FILTER, is_rp_filter_strict};
 use super::netlink::Netlink;
+use super::next_hop::NextHops;
 use super::policy_rules::{delete_rules, update_rules};
 use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, ROUTE_TABLE, get_family};
 use crate::socket::check_result;
@@ -33,6 +36,11 @@ const QUEUE_LENGTH: u32 = 32_767;
 
 /// The most preferred metric of an IPv6 route, since 0 stands for the default of 1,024.
 const MIN_IPV6_METRIC: u32 = 1;
+const REJECT_TYPES: [RouteType; 3] = [
+    RouteType::Unreachable,
+    RouteType::BlackHole,
+    RouteType::Prohibit,
+];
 
 /// A network device, as it was when it was found. Every change outlives this value.
 pub struct Device {
@@ -184,20 +192,42 @@ impl Device {
         Ok(())
     }
 
-    /// Deletes the routes for `settings` that version 0.3.1 has put in the main table. It reads all of the
-    /// host's routes.
-    pub fn delete_main_routes(&mut self, settings: &DeviceSettings) -> io::Result<()> {
+    /// Puts a route in the main table for each IPv4 prefix that an `unreachable`, `blackhole` or `prohibit` route
+    /// would reject there, since a rule can suppress only a lookup that succeeds. Deletes the device's other routes
+    /// for `settings` there, such as those of version 0.3.1. Returns whether any remain. It reads all of the host's routes.
+    pub fn update_main_routes(&mut self, settings: &DeviceSettings) -> io::Result<bool> {
         let output_device = RouteAttribute::Oif(self.get_index());
-        let routes = filter_routes(&mut self.netlink, |route| {
+        let is_own = |route: &RouteMessage| {
             route.attributes.contains(&output_device)
                 && route.header.protocol == RouteProtocol::Static
-                && is_in_table(route, MAIN_TABLE)
                 && is_configured(route, settings)
+        };
+        let routes = filter_routes(&mut self.netlink, |route| {
+            is_in_table(route, MAIN_TABLE)
+                && (is_own(route) || (settings.routes.iter()).any(|own| covers_prefix(route, own)))
         })?;
-        for route in routes {
-            self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
+        let (own_routes, other_routes): (Vec<_>, Vec<_>) = routes.into_iter().partition(is_own);
+        let source = settings.addresses.iter().find(|ip| ip.is_ipv4());
+        let mut expected_prefixes = Vec::new();
+        for prefix in iter_ipv4_prefixes(settings) {
+            // Linux lists the routes of one prefix in its order of preference.
+            let best_route = (other_routes.iter())
+                .filter(|route| covers_prefix(route, &prefix))
+                .min_by_key(|route| Reverse(route.header.destination_prefix_length));
+            if let (Some(best_route), Some(&source)) = (best_route, source)
+                && REJECT_TYPES.contains(&best_route.header.kind)
+            {
+                let route = self.build_source_route(settings, prefix, MAIN_TABLE, source);
+                (self.netlink).apply_change(NewRoute(route), NLM_F_CREATE, libc::EEXIST)?;
+                expected_prefixes.push(prefix);
+            }
         }
-        Ok(())
+        for route in own_routes {
+            if get_destination(&route).is_none_or(|prefix| !expected_prefixes.contains(&prefix)) {
+                self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
+            }
+        }
+        Ok(!expected_prefixes.is_empty())
     }
 
     /// Deletes the device with its addresses, routes and policy rules.
@@ -229,7 +259,8 @@ impl Device {
         let routes = filter_routes(&mut self.netlink, |route| {
             route.attributes.contains(&output_device)
         })?;
-        Ok(routes.iter().filter_map(get_destination).collect())
+        let prefixes = BTreeSet::from_iter(routes.iter().filter_map(get_destination));
+        Ok(Vec::from_iter(prefixes))
     }
 
     fn build_link(&self) -> LinkMessage {
@@ -303,6 +334,25 @@ impl Device {
         (route.attributes).extend(metrics.map(|metric| RouteAttribute::Metrics(vec![metric])));
         route
     }
+}
+
+/// Whether the host rejects the first or the last address of an IPv4 prefix of `settings`. Unlike
+/// [`Device::update_main_routes`], this takes no seconds on a router.
+pub fn has_rejected_prefix(settings: &DeviceSettings) -> bool {
+    iter_ipv4_prefixes(settings)
+        .flat_map(|prefix| [prefix.network(), prefix.broadcast()])
+        .any(|ip| NextHops::find(ip).is_err())
+}
+
+/// The routed IPv4 prefixes, other than a default route.
+fn iter_ipv4_prefixes(settings: &DeviceSettings) -> impl Iterator<Item = IpNet> {
+    (settings.routes.iter().copied())
+        .filter(|prefix| prefix.addr().is_ipv4() && prefix.prefix_len() > 0)
+}
+
+fn covers_prefix(route: &RouteMessage, prefix: &IpNet) -> bool {
+    route.header.address_family == get_family(prefix.addr())
+        && get_destination(route).is_none_or(|destination| destination.contains(prefix))
 }
 
 /// The routes of all tables that satisfy `predicate`.

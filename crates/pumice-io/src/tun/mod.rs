@@ -21,7 +21,7 @@ pub use conntrack::list_translated_tuples;
 pub use device::transit::TransitPrefixes;
 pub use device::{
     Device, HostAddress, RoutingMonitor, find_routed_prefix, get_namespace_cookie,
-    list_host_addresses,
+    has_rejected_prefix, list_host_addresses,
 };
 pub use interface::Interface;
 pub use next_hop::NextHops;
