@@ -1,6 +1,6 @@
 //! Killing and restarting the agent.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
@@ -380,13 +380,17 @@ fn agent_starts_a_new_incarnation_if_that_of_its_state_file_is_evicted() {
     agent.process.kill();
     let request = pumice_node::admin::EvictionRequest::Endpoint(1);
     let admin = network.cluster.gateways()[0].create_admin_client();
+    assert!(client.take_error().unwrap().is_none());
     let outcome = network
         .gateways
         .call(|| admin.evict(&request, false))
         .unwrap();
     assert_eq!(outcome.processes.endpoints.len(), 1);
-    (&client).write_all(b"request").unwrap();
-    assert_reset(&client);
+    // The reset of a flow that has just opened needs no write, so it may precede this one.
+    match (&client).write_all(b"request") {
+        Ok(()) => assert_reset(&client),
+        Err(error) => assert_eq!(error.kind(), ErrorKind::ConnectionReset),
+    }
     agent.restart(&network.backend);
     agent.process.wait_for_nth_line("the agent has started", 2);
     agent.wait_for_gateways(&network.cluster.get_data_addresses());
