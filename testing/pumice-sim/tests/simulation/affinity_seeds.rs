@@ -42,11 +42,13 @@ struct Run {
     /// Whether routers pick a gateway for each datagram, so that several look up a new flow at once.
     spreads_datagrams: bool,
     flow_count: u32,
-    /// The backend that has first answered each flow.
-    holders: BTreeMap<u32, ProcessId>,
+    /// For each flow, the backends that have got it and not yielded it, with the index of their first request.
+    holders: BTreeMap<u32, BTreeMap<ProcessId, usize>>,
     /// The backends that no gateway in contact hears, or has lately heard. Only their flows may move.
     unheard_backends: Vec<ProcessId>,
-    moved_flows: BTreeSet<u32>,
+    move_count: usize,
+    /// The moved flows of which a record has yielded since the start of the last [`Self::assert_echoes`].
+    yielded_flows: BTreeSet<u32>,
     last_fault: &'static str,
 }
 
@@ -82,7 +84,8 @@ impl Run {
             flow_count: 10,
             holders: BTreeMap::new(),
             unheard_backends: Vec::new(),
-            moved_flows: BTreeSet::new(),
+            move_count: 0,
+            yielded_flows: BTreeSet::new(),
             last_fault: "none",
         };
         run.update_routes();
@@ -116,20 +119,39 @@ impl Run {
                 }
             }
             self.site.run_for(TICK);
-            for (flow_index, backend) in self.site.take_deliveries() {
-                let holder = *self.holders.entry(flow_index).or_insert(backend);
-                if [holder, backend]
-                    .iter()
-                    .any(|own| self.unheard_backends.contains(own))
-                {
-                    self.moved_flows
-                        .extend((holder != backend).then_some(flow_index));
-                }
+            self.check_moves();
+        }
+    }
+
+    /// Asserts that a flow gets a further holder only while all its earlier ones are unheard.
+    fn check_moves(&mut self) {
+        for (flow_index, backend, request_index) in self.site.deliveries.drain(..) {
+            let holders = self.holders.entry(flow_index).or_default();
+            if holders.contains_key(&backend) {
+                continue;
+            }
+            for (&holder, &first_index) in holders.iter() {
+                // A paused backend gets its requests late, so their indexes give the direction of the move.
+                let former_holder = if first_index < request_index {
+                    holder
+                } else {
+                    backend
+                };
                 assert!(
-                    holder == backend || self.moved_flows.contains(&flow_index),
-                    "flow {flow_index} has moved after `{}`",
+                    self.unheard_backends.contains(&former_holder),
+                    "flow {flow_index} has left {former_holder:?} after `{}`",
                     self.last_fault
                 );
+            }
+            self.move_count += usize::from(!holders.is_empty());
+            holders.insert(backend, request_index);
+        }
+        for (flow_index, backend) in self.site.yielded_records.drain(..) {
+            if let Some(holders) = self.holders.get_mut(&flow_index)
+                && holders.len() > 1
+                && holders.remove(&backend).is_some()
+            {
+                self.yielded_flows.insert(flow_index);
             }
         }
     }
@@ -215,6 +237,7 @@ impl Run {
     /// Sends a request on each of `flow_indexes`, and asserts that all are echoed.
     fn assert_echoes(&mut self, flow_indexes: Vec<u32>) {
         let first_index = self.site.arrival_counts.len();
+        self.yielded_flows.clear();
         flow_indexes
             .iter()
             .for_each(|&index| self.send_request(index));
@@ -224,7 +247,7 @@ impl Run {
             .zip(&self.site.arrival_counts[first_index..]);
         // A provisional record that yields loses the reply that its server is preparing.
         let losses = Vec::from_iter(counts.filter(|&(index, &[request_count, reply_count])| {
-            request_count == 0 || reply_count == 0 && !self.moved_flows.contains(index)
+            request_count == 0 || reply_count == 0 && !self.yielded_flows.contains(index)
         }));
         assert_eq!(losses, [], "after `{}`", self.last_fault);
     }
@@ -288,7 +311,7 @@ fn flows_keep_their_backends_while_those_are_heard_and_converge_otherwise() {
             fault_names.insert(run.last_fault);
         }
         run.assert_convergence();
-        moved_count += run.moved_flows.len();
+        moved_count += run.move_count;
     }
     assert_eq!(fault_names, FAULT_NAMES.into());
     assert!(moved_count > 0);

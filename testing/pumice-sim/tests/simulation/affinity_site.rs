@@ -17,8 +17,10 @@ const FIRST_CLIENT_IP: u32 = 0x6440_0000;
 pub struct AffinitySite {
     pub site: DatagramSite,
     pub backends: Vec<ProcessId>,
-    /// The flow and the backend of each delivered request since the last [`Self::take_deliveries`].
-    deliveries: Vec<(u32, ProcessId)>,
+    /// The flow, the backend and the index of each delivered request since the last [`Self::take_deliveries`].
+    pub deliveries: Vec<(u32, ProcessId, usize)>,
+    /// The flow and the backend of each provisional record that has been removed.
+    pub yielded_records: Vec<(u32, ProcessId)>,
     /// The saved records by flow and backend, and whether each is confirmed.
     pub records: BTreeMap<(u32, ProcessId), bool>,
     /// For each request, its arrivals at a server and at its client.
@@ -49,6 +51,7 @@ impl AffinitySite {
             site,
             backends: Vec::new(),
             deliveries: Vec::new(),
+            yielded_records: Vec::new(),
             records: BTreeMap::new(),
             arrival_counts: Vec::new(),
         }
@@ -98,7 +101,9 @@ impl AffinitySite {
     }
 
     pub fn take_deliveries(&mut self) -> Vec<(u32, ProcessId)> {
-        std::mem::take(&mut self.deliveries)
+        Vec::from_iter(
+            (self.deliveries.drain(..)).map(|(flow_index, backend, _)| (flow_index, backend)),
+        )
     }
 
     /// The backends with a saved record of a flow, and whether each has it confirmed.
@@ -123,7 +128,12 @@ impl AffinitySite {
             }
             for bytes in self.site.receive_packets(Some(backend)) {
                 let packet = self.check_packet(&bytes, 0);
-                (self.deliveries).push((get_flow_index(packet.flow.tuple.source), backend));
+                let flow_index = get_flow_index(packet.flow.tuple.source);
+                (self.deliveries).push((
+                    flow_index,
+                    backend,
+                    read_message_index(packet.get_payload()),
+                ));
                 let reply = build_datagram_packet(&packet.flow.reverse(), packet.get_payload());
                 self.site.send_from_host(backend, reply);
             }
@@ -139,7 +149,10 @@ impl AffinitySite {
                     assert!(count <= 1, "flow {index} has {count} confirmed records");
                 }
                 DatagramNotice::RemoveRecord(tuple) => {
-                    (self.records).remove(&(get_flow_index(tuple.source), backend));
+                    let key = (get_flow_index(tuple.source), backend);
+                    if self.records.remove(&key) != Some(true) {
+                        self.yielded_records.push(key);
+                    }
                 }
                 _ => {}
             }
@@ -154,7 +167,7 @@ impl AffinitySite {
     fn check_packet<'a>(&mut self, bytes: &'a [u8], end_index: usize) -> DatagramPacket<'a> {
         let packet = DatagramPacket::parse(bytes).unwrap();
         let payload = packet.get_payload();
-        let index = usize::from_be_bytes(*payload.first_chunk().unwrap());
+        let index = read_message_index(payload);
         assert!(
             packet.verify_checksum().is_ok() && payload == build_payload(index, payload.len()),
             "message {index} is altered"
@@ -166,6 +179,10 @@ impl AffinitySite {
         );
         packet
     }
+}
+
+fn read_message_index(payload: &[u8]) -> usize {
+    usize::from_be_bytes(*payload.first_chunk().unwrap())
 }
 
 fn build_payload(message_index: usize, length: usize) -> Vec<u8> {
