@@ -74,7 +74,7 @@ After these fixes, 1 of 50,000 seeds from 620000000 fails, and none of 15,000 wi
 |---|---|---|
 | 780022986 (P1) | The cluster time jumped by a day between the challenges and the acceptances of two processes. Each acceptance raised an epoch and then fixed it, after the gateway had recorded the former value. The successor's first flows were sealed with that value, so the old process's denial reset them. | A gateway challenges a new process again if its nonce predates a jump. The epoch that it records is then the final one, apart from steps below 1 s. |
 | 780006137, 4780006137 | A restarted gateway accepted a successor 12 ms after its start, before any survivor's heartbeat. A real one waits up to 2 s for an endpoint with a copy of the configuration, but the seeds had set that wait to zero. | A gateway skips the wait only if no endpoint has a copy. Skipping it only at time zero failed seeds 4000890200205 and 2000890301988, whose endpoints had flows before any copy existed. |
-| 770011498, 770011787, 880005943, 20247, 23603 | The stated assumption does not hold, as above, yet the checker demanded a reset within 2 s. | It demands the documented `user_timeout` if no running process had registered or been registered, a gateway's wall clock was then behind the predecessor's epoch, and the successor's epoch is lower. |
+| 770011498, 770011787, 880005943, 20247, 23603 | The stated assumption does not hold, as above, yet the checker demanded a reset within 2 s. | It demands the documented `user_timeout` if no running process had registered or been registered, the successor has then fixed a lower epoch, and every gateway that had answered it was behind the predecessor's epoch. At first any running gateway that was behind sufficed, which also excused a successor that a correct one had answered. |
 | 4000890201472 (P5) | A gateway with an unset clock waited 3 s for a survivor, although two answered. They had been accepted for less than a lease before a longer outage, and had no flows. | A copy of the configuration also marks a survivor. |
 | 4000890205412 (P6) | A gateway heard only a superseded process, which then crashed. The checker counted its lease from the start of its successor. | It counts that lease from the crash. The bound after a registered successor is unchanged. |
 | 5200376 (P1), 5216153 | An old process that no gateway had answered was first heard after a jump, followed it, and fenced its running successor. | A gateway compares the two uptimes. A process that is certainly the older gets the time that the other's epoch implies. |
@@ -86,6 +86,7 @@ These still fail, and are known issues:
 | seeds | cause |
 |---|---|
 | 620033508 | The first survivor that a restarted gateway hears has missed the jump, and ends the wait. |
+| 4000890200205, 2000890301988 | Only with the real wait, which the other seeds skip while no endpoint has a copy. The gateways end before they have offered one, and their successor defers a backend without flows for 2 s, although that backend must deny a lost flow. Real clusters can reach this state, since endpoints register before the first copy exists, and those of 0.3.1 have none. |
 | 891010712 | The two processes start 22 ms apart. The bound on the holder's uptime comes from its nonce, so it is up to a period too high. Seed 4000891212001 has the same symptom, and was not traced. |
 | 4000891201470, 4000891210406, 4000891214494 | An eviction covers epochs up to 100 ms above the evicted one, but not beyond the order. The replacement starts at the order with a clock that is behind, and rounding and the path's delay put its epoch just before it. Three more of these 15,000 seeds with zones have such a schedule. |
 | 4000891202555 | A gateway with an unset clock replaces an evicted one, is paused for 1.7 s, and then counts as evicted. Probably it computes its start from a cluster time that has waited in its socket. |

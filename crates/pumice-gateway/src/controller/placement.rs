@@ -529,46 +529,60 @@ mod tests {
         }
     }
 
-    /// Gateway 1 alone hears endpoint 8, crashes and restarts. Gateway 2 has not noticed that loss yet.
+    /// Gateway 1 gets `endpoint_ids`, reports them, crashes and restarts. Gateway 2 hears only endpoint 7, and has
+    /// not noticed that loss yet. Returns whether the new process has a full history.
+    fn check_history_after_restart(endpoint_ids: &[u8], is_last_report_lost: bool) -> bool {
+        let (fixtures, mut outbox) = ([1, 2].map(create_plain_fixture), create_outbox());
+        let [own, peer] = &fixtures;
+        let [mut predecessor, mut survivor] = [(own, 1), (peer, 2)]
+            .map(|(fixture, id)| Placement::new(&fixture.create_context(0), id));
+        let deliver_reports =
+            |outbox: &mut Outbox, receiver: &mut Placement, index: usize, millis| {
+                let (fixture, sender) = (&fixtures[index], &fixtures[1 - index]);
+                for datagram in take_datagrams(outbox) {
+                    receiver.handle_report(
+                        &fixture.create_context(millis),
+                        &create_peers(fixture, 2 - index as u8),
+                        sender.config.control_address,
+                        &parse_first_frame(&datagram),
+                    );
+                }
+            };
+        let context = peer.create_context(20_000);
+        survivor.apply_entry_changes(&context, &peer.create_registry(&[7], 20_000));
+        for (millis, ids, is_lost) in [
+            (20_000, &[7][..], false),
+            (20_100, endpoint_ids, is_last_report_lost),
+        ] {
+            let context = own.create_context(millis);
+            predecessor.apply_entry_changes(&context, &own.create_registry(ids, millis));
+            predecessor.report_digest_change(&context, &create_peers(own, 2), &mut outbox);
+            if is_lost {
+                take_datagrams(&mut outbox);
+            }
+            deliver_reports(&mut outbox, &mut survivor, 1, millis);
+        }
+
+        let context = own.create_context(21_000);
+        let mut successor = Placement::new(&context, 3);
+        successor.apply_entry_changes(&context, &own.create_registry(&[7], 21_000));
+        let peers = create_peers(peer, 1);
+        survivor.send_reports(&peer.create_context(21_000), &peers, &mut outbox);
+        deliver_reports(&mut outbox, &mut successor, 0, 21_000);
+        check_full_history(&mut successor, own, 21_000)
+    }
+
     #[test]
     fn restarted_gateway_adopts_no_history_that_lacks_the_last_endpoint_of_its_predecessor() {
-        for (endpoint_ids, has_full_history) in [(&[7][..], true), (&[7, 8], false)] {
-            let (fixtures, mut outbox) = ([1, 2].map(create_plain_fixture), create_outbox());
-            let [own, peer] = &fixtures;
-            let [mut predecessor, mut survivor] = [(own, 1), (peer, 2)]
-                .map(|(fixture, id)| Placement::new(&fixture.create_context(0), id));
-            let deliver_reports =
-                |outbox: &mut Outbox, receiver: &mut Placement, index: usize, millis| {
-                    let (fixture, sender) = (&fixtures[index], &fixtures[1 - index]);
-                    for datagram in take_datagrams(outbox) {
-                        receiver.handle_report(
-                            &fixture.create_context(millis),
-                            &create_peers(fixture, 2 - index as u8),
-                            sender.config.control_address,
-                            &parse_first_frame(&datagram),
-                        );
-                    }
-                };
-            let context = peer.create_context(20_000);
-            survivor.apply_entry_changes(&context, &peer.create_registry(&[7], 20_000));
-            for (millis, ids) in [(20_000, &[7][..]), (20_100, endpoint_ids)] {
-                let context = own.create_context(millis);
-                predecessor.apply_entry_changes(&context, &own.create_registry(ids, millis));
-                predecessor.report_digest_change(&context, &create_peers(own, 2), &mut outbox);
-                deliver_reports(&mut outbox, &mut survivor, 1, millis);
-            }
+        assert!(check_history_after_restart(&[7], false));
+        assert!(!check_history_after_restart(&[7, 8], false));
+    }
 
-            let context = own.create_context(21_000);
-            let mut successor = Placement::new(&context, 3);
-            successor.apply_entry_changes(&context, &own.create_registry(&[7], 21_000));
-            let peers = create_peers(peer, 1);
-            survivor.send_reports(&peer.create_context(21_000), &peers, &mut outbox);
-            deliver_reports(&mut outbox, &mut successor, 0, 21_000);
-            assert_eq!(
-                check_full_history(&mut successor, own, 21_000),
-                has_full_history
-            );
-        }
+    #[test]
+    #[should_panic(expected = "the adopted history lacks endpoint 8")]
+    fn known_issue_restarted_gateway_adopts_no_history_after_a_lost_report() {
+        let has_full_history = check_history_after_restart(&[7, 8], true);
+        assert!(!has_full_history, "the adopted history lacks endpoint 8");
     }
 
     #[test]

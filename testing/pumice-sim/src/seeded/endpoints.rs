@@ -10,6 +10,7 @@ use pumice_workload::{Host, HostId, IncomingDatagram, LISTEN_PORT};
 
 use super::addresses::get_socket_address;
 use super::answers::AnswerMonitor;
+use super::epochs::EpochAnswer;
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
 use super::stale_nodes::StaleNode;
@@ -34,6 +35,8 @@ pub struct LoadEndpoint<'a> {
     /// Absent unless the seed stops applications reading.
     pub window_monitor: Option<WindowMonitor>,
     answer_monitor: AnswerMonitor,
+    /// The answers to its heartbeats until its epoch was fixed.
+    epoch_answers: Vec<EpochAnswer>,
     /// The sessions that it has accepted since it was superseded. Absent until then.
     pub late_sessions: Option<Vec<SessionId>>,
     pub endpoint: Endpoint,
@@ -44,6 +47,16 @@ impl Process for LoadEndpoint<'_> {
         let (time, first_sent_index) = (self.host.get_time(now), outbox.len());
         for datagram in inbox {
             self.answer_monitor.record_received(time, datagram);
+            if self
+                .host
+                .get_stack()
+                .get_agent()
+                .get_saved_order()
+                .is_none()
+                && datagram.is_lease_traffic()
+            {
+                self.epoch_answers.push((time, datagram.source.ip()));
+            }
             if let Some(monitor) = &mut self.window_monitor {
                 for session_id in monitor.record_received(time, datagram) {
                     self.host.record_closed_window(now, session_id);
@@ -189,6 +202,7 @@ impl Run<'_> {
             window_monitor: (tuning.has_closed_windows)
                 .then(|| WindowMonitor::new(id.endpoint.target.role.get_side())),
             answer_monitor: AnswerMonitor::new(id.endpoint.target.role.get_side()),
+            epoch_answers: Vec::new(),
             late_sessions: None,
             endpoint: id.endpoint,
             host,
@@ -281,7 +295,8 @@ impl Run<'_> {
             isolated_sends
                 .extend((sends.into_iter().flatten()).map(|(at, sessions)| (at, sender, sessions)));
             if let Some(order) = endpoint.host.get_stack().get_agent().get_saved_order() {
-                self.epoch_log.record_epoch(endpoint.endpoint, order.epoch);
+                let answers = endpoint.epoch_answers.clone();
+                (self.epoch_log).record_epoch(endpoint.endpoint, order.epoch, answers);
             }
             let late_sessions = endpoint.late_sessions.iter().flatten();
             (self.late_acceptors).extend(late_sessions.map(|&id| (id, endpoint.endpoint)));

@@ -1,47 +1,78 @@
 //! Finds the successions that the guarantees leave to the wall clocks, because no process has kept the cluster time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
 
-use pumice_check::{Endpoint, Role};
+use pumice_check::{Endpoint, Micros};
 
 use super::endpoints::WALL_CLOCK_ORIGIN_MILLIS;
 use super::run::Run;
 use super::script::MILLISECOND;
 
+/// The arrival time and the source of an answer to a heartbeat.
+pub type EpochAnswer = (Micros, IpAddr);
+
 /// The epochs of the inside lifetimes that have ended, in milliseconds.
 #[derive(Default)]
 pub struct EpochLog {
-    epochs: BTreeMap<Endpoint, u64>,
-    /// The lifetimes after whose end every gateway and inside endpoint has been new.
-    forgotten: BTreeSet<Endpoint>,
-    /// Those of `forgotten` whose epoch was then ahead of a gateway's wall clock.
-    unreachable: BTreeSet<Endpoint>,
+    /// Each with the answers up to the one that has fixed it.
+    epochs: BTreeMap<Endpoint, (u64, Vec<EpochAnswer>)>,
+    /// When every gateway and inside endpoint has first been new after the end of each lifetime.
+    forgotten_times: BTreeMap<Endpoint, Micros>,
+    /// The offset of each gateway's wall clock in milliseconds, by its host and its start time.
+    gateway_offsets: BTreeMap<(IpAddr, Micros), i64>,
 }
 
 impl EpochLog {
-    pub fn record_epoch(&mut self, endpoint: Endpoint, epoch_millis: u64) {
-        self.epochs.insert(endpoint, epoch_millis);
+    pub fn record_epoch(
+        &mut self,
+        endpoint: Endpoint,
+        epoch_millis: u64,
+        answers: Vec<EpochAnswer>,
+    ) {
+        self.epochs.insert(endpoint, (epoch_millis, answers));
     }
 
-    /// `has_survivor` says whether a running process may have the cluster time. `wall_clock_millis` is the
-    /// earliest time of any running gateway.
-    fn record_clocks(&mut self, has_survivor: bool, wall_clock_millis: u64) {
-        if !has_survivor {
-            self.forgotten.extend(self.epochs.keys());
+    pub fn record_gateway_start(&mut self, now: Micros, host: IpAddr, offset_millis: i64) {
+        self.gateway_offsets.insert((host, now), offset_millis);
+    }
+
+    /// Records that no running process has the cluster time.
+    fn record_time_loss(&mut self, now: Micros) {
+        for &endpoint in self.epochs.keys() {
+            self.forgotten_times.entry(endpoint).or_insert(now);
         }
-        let is_ahead = |endpoint: &&Endpoint| self.epochs[endpoint] > wall_clock_millis;
-        (self.unreachable).extend(self.forgotten.iter().filter(is_ahead));
     }
 
-    /// Each lifetime whose epoch no clock had to reach, with each successor that has a lower one.
+    /// Whether the wall clock of the sender of an answer was behind `epoch_millis`.
+    fn is_sender_behind(&self, &(time, host): &EpochAnswer, epoch_millis: u64) -> bool {
+        let true_millis = WALL_CLOCK_ORIGIN_MILLIS + time / MILLISECOND;
+        (self
+            .gateway_offsets
+            .range((host, 0)..=(host, time))
+            .next_back())
+        .is_some_and(|(_, &offset)| true_millis.saturating_add_signed(offset) < epoch_millis)
+    }
+
+    /// Each forgotten lifetime, with each successor that has then fixed a lower epoch, and that only gateways
+    /// with a wall clock behind the former's epoch had answered.
     pub fn list_misordered_successors(&self) -> Vec<(Endpoint, Endpoint)> {
-        let pairs = self.unreachable.iter().flat_map(|&predecessor| {
-            let successors = (self.epochs.range(predecessor..)).filter(move |&(other, &epoch)| {
-                other.target == predecessor.target && epoch < self.epochs[&predecessor]
-            });
-            successors.map(move |(&successor, _)| (predecessor, successor))
-        });
-        pairs.collect()
+        let mut pairs = Vec::new();
+        for (&predecessor, &forgotten_at) in &self.forgotten_times {
+            let former_epoch = self.epochs[&predecessor].0;
+            for (&successor, (epoch, answers)) in self.epochs.range(predecessor..) {
+                if successor.target == predecessor.target
+                    && *epoch < former_epoch
+                    && answers
+                        .last()
+                        .is_some_and(|&(time, _)| time >= forgotten_at)
+                    && (answers.iter()).all(|answer| self.is_sender_behind(answer, former_epoch))
+                {
+                    pairs.push((predecessor, successor));
+                }
+            }
+        }
+        pairs
     }
 }
 
@@ -55,37 +86,41 @@ impl Run<'_> {
             let mut endpoints = (gateway.controller).iter_endpoints(self.cluster.read_clock(id));
             endpoints.next().is_some()
         });
-        let true_millis = WALL_CLOCK_ORIGIN_MILLIS + self.cluster.now() / MILLISECOND;
-        let wall_clocks = (self.instances.iter())
-            .filter(|(target, own)| target.role == Role::Gateway && !own.processes.is_empty())
-            .map(|(_, own)| true_millis.saturating_add_signed(own.wall_clock_offset_millis));
-        let wall_clock_millis = wall_clocks.min().unwrap_or(u64::MAX);
-        (self.epoch_log).record_clocks(has_registered_endpoint || has_directory, wall_clock_millis);
+        if !has_registered_endpoint && !has_directory {
+            self.epoch_log.record_time_loss(self.cluster.now());
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use pumice_check::Target;
+    use pumice_check::{Role, Target};
 
     use super::*;
 
     #[test]
-    fn successor_is_misordered_only_without_a_survivor_and_with_both_clocks_behind() {
+    fn successor_is_misordered_only_without_a_survivor_and_with_every_answering_clock_behind() {
         let [first, second] = [0, 1].map(|generation| Endpoint {
             target: Target::new(Role::Backend, 0),
             generation,
         });
-        for (has_survivor, gateway_millis, successor_millis, expected) in [
-            (false, 99, 99, &[(first, second)][..]),
-            (true, 99, 99, &[]),
-            (false, 100, 99, &[]),
-            (false, 99, 100, &[]),
+        let [behind, correct] = [1, 2].map(|index| IpAddr::from([10, 0, 0, index]));
+        let epoch = WALL_CLOCK_ORIGIN_MILLIS;
+        for (loss_time, hosts, successor_epoch, expected) in [
+            (Some(1), &[behind][..], epoch - 1, &[(first, second)][..]),
+            (None, &[behind], epoch - 1, &[]),
+            (Some(3), &[behind], epoch - 1, &[]),
+            (Some(1), &[correct], epoch - 1, &[]),
+            (Some(1), &[correct, behind], epoch - 1, &[]),
+            (Some(1), &[behind], epoch, &[]),
         ] {
             let mut log = EpochLog::default();
-            log.record_epoch(first, 100);
-            log.record_clocks(has_survivor, gateway_millis);
-            log.record_epoch(second, successor_millis);
+            log.record_gateway_start(0, behind, -1);
+            log.record_gateway_start(0, correct, 0);
+            log.record_epoch(first, epoch, Vec::new());
+            loss_time.inspect(|&time| log.record_time_loss(time));
+            let answers = hosts.iter().map(|&host| (2, host));
+            log.record_epoch(second, successor_epoch, answers.collect());
             assert_eq!(log.list_misordered_successors(), expected);
         }
     }

@@ -28,9 +28,16 @@ impl Run<'_> {
             0 => clock.as_micros(),
             _ => true_micros,
         };
-        let instance = (self.instances.entry(Target::new(Role::Gateway, index))).or_default();
-        instance.wall_clock_offset_millis =
-            wall_clock_micros.wrapping_sub(true_micros).cast_signed() / 1000;
+        let offset_millis = wall_clock_micros.wrapping_sub(true_micros).cast_signed() / 1000;
+        (self.epoch_log).record_gateway_start(
+            self.cluster.now(),
+            addresses.data.ip(),
+            offset_millis,
+        );
+        // The load starts at once, so the gateways of time zero skip the wait for an endpoint with a copy.
+        // So do later ones while no endpoint has a copy, since that wait is a known issue.
+        let has_discovery_wait =
+            self.has_config_copy() || self.waits_without_copy && self.cluster.now() > 0;
         let config = GatewayConfig {
             wall_clock_offset_micros: wall_clock_micros.wrapping_sub(clock.as_micros()),
             zone: self.get_zone(Target::new(Role::Gateway, index)),
@@ -51,8 +58,7 @@ impl Run<'_> {
             )),
             requests_unbundled: self.script.has_offload,
             expects_peers: self.plan.options.gateways.len() > 1,
-            // The load starts at once, so a new cluster skips the wait for an endpoint with a copy.
-            discovery_timeout: DISCOVERY_TIMEOUT * u32::from(self.has_config_copy()),
+            discovery_timeout: DISCOVERY_TIMEOUT * u32::from(has_discovery_wait),
             ..defaults
         };
         let mut gateway = Gateway::new(

@@ -100,6 +100,8 @@ pub struct Run<'a> {
     /// The sessions that superseded processes have accepted.
     pub late_acceptors: HashMap<SessionId, Endpoint>,
     pub epoch_log: EpochLog,
+    /// Whether a restarted gateway has its `discovery_timeout` even if no endpoint has a configuration copy.
+    pub waits_without_copy: bool,
     task_queue: BTreeMap<(Micros, u64), Task>,
     task_count: u64,
 }
@@ -208,6 +210,7 @@ impl<'a> Run<'a> {
             backlog_arrivals: BTreeMap::new(),
             late_acceptors: HashMap::new(),
             epoch_log: EpochLog::default(),
+            waits_without_copy: false,
             task_queue: BTreeMap::new(),
             task_count: 0,
         };

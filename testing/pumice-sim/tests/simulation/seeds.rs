@@ -109,6 +109,24 @@ fn regression_seeds_keep_every_promise() {
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
 }
 
+/// Runs a `seed` in which every gateway is replaced before any endpoint has a copy of the configuration.
+fn assert_prompt_reset_with_discovery_wait(seed: u64) {
+    let failures = pumice_sim::run_seed_with_discovery_wait(seed).failures;
+    assert!(failures.is_empty(), "{}", failures.join("; "));
+}
+
+#[test]
+#[should_panic(expected = "(device:0, session 0xceb622565153bad1) was reset")]
+fn known_issue_inbound_flow_is_reset_promptly_before_the_first_config_copy() {
+    assert_prompt_reset_with_discovery_wait(4000890200205);
+}
+
+#[test]
+#[should_panic(expected = "(client:0, session 0x668ae807f3f97cd7) was reset")]
+fn known_issue_internal_flow_is_reset_promptly_before_the_first_config_copy() {
+    assert_prompt_reset_with_discovery_wait(2000890301988);
+}
+
 #[test]
 fn a_seed_sends_the_same_bytes_at_the_same_times() {
     for seed in 0..200 {

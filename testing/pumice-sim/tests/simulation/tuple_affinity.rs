@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use pumice_gateway::Event;
-use pumice_sim::{Datagram, FilterAction, Micros, Processor, SECOND};
+use pumice_sim::{Datagram, FilterAction, Micros, ProcessId, Processor, SECOND};
 use pumice_wire::{EndpointId, EvictionTarget, Frame, PacketBuilder, SegmentHeader, TcpFlags};
 
 use crate::affinity_site::*;
@@ -117,24 +117,42 @@ fn moved_flow_returns_to_its_confirmed_holder_after_the_moving_gateway_has_died(
     assert_eq!(site.list_records(0), [(holder, true)]);
 }
 
-#[test]
-fn backend_that_returns_after_holder_timeout_keeps_its_record_until_that_is_idle() {
+/// Moves flow 0 at the first gateway while its holder is paused for over `holder_timeout`, and resumes that
+/// holder. Returns the gateways and the new backend.
+fn resume_holder_after_timeout() -> (AffinitySite, [ProcessId; 2], ProcessId) {
     let mut site = AffinitySite::new(0);
     site.site.cluster.settings.datagram_services[0].idle_timeout = Duration::from_secs(60);
-    let (mut site, [gateway, _]) = site.start(2);
-    let holder = site.exchange(gateway, 0..1)[&0];
+    let (mut site, gateways) = site.start(2);
+    let holder = site.exchange(gateways[0], 0..1)[&0];
     site.site.cluster.set_paused(holder, true);
     site.run_for(HOLDER_TIMEOUT + 10 * SECOND);
-    // The check for a second confirmed record must not count this one.
-    site.records.clear();
-    let substitute = site.exchange(gateway, 0..1)[&0];
+    // Until it resumes, the holder is indistinguishable from a dead one, so its record does not count.
+    let is_confirmed = site.records.remove(&(0, holder)).unwrap();
+    let substitute = site.exchange(gateways[0], 0..1)[&0];
+    assert_eq!(site.list_records(0), [(substitute, true)]);
+    site.records.insert((0, holder), is_confirmed);
     site.site.cluster.set_paused(holder, false);
     site.run_for(10 * SECOND);
-    assert_eq!(site.list_records(0), [(substitute, true)]);
+    (site, gateways, substitute)
+}
+
+#[test]
+fn record_of_a_backend_that_returns_after_holder_timeout_ends_once_it_is_idle() {
+    let (mut site, [gateway, _], substitute) = resume_holder_after_timeout();
     assert_eq!(site.exchange(gateway, 0..1)[&0], substitute);
-    site.records.insert((0, holder), true);
     site.run_for(20 * SECOND);
     assert_eq!(site.list_records(0), [(substitute, true)]);
+}
+
+#[test]
+#[should_panic(expected = "neither confirmed record has yielded")]
+fn known_issue_one_record_yields_when_a_backend_returns_after_holder_timeout() {
+    let (mut site, gateways, _) = resume_holder_after_timeout();
+    for gateway in gateways.repeat(5) {
+        assert_eq!(site.exchange(gateway, 0..1).len(), 1);
+    }
+    let record_count = site.list_records(0).len();
+    assert!(record_count < 2, "neither confirmed record has yielded");
 }
 
 #[test]
