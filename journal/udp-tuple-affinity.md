@@ -69,6 +69,12 @@ The model takes three things as given: that a gateway's acknowledgment means tha
 
 Seeds 0 to 1399 then passed, each with six of ten kinds of fault.
 
+### Changes of the configuration
+
+- **A record belongs to a tuple and a service.** When an address passed to another service, cached entries kept leading to the former backends if their credentials listed both names, while lookups asked only the new ones. Both records were confirmed, so flows alternated for as long as they sent. Queries and held packets now name the service, and a record of another service counts as absent until an opening replaces it. Clearing the caches would not have sufficed: a backend that offers both services would still answer with its former record.
+- **A flow's own reply record is no collision.** After a change from `"none"` to `"tuple"`, it made the new record take a substitute client port.
+- A change of `affinity` still moves most flows once. Without affinity each datagram is placed by a tree search, and with it by rendezvous, which thresholds need and whose cost is linear in the backends.
+
 ### The storm
 
 300,000 flows at 100 backends reach one worker within 250 ms. A datagram costs it 1 µs and a frame 0.25 µs. Nothing is echoed.

@@ -503,7 +503,7 @@ local frames = {
         read_ip, read_port, read_port, read_generation, define_integer("cache_seconds", 2),
     })) } },
     [156] = { "MappingRevoked", { read_flow, read_generation } },
-    [157] = { "DatagramQuery", { read_lookup_id, read_udp_tuple, define_list(read_flow_offer) } },
+    [157] = { "DatagramQuery", { read_lookup_id, read_udp_tuple, read_service_id, define_list(read_flow_offer) } },
     [158] = { "DatagramAnswer", {
         read_lookup_id, read_udp_tuple,
         define_enum("record_state", { "absent", "provisional", "confirmed", "rejected", "over quota" }),
@@ -512,7 +512,9 @@ local frames = {
     [159] = { "DatagramOpen", { read_udp_tuple, read_reservation, define_integer("is_lookup_complete", 1) } },
     [160] = { "DatagramYield", { read_udp_tuple, read_reservation } },
     [161] = { "DatagramRecheck", { read_udp_tuple, read_flow_offer } },
-    [162] = { "DatagramHeld", { read_link_token, define_integer("return_count", 1), read_packet_info, read_packet } },
+    [162] = { "DatagramHeld", {
+        read_link_token, define_integer("return_count", 1), read_service_id, read_packet_info, read_packet,
+    } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -386,9 +386,14 @@ frames! {
     MappingAnswer = 155 { flow: crate::FlowKey, grant: Option<crate::PortGrant> }
     /// Gateway to inside endpoint: this generation of the configuration forbids the public `flow`.
     MappingRevoked = 156 { flow: crate::FlowKey, generation: u64 }
-    /// Gateway to backend: do you hold this UDP `tuple`? With an offer it reserves the tuple, and without one it
-    /// cancels its reservation.
-    DatagramQuery = 157 { lookup_id: u64, tuple: crate::Tuple, offer: Option<crate::FlowOffer> }
+    /// Gateway to backend: do you hold this UDP `tuple` for the service? With an offer it reserves the tuple, and
+    /// without one it cancels its reservation.
+    DatagramQuery = 157 {
+        lookup_id: u64,
+        tuple: crate::Tuple,
+        service_id: crate::ServiceId,
+        offer: Option<crate::FlowOffer>,
+    }
     /// The answer. `reservation` is 0 without one, and the backend answers again once it can make one.
     DatagramAnswer = 158 { lookup_id: u64, tuple: crate::Tuple, state: crate::RecordState, reservation: u64 }
     /// Gateway to backend: no candidate has had a confirmed record since this reservation, so hold the flow.
@@ -408,6 +413,8 @@ frames! {
         token: LinkToken,
         /// How often backends have sent the packet back before.
         return_count: u8,
+        /// The service that has the packet's address now. A record of another one does not count.
+        service_id: crate::ServiceId,
         info: crate::PacketInfo,
         packet: &'a [u8],
     }

@@ -1,7 +1,7 @@
 //! A backend's side of tuple affinity: it answers gateways' lookups, and opens the flows that they place here.
 //! `journal/udp-tuple-affinity.md` has the rules, and their model.
 
-use pumice_wire::{FlowOffer, Frame, InnerAddress, RecordState, Threshold, Tuple};
+use pumice_wire::{FlowOffer, Frame, InnerAddress, RecordState, ServiceId, Threshold, Tuple};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -44,14 +44,14 @@ impl TupleAffinity {
         uplink: &mut Uplink<'_>,
         server: &Server<'_>,
         arrival: &Arrival,
-        (lookup_id, tuple, offer): (u64, Tuple, Option<FlowOffer>),
+        (lookup_id, tuple, service_id, offer): (u64, Tuple, ServiceId, Option<FlowOffer>),
     ) {
         let Some(offer) = offer else {
             self.reservations.cancel_reservation(&tuple);
             let answer = Frame::DatagramAnswer {
                 lookup_id,
                 tuple,
-                state: self.records.get_state(&tuple),
+                state: self.records.get_state(&tuple, service_id),
                 reservation: 0,
             };
             return uplink.cluster.link.push_answer(arrival.sender, &answer);
@@ -68,8 +68,10 @@ impl TupleAffinity {
 
     fn answer_request(&mut self, uplink: &mut Uplink<'_>, server: &Server<'_>, request: Request) {
         let (now, tuple) = (uplink.now, request.tuple);
-        let offer = (self.records.get(&tuple)).map_or(request.offer, |record| record.saved.offer);
-        let (mut state, mut reservation) = (self.records.get_state(&tuple), 0);
+        let service_id = request.offer.threshold.service_id;
+        let offer = (self.records.get_for_service(&tuple, service_id))
+            .map_or(request.offer, |record| record.saved.offer);
+        let (mut state, mut reservation) = (self.records.get_state(&tuple, service_id), 0);
         if state == RecordState::Absent {
             if !self.records.is_within_quota(&offer) {
                 state = RecordState::OverQuota;
@@ -124,11 +126,20 @@ impl TupleAffinity {
         let is_accepted = server.listeners.is_accepting(address)
             && uplink.claims.services.contains(&offer.threshold.service_id)
             && self.records.has_room();
-        iter_inner_tuples(tuple, address).find(|inner_tuple| {
-            is_accepted
-                && self.records.find_tuple(inner_tuple).is_none()
-                && !server.replies.has_record(uplink.now, inner_tuple)
-        })
+        // A flow that has begun without affinity keeps the tuple of its reply record.
+        let own_tuple = server.replies.find_inner_tuple(uplink.now, tuple, address);
+        let unused_tuples = iter_inner_tuples(tuple, address)
+            .filter(|own| !server.replies.has_record(uplink.now, own));
+        own_tuple
+            .into_iter()
+            .chain(unused_tuples)
+            .find(|inner_tuple| {
+                is_accepted
+                    && self
+                        .records
+                        .find_tuple(inner_tuple)
+                        .is_none_or(|own| own == *tuple)
+            })
     }
 
     /// Handles a [`Frame::DatagramOpen`]. Returns whether it has added a record.
@@ -144,7 +155,7 @@ impl TupleAffinity {
         // A gateway that has never heard this backend may not have learned yet that its peers do.
         let is_confirmed = is_complete
             && check_publication(&self.records, uplink, offer.threshold) == Publication::Universal;
-        if self.records.get(&tuple).is_some() {
+        if self.records.get_state(&tuple, offer.threshold.service_id) != RecordState::Absent {
             if is_confirmed {
                 self.records.confirm_record(&tuple);
             }
@@ -159,14 +170,19 @@ impl TupleAffinity {
                 is_confirmed,
                 is_internal: false,
             };
+            // The service that had the address before may have left a record.
+            self.records.remove(&tuple);
             self.records.insert(uplink.now, saved, Stage::Unanswered)
         })
     }
 
     /// Handles a [`Frame::DatagramYield`]. Returns whether it has ended a record.
     pub fn yield_flow(&mut self, uplink: &Uplink<'_>, tuple: &Tuple, reservation: u64) -> bool {
-        let is_ended = ((self.reservations).take_offer(uplink.now, tuple, reservation)).is_some()
-            && self.records.get_state(tuple) == RecordState::Provisional;
+        let is_ended = ((self.reservations).take_offer(uplink.now, tuple, reservation))
+            .is_some_and(|offer| {
+                self.records.get_state(tuple, offer.threshold.service_id)
+                    == RecordState::Provisional
+            });
         if is_ended {
             self.records.remove(tuple);
         }

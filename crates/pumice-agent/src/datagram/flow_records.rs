@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{FlowOffer, Instant, RecordState, Tuple, wire_struct};
+use pumice_wire::{FlowOffer, Instant, RecordState, ServiceId, Tuple, wire_struct};
 
 use super::DatagramNotice;
 use crate::cluster::discovery::GatewayKey;
@@ -95,8 +95,16 @@ impl FlowRecords {
         self.records.get(tuple)
     }
 
-    pub fn get_state(&self, tuple: &Tuple) -> RecordState {
-        match self.get(tuple).map(|record| record.saved.is_confirmed) {
+    /// The record of `tuple`, unless it was opened while another service than `service_id` had the address.
+    pub fn get_for_service(&self, tuple: &Tuple, service_id: ServiceId) -> Option<&Record> {
+        (self.get(tuple)).filter(|record| record.saved.offer.threshold.service_id == service_id)
+    }
+
+    pub fn get_state(&self, tuple: &Tuple, service_id: ServiceId) -> RecordState {
+        match self
+            .get_for_service(tuple, service_id)
+            .map(|record| record.saved.is_confirmed)
+        {
             None => RecordState::Absent,
             Some(false) => RecordState::Provisional,
             Some(true) => RecordState::Confirmed,
@@ -112,8 +120,7 @@ impl FlowRecords {
         self.port_counts.get(&port).copied().unwrap_or(0)
     }
 
-    #[cfg(test)]
-    fn count_records(&self) -> usize {
+    pub fn count_records(&self) -> usize {
         self.records.len()
     }
 

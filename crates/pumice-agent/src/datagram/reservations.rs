@@ -48,7 +48,8 @@ impl Reservations {
         }
     }
 
-    /// The number of the reservation of `tuple`, which is made from `random_number` if there is none.
+    /// The number of the reservation of `tuple`, which is made from `random_number` if there is none for the
+    /// service of `offer`.
     pub fn reserve_tuple(
         &mut self,
         now: Instant,
@@ -56,7 +57,9 @@ impl Reservations {
         offer: FlowOffer,
         random_number: u64,
     ) -> u64 {
-        if let Some(reservation) = self.reservations.get(now, &tuple) {
+        if let Some(reservation) = self.reservations.get(now, &tuple)
+            && reservation.offer.threshold.service_id == offer.threshold.service_id
+        {
             return reservation.number;
         }
         let number = random_number.max(1);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use pumice_wire::{
     Claims, DatagramPacket, FlowKey, FragmentKey, Frame, FrameParts, InnerAddress, Instant,
     IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
-    REASSEMBLY_TIMEOUT, Reassembler, ServiceOffer, Threshold, Tuple, Unreachable, hash_tuple,
-    join_fragments,
+    REASSEMBLY_TIMEOUT, Reassembler, ServiceId, ServiceOffer, Threshold, Tuple, Unreachable,
+    hash_tuple, join_fragments,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -86,6 +86,10 @@ impl DatagramTable {
 
     pub fn count_mappings(&self) -> usize {
         self.mappings.count_flows()
+    }
+
+    pub fn count_records(&self) -> usize {
+        self.affinity.records.count_records()
     }
 
     /// The public tuples of the outbound flows.
@@ -259,6 +263,7 @@ impl DatagramTable {
         &mut self,
         uplink: &mut Uplink<'_>,
         arrival: &Arrival,
+        service_id: ServiceId,
         info: PacketInfo,
         bytes: &[u8],
     ) -> Result<bool, ParseError> {
@@ -266,7 +271,7 @@ impl DatagramTable {
         packet.verify_checksum()?;
         let (records, tuple) = (&mut self.affinity.records, &packet.flow.tuple);
         let record = records
-            .get(tuple)
+            .get_for_service(tuple, service_id)
             .filter(|_| packet.flow.protocol == Protocol::Udp);
         let Some(inner_tuple) = record.map(|record| record.saved.inner_tuple) else {
             return Ok(false);
@@ -363,8 +368,13 @@ impl DatagramTable {
                 };
                 self.receive_packet(uplink, packet, info.fragment_length, Some(placement))?;
             }
-            Frame::DatagramHeld { info, packet, .. } => {
-                if !self.receive_held_packet(uplink, arrival, info, packet)? {
+            Frame::DatagramHeld {
+                service_id,
+                info,
+                packet,
+                ..
+            } => {
+                if !self.receive_held_packet(uplink, arrival, service_id, info, packet)? {
                     (uplink.cluster.link).push_divisible_frame(
                         arrival.sender,
                         &mut self.parts,
@@ -375,10 +385,16 @@ impl DatagramTable {
             Frame::DatagramQuery {
                 lookup_id,
                 tuple,
+                service_id,
                 offer,
             } => {
                 let (affinity, server) = self.split_affinity();
-                affinity.handle_query(uplink, &server, arrival, (lookup_id, tuple, offer));
+                affinity.handle_query(
+                    uplink,
+                    &server,
+                    arrival,
+                    (lookup_id, tuple, service_id, offer),
+                );
             }
             Frame::DatagramOpen {
                 tuple,
@@ -479,10 +495,12 @@ impl DatagramTable {
                 self.count_payload(packet, server.port, 0);
                 // The service may have had tuple affinity, and the record then translates the replies.
                 let records = &self.affinity.records;
-                (records.get(tuple).map(|record| record.saved.inner_tuple)).or_else(|| {
-                    let is_held = |own: &Tuple| records.find_tuple(own).is_some();
-                    (self.replies).insert_record(now, tuple, server, placement, is_held)
-                })
+                (records.get(tuple).map(|record| record.saved.inner_tuple))
+                    .filter(|own| own.destination == server)
+                    .or_else(|| {
+                        let is_held = |own: &Tuple| records.find_tuple(own).is_some();
+                        (self.replies).insert_record(now, tuple, server, placement, is_held)
+                    })
             }
             _ => None,
         }

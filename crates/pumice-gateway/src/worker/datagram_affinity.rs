@@ -50,7 +50,7 @@ impl<'a> Turn<'a> {
             .and_then(|id| self.snapshot.directory.get_leased(self.now, id))
             .filter(|holder| offers_service(holder, service.common.service_id));
         if let Some(holder) = holder {
-            self.send_to_holder(holder, &tuple, packet.ip.bytes, origin);
+            self.send_to_holder(holder, service, &tuple, packet.ip.bytes, origin);
             return Ok(());
         }
         let packet = HeldPacket {
@@ -146,7 +146,7 @@ impl<'a> Turn<'a> {
         let service_id = (self
             .find_affine_service(&tuple)
             .map(|own| own.common.service_id))
-        .filter(|&service_id| offers_service(backend, service_id))
+        .filter(|&id| id == offer.threshold.service_id && offers_service(backend, id))
         .ok_or(DropReason::ForbiddenSource)?;
         if self.has_evidence(service_id)
             && self.try_admit_request(backend.get_id(), Class::Lookup)
@@ -259,9 +259,13 @@ impl<'a> Turn<'a> {
         tuple: &Tuple,
         offer: Option<FlowOffer>,
     ) {
+        let Some(service) = self.find_affine_service(tuple) else {
+            return self.drop_flow_lookup(tuple, DropReason::UnknownDestination);
+        };
         let query = Frame::DatagramQuery {
             lookup_id,
             tuple: *tuple,
+            service_id: service.common.service_id,
             offer,
         };
         self.state.datagrams.lookups.record_query(tuple);
@@ -502,6 +506,9 @@ impl<'a> Turn<'a> {
         let Some(holder) = self.snapshot.directory.get_leased(self.now, holder_id) else {
             return self.drop_flow_lookup(tuple, DropReason::ReceiverUnreachable);
         };
+        let Some(service) = self.find_affine_service(tuple) else {
+            return self.drop_flow_lookup(tuple, DropReason::UnknownDestination);
+        };
         let (config, state) = (&self.state.config, &mut self.state.datagrams);
         if state.holders.is_none() {
             let capacity = config.get_worker_share(config.cache_capacity);
@@ -520,7 +527,7 @@ impl<'a> Turn<'a> {
         }
         for packet in packets {
             match self.now - packet.arrived_at < MAX_PACKET_AGE {
-                true => self.send_to_holder(holder, tuple, &packet.bytes, packet.origin),
+                true => self.send_to_holder(holder, service, tuple, &packet.bytes, packet.origin),
                 false => self.state.counters.count_drop(DropReason::RecoveryFailed),
             }
         }
@@ -529,6 +536,7 @@ impl<'a> Turn<'a> {
     fn send_to_holder(
         &mut self,
         holder: &'a Endpoint,
+        service: &DatagramServicePolicy,
         tuple: &Tuple,
         packet: &[u8],
         origin: PacketOrigin,
@@ -539,6 +547,7 @@ impl<'a> Turn<'a> {
         let frame = Frame::DatagramHeld {
             token: holder.link_token,
             return_count: origin.return_count,
+            service_id: service.common.service_id,
             info: origin.info,
             packet,
         };

@@ -42,6 +42,7 @@ impl<'a> Turn<'a> {
                     return_count,
                     info,
                     packet,
+                    ..
                 },
                 _,
             ) => self.handle_datagram_return(input, token, (return_count, info), packet),

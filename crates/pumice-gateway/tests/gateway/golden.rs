@@ -307,12 +307,12 @@ fn every_frame_type_has_its_bytes() {
         Frame::MappingRequest { flow },
         Frame::MappingAnswer { flow, grant: Some(pumice_wire::PortGrant { public_ip: tuple.source.ip, port_range: (1024, 2047), generation: 3, cache_seconds: 60 }) },
         Frame::MappingRevoked { flow, generation: 4 },
-        Frame::DatagramQuery { lookup_id: 9, tuple, offer: Some(flow_offer) },
+        Frame::DatagramQuery { lookup_id: 9, tuple, service_id: flow_offer.threshold.service_id, offer: Some(flow_offer) },
         Frame::DatagramAnswer { lookup_id: 9, tuple, state: pumice_wire::RecordState::Provisional, reservation: 7 },
         Frame::DatagramOpen { tuple, reservation: 7, is_complete: true },
         Frame::DatagramYield { tuple, reservation: 7 },
         Frame::DatagramRecheck { tuple, offer: flow_offer },
-        Frame::DatagramHeld { token: udp_token, return_count: 1, info: Default::default(), packet: &udp_packet },
+        Frame::DatagramHeld { token: udp_token, return_count: 1, service_id: flow_offer.threshold.service_id, info: Default::default(), packet: &udp_packet },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -108,22 +108,33 @@ impl DatagramSite {
 
     /// Starts a backend of the service that also sends outbound flows.
     pub fn add_host(&mut self, endpoint_id: u32) -> ProcessId {
+        self.add_backend(endpoint_id, &["udp"], &[("udp", SERVER_PORT)])
+    }
+
+    /// The same with a credential for `service_names`, and with `offers` of a service name and a port.
+    pub fn add_backend(
+        &mut self,
+        endpoint_id: u32,
+        service_names: &[&str],
+        offers: &[(&str, u16)],
+    ) -> ProcessId {
         let mut claims = TestCluster::create_claims(endpoint_id);
-        let service_id = ServiceId::from_name("udp");
-        claims.services.push(service_id);
+        (claims.services).extend(service_names.iter().map(|name| ServiceId::from_name(name)));
         let credential =
             pumice_gateway::issue_credential(&self.cluster.settings.keys.cluster_secret, claims);
         let address = self.cluster.create_address(1, endpoint_id as usize);
         let host = self.cluster.start_with_credential(credential, address);
-        let listener = Listener {
-            address: SocketAddr::from(([0; 4], SERVER_PORT)).into(),
-            service: Some(service_id),
-            weight: 1,
-        };
         self.cluster.update_stack(host, |stack, now| {
             let agent = stack.get_agent_mut();
             agent.set_outbound_protocols(&[Protocol::Udp, Protocol::Icmp]);
-            agent.listen_for_datagrams(now, listener).unwrap();
+            for &(name, port) in offers {
+                let listener = Listener {
+                    address: SocketAddr::from(([0; 4], port)).into(),
+                    service: Some(ServiceId::from_name(name)),
+                    weight: 1,
+                };
+                agent.listen_for_datagrams(now, listener).unwrap();
+            }
         });
         host
     }

@@ -1,5 +1,6 @@
 //! Tests of whole clusters on the virtual clock.
 
+mod affinity_changes;
 mod affinity_seeds;
 mod affinity_site;
 mod anycast_paths;

@@ -1,0 +1,105 @@
+//! Changes of a UDP service's configuration while its flows send.
+
+use std::collections::BTreeMap;
+
+use pumice_gateway::Affinity;
+use pumice_sim::{ProcessId, SECOND};
+use pumice_wire::{DatagramPacket, ServiceId, Tuple, build_datagram_packet};
+
+use crate::affinity_site::*;
+use crate::datagram_site::{DatagramSite, SERVER_PORT};
+
+const FLOW_COUNT: u32 = 40;
+const OTHER_PORT: u16 = SERVER_PORT + 1;
+
+/// Echoes one request of each flow through `gateway`. Returns its backend and the tuple that the server sees.
+fn exchange_datagrams(
+    site: &mut DatagramSite,
+    gateway: ProcessId,
+    backends: &[ProcessId],
+) -> BTreeMap<u32, (ProcessId, Tuple)> {
+    for index in 0..FLOW_COUNT {
+        let packet = build_datagram_packet(&create_flow(index), b"request");
+        site.send_from_peer(site.cluster.get_address(gateway), &packet);
+    }
+    site.cluster.run_for(SECOND / 2);
+    let mut deliveries = BTreeMap::new();
+    for &backend in backends {
+        for bytes in site.receive_packets(Some(backend)) {
+            let flow = DatagramPacket::parse(&bytes).unwrap().flow;
+            let index = get_flow_index(flow.tuple.source);
+            assert_eq!(deliveries.insert(index, (backend, flow.tuple)), None);
+            site.send_from_host(backend, build_datagram_packet(&flow.reverse(), b"reply"));
+        }
+    }
+    site.cluster.run_for(SECOND / 2);
+    let counts = [deliveries.len(), site.receive_packets(None).len()];
+    assert_eq!(counts, [FLOW_COUNT as usize; 2], "requests and replies");
+    deliveries
+}
+
+fn replace_service(site: &mut DatagramSite, name: &str, affinity: Affinity) {
+    for service in &mut site.cluster.settings.datagram_services {
+        (service.service.service_id, service.affinity) = (ServiceId::from_name(name), affinity);
+    }
+    site.cluster.reload_gateways();
+    site.cluster.run_for(2 * SECOND);
+}
+
+#[test]
+fn flows_follow_their_address_to_another_service() {
+    let (old_offer, new_offer) = (("udp", SERVER_PORT), ("other", OTHER_PORT));
+    for affinity in [Affinity::Tuple, Affinity::None] {
+        for first_offers in [&[old_offer][..], &[old_offer, new_offer]] {
+            let mut site = AffinitySite::new(0).site;
+            let gateways = site.cluster.add_gateways::<2>();
+            let backends = [(1, first_offers), (2, &[new_offer])]
+                .map(|(id, offers)| site.add_backend(id, &["udp", "other"], offers));
+            site.cluster.run_for(HOLDER_TIMEOUT + 5 * SECOND);
+            exchange_datagrams(&mut site, gateways[0], &backends);
+            replace_service(&mut site, "other", affinity);
+            let deliveries = exchange_datagrams(&mut site, gateways[1], &backends);
+            for (_, tuple) in deliveries.values() {
+                assert_eq!(
+                    [tuple.source.port, tuple.destination.port],
+                    [create_flow(0).tuple.source.port, OTHER_PORT]
+                );
+            }
+            assert_eq!(
+                exchange_datagrams(&mut site, gateways[0], &backends),
+                deliveries
+            );
+        }
+    }
+}
+
+/// Asserts that changes of `affinity` alter neither the backends of flows nor the tuples that their servers see.
+fn assert_flows_outlast_affinity_changes(backend_count: usize) {
+    let mut site = AffinitySite::new(0);
+    site.site = DatagramSite::new(0);
+    let (
+        AffinitySite {
+            mut site, backends, ..
+        },
+        [gateway],
+    ) = site.start(backend_count);
+    let deliveries = exchange_datagrams(&mut site, gateway, &backends);
+    for affinity in [Affinity::Tuple, Affinity::None, Affinity::Tuple] {
+        replace_service(&mut site, "udp", affinity);
+        for (index, (backend, tuple)) in exchange_datagrams(&mut site, gateway, &backends) {
+            assert_eq!(backend, deliveries[&index].0, "the backend has changed");
+            assert_eq!(tuple, deliveries[&index].1);
+        }
+    }
+}
+
+#[test]
+fn server_sees_the_real_client_port_after_a_change_of_affinity() {
+    assert_flows_outlast_affinity_changes(1);
+}
+
+#[test]
+#[should_panic(expected = "the backend has changed")]
+fn known_issue_flows_keep_their_backends_through_a_change_of_affinity() {
+    assert_flows_outlast_affinity_changes(3);
+}
