@@ -740,8 +740,7 @@ impl Controller {
 
     /// The directory, in identifier order.
     pub fn iter_endpoints(&self, now: Instant) -> impl Iterator<Item = EndpointStatus> {
-        self.directory
-            .iter_endpoints(now, &self.policy.settings.drained_endpoints)
+        self.directory.iter_endpoints(now, &self.policy)
     }
 
     fn handle_heartbeat(

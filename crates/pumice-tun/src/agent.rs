@@ -98,8 +98,10 @@ impl TunAgent {
             orphaned_sockets,
             ..
         } = bridge.counters;
+        let restored_udp_flows = bridge.agent.count_udp_flows();
         tracing::info!(
-            device = instance.device, ?addresses, %underlay, restored_flows, lost_slots, orphaned_sockets,
+            device = instance.device, ?addresses, %underlay, restored_flows, restored_udp_flows, lost_slots,
+            orphaned_sockets,
             "the agent has started"
         );
 
@@ -197,7 +199,8 @@ impl TunAgent {
                 self.wait_for_work(&mut stop_count).await?;
             } else {
                 let deadline = *drain_deadline.get_or_insert_with(|| {
-                    tracing::info!(flows = status.active_flow_count, "draining");
+                    let udp_flows = self.path.bridge.lock().agent.count_udp_flows();
+                    tracing::info!(flows = status.active_flow_count, udp_flows, "draining");
                     self.path.bridge.lock().expedite_checks(now);
                     now + self.config.drain_timeout
                 });

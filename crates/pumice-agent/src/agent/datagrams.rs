@@ -80,6 +80,11 @@ impl Agent {
         self.datagrams.end_idle_flows(now, is_socket_open);
     }
 
+    /// The UDP flows with affinity that this backend holds.
+    pub fn count_udp_flows(&self) -> usize {
+        self.datagrams.count_records()
+    }
+
     /// Whether a client's datagram has arrived so recently, or its flow has such a record, that a drain must wait.
     pub fn is_serving_datagrams(&self, now: Instant) -> bool {
         self.datagrams.is_serving(now)

@@ -346,12 +346,13 @@ impl EndpointDirectory {
     pub fn iter_endpoints(
         &self,
         now: Instant,
-        drained_ids: &BTreeSet<EndpointId>,
+        policy: &crate::policy::Policy,
     ) -> impl Iterator<Item = EndpointStatus> {
+        let drained_ids = &policy.settings.drained_endpoints;
         let mut entries = Vec::from_iter(self.registry.entries.values());
         entries.sort_by_cached_key(|entry| entry.endpoint.get_id());
         entries.into_iter().map(move |entry| {
-            let mut status = entry.get_status(now);
+            let mut status = entry.get_status(now, policy);
             status.is_drained = is_drained(drained_ids, status.endpoint_id, entry.get_group_id());
             if status.is_drained {
                 status.offers.clear();

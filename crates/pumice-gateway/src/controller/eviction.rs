@@ -45,7 +45,7 @@ pub struct EvictedEndpoint {
     pub address: SocketAddr,
     /// Whether it holds a lease.
     pub is_heard: bool,
-    /// The flows of its last heartbeat.
+    /// The TCP flows and the UDP flows with affinity of its last heartbeat.
     pub flow_count: u32,
 }
 
@@ -65,7 +65,8 @@ impl Controller {
             id: entry.endpoint.get_id().0,
             address: entry.endpoint.address,
             is_heard: entry.endpoint.is_leased(now),
-            flow_count: entry.report.flow_count,
+            flow_count: (entry.report.flow_count)
+                .saturating_add(entry.report.count_udp_flows(&self.policy)),
         };
         let peers = self.list_peers(target).into_iter();
         let peers = peers.map(|(address, control_address, _)| EvictedGateway {

@@ -54,8 +54,10 @@ pub struct EndpointStatus {
     pub state: EndpointState,
     /// Whether `drained_endpoints` names it or its group.
     pub is_drained: bool,
-    /// The flows in its latest heartbeat.
+    /// The TCP flows in its latest heartbeat.
     pub flow_count: u32,
+    /// The UDP flows with affinity in that heartbeat.
+    pub udp_flow_count: u32,
     /// The offers in its latest heartbeat, with their figures.
     pub reported_offers: Vec<ServiceOffer>,
     /// The services for which it takes new flows. Their `flow_count` is 0.

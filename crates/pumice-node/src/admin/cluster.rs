@@ -161,7 +161,8 @@ fn describe_endpoint(
         unhealthy_services,
         has_unknown_service,
         response_millis,
-        flow_count: endpoint.flow_count,
+        flow_count: endpoint.flow_count.saturating_add(endpoint.udp_flow_count),
+        udp_flow_count: endpoint.udp_flow_count,
         unknown_backup_count: endpoint.backup_counts.count_unknown_derived(backup_keys),
         backup_counts: (endpoint.backup_counts.usages.iter())
             .map(|usage| (usage.key_id.0, usage.backup_count))

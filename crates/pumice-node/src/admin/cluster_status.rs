@@ -96,6 +96,9 @@ pub struct EndpointEntry {
     pub response_millis: BTreeMap<String, [u32; 2]>,
     /// The flows in its latest heartbeat, idle ones included.
     pub flow_count: u32,
+    /// Those of `flow_count` that are UDP flows with affinity.
+    #[serde(default)]
+    pub udp_flow_count: u32,
     /// Those of `backup_counts` under id 0 whose cluster secret this gateway lacks.
     #[serde(default)]
     pub unknown_backup_count: u64,

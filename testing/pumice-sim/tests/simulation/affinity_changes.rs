@@ -103,3 +103,25 @@ fn server_sees_the_real_client_port_after_a_change_of_affinity() {
 fn known_issue_flows_keep_their_backends_through_a_change_of_affinity() {
     assert_flows_outlast_affinity_changes(3);
 }
+
+#[test]
+fn eviction_preview_and_status_count_flows_with_affinity() {
+    let (mut site, [gateway]) = AffinitySite::new(0).start(1);
+    site.exchange(gateway, 0..FLOW_COUNT);
+    site.run_for(2 * SECOND);
+    let now = pumice_wire::Instant::from_micros(site.site.cluster.now());
+    let controller = &site.site.cluster.get_gateway(gateway).unwrap().controller;
+    let target = pumice_wire::EvictionTarget::Endpoint(pumice_wire::EndpointId(1));
+    assert_eq!(
+        controller.preview_eviction(now, target).endpoints[0].flow_count,
+        FLOW_COUNT
+    );
+    assert_eq!(
+        controller
+            .iter_endpoints(now)
+            .next()
+            .unwrap()
+            .udp_flow_count,
+        FLOW_COUNT
+    );
+}

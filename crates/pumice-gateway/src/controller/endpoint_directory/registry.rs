@@ -54,6 +54,18 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    /// The UDP flows with affinity, which `flow_count` omits because they need no backup.
+    pub fn count_udp_flows(&self, policy: &Policy) -> u32 {
+        (self.offers.iter())
+            .filter(|offer| {
+                policy
+                    .datagrams
+                    .affine_service_ids
+                    .contains(&offer.service_id)
+            })
+            .fold(0, |count, offer| count.saturating_add(offer.flow_count))
+    }
+
     /// How many heartbeats are missing between this report and `next`, of the same incarnation.
     pub fn count_missing_heartbeats(&self, next: &Self) -> usize {
         let gap = next.sequence.wrapping_sub(self.sequence).wrapping_sub(1) as i8;
@@ -138,7 +150,7 @@ impl Entry {
         self.endpoint.overdue_at.store(self.overdue_at);
     }
 
-    pub fn get_status(&self, now: Instant) -> EndpointStatus {
+    pub fn get_status(&self, now: Instant, policy: &Policy) -> EndpointStatus {
         EndpointStatus {
             is_drained: false,
             endpoint_id: self.endpoint.get_id(),
@@ -149,6 +161,7 @@ impl Entry {
             claims: self.endpoint.credential.claims.clone(),
             state: self.get_state(now),
             flow_count: self.report.flow_count,
+            udp_flow_count: self.report.count_udp_flows(policy),
             reported_offers: self.report.offers.clone(),
             offers: self.offers.clone(),
             backup_counts: self.report.backup_counts.clone(),

@@ -32,7 +32,8 @@ impl Scrape {
             let sizes = (entry.inner_addresses.iter())
                 .map(|ip| if ip.is_ipv4() { ipv4_size } else { ipv6_size });
             let size = sizes.filter(|&size| size > 0).min()?;
-            Some((entry.endpoint_id, f64::from(entry.flow_count) / size as f64))
+            let tcp_flow_count = entry.flow_count - entry.udp_flow_count;
+            Some((entry.endpoint_id, f64::from(tcp_flow_count) / size as f64))
         }));
         ratios.sort_by(|left, right| right.1.total_cmp(&left.1));
         for (endpoint_id, ratio) in ratios.into_iter().take(MAX_SERIES_COUNT) {
