@@ -75,6 +75,10 @@ Seeds 0 to 1399 then passed, each with six of ten kinds of fault.
 - **A flow's own reply record is no collision.** After a change from `"none"` to `"tuple"`, it made the new record take a substitute client port.
 - A change of `affinity` still moves most flows once. Without affinity each datagram is placed by a tree search, and with it by rendezvous, which thresholds need and whose cost is linear in the backends.
 
+### Closed ports
+
+Only a reply cleared a record's first refusal, so two closures of 0.3 s, 4 s apart, ended flows whose server had accepted their datagrams in silence. A datagram without an error does not show an open port, because Linux sends one error a second to each client address. Judging by each record would therefore keep the flows behind one NAT address at a closed port. So closures are tracked for each server port: one ends if a datagram draws no error although the port's latest is 1.5 s old. Two closures with less time between them still count as one.
+
 ### The storm
 
 300,000 flows at 100 backends reach one worker within 250 ms. A datagram costs it 1 µs and a frame 0.25 µs. Nothing is echoed.

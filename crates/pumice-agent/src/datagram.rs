@@ -3,6 +3,7 @@
 //! The inside endpoint translates each packet, so that any gateway can forward it without state.
 
 mod affinity;
+mod closed_ports;
 mod flow_records;
 mod gateway_probes;
 mod grants;

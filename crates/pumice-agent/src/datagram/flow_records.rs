@@ -7,6 +7,7 @@ use hashbrown::HashMap;
 use pumice_wire::{FlowOffer, Instant, RecordState, ServiceId, Tuple, wire_struct};
 
 use super::DatagramNotice;
+use super::closed_ports::ClosedPorts;
 use crate::cluster::discovery::GatewayKey;
 use crate::plain::Thresholds;
 
@@ -74,6 +75,7 @@ pub(super) struct FlowRecords {
     timers: [BTreeSet<(Instant, Tuple)>; 3],
     port_counts: HashMap<u16, u32>,
     source_counts: HashMap<u64, u32>,
+    closed_ports: ClosedPorts,
     capacity: usize,
 }
 
@@ -87,6 +89,7 @@ impl FlowRecords {
             timers: Default::default(),
             port_counts: HashMap::new(),
             source_counts: HashMap::new(),
+            closed_ports: ClosedPorts::default(),
             capacity,
         }
     }
@@ -219,6 +222,7 @@ impl FlowRecords {
             return false;
         };
         (record.gateway, record.saved.is_internal) = (gateway, is_internal);
+        (self.closed_ports).record_request(now, record.saved.inner_tuple.destination);
         if !std::mem::replace(&mut record.has_request, true) {
             record.end_time = now + UNANSWERED_TIMEOUT.min(record.saved.offer.get_idle_timeout());
         }
@@ -241,9 +245,12 @@ impl FlowRecords {
 
     /// Records that the host has answered the client's datagram with an ICMP error.
     pub fn record_refusal(&mut self, now: Instant, tuple: &Tuple) {
-        let record = self.records.get_mut(tuple);
-        if record.is_some_and(|own| now - *own.refused_at.get_or_insert(now) >= CLOSED_PORT_TIMEOUT)
-        {
+        let Some(record) = self.records.get_mut(tuple) else {
+            return;
+        };
+        let closed_at =
+            (self.closed_ports).record_refusal(now, record.saved.inner_tuple.destination);
+        if now - closed_at.max(*record.refused_at.get_or_insert(now)) >= CLOSED_PORT_TIMEOUT {
             self.remove(tuple);
         }
     }

@@ -125,3 +125,33 @@ fn eviction_preview_and_status_count_flows_with_affinity() {
         FLOW_COUNT
     );
 }
+
+#[test]
+fn flow_ends_after_one_long_closure_of_its_port_and_not_after_two_brief_ones() {
+    // The steps of 100 ms in which the host refuses the datagram. It limits its errors to one a second.
+    for (refused_steps, is_kept) in [
+        (&[0, 1, 2, 40, 41, 42][..], true),
+        (&[0, 10, 20, 31], false),
+    ] {
+        let (mut site, [gateway]) = AffinitySite::new(0).start(1);
+        let backend = site.exchange(gateway, 0..1)[&0];
+        for step in 0..=*refused_steps.last().unwrap() {
+            site.send_request(site.site.cluster.get_address(gateway), 0, 8);
+            site.site.cluster.run_for(SECOND / 10);
+            let packets = site.site.receive_packets(Some(backend));
+            if refused_steps.contains(&step) {
+                let packet = DatagramPacket::parse(&packets[0]).unwrap();
+                site.site.send_from_host(
+                    backend,
+                    packet.build_unreachable(pumice_wire::Unreachable::Port),
+                );
+            }
+        }
+        site.serve_requests();
+        assert_eq!(
+            site.list_records(0).len(),
+            usize::from(is_kept),
+            "refused_steps = {refused_steps:?}"
+        );
+    }
+}
