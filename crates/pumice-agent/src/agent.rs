@@ -119,7 +119,8 @@ pub struct Agent {
 
     pub(crate) flows: FlowTable,
     pub(crate) plain: PlainTable,
-    datagrams: DatagramTable,
+    /// Present at an inside endpoint.
+    datagrams: Option<Box<DatagramTable>>,
     /// By flow index: the gateways that replace the anycast address.
     unicast_fallbacks: std::collections::BTreeMap<u32, unicast_fallback::UnicastFallback>,
     /// By flow index, for the flows that have had a loss through the gateway of an outside peer with `anycast`.
@@ -221,7 +222,7 @@ impl Agent {
             replacement_scan: timers::Scan::default(),
             cluster: ClusterClient::new(now, &config, &identity, rng.random()),
             handshake_packet: Vec::new(),
-            datagrams: DatagramTable::new(key_rng.random()),
+            datagrams: credential.map(|_| Box::new(DatagramTable::new(key_rng.random()))),
 
             rng,
             random_mask: 0,
@@ -275,8 +276,10 @@ impl Agent {
             is_evicted_from_start: (self.cluster.registration.as_ref())
                 .is_some_and(|state| state.is_evicted_from_start()),
             counters: self.counters,
-            mapping_count: self.datagrams.count_mappings(),
-            datagram_counters: self.datagrams.get_counters(),
+            mapping_count: (self.datagrams.as_ref()).map_or(0, |table| table.count_mappings()),
+            datagram_counters: (self.datagrams.as_ref())
+                .map(|table| table.get_counters())
+                .unwrap_or_default(),
         }
     }
 

@@ -162,7 +162,7 @@ impl Agent {
                     .complete_offer(now, &credential.claims, offer);
             }
         }
-        offers.extend(self.datagrams.iter_offers());
+        offers.extend(self.datagrams.iter().flat_map(|table| table.iter_offers()));
         let heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
@@ -171,7 +171,11 @@ impl Agent {
             key_counts: self.key_usages.list_key_counts(),
             egress_uses: self.plain.egress_usage.build_report(now),
             thresholds: (self.plain.thresholds.build_report(now).into_iter())
-                .chain(self.datagrams.iter_thresholds(now))
+                .chain(
+                    self.datagrams
+                        .iter_mut()
+                        .flat_map(|table| table.iter_thresholds(now)),
+                )
                 .take(pumice_wire::MAX_THRESHOLDS)
                 .collect(),
             socket_identity: self.config.socket_identity,

@@ -12,7 +12,7 @@ use crate::flow_table::FlowTable;
 use crate::plain::PlainTable;
 use crate::{FlowError, FlowId};
 
-struct AgentFlows<'a>(&'a FlowTable, &'a PlainTable, &'a DatagramTable);
+struct AgentFlows<'a>(&'a FlowTable, &'a PlainTable, Option<&'a DatagramTable>);
 
 impl FlowSource for AgentFlows<'_> {
     fn iter_flow_ids(&self) -> impl Iterator<Item = FlowId> {
@@ -20,7 +20,9 @@ impl FlowSource for AgentFlows<'_> {
     }
 
     fn iter_mapped_tuples(&self) -> impl Iterator<Item = pumice_wire::Tuple> {
-        self.2.iter_outer_tuples()
+        self.2
+            .into_iter()
+            .flat_map(DatagramTable::iter_outer_tuples)
     }
 
     fn has_valid_cookie(&self, now: Instant, address: InnerAddress, service_id: ServiceId) -> bool {
@@ -54,7 +56,7 @@ impl Agent {
 
     /// Takes a gateway's copy, or a predecessor's [`Self::get_config_copy`].
     pub fn replace_config_copy(&mut self, now: Instant, bytes: &[u8]) -> Result<(), ParseError> {
-        let flows = AgentFlows(&self.flows, &self.plain, &self.datagrams);
+        let flows = AgentFlows(&self.flows, &self.plain, self.datagrams.as_deref());
         for id in self.cluster.config_copy.replace_copy(now, bytes, &flows)? {
             self.fail_flow(id.index, FlowError::Aborted);
         }
@@ -63,7 +65,7 @@ impl Agent {
 
     /// Call it before a heartbeat is built.
     pub(super) fn count_retired_flows(&mut self, now: Instant) {
-        let flows = AgentFlows(&self.flows, &self.plain, &self.datagrams);
+        let flows = AgentFlows(&self.flows, &self.plain, self.datagrams.as_deref());
         for id in self.cluster.config_copy.count_flows(now, &flows) {
             self.fail_flow(id.index, FlowError::Aborted);
         }

@@ -10,7 +10,9 @@ use crate::{DatagramNotice, ListenError, Listener, SavedMapping, SavedRecord};
 impl Agent {
     /// Lets the host open flows of those `protocols` that are not TCP.
     pub fn set_outbound_protocols(&mut self, protocols: &[Protocol]) {
-        self.datagrams.outbound_protocols = protocols.to_vec();
+        if let Some(table) = &mut self.datagrams {
+            table.outbound_protocols = protocols.to_vec();
+        }
     }
 
     /// Offers a UDP service. The port of `listener` may also have a TCP listener of another service.
@@ -23,7 +25,11 @@ impl Agent {
             return Err(ListenError::ServiceInUse);
         }
         let claims = self.config.credential.as_ref().map(|own| &own.claims);
-        self.datagrams.listeners.insert(listener, claims)?;
+        let table = self
+            .datagrams
+            .as_mut()
+            .ok_or(ListenError::ServiceNotAllowed)?;
+        table.listeners.insert(listener, claims)?;
         self.set_datagram_offer(now, listener.address, listener.weight, true);
         Ok(())
     }
@@ -36,8 +42,10 @@ impl Agent {
         weight: u16,
         is_healthy: bool,
     ) {
-        self.datagrams.listeners.set_weight(address, weight);
-        self.datagrams.listeners.set_healthy(address, is_healthy);
+        if let Some(table) = &mut self.datagrams {
+            table.listeners.set_weight(address, weight);
+            table.listeners.set_healthy(address, is_healthy);
+        }
         if let Some(registration) = &mut self.cluster.registration {
             registration.expedite_all_heartbeats(now);
         }
@@ -51,24 +59,25 @@ impl Agent {
 
     /// The next notice about UDP and ping.
     pub fn poll_datagram_notice(&mut self) -> Option<DatagramNotice> {
-        self.datagrams.poll_notice()
+        self.datagrams.as_mut()?.poll_notice()
     }
 
     /// Continues a predecessor's outbound flow, and returns whether it is valid.
     pub fn restore_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
-        self.datagrams.restore_mapping(now, mapping)
+        (self.datagrams.as_mut()).is_some_and(|table| table.restore_mapping(now, mapping))
     }
 
     /// Continues a client's flow that a predecessor has held, and returns whether it is valid. Call it before the
     /// first heartbeat.
     pub fn restore_record(&mut self, now: Instant, record: SavedRecord) -> bool {
         (self.config.credential.as_ref())
-            .is_some_and(|own| self.datagrams.restore_record(now, &own.claims, record))
+            .zip(self.datagrams.as_mut())
+            .is_some_and(|(own, table)| table.restore_record(now, &own.claims, record))
     }
 
     /// Whether [`Self::end_idle_mappings`] is due.
     pub fn has_idle_mappings(&self) -> bool {
-        self.datagrams.has_idle_flows()
+        (self.datagrams.as_ref()).is_some_and(|table| table.has_idle_flows())
     }
 
     /// Ends the idle outbound UDP flows from each inner address that has no open socket.
@@ -77,17 +86,19 @@ impl Agent {
         now: Instant,
         is_socket_open: impl Fn(InnerAddress) -> bool,
     ) {
-        self.datagrams.end_idle_flows(now, is_socket_open);
+        if let Some(table) = &mut self.datagrams {
+            table.end_idle_flows(now, is_socket_open);
+        }
     }
 
     /// The UDP flows with affinity that this backend holds.
     pub fn count_udp_flows(&self) -> usize {
-        self.datagrams.count_records()
+        (self.datagrams.as_ref()).map_or(0, |table| table.count_records())
     }
 
     /// Whether a client's datagram has arrived so recently, or its flow has such a record, that a drain must wait.
     pub fn is_serving_datagrams(&self, now: Instant) -> bool {
-        self.datagrams.is_serving(now)
+        (self.datagrams.as_ref()).is_some_and(|table| table.is_serving(now))
     }
 
     pub(super) fn handle_datagram_frame(
@@ -118,6 +129,6 @@ impl Agent {
             claims: &self.config.credential.as_ref()?.claims,
             cluster: &mut self.cluster,
         };
-        Some((&mut self.datagrams, uplink))
+        Some((self.datagrams.as_mut()?, uplink))
     }
 }

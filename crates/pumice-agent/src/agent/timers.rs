@@ -49,7 +49,7 @@ impl Agent {
             self.replacement_scan.deadline,
             self.quotas.get_deadline(),
             self.plain.get_deadline(),
-            self.datagrams.get_deadline(),
+            (self.datagrams.as_ref()).and_then(|table| table.get_deadline()),
             (self.plain.refresh_times.peek()).map(|&Reverse((deadline, _))| deadline),
         ];
         cluster_deadlines
