@@ -119,6 +119,64 @@ That is 86% at twice the capacity, against a target of 90%. No packet is wasted:
 A connection costs 35 µs and a refusal 4 µs, and 90% needs 3.2. The profile is flat, with no symbol above 5.3%: the worker has 54% of the core, the receive thread 23% and the lab's trunk 16%.
 A refusal crosses the ring and an `AF_XDP` send through a veth. Refusing in the program would skip both, and was not built.
 
+## Three runs beside 0.3.1
+
+`3f6236b` (old) and `1a388bb` (new) ran alternately on a 32-core Zen 3 VM with Linux 6.18, from the same scenario files. Each round ran the scenarios in the table's order. No run was repeated or discarded.
+The VM ran nothing else, but **its host was short of CPU.** The vCPUs together waited 677, 621 and 930 s in the old rounds, and 203, 24 and 1,248 s in the new ones, of 7,200 to 8,000 s each. The wait was not recorded by scenario.
+
+In `push-storm` and `storm-ecmp` the old lab lets routers choose for inside endpoints, and the new one does not (`85559e0`). Those rows measure that change of deployment together with the code.
+
+Times are in ms. P4 is the number of flows that missed it; no other promise was violated and no flow was reset. A dash is a figure that the lab could not measure, and * marks a run that it called invalid because too few flows were established.
+
+| scenario | build, round | P4 | refused | longest recovery | stall p99.9; max | gateway µs a flow | packets a flow | generator lateness |
+|---|---|---|---|---|---|---|---|---|
+| `push-storm` | old 1* | **23,775** | 103,625 | 2,872 | 3,080; 3,327 | 27.2 | 5.6 | 54 |
+| | old 2 | **44,682** | 0 | 3,879 | 4,129; 4,153 | 29.0 | 6.5 | 9 |
+| | old 3 | **75** | 0 | 2,175 | 2,327; 2,639 | 19.2 | 5.0 | 4 |
+| | new 1 | 0 | 0 | 1,366 | 1,384; 1,396 | 15.7 | 3.1 | 12 |
+| | new 2 | 0 | 0 | 1,547 | 1,573; 1,577 | 16.0 | 3.1 | 11 |
+| | new 3 | 0 | 0 | 1,223 | 1,245; 1,253 | 13.7 | 3.1 | 6 |
+| `storm` | old 1 | 0 | 15 | 1,273 | 1,376; 1,494 | – | 6.4 | 102 |
+| | old 2 | 0 | 163 | 1,575 | 1,688; 1,734 | – | – | 142 |
+| | old 3 | 0 | 0 | 317 | 420; 435 | 13.5 | 4.0 | 59 |
+| | new 1 | 0 | 0 | 272 | 369; 389 | 12.6 | 3.9 | 43 |
+| | new 2 | 0 | 0 | 229 | 346; 369 | 12.5 | 3.9 | 100 |
+| | new 3 | 0 | 0 | 267 | 371; 393 | 12.9 | 3.9 | 58 |
+| `storm-ecmp` | old 1 | 0 | 0 | 825 | 877; 892 | 18.0 | 4.8 | 5 |
+| | old 2 | 0 | 0 | 899 | 1,040; 1,080 | 20.8 | 5.0 | 4 |
+| | old 3 | 0 | 0 | 781 | 836; 855 | 17.4 | 4.8 | 2 |
+| | new 1 | 0 | 0 | 423 | 643; 656 | 14.7 | 4.6 | 3 |
+| | new 2 | 0 | 0 | 481 | 680; 699 | 15.1 | 4.6 | 2 |
+| | new 3* | 0 | 1,195 | 1,550 | 1,892; 1,955 | – | – | 320 |
+| `storm-nat` | old 1 | 0 | 0 | 1,078 | 1,163; 1,196 | 38.1 | 5.4 | 49 |
+| | old 2 | 0 | 0 | 1,052 | 1,139; 1,179 | 37.3 | 5.4 | 57 |
+| | old 3* | **181,705** | 92,831 | 13,704 | 10,355; 14,002 | – | – | 248 |
+| | new 1 | 0 | 0 | 950 | 1,065; 1,089 | 31.1 | 3.7 | 68 |
+| | new 2 | 0 | 0 | 968 | 1,073; 1,099 | 33.7 | 4.2 | 60 |
+| | new 3* | **137,617** | 291,394 | 10,587 | 12,255; 12,415 | – | – | 2,807 |
+| `push-storm --xdp` | old 1 | **44,062** | 0 | 4,908 | 3,211; 5,227 | 33.7 | 13.1 | 296 |
+| | old 2 | **30,322** | 0 | 2,713 | 2,867; 2,935 | 27.6 | 12.0 | 127 |
+| | old 3 | **171,603** | 0 | 12,824 | 10,551; 12,872 | 59.1 | 22.6 | 48 |
+| | new 1 | 0 | 0 | 1,248 | 1,204; 1,362 | 15.6 | 4.4 | 290 |
+| | new 2 | 0 | 0 | 770 | 905; 1,214 | 13.0 | 3.9 | 343 |
+| | new 3 | 0 | 0 | 997 | 1,028; 1,081 | 14.2 | 4.0 | 736 |
+| `storm-one-core --xdp` | old 1 | 0 | 0 | 187 | 274; 281 | 6.0 | 3.9 | 11 |
+| | old 2 | 0 | 0 | 153 | 245; 248 | 5.3 | 3.9 | 2 |
+| | old 3 | 0 | 0 | 193 | 285; 288 | 5.8 | 3.9 | 2 |
+| | new 1 | 0 | 0 | 179 | 270; 272 | 6.0 | 3.9 | 2 |
+| | new 2 | 0 | 0 | 177 | 261; 270 | 6.2 | 3.9 | 2 |
+| | new 3 | 0 | 0 | 275 | 367; 373 | 7.1 | 4.1 | 2 |
+| `storm-one-core-vanished --xdp` | new 1 | 0 | 0 | 166 | 257; 260 | 5.3 | 3.8 | 2 |
+| | new 2 | 0 | 0 | 47 | 140; 142 | 3.6 | 3.8 | 4 |
+| | new 3 | 0 | 0 | 281 | 369; 376 | 6.5 | 3.9 | 10 |
+
+- **The push storm keeps P4 in six runs of six,** where 0.3.1 missed it in all six. Both medians meet their targets of 1.5 and 1 s, but with XDP only by 3 ms, and with a late generator that spreads the burst.
+- **`storm` misses 350 ms, and shows no gain.** Two old runs are probably the host's: the same commit took [360 to 432 ms](cost-of-corrections.md#epochs-derived-keys-and-generations) on an idle VM. Ten runs, for the bound of 600 ms, were not made.
+- **`storm-ecmp` misses 600 ms.** Its work is 370 ms for each worker, and starts after the routers' 200.
+- **`storm-nat` misses 650 ms by far.** It needs 27% fewer packets and 14% less CPU, which is still 810 ms for each worker. Both builds collapsed in their most starved round.
+- **The [slowdown on one core](#what-it-costs) is neither confirmed nor excluded.** It was seen with 150,000 requests, and `storm-one-core` has 50,000, which one core absorbs. Here the median stall is equal, and the CPU time 7% higher.
+- **Vanished devices cost no visible time** in this scenario, but its runs range from 140 to 369 ms, which is wider than the 20% to be resolved.
+
 ## Not solved
 
 With a `user_timeout` of 10 s, the model's routed burst still breaks flows: 29 to 108 with inside endpoints that steer, against 73 without these changes, and 734 against 232 with ones that do not.
