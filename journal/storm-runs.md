@@ -1,6 +1,6 @@
 # The storm's timed runs
 
-[The runs at `1750912`](#runs-at-1750912) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
+[The runs at `1750912`](#runs-at-1750912) are behind [the older storms' figures](../docs/performance.md#other-storms), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
 One 32-vCPU AMD EPYC VM alternated `de7367b` with `4717812`, and another `9a80884` with `4fec398`.
 
 A line has the commit, the seconds that the vCPUs together waited for the host during that round (all of the commit's scenarios, once each), the scenario and its exit code.
@@ -346,6 +346,8 @@ per-core-acceptor-first--xdp passed ref 0 s40/124/129/143 r94 us 4.5 pk 3.2 late
 per-core-outbound--xdp passed ref 0 s31/87/100/111 r32 us 4.1 pk 3.2 late 6 by 28>36
 per-core-hot-holder--xdp passed ref 0 s104/117/134/171 r27 us 11.4 pk 9.7 late 4 by 29>36
 ```
+
+![Stalled exchanges completed in each 100 ms after the kill, for three runs of each case](storm.svg)
 
 - **On sockets, `storm` is no faster than at `a584a08`.** The ranges overlap on both VMs, and on Zen 5 the old median is the better one. [One shortened run](storm-turns.md#short-turns-in-a-short-storm) at `417e1d0` had met
   the targets on Zen 5, with the generator 18 ms late instead of 69 to 90. Whether the scenario's length, the later commits or the VM makes that difference was not found out.
