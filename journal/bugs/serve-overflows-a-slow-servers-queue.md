@@ -36,6 +36,13 @@ These are the median seconds of a request to a healthy server, at 500 new client
 Faster growth was expected to reset clients of a slow server on another host. With 1,000 clients, a backlog of 128, 30 accepts a second and round trips of 2 and 20 ms, 0.3.1 reset 40 and 46, and neither rule reset any.
 Shrinking only when no SYN at all is answered was not built: a saturated server that accepts within each timeout would let the window grow without bound.
 
+**The 10 s timeout reset connections that the server had queued.** On a busy machine, the test's server once read `ECONNRESET` from an accepted connection. The first guess, a reset client, was wrong: no client saw a reset.
+On loopback the handshake completes within `connect`, but an attempt then waited for the runtime to report the socket writable. If its 10 s had expired by then, as they do for the head of a long queue, it dropped the socket. A pause of 6 s in the server reproduced that in 6 of 6 runs.
+An attempt now asks the kernel before it waits, and 6 of 6 paused runs passed. With several addresses for one name, an attempt runs as a task, and the timeout can still abort that task between its `connect` and its return.
+
+With six copies of the test on two cores and no pause, 2 of 43 runs had also counted SYN cookies, and 2 had not ended after 100 s. All 42 passed with the change, which is too few to prove a cure.
+The likely cause is that the first 16 attempts started before any answer was recorded, so they had the initial timeout of 2 s, and the kernel repeated their SYNs at one tick.
+
 **Limit.** The server's other clients, or the first window of a burst to a remote server, can still take the room between a SYN and its ACK. If that queue then stays full until the server forgets the handshake, the client is reset, as it is by Linux alone.
 
-**Tests.** `full_accept_queue_drops_no_final_ack_of_serve`, in which the former code resets clients, and `window_keeps_up_with_arrivals_on_a_long_or_lossy_path`.
+**Tests.** `full_accept_queue_drops_no_final_ack_of_serve`, in which the former code resets clients, `expired_timeout_resets_no_completed_handshake` and `window_keeps_up_with_arrivals_on_a_long_or_lossy_path`.

@@ -101,7 +101,9 @@ async fn connect_any<F: ConnectAttempt>(
 }
 
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
-    finish_connect(start_connect(address)?).await
+    let socket = start_connect(address)?;
+    socket.writable().await?;
+    finish_connect(socket)
 }
 
 /// Sends a SYN to `address`. [`finish_connect`] must follow.
@@ -121,9 +123,8 @@ pub(crate) fn start_connect(address: SocketAddr) -> io::Result<TcpStream> {
     TcpStream::from_std(socket.into())
 }
 
-/// Waits for the end of the handshake that [`start_connect`] has begun.
-pub(crate) async fn finish_connect(socket: TcpStream) -> io::Result<TcpStream> {
-    socket.writable().await?;
+/// Returns the result of the handshake that [`start_connect`] has begun, which must have ended.
+pub(crate) fn finish_connect(socket: TcpStream) -> io::Result<TcpStream> {
     // With no listener, the kernel may choose the server's port as the source, and the socket then
     // connects to itself.
     if socket.peer_addr().ok() == Some(socket.local_addr()?) {

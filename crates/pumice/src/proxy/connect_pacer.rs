@@ -52,7 +52,10 @@ impl ConnectPacer {
             let queue = self.get_queue(address);
             async move { queue.connect_address(address).await }
         };
-        self.server.connect_with(timeout, connect_address).await
+        let socket = self.server.connect_with(timeout, connect_address).await?;
+        // `try_write` fails until the runtime has polled the socket.
+        socket.writable().await?;
+        Ok(socket)
     }
 
     fn get_queue(&self, address: SocketAddr) -> Arc<AttemptQueue> {
@@ -78,13 +81,15 @@ impl AttemptQueue {
         loop {
             let (start_time, attempt_timeout) = (Instant::now(), self.window.lock().timeout);
             let socket = start_connect(address)?;
-            // The runtime may notice the timer before the handshake, which the server must not see twice.
-            if timeout(attempt_timeout, socket.writable()).await.is_ok()
+            // The runtime may notice the caller's timer or this one before the handshake, and the server would
+            // then accept a reset connection. On loopback, the handshake completes within `start_connect`.
+            if has_completed_connect(&socket)?
+                || timeout(attempt_timeout, socket.writable()).await.is_ok()
                 || has_completed_connect(&socket)?
             {
                 let has_waiters = self.head.try_lock().is_err();
                 (self.window.lock()).handle_answer(start_time.elapsed(), has_waiters);
-                return finish_connect(socket).await;
+                return finish_connect(socket);
             }
             drop(socket);
             if !self.window.lock().handle_timeout(attempt_timeout) {
@@ -226,6 +231,30 @@ mod tests {
             }
         }
         assert!(window.limit > 100, "{window:?}");
+    }
+
+    #[tokio::test]
+    async fn expired_timeout_resets_no_completed_handshake() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let pacer = ConnectPacer::new(address.into());
+        let queue = pacer.get_queue(address);
+        queue.window.lock().limit = 1;
+        let slot = queue.acquire_slot().await;
+        let mut attempt = std::pin::pin!(pacer.connect_server(MIN_TIMEOUT));
+        // One poll starts the timer. The slot is released only after its expiry.
+        tokio::select! {
+            biased;
+            result = &mut attempt => panic!("the attempt has ended without a slot: {result:?}"),
+            () = std::future::ready(()) => {}
+        }
+        tokio::time::sleep(2 * MIN_TIMEOUT).await;
+        drop(slot);
+        match attempt.await {
+            Ok(socket) => assert_eq!(socket.try_write(&[7]).unwrap(), 1),
+            Err(error) => assert!(listener.accept().is_err(), "accepted despite: {error}"),
+        }
     }
 
     /// Returns the median number of round trips for which `arrival_count` connections per round trip
