@@ -53,7 +53,41 @@ Single runs of the same build: the pushes stalled for at most 233 ms, at 4.0 µs
 
 `plain_cost 3000` gave a miss of 4.2 to 4.6 µs with AVX-512 on that machine, and 4.8 to 5.1 on a quiet one whose vector width was not recorded. Version 0.3.1 took 8.7. A miss among 100 backends took 2.6 µs, so most of the rest is the lookup itself, with its signed query and answer. The target of 3 µs is missed.
 
-Not measured: the storms of 300,000 flows, the comparison with conntrackd, the path without XDP, and why XDP was slower in [the outage benchmark's storm](outage-benchmark.md). Half of that storm's flows are IPv6 over an IPv4 underlay, whose replies took a ring, a worker and the TUN device. They now stay in the program.
+### Beside 0.3.1 on an idle machine
+
+`3f6236b` (0.3.1) and `e5aee2cf` alternated three times on a 32-core EPYC VM (Zen 3, no AVX-512, Linux 6.18.44) that ran nothing else. Each turn ran the three scenarios with `pumice lab run --xdp`, without a warm-up, and 0.3.1 went first.
+The host was not idle. The VM waited for it for 261, 7 and 4 CPU-seconds in the turns of 0.3.1, and for 163, 81 and 32 in those of `e5aee2cf`, beside about 1,200 that it ran in each.
+Each commit ran its own lab, and only the newer one counts a payload at another backend's host as a violation of P2. All 18 runs were valid, and none refused a connection. Times are in ms, and a dash means that the lab reported no figure.
+
+| scenario | version | turn | violations | recovery max | stall p50 | p99.9 | max | gateway µs a flow | packets a flow | gateway CPU-s in the run | generator lateness | trunk delay max |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `storm-plain` | 0.3.1 | 1 | 0 | 1,242 | 449 | 1,155 | 1,812 | 10.7 | 4.6 | 210 | 134 | 267 |
+| | | 2 | **P4: 1** | 735 | 406 | 950 | 976 | – | 4.4 | 250 | 88 | 234 |
+| | | 3 | 0 | 666 | 406 | 885 | 901 | – | 4.5 | 243 | 5 | 218 |
+| | `e5aee2cf` | 1 | 0 | 935 | 371 | 1,130 | 1,251 | – | 5.2 | 182 | 104 | 292 |
+| | | 2 | **P4: 1** | 1,354 | 481 | 1,368 | 2,712 | – | 5.3 | 195 | 90 | 213 |
+| | | 3 | 0 | 1,237 | 442 | 1,286 | 1,468 | – | 5.3 | 206 | 119 | 226 |
+| `storm-plain-per-core` | 0.3.1 | 1 | 0 | 255 | 317 | 465 | 563 | 9.6 | 3.9 | 32 | 2 | 64 |
+| | | 2 | 0 | 218 | 272 | 356 | 527 | 7.0 | 3.8 | 28 | 1 | 53 |
+| | | 3 | 0 | 229 | 274 | 377 | 527 | 7.4 | 3.8 | 27 | 2 | 51 |
+| | `e5aee2cf` | 1 | 0 | 209 | 230 | 234 | 423 | – | 3.9 | 29 | 3 | 65 |
+| | | 2 | 0 | 226 | 230 | 255 | 397 | – | 3.9 | 25 | 1 | 64 |
+| | | 3 | 0 | 207 | 231 | 356 | 359 | 6.9 | 3.9 | 26 | 2 | 56 |
+| `push-storm-plain` | 0.3.1 | 1 | **P4: 1** | 1,816 | 1,245 | 1,835 | 1,839 | – | 8.4 | 123 | 9 | 135 |
+| | | 2 | 0 | 1,546 | 1,090 | 1,556 | 1,567 | – | 8.1 | 113 | 18 | 122 |
+| | | 3 | 0 | 1,862 | 1,106 | 1,614 | 1,882 | – | 8.1 | 112 | 15 | 104 |
+| | `e5aee2cf` | 1 | 0 | 968 | 237 | 971 | 1,105 | 11.4 | 5.5 | 99 | 64 | 136 |
+| | | 2 | 0 | 655 | 193 | 713 | 789 | 9.4 | 4.7 | 88 | 231 | 201 |
+| | | 3 | 0 | 801 | 257 | 856 | 900 | 9.7 | 5.3 | 91 | 143 | 117 |
+
+**Every target that these runs test is missed.**
+
+- **`storm-plain` is slower than in 0.3.1.** The median p99.9 rose from 950 to 1,286 ms (target 400), and the median of the longest recovery from 735 to 1,237 (target 250). The ranges overlap only through the first turn of 0.3.1, which waited most for the host. The host's delays may explain a part, but the newer commit's turn with the least of them took 1,286 ms, and endpoints sent 5.2 to 5.3 packets a flow in every turn, against 4.4 to 4.6. The cause was not traced.
+- The push storm's longest stall halved, from 1,839 to 900 ms (target 500), and the ranges are disjoint. The generator was up to 231 ms late, against 18.
+- In `storm-plain-per-core` the longest stall fell from 527 to 397 ms, with disjoint ranges. The CPU time for a flow has one sample, 6.9 µs (target 5), which shows no gain.
+- Each violation was one short flow whose acceptor waited for an acknowledgment. In `storm-plain` it was a server of the class `payment`, for 2,432 ms with 0.3.1 and 2,469 ms with `e5aee2cf`. In the push storm it was a backend, for 3,601 ms. None was traced.
+
+Not measured: the comparison with conntrackd, the path without XDP, and why XDP was slower in [the outage benchmark's storm](outage-benchmark.md). Half of that storm's flows are IPv6 over an IPv4 underlay, whose replies took a ring, a worker and the TUN device. They now stay in the program.
 
 ## Late backends
 
@@ -84,4 +118,4 @@ For the last two, a payload now needs an acknowledgment near the entry's sequenc
 
 The program loaded on Linux 7.3 and 6.1, and not on 6.12 or on the benchmark machine, which cost a whole benchmark. Under QEMU, switches in the program's constants showed that the scan alone exceeded a million instructions on 6.12.
 Its loop had no branch, but a sign mask that met a constant. The likely cause is that this verifier follows both values of such a mask. My first replacement, a shift, was compiled to a branch, and its cost grew with the square of the length.
-With the operand hidden from the optimizer, and the scan exported so that it is verified once, the program takes 296,000 instructions on 6.1 and 464,000 on 6.12. **No test loads it on those kernels.**
+With the operand hidden from the optimizer, and the scan exported so that it is verified once, the program takes 296,000 instructions on 6.1 and 464,000 on 6.12. At `e5aee2cf` it loads on the benchmark machine's 6.18. **No test loads it on those kernels.**
