@@ -31,8 +31,16 @@ Two smaller costs showed only after a mass departure. A change copied a shard of
 A change was reported before workers could use it, so that a peer knew of an endpoint that only this gateway had heard, even if it died at once. I first reported at most four changes a second, since the loss of a peer unsettles the cluster, with exceptions for a drain and for peers of version 0.3.
 That was wrong. A gateway that crashes and restarts within 3 s has lost no peer, and adopts the full history of one that has not yet noticed the crash. It could then reset a live flow of the unreported endpoint (`restarted_gateway_adopts_no_history_that_lacks_the_last_endpoint_of_its_predecessor`).
 Now each new member or lease is reported at once, only removals wait, and the exceptions are gone. That costs one datagram for each peer and registration, or fewer under load. The table's figures are from before that.
-That report is one unacknowledged datagram, so its loss leaves the bug, which is a known issue. It is not enough that the survivor counts the loss when it hears the new process, because its earlier reports reach that process too.
-A new process could ignore the history in the reports of its first four periods. That was not tried: it delays every new gateway's first RST to about the bound of 5 s. A report that names the receiver's process would avoid that delay.
+That report is one unacknowledged datagram, so its loss left the bug. The cause was that a history was adopted without its condition: it holds only while every process that its owner still counts on is running.
+
+| option | result |
+|---|---|
+| The survivor counts the loss when it hears the new process. | Its earlier reports reach that process too. |
+| A new process ignores the history in the reports of its first four periods. | Not tried. It is a timer, and delays every new gateway's first RST to about the bound of 5 s. |
+| A report names the receiver's process. | It misses the restart of a third gateway, which the new process has never heard either. |
+| **A report has the sum of the process ids of the sender's contacts, and is adopted only by a gateway with the same contacts.** | Both then count the same losses. It replaces the guess that a member without a status may be lost, which a restarted member defeated. |
+
+A gateway of version 0.3 does not send that sum, so the first upgraded gateway adopts nothing and listens for `holder_timeout`.
 
 The period now counts the lapsed endpoints that have not yet been challenged eight times, or that have sent a stale heartbeat. Counting all that have lapsed within ten leases would diverge: at 100 crashes a second, each second of period adds 3,000 entries, which is 1.5 s.
 

@@ -31,7 +31,7 @@ Keeping the groups would have given equal bytes, at the price of a third kind of
 |---|---|---|---|---|
 | Epoch and cluster time | 1 to 3 | 1 to 3 | 100 to 104 | The epoch takes the position of `counter`, so stored records compare correctly. The heartbeat adds the start bound and the takeover count, and the answer the cluster time. A frame with a deadline precedes a plain flow's first bytes. |
 | Cluster configuration | 4 to 7 | 4 to 7 | 105 to 119 | The generation and digest that each side has, and which retired entries have flows. The configuration travels in pages, between gateways and to and from inside endpoints. |
-| Keys and resets by absence | 8 and 9 | 8 and 9 | 120 to 124 | The claim *closed* of a `PlainAnswer`. 121 has the digest and the recent draws of each service. |
+| Keys and resets by absence | 8 and 9 | 8 and 9 | 120 to 124 | The claim *closed* of a `PlainAnswer`. 121 has the digest and the recent draws of each service, and 122 a history with the processes on which it depends. |
 | Liveness between gateways | | | 125 to 129 | The rank and the forwarding probe. They have sockets and a thread of their own. |
 | Zones | 10 and 17 | 10 | | A hash of the zone's name. Only inside endpoints have a zone, and they hear each gateway's in its answers, so `List` is unchanged. |
 | Evictions | | 11 | 130 to 134 | An eviction is (identifier, address or zone; cluster time), and covers the epochs below that time. It was to be stored in the configuration, and became [a set of its own](evictions.md). |

@@ -484,6 +484,10 @@ local frames = {
         define_rest("page", "bytes"),
     } },
     [121] = { "ServiceDigests", { define_hex("process_id", 8), define_rest("service_digests", "bytes") } },
+    [122] = { "History", {
+        define_hex("process_id", 8), define_hex("digest", 8), define_integer("history_wait_millis", 4),
+        define_hex("process_id_sum", 8),
+    } },
     [135] = { "SuspectedEndpoints", {
         define_repetition(define_group("suspicion", {
             read_endpoint_id, read_incarnation, define_integer("due_uptime_millis", 8),

@@ -312,11 +312,9 @@ impl Controller {
                 summary,
             } => self.membership.store_summary(now, data_address, summary),
             Frame::DirectoryDigest { .. }
+            | Frame::History { .. }
             | Frame::ServiceDigests { .. }
-            | Frame::SilentBackends { .. } => {
-                self.placement
-                    .handle_report(context, self.membership.get_peers(), source, frame)
-            }
+            | Frame::SilentBackends { .. } => self.placement.handle_report(context, source, frame),
             Frame::ConfigSummary { .. }
             | Frame::ConfigRequest { .. }
             | Frame::ConfigPage { .. } => {

@@ -334,7 +334,7 @@ frames! {
     PlainError = 51 { error: IcmpError }
     /// Gateway to inside opener: the server is plain, so connect from one of these ports.
     PlainGrant = 52 { nonce: Nonce, public_ip: core::net::IpAddr, port_range: (u16, u16) }
-    /// Between control addresses: a hash of the sender's endpoints, and when it will trust that list.
+    /// Between control addresses: a hash of the sender's endpoints. Only version 0.3 reads `history_wait_millis`.
     /// `partial_hashes` are the terms of `digest` for the endpoints that not every gateway has in lease.
     DirectoryDigest = 53 { process_id: u64, digest: u64, history_wait_millis: u32, partial_hashes: &'a [u8] }
     /// Between data addresses: a plain peer's packet, whose holder the sender cannot reach.
@@ -354,6 +354,9 @@ frames! {
     /// Behind a [`Frame::DirectoryDigest`]: the same for the backends of each service, with the highest draws
     /// that the sender has recently seen them accept.
     ServiceDigests = 121 { process_id: u64, services: &'a [u8] }
+    /// Behind a [`Frame::DirectoryDigest`]: the list with `digest` is complete after `wait_millis`, unless one of
+    /// the sender's peers, whose process identifiers sum to `process_id_sum`, is lost.
+    History = 122 { process_id: u64, digest: u64, wait_millis: u32, process_id_sum: u64 }
     /// Between control addresses: a watcher's [`Suspicion`](crate::Suspicion)s.
     SuspectedEndpoints = 135 { suspicions: &'a [u8] }
     /// Between control addresses: the sender's [`ConfigSummary`](crate::ConfigSummary).

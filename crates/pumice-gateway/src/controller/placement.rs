@@ -216,7 +216,7 @@ impl Placement {
     }
 
     /// Reports a new member or lease before workers can use it, since this gateway may be the only one to have
-    /// it and may then die. Other changes are reported at most a few times a period.
+    /// it and may then drain or be evicted. Other changes are reported at most a few times a period.
     pub fn report_digest_change(
         &mut self,
         context: &Context<'_>,
@@ -273,27 +273,29 @@ impl Placement {
         };
         let hashes = digest.iter_partial_hashes(None);
         let wait_millis = digest.get_history_wait(context.now).as_millis();
+        let wait_millis = wait_millis.try_into().unwrap_or(u32::MAX);
         let digest_frame = Frame::DirectoryDigest {
             process_id: self.process_id,
             digest: digest.get_digest(),
-            history_wait_millis: wait_millis.try_into().unwrap_or(u32::MAX),
+            history_wait_millis: wait_millis,
             partial_hashes: &Vec::from_iter(hashes.flat_map(|hash| encode(&hash))),
         };
+        let history_frame = Frame::History {
+            process_id: self.process_id,
+            digest: digest.get_digest(),
+            wait_millis,
+            process_id_sum: (digest.iter_contact_ids(context.config.heartbeat_period))
+                .fold(0, u64::wrapping_add),
+        };
         for peer in peers.iter() {
-            for frame in std::iter::once(&digest_frame).chain(frames) {
+            for frame in [&digest_frame, &history_frame].into_iter().chain(frames) {
                 send_to_peer(outbox, context.policy, peer.control_address, frame);
             }
         }
     }
 
     /// Handles a frame of a peer's [`Self::send_reports`].
-    pub fn handle_report(
-        &mut self,
-        context: &Context<'_>,
-        peers: &Peers,
-        source: SocketAddr,
-        frame: &Frame<'_>,
-    ) {
+    pub fn handle_report(&mut self, context: &Context<'_>, source: SocketAddr, frame: &Frame<'_>) {
         let Some(own_digest) = &mut self.digest else {
             return;
         };
@@ -302,14 +304,9 @@ impl Placement {
             Frame::DirectoryDigest {
                 process_id,
                 digest,
-                history_wait_millis,
                 mut partial_hashes,
+                ..
             } => {
-                let mut history_wait = Duration::from_millis(history_wait_millis.into());
-                // The peer may not have noticed yet that the unheard member is lost.
-                if peers.has_unheard_member() {
-                    history_wait = history_wait.max(config.holder_timeout.unwrap_or_default());
-                }
                 let hashes =
                     Vec::from_iter(std::iter::from_fn(|| u64::read(&mut partial_hashes).ok()));
                 own_digest.handle_report(
@@ -317,9 +314,19 @@ impl Placement {
                     config.heartbeat_period,
                     (process_id, source),
                     (digest, &hashes),
-                    history_wait,
                 );
             }
+            Frame::History {
+                process_id,
+                digest,
+                wait_millis,
+                process_id_sum,
+            } => own_digest.handle_history(
+                config.heartbeat_period,
+                (self.process_id, process_id),
+                (digest, now + Duration::from_millis(wait_millis.into())),
+                process_id_sum,
+            ),
             Frame::SilentBackends {
                 process_id,
                 mut bounds,
@@ -426,9 +433,7 @@ mod tests {
     use pumice_wire::{Datagram, GatewayState, ServiceId, ServiceOffer};
 
     use super::*;
-    use crate::controller::fixture::{
-        Fixture, create_gateway, create_outbox, parse_first_frame, take_datagrams,
-    };
+    use crate::controller::fixture::{Fixture, create_gateway, create_outbox, take_datagrams};
 
     fn create_plain_fixture(index: u8) -> Fixture {
         let mut fixture = Fixture::new(index);
@@ -456,6 +461,20 @@ mod tests {
             &Visibility::default()
         ));
         Some(placement.plain_snapshot.holders.history_length) >= fixture.config.holder_timeout
+    }
+
+    /// Passes every frame in `outbox` from `sender` to `receiver`.
+    fn deliver_reports(
+        outbox: &mut Outbox,
+        sender: &Fixture,
+        receiver: &mut Placement,
+        context: &Context<'_>,
+    ) {
+        for datagram in take_datagrams(outbox) {
+            for frame in Datagram::parse(&datagram).unwrap().iter_frames() {
+                receiver.handle_report(context, sender.config.control_address, &frame.unwrap());
+            }
+        }
     }
 
     #[test]
@@ -511,17 +530,11 @@ mod tests {
             let peer_context = peer.create_context(20_000);
             peer_placement.apply_entry_changes(&peer_context, &peer_registry);
             peer_placement.send_reports(&peer_context, &create_peers(&peer, 1), &mut outbox);
-            let datagrams = take_datagrams(&mut outbox);
 
-            let (context, peers) = (own.create_context(20_000), create_peers(&own, 2));
+            let context = own.create_context(20_000);
             let mut placement = Placement::new(&context, 1);
             placement.apply_entry_changes(&context, &own.create_registry(&[7], 20_000));
-            placement.handle_report(
-                &context,
-                &peers,
-                peer.config.control_address,
-                &parse_first_frame(&datagrams[0]),
-            );
+            deliver_reports(&mut outbox, &peer, &mut placement, &context);
             assert_eq!(
                 check_full_history(&mut placement, &own, 20_000),
                 has_full_history
@@ -529,25 +542,16 @@ mod tests {
         }
     }
 
-    /// Gateway 1 gets `endpoint_ids`, reports them, crashes and restarts. Gateway 2 hears only endpoint 7, and has
-    /// not noticed that loss yet. Returns whether the new process has a full history.
-    fn check_history_after_restart(endpoint_ids: &[u8], is_last_report_lost: bool) -> bool {
-        let (fixtures, mut outbox) = ([1, 2].map(create_plain_fixture), create_outbox());
-        let [own, peer] = &fixtures;
-        let [mut predecessor, mut survivor] = [(own, 1), (peer, 2)]
+    /// Gateway 1 reports endpoint 7, gets `endpoint_ids`, and restarts at once. Gateway 2 hears only endpoint 7.
+    /// Returns whether the new process has a full history.
+    fn check_history_after_restart(
+        endpoint_ids: &[u8],
+        is_last_report_lost: bool,
+        has_drained: bool,
+    ) -> bool {
+        let ([own, peer], mut outbox) = ([1, 2].map(create_plain_fixture), create_outbox());
+        let [mut predecessor, mut survivor] = [(&own, 1), (&peer, 2)]
             .map(|(fixture, id)| Placement::new(&fixture.create_context(0), id));
-        let deliver_reports =
-            |outbox: &mut Outbox, receiver: &mut Placement, index: usize, millis| {
-                let (fixture, sender) = (&fixtures[index], &fixtures[1 - index]);
-                for datagram in take_datagrams(outbox) {
-                    receiver.handle_report(
-                        &fixture.create_context(millis),
-                        &create_peers(fixture, 2 - index as u8),
-                        sender.config.control_address,
-                        &parse_first_frame(&datagram),
-                    );
-                }
-            };
         let context = peer.create_context(20_000);
         survivor.apply_entry_changes(&context, &peer.create_registry(&[7], 20_000));
         for (millis, ids, is_lost) in [
@@ -556,33 +560,90 @@ mod tests {
         ] {
             let context = own.create_context(millis);
             predecessor.apply_entry_changes(&context, &own.create_registry(ids, millis));
-            predecessor.report_digest_change(&context, &create_peers(own, 2), &mut outbox);
+            predecessor.report_digest_change(&context, &create_peers(&own, 2), &mut outbox);
             if is_lost {
                 take_datagrams(&mut outbox);
             }
-            deliver_reports(&mut outbox, &mut survivor, 1, millis);
+            deliver_reports(
+                &mut outbox,
+                &own,
+                &mut survivor,
+                &peer.create_context(millis),
+            );
+        }
+        if has_drained {
+            survivor.record_drain(own.config.control_address);
         }
 
         let context = own.create_context(21_000);
         let mut successor = Placement::new(&context, 3);
         successor.apply_entry_changes(&context, &own.create_registry(&[7], 21_000));
-        let peers = create_peers(peer, 1);
+        let peers = create_peers(&peer, 1);
         survivor.send_reports(&peer.create_context(21_000), &peers, &mut outbox);
-        deliver_reports(&mut outbox, &mut successor, 0, 21_000);
-        check_full_history(&mut successor, own, 21_000)
+        deliver_reports(&mut outbox, &peer, &mut successor, &context);
+        check_full_history(&mut successor, &own, 21_000)
     }
 
     #[test]
     fn restarted_gateway_adopts_no_history_that_lacks_the_last_endpoint_of_its_predecessor() {
-        assert!(check_history_after_restart(&[7], false));
-        assert!(!check_history_after_restart(&[7, 8], false));
+        assert!(check_history_after_restart(&[7], false, true));
+        for has_drained in [false, true] {
+            assert!(!check_history_after_restart(&[7, 8], false, has_drained));
+        }
     }
 
     #[test]
-    #[should_panic(expected = "the adopted history lacks endpoint 8")]
-    fn known_issue_restarted_gateway_adopts_no_history_after_a_lost_report() {
-        let has_full_history = check_history_after_restart(&[7, 8], true);
-        assert!(!has_full_history, "the adopted history lacks endpoint 8");
+    fn restarted_gateway_adopts_no_history_after_a_lost_report() {
+        assert!(!check_history_after_restart(&[7, 8], true, false));
+    }
+
+    #[test]
+    fn history_is_adopted_only_by_a_gateway_that_hears_the_same_processes() {
+        for (peer_contact_ids, own_contact_ids, expected) in [
+            (&[30][..], &[30][..], true),
+            (&[30, 1], &[30], true),
+            (&[30], &[], false),
+            (&[30], &[31], false),
+            (&[30, 31], &[31], false),
+        ] {
+            let ([own, peer], mut outbox) = ([1, 2].map(create_plain_fixture), create_outbox());
+            let sides = [
+                (&own, 1, 20_000, own_contact_ids),
+                (&peer, 2, 0, peer_contact_ids),
+            ];
+            let [mut placement, mut sender] = sides.map(|(fixture, id, start_millis, ids)| {
+                let mut placement = Placement::new(&fixture.create_context(start_millis), id);
+                let context = fixture.create_context(20_000);
+                placement.apply_entry_changes(&context, &fixture.create_registry(&[7], 20_000));
+                for &process_id in ids {
+                    let frame = Frame::DirectoryDigest {
+                        process_id,
+                        digest: placement.digest.as_ref().unwrap().get_digest(),
+                        history_wait_millis: 0,
+                        partial_hashes: &[],
+                    };
+                    let source = create_gateway(3, GatewayState::Ready).control_address;
+                    placement.handle_report(&context, source, &frame);
+                }
+                placement
+            });
+            sender.send_reports(
+                &peer.create_context(20_000),
+                &create_peers(&peer, 1),
+                &mut outbox,
+            );
+            deliver_reports(
+                &mut outbox,
+                &peer,
+                &mut placement,
+                &own.create_context(20_000),
+            );
+            let has_full_history = check_full_history(&mut placement, &own, 20_000);
+            assert_eq!(
+                has_full_history, expected,
+                "{peer_contact_ids:?} {own_contact_ids:?}"
+            );
+        }
     }
 
     #[test]

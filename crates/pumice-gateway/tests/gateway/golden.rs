@@ -313,6 +313,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::DatagramYield { tuple, reservation: 7 },
         Frame::DatagramRecheck { tuple, offer: flow_offer },
         Frame::DatagramHeld { token: udp_token, return_count: 1, service_id: flow_offer.threshold.service_id, info: Default::default(), packet: &udp_packet },
+        Frame::History { process_id: 9, digest: token, wait_millis: 60_000, process_id_sum: 7 },
     ];
     let mut text = String::new();
     for frame in &frames {

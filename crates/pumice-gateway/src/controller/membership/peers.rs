@@ -148,15 +148,6 @@ impl Peers {
         self.lost_addresses.len() + self.members.len() - accounted_count
     }
 
-    /// Whether a member that does not drain has no current report.
-    pub fn has_unheard_member(&self) -> bool {
-        let is_unheard = |member: GatewayInfo| !self.reports.contains_key(&member.data_address);
-        (self
-            .iter()
-            .filter(|member| member.state != GatewayState::Draining))
-        .any(is_unheard)
-    }
-
     /// The reports of the members. A dead peer's report outlasts its membership.
     pub fn iter_reports(&self) -> impl Iterator<Item = &PeerReport> {
         (self.members.keys()).filter_map(|address| self.reports.get(address))

@@ -1,8 +1,8 @@
 //! Decides when "no candidate holds this flow" is evidence that nobody does.
 //!
 //! That needs a complete list of the endpoints that may offer the flow's service. Gateways compare digests
-//! of their lists, and one that has just started must first listen for `holder_timeout`, or agree with a peer
-//! that has. After the loss of a peer, the cluster is **unsettled** for that long too: a partition may hide new
+//! of their lists, and one that has just started must first listen for `holder_timeout`, or have the list
+//! and the contacts of a peer that has. After the loss of a peer, the cluster is **unsettled** for that long too: a partition may hide new
 //! endpoints. A list is also complete where a peer's differs only by lacking endpoints or leases.
 //!
 //! It also needs thresholds that cover the flow. Those come from later heartbeats or, where heartbeats
@@ -138,6 +138,37 @@ impl DirectoryDigest {
             (self.contact_complete_at).max(heard_before + self.holder_timeout);
     }
 
+    /// The identifiers of the peers whose loss would unsettle the cluster, and has not yet done so.
+    pub fn iter_contact_ids(&self, period: Duration) -> impl Iterator<Item = u64> {
+        let contact_timeout = period * CONTACT_PERIOD_COUNT;
+        let contacts = (self.peers.iter()).filter(move |(_, peer)| {
+            !peer.is_draining && self.updated_at < peer.heard_at + contact_timeout
+        });
+        contacts.map(|(&process_id, _)| process_id)
+    }
+
+    /// Adopts the history of the peer `process_id` once this gateway has the list with `digest`.
+    ///
+    /// That history holds only while the processes of `process_id_sum` run, since each may know an endpoint that
+    /// it has not reported yet. So they must be the ones whose loss this gateway, `own_id`, would count.
+    pub fn handle_history(
+        &mut self,
+        period: Duration,
+        (own_id, process_id): (u64, u64),
+        (digest, complete_at): (u64, Instant),
+        process_id_sum: u64,
+    ) {
+        let other_ids = self.iter_contact_ids(period).filter(|&id| id != process_id);
+        let unknown_sum = other_ids.fold(process_id_sum, u64::wrapping_sub);
+        if let Some(peer) = self.peers.get_mut(&process_id) {
+            // The peer may not have heard this gateway yet.
+            peer.history = [0, own_id]
+                .contains(&unknown_sum)
+                .then_some((digest, complete_at));
+            self.match_digests();
+        }
+    }
+
     /// Records a peer's report on all endpoints.
     pub fn handle_report(
         &mut self,
@@ -145,10 +176,9 @@ impl DirectoryDigest {
         period: Duration,
         (process_id, control_address): (u64, SocketAddr),
         (digest, partial_hashes): (u64, &[u64]),
-        history_wait: Duration,
     ) {
         let peer = self.peers.entry(process_id).or_default();
-        (peer.heard_at, peer.full_history_at) = (now, now + history_wait);
+        (peer.heard_at, peer.history) = (now, None);
         peer.control_address = Some(control_address);
         let (sent_at, own) = (subtract_delay(now, period), self.holders.get_listing(None));
         (peer.agreement).record_report(sent_at, own, digest, partial_hashes);
@@ -240,8 +270,12 @@ impl DirectoryDigest {
     pub fn match_digests(&mut self) {
         let service_ids = self.holders.take_changed_services();
         for peer in self.peers.values_mut() {
-            if peer.agreement.match_digest(self.holders.get_listing(None)) {
-                self.full_history_at = self.full_history_at.min(peer.full_history_at);
+            let own = self.holders.get_listing(None);
+            peer.agreement.match_digest(own);
+            if let Some((_, complete_at)) =
+                peer.history.take_if(|(digest, _)| *digest == own.digest)
+            {
+                self.full_history_at = self.full_history_at.min(complete_at);
             }
             for &service_id in &service_ids {
                 if let Some(service) = peer.services.get_mut(&service_id) {

@@ -48,16 +48,11 @@ impl Agreement {
         }
     }
 
-    /// Call it whenever `own` changes. Returns whether that matches the latest report for the first time.
-    pub fn match_digest(&mut self, own: &Listing) -> bool {
-        let is_match = (self
-            .unmatched_digest
-            .take_if(|digest| *digest == own.digest))
-        .is_some();
-        if is_match {
-            self.agreed_at = self.sent_at;
+    /// Call it whenever `own` changes.
+    pub fn match_digest(&mut self, own: &Listing) {
+        if self.unmatched_digest == Some(own.digest) {
+            (self.unmatched_digest, self.agreed_at) = (None, self.sent_at);
         }
-        is_match
     }
 }
 
@@ -76,8 +71,9 @@ pub(super) struct PeerAgreement {
     pub heard_at: Instant,
     pub control_address: Option<SocketAddr>,
     pub is_draining: bool,
-    /// When the peer will have a full history.
-    pub full_history_at: Instant,
+    /// The digest of the peer's list and the time from which that is complete, until this gateway has had the
+    /// same list.
+    pub history: Option<(u64, Instant)>,
     /// On all endpoints.
     pub agreement: Agreement,
     pub services: HashMap<ServiceId, PeerService>,
