@@ -81,7 +81,7 @@ After these fixes, 1 of 50,000 seeds from 620000000 fails, and none of 15,000 wi
 
 The first idea for the first row was that an acceptance raises no epoch. But a gateway with an unset clock answers nothing while it waits for a survivor, so its acceptance is the first answer with the right time.
 
-These still fail, and are known issues:
+These still failed. The [next section](#the-last-two-cases) has the first and the third:
 
 | seeds | cause |
 |---|---|
@@ -90,6 +90,23 @@ These still fail, and are known issues:
 | 891010712 | The two processes start 22 ms apart. The bound on the holder's uptime comes from its nonce, so it is up to a period too high. Seed 4000891212001 has the same symptom, and was not traced. |
 | 4000891201470, 4000891210406, 4000891214494 | An eviction covers epochs up to 100 ms above the evicted one, but not beyond the order. The replacement starts at the order with a clock that is behind, and rounding and the path's delay put its epoch just before it. Three more of these 15,000 seeds with zones have such a schedule. |
 | 4000891202555 | A gateway with an unset clock replaces an evicted one, is paused for 1.7 s, and then counts as evicted. Probably it computes its start from a cluster time that has waited in its socket. |
+
+## The last two cases
+
+Each of the two known issues had a part that the gateway could have known, and a part that it cannot.
+
+| part | result |
+|---|---|
+| A restarted gateway fetches the configuration from a peer, which ends its wait for a survivor. But peers passed the cluster time only with an eviction. | Fixed: every `Evictions` header, which goes with each status, passes it. |
+| The bound on the holder's start came from its latest nonce, which is up to a period old. | Fixed: it is the best bound of all its heartbeats, and the first one follows a challenge by a round trip. Starts that are 20 ms apart are now ordered on a LAN. |
+| The only process with the time is heard after the acceptance (seed 620033508). | A limit. Up to the acceptance, the gateway's inputs equal those of a cluster in which that process is dead, and there it must accept. A longer wait only moves the boundary. |
+| Two starts are within a round trip (seed 891010712: 22 ms and 24 ms; seed 770002528: 101 ms, a clock 5 s behind, and answers that take 0.2 to 1 s). | A limit. An uptime is read somewhere between a nonce's issue and its return, so both orders fit the same datagrams. |
+| The older process is first accepted after a jump, by a gateway without a lease of the younger. | A limit. That gateway sees the same if the jump preceded this start and it had only learnt of it late. The process then needs the jumped time to outrank a predecessor. |
+
+I looked for a repair after both epochs are fixed: a gateway that hears both could compare their uptimes. But a suspended VM's clock stands still, so it looks younger than its successor and has the lower epoch. That is exactly what the younger process shows in the last row.
+One of the two must lose, and the suspension needs no wrong clock, so the epoch decides.
+
+Seed 4000891212001 is of the last kind, with half of all datagrams lost: the older process gets none of its acceptances before the jump.
 
 ## An old process that returns
 

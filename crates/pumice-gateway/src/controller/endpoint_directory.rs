@@ -162,10 +162,8 @@ impl EndpointDirectory {
             entry.is_leased(now) && entry.endpoint.get_incarnation() != receiver.signer.incarnation
         });
         let holder_time_millis = holder.zip(heartbeat).and_then(|(holder, heartbeat)| {
-            // The holder has sent its report after `proven_at`.
-            let report_age_millis = (now - holder.report.proven_at).as_millis() as u64;
             let max_uptime_millis =
-                (holder.report.uptime_millis).saturating_add(report_age_millis + 1);
+                (now.as_micros() / 1000 + 1).saturating_sub_signed(holder.report.min_start_millis);
             (heartbeat.uptime_millis > max_uptime_millis)
                 .then(|| holder.endpoint.epoch.saturating_add(max_uptime_millis))
         });

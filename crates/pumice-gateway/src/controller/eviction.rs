@@ -163,8 +163,8 @@ impl Controller {
         header: EvictionHeader,
         entries: &[u8],
     ) {
+        (self.directory).advance_cluster_time(now, header.cluster_time_millis);
         for eviction in iter_evictions(entries) {
-            (self.directory).advance_cluster_time(now, header.cluster_time_millis);
             self.add_eviction(now, eviction);
         }
         if (self.eviction_exchange).handle_header(&self.directory.evictions, &header) {

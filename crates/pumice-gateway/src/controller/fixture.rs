@@ -112,6 +112,7 @@ impl Fixture {
             let report = Report {
                 proven_at: time,
                 first_proven_at: time,
+                min_start_millis: 0,
                 arrived_at: time,
                 uptime_millis: 0,
                 zone_changed_at_millis: 0,

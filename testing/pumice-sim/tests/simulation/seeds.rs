@@ -1,5 +1,7 @@
 //! The quick set of seeds, the seeds that have failed before, and determinism.
 
+use std::collections::BTreeSet;
+
 use pumice_gateway::Event;
 use pumice_sim::{
     FIRST_PLAIN_SEED, NAT_OFFSET, OFFLOAD_OFFSET, OTHER_SIZE_OFFSET, STORM_SEEDS, VANISH_OFFSET,
@@ -197,11 +199,32 @@ fn known_issue_resend_is_prompt_after_an_outage_with_long_delays() {
     assert_seeds_pass(&[810_354_887]);
 }
 
-/// `journal/epochs.md` has the cause.
+/// Every gateway settles on the older process of one identity, and no promise fails.
+fn assert_older_process_wins(seed: u64) {
+    let mut failures = run_seed(seed).failures;
+    let last_failure = failures.pop().unwrap_or_default();
+    assert!(
+        last_failure.starts_with("divergence: a superseded") && last_failure.ends_with("is Ready"),
+        "seed {seed}: {last_failure}"
+    );
+    let directories = BTreeSet::from_iter(failures.iter().map(|failure| {
+        let parts = failure.split_once("is Ready and serves");
+        parts.unwrap_or_else(|| panic!("seed {seed}: {failure}")).1
+    }));
+    assert_eq!(directories.len(), 1, "seed {seed}: {failures:#?}");
+}
+
+/// Only the predecessor has the cluster time, and the gateway accepts the successor before it hears that one.
 #[test]
-#[should_panic(expected = "a superseded client:1 is Ready")]
-fn known_issue_successor_wins_if_the_first_survivor_has_missed_a_jump_of_the_cluster_time() {
-    assert_seeds_pass(&[620_033_508]);
+fn older_process_wins_if_the_first_survivor_has_missed_a_jump_of_the_cluster_time() {
+    assert_older_process_wins(620_033_508);
+}
+
+/// The processes start 22 and 101 ms apart, and the round trips take 24 ms and about 1 s.
+#[test]
+fn older_process_can_win_if_both_start_within_a_round_trip() {
+    assert_older_process_wins(891_010_712);
+    assert_older_process_wins(770_002_528);
 }
 
 /// `journal/epochs.md` has the causes of these two.
@@ -215,11 +238,4 @@ fn known_issue_eviction_of_a_young_endpoint_spares_a_replacement_whose_clock_is_
 #[should_panic(expected = "gateway:1 is Draining")]
 fn known_issue_eviction_spares_a_paused_gateway_with_an_unset_clock() {
     assert_seeds_pass(&[4_000_891_202_555]);
-}
-
-/// The two processes start 22 ms apart.
-#[test]
-#[should_panic(expected = "a superseded client:0 is Ready")]
-fn known_issue_quick_successor_outranks_a_process_that_is_first_heard_after_a_jump() {
-    assert_seeds_pass(&[891_010_712]);
 }

@@ -746,8 +746,11 @@ fn old_process_resets_no_flow_of_a_silent_successor_that_had_returned_itself() {
 }
 
 /// Restarts the only gateway and a backend. Both start with wall clocks behind the cluster time, and meet before
-/// the gateway hears the inside endpoint that has kept running.
-fn check_restart_before_survivor_is_heard(gateway_lag_millis: u64, backend_lag_millis: u64) {
+/// the gateway hears the inside endpoint that has kept running. The backend's lost flow has sent 2 s ago.
+fn restart_before_survivor_is_heard(
+    gateway_lag_millis: u64,
+    backend_lag_millis: u64,
+) -> (TestCluster, End) {
     let mut cluster = TestCluster::new();
     let [gateway] = cluster.add_gateways();
     let survivor = cluster.add_client(2);
@@ -765,19 +768,44 @@ fn check_restart_before_survivor_is_heard(gateway_lag_millis: u64, backend_lag_m
     cluster.run_for(2 * SECOND);
     cluster.send(flow.opener, b"request");
     cluster.run_for(2 * SECOND);
-    let error = cluster.get_flow(flow.opener).error;
-    assert!(is_reset(&error), "the lost flow has no reset after 2 s");
+    (cluster, flow.opener)
 }
 
 #[test]
 fn gateway_with_an_unset_clock_waits_for_the_time_of_a_survivor() {
-    check_restart_before_survivor_is_heard(UNSET_LAG_MILLIS, DAY_MILLIS);
+    let (cluster, opener) = restart_before_survivor_is_heard(UNSET_LAG_MILLIS, DAY_MILLIS);
+    assert!(is_reset(&cluster.get_flow(opener).error));
 }
 
+/// Until it accepts the backend, the gateway has the same inputs as in a cluster without a survivor.
 #[test]
-#[should_panic(expected = "the lost flow has no reset after 2 s")]
-fn known_issue_gateway_whose_clock_is_behind_waits_for_the_time_of_a_survivor() {
-    check_restart_before_survivor_is_heard(DAY_MILLIS, DAY_MILLIS);
+fn lost_flow_times_out_if_the_only_process_with_the_cluster_time_is_heard_late() {
+    let (mut cluster, opener) = restart_before_survivor_is_heard(DAY_MILLIS, DAY_MILLIS);
+    assert_eq!(cluster.get_flow(opener).error, None);
+    cluster.run_for(120 * SECOND);
+    assert_eq!(cluster.get_flow(opener).error, Some(FlowError::TimedOut));
+}
+
+/// The peer's copy of the configuration ends the wait for an endpoint, and the successor does not reach that peer.
+#[test]
+fn gateway_whose_clock_is_behind_takes_the_time_of_a_peer() {
+    let mut cluster = TestCluster::new();
+    let [gateway, peer] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    cluster.kill(flow.acceptor.process);
+    cluster.gateway_wall_clock_millis -= DAY_MILLIS;
+    cluster.wall_clock_millis -= DAY_MILLIS;
+    cluster.restart_gateway(gateway);
+    cluster.update_membership();
+    let successor = cluster.add_backend(1);
+    let cut = cluster.cut_link(successor, peer);
+    cluster.run_for(3 * SECOND);
+    cluster.network.remove_rule(cut);
+    cluster.run_for(2 * SECOND);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    assert!(is_reset(&cluster.get_flow(flow.opener).error));
 }
 
 #[test]
@@ -862,25 +890,54 @@ fn old_process_resets_no_flow_that_its_successor_accepted_just_after_a_jump_of_t
     cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received == b"request");
 }
 
-/// No gateway has answered the old process when its successor registers and another host advances the time.
-#[test]
-fn old_process_that_is_first_heard_after_a_jump_of_the_cluster_time_is_fenced() {
+/// No gateway has answered the old process when its successor starts, `start_gap` later. Another host then advances
+/// the cluster time. Returns the old process, the successor and a flow of that.
+fn jump_before_old_process_is_heard(start_gap: u64) -> (TestCluster, [ProcessId; 2], Connection) {
     let mut cluster = TestCluster::new();
     cluster.add_gateways::<1>();
     let device = cluster.add_device();
     cluster.run_for(5 * SECOND);
     let old_process = cluster.add_backend(1);
     cluster.set_paused(old_process, true);
-    cluster.run_for(2 * SECOND);
-    cluster.add_backend(1);
+    cluster.run_for(start_gap);
+    let successor = cluster.add_backend(1);
     cluster.run_for(2 * SECOND);
     let flow = cluster.connect(device, SERVICE);
     cluster.wall_clock_millis += DAY_MILLIS;
     cluster.add_client(2);
     cluster.run_for(SECOND);
-    cluster.set_paused(old_process, false);
+    (cluster, [old_process, successor], flow)
+}
+
+fn get_state(cluster: &mut TestCluster, process: ProcessId) -> AgentState {
+    cluster.update_stack(process, |stack, _| stack.get_status().state)
+}
+
+#[test]
+fn old_process_that_is_first_heard_after_a_jump_of_the_cluster_time_is_fenced() {
+    for start_gap in [2 * SECOND, SECOND / 2, SECOND / 50] {
+        let (mut cluster, [old_process, _], flow) = jump_before_old_process_is_heard(start_gap);
+        cluster.set_paused(old_process, false);
+        cluster.run_for(10 * SECOND);
+        let state = get_state(&mut cluster, old_process);
+        assert_eq!(state, AgentState::Fenced, "start_gap={start_gap}");
+        exchange_all(&mut cluster, &[flow]);
+    }
+}
+
+/// The gateway has the same inputs as if the other process had ended before this one started, after the jump.
+#[test]
+fn old_process_wins_if_it_is_first_heard_after_a_jump_by_a_gateway_without_its_successor() {
+    let (mut cluster, processes, flow) = jump_before_old_process_is_heard(2 * SECOND);
+    cluster.set_paused(processes[1], true);
+    cluster.restart_gateway(cluster.list_gateways()[0]);
+    cluster.set_paused(processes[0], false);
+    cluster.run_for(3 * SECOND);
+    cluster.set_paused(processes[1], false);
     cluster.run_for(10 * SECOND);
-    let state = cluster.update_stack(old_process, |stack, _| stack.get_status().state);
-    assert_eq!(state, AgentState::Fenced);
-    exchange_all(&mut cluster, &[flow]);
+    let states = processes.map(|process| get_state(&mut cluster, process));
+    assert_eq!(states, [AgentState::Ready, AgentState::Fenced]);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    assert!(is_reset(&cluster.get_flow(flow.opener).error));
 }

@@ -64,6 +64,8 @@ impl<'a> HeartbeatSender<'a> {
             report: Report {
                 proven_at: issued_at,
                 first_proven_at: issued_at,
+                min_start_millis: ((issued_at.as_micros() / 1000).cast_signed())
+                    .saturating_sub_unsigned(heartbeat.uptime_millis),
                 arrived_at: context.now,
                 uptime_millis: heartbeat.uptime_millis,
                 zone_changed_at_millis: heartbeat.zone_changed_at_millis,
@@ -599,6 +601,7 @@ impl HeartbeatRules<'_> {
             self.service_bytes
                 .add_increases(&entry.report.offers, offers);
             report.first_proven_at = entry.report.first_proven_at;
+            report.min_start_millis = report.min_start_millis.max(entry.report.min_start_millis);
             report.takeover_count = report.takeover_count.max(entry.report.takeover_count);
             endpoint.epoch = endpoint.epoch.max(old.epoch);
             is_changed = (old.epoch, old.address, &old.credential)

@@ -29,6 +29,8 @@ pub(crate) struct Report {
     pub proven_at: Instant,
     /// The first such time of this incarnation.
     pub first_proven_at: Instant,
+    /// The incarnation has started after this time of the gateway's monotonic clock, which may be negative.
+    pub min_start_millis: i64,
     /// When the heartbeat arrived.
     pub arrived_at: Instant,
     pub uptime_millis: u64,
