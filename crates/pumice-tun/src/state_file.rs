@@ -249,11 +249,16 @@ impl StateFile {
         self.file.write_all_at(&[0; SLOT_LENGTH], get_offset(slot))
     }
 
-    /// The saved copy of the cluster configuration, if it is intact.
+    /// The saved copy of the cluster configuration, if it is intact and the cluster has not run version 0.3.1 since.
     pub fn read_config_copy(&self) -> Option<Vec<u8>> {
-        let opened = open_trusted_file(&self.copy_path, File::options().read(true).clone());
+        let open_file = |path: &Path| open_trusted_file(path, File::options().read(true).clone());
+        // Each write of the copy deletes the plan file, so one that exists is newer.
+        if open_file(&self.copy_path.with_extension("plan")).is_ok() {
+            return None;
+        }
+        let (file, _) = open_file(&self.copy_path).ok()?;
         let mut bytes = Vec::new();
-        let mut reader = opened.ok()?.0.take(4 + MAX_CONFIG_COPY_LENGTH as u64);
+        let mut reader = file.take(4 + MAX_CONFIG_COPY_LENGTH as u64);
         reader.read_to_end(&mut bytes).ok()?;
         let input = &mut bytes.as_slice();
         (u32::read(input).ok()? == crc32fast::hash(input)).then(|| input.to_vec())
@@ -666,6 +671,17 @@ mod tests {
         file.write_config_copy(&copy).unwrap();
         assert_eq!(file.read_config_copy(), Some(b"copy".to_vec()));
         assert!(!plan_path.exists());
+    }
+
+    #[test]
+    fn config_copy_from_before_a_rollback_is_not_restored() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = StateFile::open(&directory.path().join("agent.state")).unwrap();
+        file.write_config_copy(&Arc::from(*b"old")).unwrap();
+        fs::write(directory.path().join("agent.state.plan"), b"plan").unwrap();
+        assert_eq!(file.read_config_copy(), None);
+        file.write_config_copy(&Arc::from(*b"new")).unwrap();
+        assert_eq!(file.read_config_copy(), Some(b"new".to_vec()));
     }
 
     #[test]
