@@ -128,3 +128,57 @@ By a model that wrote none of these changes, by reading alone.
 | `d0cac05`: the simulated operator waits out a lease only after a departure. | Accepted. It never waits longer than `key retire` does, and without a departure it retires sooner. |
 | `d229dc2`: the rule for lost probes counts sends to a paused gateway. | **Looser, and accepted.** A lost or delayed probe or first heartbeat is still required, as documented. But a pause of any length counts, although the datagram is only queued, and there is no control test. Its seed was not fixed in the product. |
 | `10388fb`: a gateway with another cluster's secret is no survivor. | **Looser, and accepted.** That is a documented assumption. The controls still fail with a survivor, after the right secret returns, and beyond `user_timeout`. Its seed was not fixed in the product. |
+
+## From 0.3.1 to `c2adf38c`
+
+By a model that wrote none of these changes. Of the 1,614 test functions of `3f6236b`, 191 have no namesake among today's 2,144. Each old body was read beside its successor's.
+Tests that kept their names were compared only in the files on changed restarts, keys, ECMP, plain devices, egress, replays, lwIP, the directory, golden frames, reset rules and superseded processes.
+
+### Missing or weaker, and now restored
+
+| old test | what no test checked | successor |
+|---|---|---|
+| `endpoint_discards_its_plan_backup_while_only_gateways_of_an_earlier_release_run` | A copy from before a rollback does not undo the files of the next upgrade. **It did.** | A TUN agent now ignores a copy that has a `.plan` file beside it: `config_copy_from_before_a_rollback_is_not_restored`. A running endpoint's late copy is a known issue. |
+| `gateway_with_another_key_under_the_current_id…`, `two_gateways_with_the_same_wrong_key…`, `gateway_that_dropped_a_key_too_early…`, `…key_that_is_replaced_under_its_id` | The stale files had wrong numbered keys, but no backup was under one, as all are after an upgrade. | the module `numbered_keys` |
+| `repeated_syn_replaces_a_backup_under_another_key_with_the_same_id` | a key change within a handshake | `handshake_that_spans_a_rotation_completes` |
+| `…restarts_with_a_route_from_an_egress_rules_ports…`, `kept_service_name_keeps_its_restrictions`, `peer_that_has_missed_reloads…`, the three on a disputed `via`, and the start in `reload_adds_no_route_via_a_service_address` | a route alone over a rule; a restricted backend after a rename; a peer two generations behind; where new flows go | the module `changed_files` |
+| `address_that_a_peer_has_kept…`, `via_that_a_peer_has_kept…` | The first gateway never hears the host. | a second variant of `flows_outlast_the_file_of_a_gateway_that_started_first` |
+| `host_cannot_use_a_public_address_after_the_removal_of_its_rule`, the conflict in `rule_can_be_drained_but_not_changed…`, `restored_plan_backup_is_replaced…` | real processes, and XDP | the module `egress_changes` |
+| `announcer_withdraws_the_address_at_each_signal_that_stops_it` | SIGINT and SIGHUP, also at the watchdog | `gateway_is_withdrawn_at_each_signal_that_stops_it_and_not_at_sighup` |
+| `reload_widens_the_destinations…`, and the narrowing among 300,000 prefixes | no destinations, `0.0.0.0/0`, and the cost of a narrowing | `rule_without_destinations_equals_one_with_the_default_route`, and that narrowing again |
+
+### Weaker because the product has changed
+
+| old test | today | verdict |
+|---|---|---|
+| `restart_of_all_gateways_applies_a_change_that_breaks_no_flow`, `changed_via_takes_new_flows_after_the_start_check…` | A restart no longer gives an unused route another `via` under the same pool. The successor hid that by changing the pool too. | Accepted, since no timer may release an entry. `changed_files` asserts the refusal, and the way by a removal and a release. |
+| `client_may_reuse_its_port_after_a_reboot_and_for_two_addresses` | At a lone TUN backend, the second connection waits for the first. | Accepted as the price of the client's real port. It is an upgrade step, and `client_ports` asserts it. |
+| `upgrade_check` (3), `upgrade_renames_a_service_address…`, `reload_succeeds_at_a_gateway_that_reports_no_settings` | Nothing checks an upgraded gateway's file against a peer of 0.3. | No successor. The upgrade steps forbid a change of shared keys until every gateway is upgraded, and demand the gateway's own program for a reload. |
+| `route_leaves_out_a_gateway_that_is_learned_later` | `datagrams_reach_a_gateway_within_a_route` waits for the save before its kill. | Accepted. The old test waited for the same tick without saying so. |
+| known issues that became limits: a rebooted device, two lost RSTs, a late final ACK, a dropped write half, a closed socket, 2 GiB without timestamps, a long queue, a takeover, a clone, an idle push, a cold gateway | Each keeps its scenario, and asserts the behaviour that the guarantees state. | As strict. The cold gateway's RST is checked at 50 and 61 s of `holder_timeout`, and no longer demanded at 10 s. |
+
+### As strict or stricter
+
+| old tests | successors |
+|---|---|
+| the other known issues | The same scenario must now pass. Three have a narrower known issue beside them: few gateways, a queue that just overflows, and a stream that lost every answer. |
+| the rest of `changed_restart`, `plain_reassignment`, `plain_relays`, `plain_services`, `plain/device` | `configuration::{restarts, removals, releases, conflicts}` and the renamed tests. A refusal became an accepted change whose flows must survive, in three kinds of restart. The gateways in conflict of `plain_relays` are in `conflicts`, which does not count segments at the other host. |
+| the rest of `wrong_keys`, `key_metrics`, `rotation`, `migration` | `wrong_keys` with five stale files, `key_rotation`, `next_secrets`. The votes of `key_conflict`, the fallback key and their readiness are deleted. |
+| `directory` (5), `outcomes`, `superseded_process`, `reset_rules`, `tun/idle` | Counters and idle times became epochs. A reset of the successor's flows became no reset, the order is checked for eight combinations, and the model has one more necessary rule. |
+| `plain_replays`, `cookie_servers`, lwIP | A delayed ACK or RST became a prompt one, and no second copy is checked for every pause. The lwIP test that accepted either outcome became two with one each. |
+| the flow log (7), `xdp/lifetime`, `/ready`, routes, golden frames, settings, state files | Renamed, with the same fault. Gap markers became the times of proofs, and the XDP program now stays attached. |
+| unit tests of resend budgets, sleeps, three miss queues, plans and settings pages, and the announcer's URL and token | Deleted with their mechanisms. `vanished_peers`, `suspended_device_is_reset…`, `queued_queries` and `transfers` hold the scenarios. |
+
+### Checkers and waivers
+
+| change | verdict |
+|---|---|
+| `439323dd`: the affinity seeds | Stricter. A move is judged by its direction, and excuses neither a later move nor a reply without a yield. |
+| `bf6ba0ca`: the waiver for epochs | Narrower: every answering gateway must be behind, where any running one sufficed. It still reads a gateway's wall clock, and not the cluster time that it may have learned. |
+| `bf6ba0ca`: the wait for a first copy | Not loosened there, but **the seeds still skip that wait,** so two regression seeds pass only without it. Both are known issues with it. |
+| `82a9df64`: closed UDP ports | It adds two tests, and changes none. |
+| `seeded/superseded.rs` | Stricter: gateways may hear any old process first, and only a clone is held back. P6 counts from the old process's stop if a gateway missed the successor, which has a control test. |
+| the plain simulator | It adds updates, evictions and an audit of payloads. One exemption is new: a lost stream of a released address needs no RST, which is a stated limit. It applies once any gateway has released the address. |
+
+The tests of a released rule and of a changed credential each failed with a planted fault: grants that ignore the configuration's revision, and a copy that is never restored.
+The test of the signals failed in one of 177 runs, at a load average of about 100: the gateway that had just been restarted was withdrawn too, and no core had paused. That run's logs were not kept, and its cause is unknown.

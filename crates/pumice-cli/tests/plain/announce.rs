@@ -39,6 +39,28 @@ fn only_the_flows_of_a_dead_stopped_or_draining_gateway_move() {
     });
 }
 
+/// A terminal signals the gateway and its watchdog alike. SIGHUP only reloads.
+#[test]
+fn gateway_is_withdrawn_at_each_signal_that_stops_it_and_not_at_sighup() {
+    repeat_after_pause(|| {
+        let Some(mut test) = start_test("") else {
+            return;
+        };
+        let signal_both = |test: &FailoverTest, index, signal: &str| {
+            let gateway = &test.site.gateways[&index];
+            let (id, watchdog_id) = (gateway.get_id(), find_watchdog(gateway).unwrap());
+            test.site.gateway_hosts[index].run(&format!("kill -s {signal} {id} {watchdog_id}"));
+        };
+        for (index, signal) in [(0, "INT"), (1, "TERM")] {
+            test.expect_failover(index, |test| {
+                signal_both(test, 2, "HUP");
+                signal_both(test, index, signal);
+            });
+            test.site.start_gateway(index);
+        }
+    });
+}
+
 #[test]
 fn power_loss_is_detected_by_bfd_and_not_by_the_hold_timer() {
     repeat_after_pause(|| {

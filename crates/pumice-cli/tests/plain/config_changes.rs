@@ -10,7 +10,7 @@ use crate::fixture::*;
 use crate::outbound::{SERVERS, add_tun_client};
 use crate::streams::assert_reset;
 
-const HOST_RULE: &str = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
+pub(super) const HOST_RULE: &str = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
 
 /// Runs `pumice ARGUMENTS` at the first running gateway, and returns its exit status and output.
 pub(super) fn run_command(site: &Site, arguments: &str) -> (i32, String) {

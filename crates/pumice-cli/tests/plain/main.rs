@@ -7,6 +7,7 @@ mod config_changes;
 mod cookie_servers;
 mod cookie_timestamps;
 mod device;
+mod egress_changes;
 mod failover_fixture;
 mod fixture;
 mod floating;

@@ -102,6 +102,23 @@ fn rule_retires_exactly_the_destinations_that_it_loses() {
     }
 }
 
+#[test]
+fn rule_without_destinations_equals_one_with_the_default_route() {
+    let mut gateway = Gateway::new(10, |_| {});
+    for (destinations, has_retired_entry) in [
+        (Some(&["100.64.0.0/10"][..]), false),
+        (None, false),
+        (Some(&["100.64.0.0/10"]), true),
+        (Some(&["0.0.0.0/0"]), false),
+    ] {
+        gateway.replace_settings(|settings| {
+            settings.egress_rules = vec![create_rule("198.51.100.2/32", destinations)];
+        });
+        let retired = gateway.controller.get_config_status(gateway.now).retired;
+        assert_eq!(!retired.is_empty(), has_retired_entry, "{destinations:?}");
+    }
+}
+
 /// A comparison of every pair would take 10^11 steps, and the test would not end.
 #[test]
 fn reload_finds_the_one_change_among_300_000_prefixes() {
@@ -127,5 +144,13 @@ fn reload_finds_the_one_change_among_300_000_prefixes() {
         error
             .unwrap()
             .contains(&format!(" to {}-", create_prefix(299_999).addr()))
+    );
+    gateway.replace_settings(|settings| {
+        (settings.egress_rules[0].destinations.as_mut().unwrap()).pop();
+    });
+    // The route has always taken that prefix, so no flow of the rule can go there.
+    assert_eq!(
+        gateway.controller.get_config_status(gateway.now).retired,
+        []
     );
 }

@@ -1,5 +1,6 @@
 //! Changes of the cluster configuration, through the API and through the gateways' files.
 
+mod changed_files;
 mod conflicts;
 mod egress_edits;
 mod releases;

@@ -8,7 +8,11 @@ use crate::fixtures::get_public_address;
 type Edit = fn(&mut Settings);
 
 /// Restarts each gateway twice, so that the later ones learn only from restarted peers.
-fn assert_flow_outlasts_restarts(site: &mut Site, connection: Connection, refusal_count: usize) {
+pub(super) fn assert_flow_outlasts_restarts(
+    site: &mut Site,
+    connection: Connection,
+    refusal_count: usize,
+) {
     for index in [0, 1, 0, 1] {
         site.restart_gateway(index);
         site.route_through(index);
@@ -286,12 +290,20 @@ fn flows_outlast_the_file_of_a_gateway_that_started_first() {
             |own| own.routes[0].underlay.set_port(1),
         ),
     ];
-    for (create_site, edit) in cases {
+    let variants = [false, true].map(|is_host_cut_off| cases.map(|case| (case, is_host_cut_off)));
+    for ((create_site, edit), is_host_cut_off) in variants.concat() {
         let (mut site, connection) = create_site();
         let [third] = site.cluster.add_gateways();
         site.cluster.run_for(5 * SECOND);
         let expected_route = site.cluster.settings.routes[0];
         edit(&mut site.cluster.settings);
+        if is_host_cut_off {
+            let host = match connection.opener.process == site.peer {
+                true => connection.acceptor.process,
+                false => connection.opener.process,
+            };
+            site.cluster.cut_link(host, site.gateways[0]);
+        }
         let rule = site.isolate_gateway(0);
         site.cluster.kill(site.gateways[1]);
         site.cluster.kill(third);

@@ -24,13 +24,13 @@ fn has_reseal(datagram: &Datagram) -> bool {
     (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Reseal { .. }))
 }
 
-fn get_key_id(cluster: &mut TestCluster, end: End) -> KeyId {
+pub(super) fn get_key_id(cluster: &mut TestCluster, end: End) -> KeyId {
     let key = cluster.update_flow(end, |stack, flow, _| stack.get_agent().get_backup_key(flow));
     key.unwrap().key_id
 }
 
 /// Moves the backup of `end` to the numbered key 1, as a gateway of version 0.3 at `gateway` does.
-fn reseal_under_numbered_key(cluster: &mut TestCluster, gateway: ProcessId, end: End) {
+pub(super) fn reseal_under_numbered_key(cluster: &mut TestCluster, gateway: ProcessId, end: End) {
     let keys = cluster.settings.keys.clone();
     let old_backup = cluster.update_flow(end, |stack, flow, _| stack.get_backup(flow).to_vec());
     let (mut contents, mut body, mut buffer) =
@@ -164,6 +164,28 @@ fn backup_stays_under_its_numbered_key_until_an_activation() {
     cluster.wait_until(|cluster| find_blockers(cluster, gateway, 1).is_empty());
     cluster.retire_secret();
     assert!(cluster.settings.keys.numbered_keys.is_empty());
+    cluster.restart_gateway(gateway);
+    exchange_all(&mut cluster, &[flow]);
+}
+
+/// The backend's first answer is lost, so its backup is from before the rotation when the SYN is repeated.
+#[test]
+fn handshake_that_spans_a_rotation_completes() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let (backend, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.wait_until_ready();
+    let cut = cluster.cut_link(backend, gateway);
+    let opener = cluster.start_connect(device, 0, SERVICE);
+    cluster.run_for(SECOND / 100);
+    assert_eq!(count_flows(&cluster, backend), 1);
+    cluster.activate_secret();
+    cluster.renew_credentials();
+    cluster.retire_secret();
+    cluster.network.remove_rule(cut);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_flow(opener).session_id.is_some());
+    let flow = cluster.finish_connect(opener);
     cluster.restart_gateway(gateway);
     exchange_all(&mut cluster, &[flow]);
 }

@@ -9,6 +9,7 @@ mod incomplete_directory;
 mod key_rotation;
 mod leases;
 mod list_refresh;
+mod numbered_keys;
 mod recovery;
 mod stale_endpoints;
 mod tuples;
