@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use libc::{SOL_XDP, xdp_desc, xdp_mmap_offsets, xdp_ring_offset, xdp_statistics};
-use memmap2::{MmapOptions, MmapRaw};
+use memmap2::{Advice, MmapOptions, MmapRaw};
 use socket2::{Domain, Socket, Type};
 
 use crate::bpf::{attach_instructions, call_bpf, create_object, split_pointer};
@@ -110,6 +110,8 @@ pub(crate) fn create_socket(chunk_count: u32) -> io::Result<(Socket, MmapRaw)> {
     let socket = Socket::new(Domain::from(libc::AF_XDP), Type::RAW.nonblocking(), None)?;
     let length = chunk_count as usize * CHUNK_BYTES;
     let chunks = MmapRaw::from(MmapOptions::new().len(length).map_anon()?);
+    // The kernel pins these pages, and `fork` would copy each pinned page at once.
+    chunks.advise(Advice::DontFork)?;
     let registration = libc::xdp_umem_reg {
         addr: chunks.as_ptr().expose_provenance() as u64,
         len: length as u64,
