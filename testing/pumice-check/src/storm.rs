@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::checker::faults::{FaultIndex, Span};
 use crate::histogram::{Histogram, to_millis};
+use crate::summary::BurstSummary;
 use crate::{
-    BIN_WIDTH, Counter, Micros, NEVER, Operation, Percentiles, Role, SECOND, SampleRecord,
+    BIN_WIDTH, Burst, Counter, Micros, NEVER, Operation, Percentiles, Role, SECOND, SampleRecord,
     Schedule, Summary, Target,
 };
 
@@ -25,7 +26,7 @@ pub(crate) const ADMISSION_BOUND: Micros = SECOND;
 
 /// The figures of a burst, from its scheduled start to its last response.
 /// Bursts that overlap count as one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StormReport {
     /// When it was scheduled.
     pub at_ms: f64,
@@ -35,6 +36,10 @@ pub struct StormReport {
     pub flows: u64,
     /// The stalls among its exchanges.
     pub stall_ms: Percentiles,
+    /// The same for each class that has a burst, by name.
+    pub class_stall_ms: BTreeMap<String, Percentiles>,
+    /// The `reset_ms` of its flows whose backend was dead.
+    pub reset_ms: Percentiles,
     /// The exchanges that met no fault and were due during it, or its first 2 s.
     pub bystander_ms: Percentiles,
     /// CPU time of the surviving gateways above their rate before the fault. `None` if the other
@@ -122,9 +127,9 @@ impl Schedule {
 struct Storm {
     first_event_index: usize,
     span: Span,
-    flow_count: u64,
-    stalls: Histogram,
-    max_lateness: Micros,
+    total: BurstSummary,
+    /// By class index.
+    class_stalls: BTreeMap<usize, Histogram>,
 }
 
 fn list_storms(schedule: &Schedule, summary: &Summary) -> Vec<Storm> {
@@ -134,21 +139,18 @@ fn list_storms(schedule: &Schedule, summary: &Summary) -> Vec<Storm> {
         let Some(event) = schedule.events().get(index as usize) else {
             continue;
         };
-        match storms.last_mut().filter(|storm| event.at < storm.span.end) {
-            Some(storm) => {
-                storm.span.end = storm.span.end.max(burst.finished_at);
-                storm.flow_count += burst.flow_count;
-                storm.stalls.merge(&burst.stalls);
-                storm.max_lateness = storm.max_lateness.max(burst.max_lateness);
-            }
-            None => storms.push(Storm {
-                first_event_index: index as usize,
-                span: event.at..burst.finished_at.max(event.at),
-                flow_count: burst.flow_count,
-                stalls: burst.stalls.clone(),
-                max_lateness: burst.max_lateness,
-            }),
+        let mut storm = (storms.pop_if(|storm| event.at < storm.span.end)).unwrap_or(Storm {
+            first_event_index: index as usize,
+            span: event.at..event.at,
+            total: BurstSummary::default(),
+            class_stalls: BTreeMap::new(),
+        });
+        storm.span.end = storm.span.end.max(burst.finished_at);
+        storm.total.merge(burst.clone());
+        if let Operation::Burst(Burst { flows, .. }) = &event.operation {
+            (storm.class_stalls.entry(flows.class).or_default()).merge(&burst.stalls);
         }
+        storms.push(storm);
     }
     storms
 }
@@ -186,7 +188,7 @@ fn build_storm_report(
         let background = baseline_total * length / baseline_length.max(1.0);
         let excess = total - background;
         (total > 0.0 && background * unadmitted_fraction <= excess * MAX_RELATIVE_COST_ERROR)
-            .then(|| excess / storm.flow_count as f64)
+            .then(|| excess / storm.total.flow_count as f64)
     };
     let sum_survivors = |sample: &Sample| {
         (sample.gateway_cpu_micros.iter())
@@ -211,12 +213,19 @@ fn build_storm_report(
     StormReport {
         at_ms: to_millis(span.start),
         duration_ms: to_millis(span.end - span.start),
-        flows: storm.flow_count,
-        stall_ms: storm.stalls.get_percentiles(),
+        flows: storm.total.flow_count,
+        stall_ms: storm.total.stalls.get_percentiles(),
+        class_stall_ms: (storm.class_stalls.iter())
+            .map(|(&class, stalls)| {
+                let name = schedule.scenario().flows[class].name.clone();
+                (name, stalls.get_percentiles())
+            })
+            .collect(),
+        reset_ms: storm.total.resets.get_percentiles(),
         bystander_ms,
         gateway_cpu_us_per_flow: compute_excess(&sum_survivors),
         packets_per_flow: compute_excess(&|sample| sample.sent_packets),
-        generator_lateness_ms: to_millis(storm.max_lateness),
+        generator_lateness_ms: to_millis(storm.total.max_lateness),
         admission_recovery_ms: to_millis(admitted_from.saturating_sub(span.end)),
         bystander_before_ms: compute_bystanders(
             span.start.saturating_sub(BASELINE_LENGTH),

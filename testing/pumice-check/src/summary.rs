@@ -169,6 +169,8 @@ impl From<Bin> for [u64; 7] {
 pub(crate) struct BurstSummary {
     pub flow_count: u64,
     pub stalls: Histogram,
+    /// The `reset_ms` samples of the flows whose exchange met a dead backend.
+    pub resets: Histogram,
     /// The earliest and the latest first transmission to a live gateway.
     pub arrivals: Option<(Micros, Micros)>,
     /// When the last exchange completed.
@@ -181,6 +183,7 @@ impl BurstSummary {
     pub(crate) fn merge(&mut self, other: Self) {
         self.flow_count += other.flow_count;
         self.stalls.merge(&other.stalls);
+        self.resets.merge(&other.resets);
         self.finished_at = self.finished_at.max(other.finished_at);
         self.max_lateness = self.max_lateness.max(other.max_lateness);
         let spans = self.arrivals.into_iter().chain(other.arrivals);

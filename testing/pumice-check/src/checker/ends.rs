@@ -4,7 +4,9 @@ use super::Checker;
 use super::losses::{ClassifiedEnd, Loss, LossKind};
 use crate::histogram::to_millis;
 use crate::storm::ADMISSION_BOUND;
-use crate::{Action, BIN_WIDTH, EndRecord, NEVER, Operation, Outcome, Promise, Role, Side, Sweep};
+use crate::{
+    Action, BIN_WIDTH, EndRecord, Micros, NEVER, Operation, Outcome, Promise, Role, Side, Sweep,
+};
 
 impl Checker<'_> {
     pub(super) fn check_end(&mut self, end: &ClassifiedEnd) {
@@ -81,7 +83,11 @@ impl Checker<'_> {
             }
             return;
         }
-        self.record_reset_delay(end, loss);
+        if let Some((delay, wait)) = self.measure_reset(end) {
+            let latencies = &mut self.summary.classes[end.flow.class()].latencies;
+            latencies.reset.record(delay);
+            latencies.reset_wait.record(wait);
+        }
         let is_open = record.outcome == Outcome::Open;
         let deadline = self.get_reset_deadline(end, loss);
         if let Some(deadline) = deadline.filter(|&deadline| record.ended_at > deadline) {
@@ -112,25 +118,26 @@ impl Checker<'_> {
         }
     }
 
-    /// Adds to `reset_ms` an opener that sent to a dead backend before the sweep. One that timed out or was
-    /// never reset counts too, so that a missing reset cannot improve the figure.
-    fn record_reset_delay(&mut self, end: &ClassifiedEnd, loss: Loss) {
-        let duration = self.schedule.duration();
-        if let LossKind::PeerStopped(peer, action) = loss.kind
-            && peer.target.role == Role::Backend
+    /// Returns the samples of `reset_ms` and `reset_wait_ms`, for an opener that sent to a dead backend before the
+    /// sweep. One that timed out or was never reset counts too, so that a missing reset cannot improve the figure.
+    pub(super) fn measure_reset(&self, end: &ClassifiedEnd) -> Option<(Micros, Micros)> {
+        let loss = end.loss?;
+        let LossKind::PeerStopped(peer, action) = loss.kind else {
+            return None;
+        };
+        let first_sent_at = end.record.unanswered?.first_sent_at;
+        let is_counted = peer.target.role == Role::Backend
             && action != Action::Drain
-            && let Some(unanswered) =
-                (end.record.unanswered).filter(|sent| sent.first_sent_at < duration)
-        {
+            && first_sent_at < self.schedule.duration();
+        is_counted.then(|| {
             let lifetime = self.faults.get_lifetimes(peer.target)[peer.generation as usize];
             let start = lifetime.evicted_at.unwrap_or(loss.started_at);
-            let latencies = &mut self.summary.classes[end.flow.class()].latencies;
-            let ended_at = end.record.ended_at;
-            latencies.reset.record(ended_at.saturating_sub(start));
-            latencies
-                .reset_wait
-                .record(ended_at.saturating_sub(start.max(unanswered.first_sent_at)));
-        }
+            let delay = end.record.ended_at.saturating_sub(start);
+            (
+                delay,
+                delay.saturating_sub(first_sent_at.saturating_sub(start)),
+            )
+        })
     }
 
     fn is_close_expected(&self, end: &ClassifiedEnd) -> bool {

@@ -13,9 +13,14 @@ impl Checker<'_> {
             self.check_completion(end, exchange);
             if let ExchangeKind::Burst(index) = exchange.kind {
                 let arrivals = exchange.first_live_at.map(|at| (at, at));
+                let mut resets = Histogram::default();
+                if let (None, Some((delay, _))) = (exchange.completed_at, self.measure_reset(end)) {
+                    resets.record(delay);
+                }
                 let burst = BurstSummary {
                     flow_count: 1,
                     stalls: Histogram::default(),
+                    resets,
                     arrivals,
                     finished_at: exchange.completed_at.unwrap_or(0),
                     max_lateness: (exchange.first_sent_at)

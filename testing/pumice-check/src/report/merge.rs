@@ -107,7 +107,7 @@ fn build_report(schedule: &Schedule, summary: Summary) -> Report {
                 .max()
                 .unwrap_or(0),
         ),
-        storm: longest_storm.copied().unwrap_or_default(),
+        storm: longest_storm.cloned().unwrap_or_default(),
         storms,
         cross_zone_fraction: resources.cross_zone_bytes as f64
             / resources.inside_bytes.max(1) as f64,

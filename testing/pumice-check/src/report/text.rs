@@ -55,7 +55,7 @@ impl Report {
                 ),
             ),
         ];
-        if let storm @ StormReport { flows: 1.., .. } = self.storm {
+        if let storm @ StormReport { flows: 1.., .. } = &self.storm {
             let costs = match (storm.gateway_cpu_us_per_flow, storm.packets_per_flow) {
                 (Some(cpu_micros), Some(packet_count)) => {
                     format!(
@@ -164,6 +164,14 @@ impl fmt::Display for Report {
         for storm in self.storms.iter().filter(|storm| storm.stall_ms.count > 0) {
             writeln!(formatter, "  storm at {:.2} s", storm.at_ms / 1e3)?;
             write_row(formatter, "    stall", storm.stall_ms.format_cells())?;
+            if storm.class_stall_ms.len() > 1 {
+                for (name, stalls) in &storm.class_stall_ms {
+                    write_row(formatter, &format!("      {name}"), stalls.format_cells())?;
+                }
+            }
+            if storm.reset_ms.count > 0 {
+                write_row(formatter, "    reset", storm.reset_ms.format_cells())?;
+            }
             write_row(
                 formatter,
                 "    bystander",

@@ -200,6 +200,8 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
     let storm = run.check_alone().storm;
     assert_eq!((storm.stall_ms.count, storm.stall_ms.max), (1, 250.0));
     assert_eq!(storm.bystander_ms.max, 45.0);
+    let class_stalls = [("device".to_owned(), storm.stall_ms)];
+    assert_eq!(storm.class_stall_ms, class_stalls.into());
     let expected = StormReport {
         at_ms: 5000.0,
         duration_ms: 250.0,
@@ -210,7 +212,7 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
         admission_recovery_ms: (admitted_from_ms - 5250) as f64,
         bystander_before_ms: 30.0,
         bystander_during_ms: 45.0,
-        ..storm
+        ..storm.clone()
     };
     assert_eq!(storm, expected);
 }

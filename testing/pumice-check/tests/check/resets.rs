@@ -362,3 +362,24 @@ fn reset_delay_counts_from_the_backends_death_or_eviction_for_flows_that_send() 
     run.get_end(FLOW, Opener).unanswered = None;
     assert_eq!(run.assert_violations(&[]).total.reset_ms.count, 0);
 }
+
+#[test]
+fn storm_has_the_reset_delays_of_its_own_flows() {
+    let mut run = create_run_after(Action::Kill);
+    let burst = "[[events]]\nat = '5s'\naction = 'burst'\nflows = 'device'\ncount = 1";
+    run.0.log.scenario = parse_scenario(&format!("{SCENARIO}{burst}"));
+    end_opener(&mut run, Outcome::Reset, 5000, 9000);
+    run.0.exchanges.push(ExchangeRecord {
+        acknowledged_at: None,
+        completed_at: None,
+        ..create_exchange(FLOW, Opener, ExchangeKind::Burst(0), 5 * SECOND)
+    });
+    let resets = run.check_split().storm.reset_ms;
+    assert_eq!((resets.count, resets.max), (1, 6000.0));
+    run.0.exchanges.last_mut().unwrap().flow = OTHER_FLOW;
+    let report = run.check_split();
+    assert_eq!(
+        (report.storm.reset_ms.count, report.total.reset_ms.count),
+        (0, 1)
+    );
+}

@@ -5,14 +5,10 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 
 use foldhash::quality::FixedState;
-use pumice_check::{Cluster, Micros, NEVER, Role, SECOND, Steering, Target, to_micros};
+use pumice_check::{Cluster, Micros, NEVER, Role, Steering, Target, to_micros};
 
 use crate::Timeline;
 use crate::timeline::contains_time;
-
-/// The time from the start of a gateway process to the announcement of its address. It is also
-/// the shortest withdrawal after a crash, so a `restart` makes the routers rehash twice.
-const ANNOUNCEMENT_DELAY: Micros = SECOND / 2;
 
 #[derive(Debug, Default)]
 struct GatewaySpans {
@@ -25,7 +21,7 @@ struct GatewaySpans {
 }
 
 /// The scheduled state of the gateways. A gateway is **announced**, to routers and in DNS, from
-/// shortly after it starts until it drains or has been failed for `detection_delay`.
+/// `announcement_delay` after it starts until it drains or has been failed for `detection_delay`.
 #[derive(Debug)]
 pub struct Routes {
     gateways: Vec<GatewaySpans>,
@@ -36,12 +32,11 @@ pub struct Routes {
 
 impl Routes {
     pub(crate) fn new(timeline: &Timeline, cluster: &Cluster) -> Self {
-        let detection_delay = to_micros(cluster.detection_delay);
         let mut gateways = Vec::new();
         let mut changes = BTreeMap::<Micros, Vec<(u16, bool)>>::from([(0, Vec::new())]);
         let mut announced = BTreeSet::new();
         for target in (timeline.iter_targets()).take_while(|target| target.role == Role::Gateway) {
-            let (spans, withdrawals) = build_spans(timeline, target, detection_delay);
+            let (spans, withdrawals) = build_spans(timeline, target, cluster);
             gateways.resize_with(target.index as usize, GatewaySpans::default);
             gateways.push(spans);
             let index = target.index as u16;
@@ -119,8 +114,11 @@ impl Routes {
 fn build_spans(
     timeline: &Timeline,
     target: Target,
-    detection_delay: Micros,
+    cluster: &Cluster,
 ) -> (GatewaySpans, Vec<Range<Micros>>) {
+    let detection_delay = to_micros(cluster.detection_delay);
+    // It is also the shortest withdrawal after a crash, so a `restart` makes the routers rehash twice.
+    let announcement_delay = to_micros(cluster.announcement_delay);
     let isolations = timeline.get_isolations(target).to_vec();
     let mut outages = [timeline.get_pauses(target), &isolations].concat();
     let mut withdrawals: Vec<_> = (outages.iter())
@@ -133,7 +131,7 @@ fn build_spans(
         .filter(|lifetime| lifetime.start_event.is_some())
     {
         outages.push(0..first.start);
-        withdrawals.push(0..first.start + ANNOUNCEMENT_DELAY);
+        withdrawals.push(0..first.start + announcement_delay);
     }
     for (index, lifetime) in lifetimes.iter().enumerate() {
         let next_start = lifetimes.get(index + 1).map_or(NEVER, |next| next.start);
@@ -143,7 +141,7 @@ fn build_spans(
         };
         spans.push(lifetime.end..next_start);
         let withdrawn_at = lifetime.end + delay;
-        withdrawals.push(withdrawn_at..withdrawn_at.max(next_start) + ANNOUNCEMENT_DELAY);
+        withdrawals.push(withdrawn_at..withdrawn_at.max(next_start) + announcement_delay);
     }
     let mut failure_times: Vec<_> = (outages.iter().chain(&drains))
         .map(|span| span.start)

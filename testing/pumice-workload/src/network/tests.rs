@@ -137,6 +137,14 @@ fn announcements_follow_failures_late_and_drains_at_once() {
 }
 
 #[test]
+fn restarted_gateway_is_announced_after_announcement_delay() {
+    let events = format_events(&[(1, "drain", "gateway:1"), (2, "restart", "gateway:1")]);
+    let routes = create_plan("ecmp', announcement_delay = '3s", &events).routes;
+    let counts = [5 * SECOND - 1, 5 * SECOND].map(|time| routes.get_announced_gateways(time).len());
+    assert_eq!(counts, [3, 4]);
+}
+
+#[test]
 fn only_modulo_routers_move_the_senders_of_surviving_gateways() {
     for (steering, expected_range) in [("ecmp", 0..1), ("ecmp-modulo", 400..700)] {
         let routes = create_plan(steering, &format_events(&[(2, "kill", "gateway:0")])).routes;
