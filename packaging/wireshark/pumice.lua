@@ -180,6 +180,13 @@ local read_tcp_sequence = define_integer("tcp_sequence", 4)
 local read_threshold = define_group("threshold", {
     read_service_id, define_enum("flow_hash_kind", { "tuple", "source" }), define_hex("max_draw", 4),
 })
+local read_offer = define_group("offer", {
+    read_service_id, read_port, define_integer("weight", 2), define_integer("is_healthy", 1),
+    define_integer("flow_count", 4),
+    define_integer("received_kibibytes", 4), define_integer("sent_kibibytes", 4),
+    define_list(define_integer("response_time_bit_lengths", 1)),
+})
+local read_service_sequence = define_integer("service_sequence", 8)
 local read_member = define_list(define_group("member", { define_integer("group_id", 4), define_hex("salt", 8) }))
 local read_public_key = define_fixed("public_key", 32, "bytes")
 local read_network = define_hex("network", 8)
@@ -334,12 +341,7 @@ local frames = {
         define_list(define_integer("settled_epoch", 8)), define_integer("moved_at_millis", 8),
         define_integer("is_leased", 1), define_list(read_key_summary),
         define_integer("is_goodbye", 1), define_integer("flow_count", 4),
-        define_list(define_group("offer", {
-            read_service_id, read_port, define_integer("weight", 2), define_integer("is_healthy", 1),
-            define_integer("flow_count", 4),
-            define_integer("received_kibibytes", 4), define_integer("sent_kibibytes", 4),
-            define_list(define_integer("response_time_bit_lengths", 1)),
-        })),
+        define_list(read_offer),
         define_list(read_key_usage),
         define_list(read_threshold),
         define_suffix(9, { define_hex("socket_identity", 8), define_integer("answering_gateway_count", 1) }),
@@ -351,6 +353,7 @@ local frames = {
         define_extensions({
             [1] = read_cluster_time, [2] = define_integer("takeover_count", 8), [4] = read_config_report,
             [8] = read_key_counts, [10] = read_zone, [11] = define_integer("watch_period_millis", 2),
+            [13] = define_group("service table", { read_service_sequence, define_hex("service_digest", 8) }),
             [16] = read_egress_uses,
         }),
         define_rest("padding", "bytes"),
@@ -491,6 +494,14 @@ local frames = {
     [135] = { "SuspectedEndpoints", {
         define_repetition(define_group("suspicion", {
             read_endpoint_id, read_incarnation, define_integer("due_uptime_millis", 8),
+        })),
+    } },
+    [140] = { "ServiceRequest", { define_address("data address"), read_service_sequence } },
+    [141] = { "ServicePage", {
+        read_service_sequence, read_service_sequence,
+        define_repetition(define_group("row", {
+            read_service_id, define_list(read_offer),
+            define_list(define_hex("max_draw", 4)), define_list(define_hex("max_draw", 4)),
         })),
     } },
     [150] = { "Part", {

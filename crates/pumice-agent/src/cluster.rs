@@ -8,6 +8,7 @@ pub(crate) mod host;
 pub(crate) mod link;
 pub(crate) mod nat_keepalive;
 pub(crate) mod registration;
+mod service_report;
 
 pub(crate) use arrival::{Arrival, DropReason};
 pub(crate) use client::{ClusterClient, FlowSummary};

@@ -56,4 +56,9 @@ pub enum ListenError {
     ServiceNotAllowed,
     #[error("the endpoint already offers the service on another port")]
     ServiceInUse,
+    #[error(
+        "the endpoint already has {} listeners of this protocol",
+        pumice_wire::MAX_HOST_SERVICES
+    )]
+    TooManyListeners,
 }

@@ -1,7 +1,8 @@
 //! The addresses on which an endpoint accepts flows.
 
-use arrayvec::ArrayVec;
-use pumice_wire::{Claims, InnerAddress, MAX_SERVICES, ServiceId, ServiceOffer};
+use std::collections::{BTreeMap, BTreeSet};
+
+use pumice_wire::{Claims, InnerAddress, MAX_HOST_SERVICES, ServiceId, ServiceOffer};
 
 use crate::ListenError;
 
@@ -20,13 +21,18 @@ pub struct Listener {
 struct Entry {
     listener: Listener,
     is_healthy: bool,
+    /// A removed listener of a service remains while its port has flows, which are still reported.
+    is_closed: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Listeners {
+    /// Sorted by port.
     entries: Vec<Entry>,
-    /// The service and the port of each removed listener, whose remaining flows are still reported.
-    closed_services: Vec<(ServiceId, u16)>,
+    addresses: BTreeMap<ServiceId, InnerAddress>,
+    open_count: usize,
+    /// The services whose offers have changed. The reporter takes them.
+    pub changed_ids: BTreeSet<ServiceId>,
 }
 
 impl Listeners {
@@ -35,99 +41,194 @@ impl Listeners {
         listener: Listener,
         claims: Option<&Claims>,
     ) -> Result<(), ListenError> {
-        if self.find_entry(listener.address).is_some() {
-            return Err(ListenError::AddressInUse(listener.address));
+        let Listener {
+            address, service, ..
+        } = listener;
+        if self.find_open_entry(address).is_some() {
+            return Err(ListenError::AddressInUse(address));
+        } else if service.is_some_and(|id| !claims.is_some_and(|own| own.allows_service(id))) {
+            return Err(ListenError::ServiceNotAllowed);
+        } else if service.is_some_and(|id| self.has_open_service(id)) {
+            return Err(ListenError::ServiceInUse);
+        } else if self.open_count >= MAX_HOST_SERVICES {
+            return Err(ListenError::TooManyListeners);
         }
-        if let Some(service) = listener.service {
-            if !claims.is_some_and(|claims| claims.services.contains(&service)) {
-                return Err(ListenError::ServiceNotAllowed);
-            }
-            if self.iter_services().any(|other| other == service) {
-                return Err(ListenError::ServiceInUse);
-            }
+        let closed_entries = self.iter_entries(address.port).filter(|own| own.is_closed);
+        let closed_ids = Vec::from_iter(closed_entries.filter_map(|own| own.listener.service));
+        for service_id in closed_ids.into_iter().chain(service) {
+            self.delete_service(service_id);
         }
-        self.closed_services.retain(|&(service, port)| {
-            Some(service) != listener.service && port != listener.address.port
-        });
-        self.entries.push(Entry {
+        self.addresses.extend(service.map(|id| (id, address)));
+        self.open_count += 1;
+        let entry = Entry {
             listener,
             is_healthy: true,
-        });
+            is_closed: false,
+        };
+        (self.entries).insert(self.find_first_index(address.port), entry);
         Ok(())
     }
 
+    fn delete_service(&mut self, service_id: ServiceId) {
+        if let Some(index) = self.find_service_index(service_id) {
+            self.entries.remove(index);
+        }
+        self.addresses.remove(&service_id);
+        self.changed_ids.insert(service_id);
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.open_count == 0
     }
 
-    fn find_entry(&mut self, address: InnerAddress) -> Option<&mut Entry> {
-        (self.entries.iter_mut()).find(|entry| entry.listener.address == address)
+    fn find_first_index(&self, port: u16) -> usize {
+        (self.entries).partition_point(|entry| entry.listener.address.port < port)
     }
 
+    fn iter_entries(&self, port: u16) -> impl Iterator<Item = &Entry> {
+        (self.entries[self.find_first_index(port)..].iter())
+            .take_while(move |entry| entry.listener.address.port == port)
+    }
+
+    fn find_index(&self, address: InnerAddress) -> Option<usize> {
+        let mut entries = self.iter_entries(address.port);
+        let offset = entries.position(|entry| entry.listener.address == address)?;
+        Some(self.find_first_index(address.port) + offset)
+    }
+
+    fn find_service_index(&self, service_id: ServiceId) -> Option<usize> {
+        self.find_index(*self.addresses.get(&service_id)?)
+    }
+
+    fn find_open_entry(&mut self, address: InnerAddress) -> Option<&mut Entry> {
+        let index = self.find_index(address)?;
+        Some(&mut self.entries[index]).filter(|entry| !entry.is_closed)
+    }
+
+    fn update_entry(&mut self, address: InnerAddress, update: impl FnOnce(&mut Entry)) {
+        if let Some(entry) = self.find_open_entry(address) {
+            update(entry);
+            let service = entry.listener.service;
+            self.changed_ids.extend(service);
+        }
+    }
+
+    /// Whether `port` has a listener, or the remaining flows of one.
     pub fn has_port(&self, port: u16) -> bool {
-        (self.entries.iter()).any(|entry| entry.listener.address.port == port)
+        self.iter_entries(port).next().is_some()
     }
 
-    pub fn iter_services(&self) -> impl Iterator<Item = ServiceId> {
-        (self.entries.iter()).filter_map(|entry| entry.listener.service)
+    pub fn has_open_service(&self, service_id: ServiceId) -> bool {
+        (self.find_service_index(service_id)).is_some_and(|index| !self.entries[index].is_closed)
     }
 
     pub fn set_weight(&mut self, address: InnerAddress, weight: u16) {
-        if let Some(entry) = self.find_entry(address) {
-            entry.listener.weight = weight;
-        }
+        self.update_entry(address, |entry| entry.listener.weight = weight);
     }
 
     pub fn set_healthy(&mut self, address: InnerAddress, is_healthy: bool) {
-        if let Some(entry) = self.find_entry(address) {
-            entry.is_healthy = is_healthy;
-        }
+        self.update_entry(address, |entry| entry.is_healthy = is_healthy);
     }
 
     pub fn remove(&mut self, address: InnerAddress) {
-        let removed = (self.entries).extract_if(.., |entry| entry.listener.address == address);
-        (self.closed_services)
-            .extend(removed.filter_map(|entry| Some((entry.listener.service?, address.port))));
+        self.open_count -= usize::from(self.find_open_entry(address).is_some());
+        self.update_entry(address, |entry| {
+            (entry.listener.weight, entry.is_healthy, entry.is_closed) = (0, false, true);
+        });
+        if let Some(index) = self.find_index(address)
+            && self.entries[index].listener.service.is_none()
+        {
+            self.entries.remove(index);
+        }
     }
 
     /// A backend's health does not count here: a gateway picks an unhealthy one only for lack of another.
     pub fn is_accepting(&self, destination: InnerAddress) -> bool {
-        self.entries.iter().any(
-            |Entry {
-                 listener,
-                 is_healthy,
-             }| {
-                let address = listener.address;
-                listener.weight > 0
-                    && (*is_healthy || listener.service.is_some())
-                    && address.port == destination.port
-                    && (address.ip.is_unspecified() || address.ip == destination.ip)
-            },
-        )
+        self.iter_entries(destination.port).any(|entry| {
+            let (listener, ip) = (entry.listener, entry.listener.address.ip);
+            listener.weight > 0
+                && (entry.is_healthy || listener.service.is_some())
+                && (ip.is_unspecified() || ip == destination.ip)
+        })
     }
 
-    /// At most one offer for each service of the credential. `count_flows` takes a local port.
-    pub fn get_offers(
-        &self,
+    /// `count_flows` takes a local port. The offer of a removed listener without flows is its last.
+    pub fn build_offer(
+        &mut self,
+        service_id: ServiceId,
         count_flows: impl Fn(u16) -> u32,
-    ) -> ArrayVec<ServiceOffer, MAX_SERVICES> {
-        let create_offer = |(service_id, port)| ServiceOffer {
+    ) -> Option<ServiceOffer> {
+        let entry = &self.entries[self.find_service_index(service_id)?];
+        let offer = ServiceOffer {
             service_id,
-            port,
-            weight: 0,
-            is_healthy: false,
-            flow_count: count_flows(port),
+            port: entry.listener.address.port,
+            weight: entry.listener.weight,
+            is_healthy: entry.is_healthy,
+            flow_count: count_flows(entry.listener.address.port),
             payload_kibibytes: (0, 0),
             response_times: None,
         };
-        let open_offers = self.entries.iter().filter_map(|entry| {
-            Some(ServiceOffer {
-                weight: entry.listener.weight,
-                is_healthy: entry.is_healthy,
-                ..create_offer((entry.listener.service?, entry.listener.address.port))
-            })
-        });
-        let closed_offers = self.closed_services.iter().copied().map(create_offer);
-        open_offers.chain(closed_offers).collect()
+        if entry.is_closed && offer.flow_count == 0 {
+            self.delete_service(service_id);
+        }
+        Some(offer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn insert_listener(
+        listeners: &mut Listeners,
+        id: u64,
+        port: u16,
+    ) -> Result<InnerAddress, ListenError> {
+        let claims = Claims {
+            endpoint_id: pumice_wire::EndpointId(1),
+            ipv4: None,
+            ipv6: None,
+            services: [ServiceId::ANY].into_iter().collect(),
+        };
+        let listener = Listener {
+            address: std::net::SocketAddr::from(([0; 4], port)).into(),
+            service: Some(ServiceId(id)),
+            weight: 1,
+        };
+        (listeners.insert(listener, Some(&claims))).map(|()| listener.address)
+    }
+
+    #[test]
+    fn removed_listener_is_reported_until_its_flows_have_ended() {
+        let mut listeners = Listeners::default();
+        let address = insert_listener(&mut listeners, 1, 80).unwrap();
+        listeners.remove(address);
+        assert!(listeners.is_empty() && !listeners.is_accepting(address));
+        let weights =
+            [1, 0, 0].map(|count| Some(listeners.build_offer(ServiceId(1), |_| count)?.weight));
+        assert_eq!(weights, [Some(0), Some(0), None]);
+    }
+
+    #[test]
+    fn removed_listener_frees_its_port_its_service_and_its_share_of_the_limit() {
+        let mut listeners = Listeners::default();
+        let ports = 1..=MAX_HOST_SERVICES as u16;
+        let addresses = Vec::from_iter(
+            ports.map(|port| insert_listener(&mut listeners, port.into(), port).unwrap()),
+        );
+        assert_eq!(
+            insert_listener(&mut listeners, 0, 60_000),
+            Err(ListenError::TooManyListeners)
+        );
+        assert_eq!(
+            insert_listener(&mut listeners, 1, 60_000),
+            Err(ListenError::ServiceInUse)
+        );
+        addresses[..2]
+            .iter()
+            .for_each(|&address| listeners.remove(address));
+        assert_eq!(insert_listener(&mut listeners, 1, 2), Ok(addresses[1]));
+        let ports = [1, 2].map(|id| Some(listeners.build_offer(ServiceId(id), |_| 1)?.port));
+        assert_eq!(ports, [Some(2), None]);
     }
 }

@@ -229,9 +229,11 @@ impl Controller {
                     self.handle_heartbeat(now, source, &datagram, body)
                 }
                 // It is handled with the heartbeat that precedes it.
-                Ok(Frame::ConfigRequest { .. } | Frame::ConfigPage { .. }) if !is_from_peer => {
-                    Ok(())
-                }
+                Ok(
+                    Frame::ConfigRequest { .. }
+                    | Frame::ConfigPage { .. }
+                    | Frame::ServicePage { .. },
+                ) if !is_from_peer => Ok(()),
                 Ok(Frame::SecretCheck { token }) if is_from_peer => {
                     // Its sender may lack the current secret, and then verifies no other message of this gateway.
                     if let Some(signer) = self.policy.find_previous_signer(&datagram) {
@@ -749,13 +751,18 @@ impl Controller {
         mut body: &[u8],
     ) -> Result<(), DropReason> {
         let (heartbeat, context) = (Heartbeat::read(&mut body)?, borrow_context!(self, now));
-        let sender = (self
+        let mut sender = (self
             .directory
             .authenticate(context, &heartbeat, source, datagram))
         .ok_or(DropReason::Unauthenticated)?;
         let receiver = sender.get_receiver();
         if let Some(frame) = datagram.iter_frames().nth(1) {
-            return self.handle_config_frame(now, &frame?, Some((source, receiver.signer)));
+            return match frame? {
+                Frame::ServicePage { range, rows } => {
+                    self.directory.apply_service_page(&receiver, range, rows)
+                }
+                frame => self.handle_config_frame(now, &frame, Some((source, receiver.signer))),
+            };
         }
         let verdict = match self
             .directory
@@ -769,6 +776,12 @@ impl Controller {
             Verification::Valid(terms) => {
                 self.membership.record_round_trip(now, terms.issued_at);
                 if !self.check_endpoint_config(now, &heartbeat, receiver) {
+                    return Ok(());
+                }
+                if let Err(sequence) = self.directory.load_service_table(now, &mut sender) {
+                    let gateway = self.config.data_address;
+                    let request = Frame::ServiceRequest { gateway, sequence };
+                    self.send_to_endpoint((source, receiver.signer), [request]);
                     return Ok(());
                 }
                 let context = borrow_context!(self, now);

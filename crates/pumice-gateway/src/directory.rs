@@ -2,8 +2,8 @@
 
 use std::hash::{BuildHasher, Hash};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -18,6 +18,8 @@ use crate::plain::AcceptedDraws;
 const SHARD_COUNT: usize = 128;
 /// A [`LargeMap`] has this many times as many shards.
 const PART_COUNT: usize = 32;
+/// The services that a credential does not name one by one share this many busy deadlines.
+const SHARED_DEADLINE_COUNT: usize = 256;
 
 /// An [`Instant`] that the controller and the workers share.
 #[derive(Default)]
@@ -76,6 +78,8 @@ pub(crate) struct Endpoint {
     pub dropping_until: AtomicInstant,
     /// See [`Self::find_busy_until`]. It has the order of the services in `credential`.
     pub busy_deadlines: Box<[AtomicInstant]>,
+    /// The same for its other services, by hash. It is allocated at the first use.
+    pub shared_busy_deadlines: OnceLock<Box<[AtomicInstant; SHARED_DEADLINE_COUNT]>>,
     /// Written by workers: until then, an outside opener needs a cookie.
     pub cookie_required_until: AtomicInstant,
     /// The cluster time minus the monotonic clock, as its latest heartbeat was answered. So a jump of the cluster
@@ -99,6 +103,7 @@ impl Endpoint {
             busy_deadlines: (credential.claims.services.iter())
                 .map(|_| AtomicInstant::default())
                 .collect(),
+            shared_busy_deadlines: OnceLock::new(),
             credential,
             secret_fingerprint: 0,
             epoch,
@@ -152,8 +157,14 @@ impl Endpoint {
 
     /// Written by workers: until then, its server of `service_id` counts as having a full accept queue.
     pub fn find_busy_until(&self, service_id: ServiceId) -> Option<&AtomicInstant> {
-        let index = (self.credential.claims.services.iter()).position(|&id| id == service_id)?;
-        self.busy_deadlines.get(index)
+        let claims = &self.credential.claims;
+        if let Some(index) = claims.services.iter().position(|&id| id == service_id) {
+            return self.busy_deadlines.get(index);
+        }
+        let create_deadlines = || Box::new(std::array::from_fn(|_| AtomicInstant::default()));
+        let index = pumice_wire::mix_bits(service_id.0) as usize % SHARED_DEADLINE_COUNT;
+        (claims.allows_service(service_id))
+            .then(|| &self.shared_busy_deadlines.get_or_init(create_deadlines)[index])
     }
 
     #[inline]

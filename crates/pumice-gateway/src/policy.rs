@@ -252,10 +252,13 @@ impl Policy {
     /// Whether `source_ip` may use a flow whose restricted service address is gone, and whose service is one of
     /// `service_ids`. Each must still have an address, some address a restriction, and none may exclude it.
     pub fn is_allowed_by_all(&self, service_ids: &[ServiceId], source_ip: IpAddr) -> bool {
-        let services =
-            (self.services.values()).filter(|service| service_ids.contains(&service.service_id));
-        (service_ids.iter()).all(|&id| services.clone().any(|service| service.service_id == id))
-            && services.clone().any(ServicePolicy::has_allowed_sources)
+        let services = (self.services.values())
+            .filter(|own| service_ids.iter().any(|id| id.covers(own.service_id)));
+        (service_ids.iter()).all(|id| {
+            services
+                .clone()
+                .any(|service| id.covers(service.service_id))
+        }) && services.clone().any(ServicePolicy::has_allowed_sources)
             && services
                 .clone()
                 .all(|service| service.allows_opener(true, source_ip))

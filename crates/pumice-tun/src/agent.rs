@@ -1,10 +1,9 @@
 //! Starting, running and stopping the agent.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pumice::offer::{Offer, warn_of_unknown_service};
+use pumice::offer::warn_of_unknown_service;
 use pumice::underlay::{AddressMonitor, CredentialWatcher, LookupTrigger, Resolver, Underlay};
 use pumice_agent::AgentState;
 use pumice_agent::{Statistics, Status};
@@ -19,7 +18,7 @@ use crate::former_addresses::FormerAddresses;
 use crate::host::{HostSetup, check_conflicts};
 use crate::records::{ClusterRecord, MAX_SAVED_GATEWAYS};
 use crate::socket_checks::{TICK_INTERVAL, check_sockets, check_udp_sockets, leave_cluster};
-use crate::{TunConfig, TunCounters, TunError, TunListener, queries, setup};
+use crate::{TunConfig, TunCounters, TunError, TunServices, queries, setup};
 
 /// A running agent. Dropping it leaves the device and the state file for a successor.
 pub struct TunAgent {
@@ -39,8 +38,7 @@ pub struct TunAgent {
     address_monitor: AddressMonitor,
     lookup_trigger: LookupTrigger,
     lookup_interval: Option<Duration>,
-    /// For each listener, its latest offer, and the one that the agent has.
-    listener_states: Vec<(watch::Receiver<Offer>, Option<Offer>)>,
+    services: TunServices,
     is_draining: bool,
     has_been_ready: bool,
 }
@@ -107,6 +105,8 @@ impl TunAgent {
 
         // An outside endpoint opens flows from any address.
         let is_inside = bridge.agent.get_config().credential.is_some();
+        let credential = bridge.agent.get_config().credential.as_ref();
+        let named_ids = credential.map_or_else(Default::default, |own| own.claims.services.clone());
         let required_addresses = if is_inside { &addresses[..] } else { &[] };
         let former_addresses = FormerAddresses::new(&bridge.device_addresses, required_addresses);
         let was_healthy =
@@ -119,39 +119,34 @@ impl TunAgent {
             config.max_batch_delay,
         )
         .map_err(TunError::describe("create an eventfd"))?;
-        let local_addresses = (config.listeners.iter().filter(|own| own.protocol.is_tcp()))
-            .flat_map(|listener| {
-                addresses
-                    .iter()
-                    .map(|ip| SocketAddr::new(*ip, listener.port))
-            });
+        let services = TunServices::new(path.clone(), config.has_datagrams());
         let mut tasks = JoinSet::new();
         tasks.spawn(queries::serve_queries(
             query_socket,
             path.clone(),
-            local_addresses.collect(),
+            services.clone(),
         ));
         tasks.spawn(leave_for_other_claims(&credential_watcher, path.clone()));
         tasks.spawn(follow_credential(credential_watcher, path.clone()));
         let lookup_trigger = resolver.get_trigger();
         tasks.spawn(follow_seeds(resolver, path.clone()));
-        for name in (config.listeners.iter()).filter_map(|listener| listener.service.clone()) {
-            let path = path.clone();
-            tasks.spawn(warn_of_unknown_service(name, move |name| {
-                (path.bridge.lock().agent).is_service_unknown(ServiceId::from_name(name))
-            }));
+        for listener in &config.listeners {
+            let source = listener.offer.clone().spawn_after_restart(was_healthy);
+            tasks.spawn(services.follow_source(listener, source));
+            // Gateways say only which of the credential's names they lack.
+            let is_named = |name: &String| named_ids.contains(&ServiceId::from_name(name));
+            if let Some(name) = listener.service.clone().filter(is_named) {
+                let path = path.clone();
+                tasks.spawn(warn_of_unknown_service(name, move |name| {
+                    (path.bridge.lock().agent).is_service_unknown(ServiceId::from_name(name))
+                }));
+            }
         }
-        let start_check = |listener: &TunListener| {
-            let offer = listener.offer.clone().spawn_after_restart(was_healthy);
-            tasks.spawn(follow_offer(offer.clone(), path.clone()));
-            (offer, None)
-        };
-        let listener_states = config.listeners.iter().map(start_check).collect();
         Ok(Self {
             threads: path
                 .spawn_threads()
                 .map_err(TunError::describe("start a thread"))?,
-            listener_states,
+            services,
             config,
             path,
             host,
@@ -223,6 +218,11 @@ impl TunAgent {
         result
     }
 
+    /// Returns the handle that adds, changes and removes services while the agent runs.
+    pub fn get_services(&self) -> TunServices {
+        self.services.clone()
+    }
+
     /// Returns a function that reads the agent's state and totals.
     pub fn create_status_reader(
         &self,
@@ -283,9 +283,12 @@ impl TunAgent {
         if self.host.is_repair_due(read_clock()) {
             self.repair_host();
         }
-        // No gateway learns of a health that a restart would forget.
-        self.save_cluster();
-        self.update_weights();
+        let is_unavailable = self.is_draining || self.path.bridge.lock().host_error.is_some();
+        let (services, mut output) = (self.services.clone(), std::mem::take(&mut self.output));
+        services.apply_offers(&mut output, is_unavailable, |is_healthy| {
+            self.save_cluster(is_healthy)
+        });
+        self.output = output;
         (self.path).update_bridge_without_tick(&mut self.output, |bridge, now, _| {
             if let Some(address) =
                 (self.address_monitor).poll_local_address(now, &self.path.socket, &bridge.agent)
@@ -334,33 +337,7 @@ impl TunAgent {
         }
     }
 
-    fn update_weights(&mut self) {
-        let is_available = !self.is_draining && self.path.bridge.lock().host_error.is_none();
-        for (listener, (latest, current)) in
-            self.config.listeners.iter().zip(&mut self.listener_states)
-        {
-            let mut offer = *latest.borrow();
-            offer.weight *= u16::from(is_available);
-            if current.replace(offer) != Some(offer) {
-                let address = setup::get_listener_address(listener.port);
-                self.path.update_bridge(&mut self.output, |bridge, now, _| {
-                    if listener.protocol.is_tcp() {
-                        bridge.agent.set_healthy(now, address, offer.is_healthy);
-                        bridge.agent.set_weight(now, address, offer.weight);
-                    } else {
-                        (bridge.agent).set_datagram_offer(
-                            now,
-                            address,
-                            offer.weight,
-                            offer.is_healthy,
-                        );
-                    }
-                });
-            }
-        }
-    }
-
-    fn save_cluster(&mut self) {
+    fn save_cluster(&mut self, is_healthy: bool) {
         let mut bridge = self.path.bridge.lock();
         let order = bridge.agent.get_saved_order();
         let cluster = ClusterRecord {
@@ -368,7 +345,7 @@ impl TunAgent {
             takeover_count: order.map(|order| order.takeover_count),
             zone: order.map(|order| order.zone).unwrap_or_default(),
             zone_changed_at_millis: order.map_or(0, |order| order.zone_changed_at_millis),
-            is_healthy: (self.listener_states.iter()).all(|(offer, _)| offer.borrow().is_healthy),
+            is_healthy,
             server_ip: (self.path.socket.lock_source_table())
                 .and_then(|mut table| *table.get_server_ip_mut()?),
             gateways: bridge
@@ -413,12 +390,6 @@ fn leave_for_other_claims(
         path.update_bridge(&mut Output::default(), |bridge, now, _| {
             bridge.agent.leave(now)
         });
-    }
-}
-
-async fn follow_offer(mut offer: watch::Receiver<Offer>, path: Arc<DataPath>) {
-    while offer.changed().await.is_ok() {
-        path.tick_request.notify_one();
     }
 }
 

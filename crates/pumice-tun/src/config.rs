@@ -73,6 +73,9 @@ pub struct TunConfig {
     pub route_protocols: Vec<Protocol>,
     /// The ports that accept flows.
     pub listeners: Vec<TunListener>,
+    /// Sets the device up for UDP although no listener needs that yet, so that
+    /// [`TunServices`](super::TunServices) can add UDP services.
+    pub accepts_udp: bool,
     /// The device's queues, from 1 to 64. Four about double the throughput of several flows and
     /// the cores used, so the command defaults to one. See `journal/tun-agent.md`.
     pub queue_count: u8,
@@ -107,7 +110,7 @@ impl TunConfig {
     /// Whether the agent carries any UDP or ICMP.
     pub(super) fn has_datagrams(&self) -> bool {
         let protocols = self.listeners.iter().map(|listener| &listener.protocol);
-        !protocols.chain(&self.route_protocols).all(Protocol::is_tcp)
+        self.accepts_udp || !protocols.chain(&self.route_protocols).all(Protocol::is_tcp)
     }
 
     /// A seed within a route is allowed if `is_restart`: it may be a gateway that was added since the first start.

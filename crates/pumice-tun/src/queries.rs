@@ -19,7 +19,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::bridge::Bridge;
 use super::data_path::DataPath;
-use super::{TunCounters, TunError, TunInstance};
+use super::{TunCounters, TunError, TunInstance, TunServices};
 
 const MAX_REQUEST_BYTES: u64 = 512;
 /// A further client closes an earlier one.
@@ -131,11 +131,11 @@ pub(super) fn bind_query_socket(path: &Path) -> Result<UnixListener, TunError> {
     bind().map_err(TunError::describe(format!("bind {}", path.display())))
 }
 
-/// Answers queries for ever. `local_addresses` are those of the listeners.
+/// Answers queries for ever.
 pub(super) async fn serve_queries(
     listener: UnixListener,
     path: Arc<DataPath>,
-    local_addresses: Arc<[SocketAddr]>,
+    services: TunServices,
 ) {
     let (mut tasks, mut clients) = (JoinSet::new(), Vec::<Client>::new());
     loop {
@@ -149,7 +149,7 @@ pub(super) async fn serve_queries(
             evict_client(&mut clients);
         }
         let user_id = stream.peer_cred().ok().map(|peer| peer.uid());
-        let answer = answer_client(stream, path.clone(), local_addresses.clone());
+        let answer = answer_client(stream, path.clone(), services.clone());
         let task = tasks.spawn(tokio::time::timeout(REQUEST_TIMEOUT, answer));
         clients.push(Client { user_id, task });
         // The new task reads its request, and an evicted one closes its socket.
@@ -177,7 +177,7 @@ fn evict_client(clients: &mut Vec<Client>) {
 async fn answer_client(
     mut stream: UnixStream,
     path: Arc<DataPath>,
-    local_addresses: Arc<[SocketAddr]>,
+    services: TunServices,
 ) -> io::Result<()> {
     let mut line = Vec::new();
     let mut reader = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES));
@@ -185,11 +185,13 @@ async fn answer_client(
     let answer = match serde_json::from_slice(&line) {
         Ok(Request::Status) => encode_line(&build_status(&path.bridge.lock())),
         Ok(Request::Lookup { peer, local }) => {
-            let candidates = local
-                .as_ref()
-                .map_or(&*local_addresses, std::slice::from_ref);
-            let find = |local: &SocketAddr| find_client(&mut path.bridge.lock(), *local, peer);
-            encode_line(&candidates.iter().filter_map(find).collect::<Vec<_>>())
+            let ips = path.bridge.lock().device_addresses.clone();
+            let ports = services.list_tcp_ports().into_iter();
+            let addresses =
+                ports.flat_map(|port| ips.iter().map(move |&ip| SocketAddr::new(ip, port)));
+            let candidates = local.map_or_else(|| addresses.collect(), |local| vec![local]);
+            let find = |local| find_client(&mut path.bridge.lock(), local, peer);
+            encode_line(&Vec::from_iter(candidates.into_iter().filter_map(find)))
         }
         Err(error) => encode_line(&serde_json::json!({ "error": error.to_string() })),
     };

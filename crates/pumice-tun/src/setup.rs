@@ -2,23 +2,24 @@
 
 use std::fs;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use pumice::underlay::{Underlay, compute_socket_identity, read_wall_clock_millis};
 use pumice::{EndpointConfig, StartError};
-use pumice_agent::{Agent, AgentConfig, Identity, Listener};
+use pumice_agent::{Agent, AgentConfig, Identity};
 use pumice_io::read_clock;
 use pumice_io::tun::{
     Device, SocketDiagnostics, SocketFinder, TunQueue, find_former_device_index,
     get_namespace_cookie,
 };
-use pumice_wire::{EndpointId, InnerAddress, Instant, Protocol, ServiceId};
+use pumice_wire::{EndpointId, Instant};
 
 use crate::bridge::Bridge;
 use crate::host::HostSetup;
 use crate::orphan_limit::OrphanLimit;
 use crate::records::{AccessRecord, ClusterRecord, IdentityRecord, KernelId, MAX_SAVED_GATEWAYS};
+use crate::services::add_listener;
 use crate::state_file::StateFile;
 use crate::sysctls::{delete_device_and_restore_sysctls, raise_sysctls};
 use crate::{TunConfig, TunError, TunInstance};
@@ -77,11 +78,6 @@ pub(super) async fn open_underlay(
     Underlay::open_with_gateways(config, saved_gateways, false).await
 }
 
-/// The address under which the agent knows the listener on `port`.
-pub(super) fn get_listener_address(port: u16) -> InnerAddress {
-    SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)).into()
-}
-
 /// Creates the agent: as `saved` if that can continue, and otherwise as a new incarnation.
 pub(super) fn create_bridge(
     config: &TunConfig,
@@ -111,19 +107,17 @@ pub(super) fn create_bridge(
         .is_some_and(|cluster| cluster.is_healthy);
     agent.set_outbound_protocols(&config.route_protocols);
     for listener in &config.listeners {
-        let settings = Listener {
-            address: get_listener_address(listener.port),
-            service: listener.service.as_deref().map(ServiceId::from_name),
-            weight: listener.offer.read_initial_weight(was_healthy),
-        };
-        let result = match listener.protocol {
-            Protocol::Tcp => agent.listen(now, settings),
-            _ => agent.listen_for_datagrams(now, settings),
-        };
-        result.map_err(|error| {
-            let name = listener.service.as_deref().unwrap_or("listener");
-            TunError::InvalidSetting(format!("{name} on port {}: {error}", listener.port))
-        })?;
+        let (name, weight) = (
+            listener.service.as_deref(),
+            listener.offer.read_initial_weight(was_healthy),
+        );
+        add_listener(
+            &mut agent,
+            now,
+            name,
+            (listener.protocol, listener.port),
+            weight,
+        )?;
     }
     let identity = IdentityRecord {
         kernel_id: read_kernel_id()?,

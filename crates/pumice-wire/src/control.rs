@@ -12,7 +12,7 @@ use crate::{
     TRAILER_LENGTH, Threshold, get_datagram_limit, wire_enum, wire_message, wire_struct,
 };
 
-/// The most services of one credential. It keeps a heartbeat within one datagram.
+/// The most names in one credential, and offers in a heartbeat. It keeps a heartbeat within one datagram.
 pub const MAX_SERVICES: usize = 16;
 /// The most key ids in a heartbeat of version 0.3.
 pub const MAX_KEY_USAGES: usize = 8;
@@ -51,6 +51,12 @@ wire_struct! {
 }
 
 impl Claims {
+    /// Whether the holder may offer `service_id`.
+    #[inline]
+    pub fn allows_service(&self, service_id: ServiceId) -> bool {
+        self.services.iter().any(|claim| claim.covers(service_id))
+    }
+
     /// The holder's inner addresses, IPv4 first.
     pub fn iter_addresses(&self) -> impl Iterator<Item = IpAddr> {
         (self.ipv4.map(IpAddr::V4).into_iter()).chain(self.ipv6.map(IpAddr::V6))
@@ -84,6 +90,17 @@ wire_struct! {
         pub payload_kibibytes: (u32, u32),
         /// How quickly its application has recently answered, if it had enough requests.
         pub response_times: Option<ResponseTimes>,
+    }
+}
+
+wire_struct! {
+    /// The state of the table in which a host reports services that its credential does not name one by one.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct ServiceTableVersion {
+        /// The number of the last change. It is 0 if the host has no table.
+        pub sequence: u64,
+        /// The sum of the rows' hashes.
+        pub digest: u64,
     }
 }
 
@@ -217,6 +234,8 @@ wire_message! {
         pub watch_period_millis: u16 = 11,
         /// The uptime at which the incarnation has changed to `zone`, or 0 if it has started there.
         pub zone_changed_at_millis: u64 = 17,
+        /// Unless it is the default, that table replaces `offers` and `thresholds`.
+        pub service_table: ServiceTableVersion = 13,
     }
 }
 
@@ -291,6 +310,7 @@ impl Heartbeat {
             zone: crate::ZoneId::NONE,
             watch_period_millis: 0,
             zone_changed_at_millis: 0,
+            service_table: ServiceTableVersion::default(),
         }
     }
 }

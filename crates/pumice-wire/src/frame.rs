@@ -370,6 +370,12 @@ frames! {
     ConfigPage = 108 { header: crate::PageHeader, bytes: &'a [u8] }
     /// Between control addresses: consecutive [`Eviction`](crate::Eviction) values that the receiver may lack.
     Evictions = 130 { header: crate::EvictionHeader, entries: &'a [u8] }
+    /// Gateway to inside endpoint, instead of an answer: send me the rows of your service table that have changed
+    /// after `sequence`, ahead of each heartbeat.
+    ServiceRequest = 140 { gateway: SocketAddr, sequence: u64 }
+    /// Behind a [`Frame::Heartbeat`] that only names its sender: the rows whose last change is after the first
+    /// sequence number of `range`, up to the second.
+    ServicePage = 141 { range: (u64, u64), rows: &'a [u8] }
     /// A part of a frame that exceeds a datagram.
     Part = 150 { header: crate::PartHeader, bytes: &'a [u8] }
     /// Between a gateway and an inside endpoint: a whole UDP or ICMP packet as its peer sends or receives it.

@@ -79,11 +79,25 @@ impl Nonce {
     }
 }
 
-#[cfg(feature = "std")]
 impl ServiceId {
-    /// SipHash-2-4, under the all-zero key, of `name` in ASCII lower case.
+    /// The claim `*`, which allows every service.
+    pub const ANY: Self = Self(u64::MAX);
+
+    /// SipHash-2-4, under the all-zero key, of `name` in ASCII lower case. That of `*` is [`Self::ANY`].
+    #[cfg(feature = "std")]
     pub fn from_name(name: &str) -> Self {
-        Self(siphasher::sip::SipHasher24::new().hash(name.to_ascii_lowercase().as_bytes()))
+        match name {
+            "*" => Self::ANY,
+            _ => {
+                Self(siphasher::sip::SipHasher24::new().hash(name.to_ascii_lowercase().as_bytes()))
+            }
+        }
+    }
+
+    /// Whether a credential with this claim allows `service_id`.
+    #[inline]
+    pub fn covers(self, service_id: Self) -> bool {
+        self == service_id || self == Self::ANY
     }
 }
 

@@ -48,6 +48,8 @@ mod reassembly;
 mod recent_map;
 mod seal;
 mod segment;
+#[cfg(feature = "std")]
+mod service_table;
 mod tcp_options;
 mod time;
 mod watch;
@@ -75,7 +77,7 @@ pub use control::{
     Claims, DirectoryEntry, EndpointHint, GatewayInfo, GatewayState, HANDOVER_MARK, Heartbeat,
     HeartbeatAck, KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH,
     MAX_KEY_COUNTS, MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, Precedence,
-    ResponseTimes, ServiceOffer, Verdict, is_heartbeat_datagram,
+    ResponseTimes, ServiceOffer, ServiceTableVersion, Verdict, is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,
@@ -144,5 +146,7 @@ pub use segment::{
     MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,
     Timestamps,
 };
+#[cfg(feature = "std")]
+pub use service_table::{MAX_HOST_SERVICES, ServiceRow, ServiceTable, ServiceTableCopy};
 pub use time::Instant;
 pub use watch::{MAX_WATCHER_COUNT, Suspicion, WatchPlan};

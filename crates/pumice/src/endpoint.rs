@@ -209,7 +209,7 @@ impl Endpoint {
         if !self
             .claims
             .as_ref()
-            .is_some_and(|claims| claims.services.contains(&service))
+            .is_some_and(|claims| claims.allows_service(service))
         {
             let cause = format!("the endpoint has no credential that names the service {name:?}");
             return Err(io::Error::new(ErrorKind::PermissionDenied, cause));

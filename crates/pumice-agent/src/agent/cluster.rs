@@ -1,9 +1,12 @@
 //! Connects registration to the flows: heartbeats, their answers, and leaving.
 
+use std::mem::take;
 use std::time::Duration;
 
 use pumice_wire::codec::Field;
-use pumice_wire::{Credential, Heartbeat, HeartbeatAck, InnerAddress, Instant, ServiceId, Verdict};
+use pumice_wire::{
+    Credential, Heartbeat, HeartbeatAck, InnerAddress, Instant, ServiceId, ServiceRow, Verdict,
+};
 
 use super::{Agent, Arrival};
 use crate::cluster::DropReason;
@@ -155,35 +158,54 @@ impl Agent {
         let Some(base_heartbeat) = self.cluster.build_heartbeat(now) else {
             return;
         };
-        let mut offers = (self.listeners).get_offers(|port| self.flows.count_accepted_flows(port));
-        if let Some(credential) = &self.config.credential {
-            for offer in &mut offers {
-                self.statistics
-                    .complete_offer(now, &credential.claims, offer);
-            }
-        }
-        offers.extend(self.datagrams.iter().flat_map(|table| table.iter_offers()));
-        let heartbeat = Heartbeat {
+        let mut heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
-            offers,
             key_usages: self.key_usages.get_report(),
             key_counts: self.key_usages.list_key_counts(),
             egress_uses: self.plain.egress_usage.build_report(now),
-            thresholds: (self.plain.thresholds.build_report(now).into_iter())
-                .chain(
-                    self.datagrams
-                        .iter_mut()
-                        .flat_map(|table| table.iter_thresholds(now)),
-                )
-                .take(pumice_wire::MAX_THRESHOLDS)
-                .collect(),
             socket_identity: self.config.socket_identity,
             handover_mark: pumice_wire::HANDOVER_MARK,
             ..base_heartbeat
         };
+        self.report_services(now, &mut heartbeat);
         self.cluster.send_heartbeats(now, heartbeat);
         self.update_inside_list(now);
+    }
+
+    fn report_services(&mut self, now: Instant, heartbeat: &mut Heartbeat) {
+        let Some(credential) = &self.config.credential else {
+            return;
+        };
+        let mut changed_ids = take(&mut self.listeners.changed_ids);
+        changed_ids.append(&mut self.plain.thresholds.raised_ids);
+        if let Some(table) = &mut self.datagrams {
+            changed_ids.append(&mut table.listeners.changed_ids);
+            changed_ids.append(&mut table.get_thresholds_mut().raised_ids);
+        }
+        let build_row = |service_id| {
+            let count_flows = |port| self.flows.count_accepted_flows(port);
+            let mut offer = self.listeners.build_offer(service_id, count_flows);
+            if let Some(offer) = &mut offer {
+                (self.statistics).complete_offer(now, &credential.claims, offer);
+            }
+            let mut draws = self.plain.thresholds.build_report(now, service_id);
+            if let Some(table) = &mut self.datagrams {
+                // A service may have changed its protocol, and still have flows of the former one.
+                let udp_offer = table.build_offer(service_id);
+                if !self.listeners.has_open_service(service_id) {
+                    offer = udp_offer.or(offer);
+                }
+                let udp_draws = table.get_thresholds_mut().build_report(now, service_id);
+                draws = [0, 1].map(|index| draws[index].max(udp_draws[index]));
+            }
+            ServiceRow {
+                service_id,
+                offer,
+                max_draws: draws.into(),
+            }
+        };
+        (self.cluster.service_report).fill_heartbeat(now, heartbeat, changed_ids, build_row);
     }
 
     pub(super) fn update_inside_list(&mut self, now: Instant) {

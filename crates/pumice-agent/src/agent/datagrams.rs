@@ -21,7 +21,7 @@ impl Agent {
         now: Instant,
         listener: Listener,
     ) -> Result<(), ListenError> {
-        if (self.listeners.iter_services()).any(|service| Some(service) == listener.service) {
+        if (listener.service).is_some_and(|service| self.listeners.has_open_service(service)) {
             return Err(ListenError::ServiceInUse);
         }
         let claims = self.config.credential.as_ref().map(|own| &own.claims);
@@ -32,6 +32,14 @@ impl Agent {
         table.listeners.insert(listener, claims)?;
         self.set_datagram_offer(now, listener.address, listener.weight, true);
         Ok(())
+    }
+
+    /// Removes the UDP listener on `address`. Its flows with affinity continue.
+    pub fn stop_listening_for_datagrams(&mut self, now: Instant, address: InnerAddress) {
+        if let Some(table) = &mut self.datagrams {
+            table.listeners.remove(address);
+        }
+        self.announce_offers(now);
     }
 
     /// Sets the weight and the health of the UDP listener on `address`.

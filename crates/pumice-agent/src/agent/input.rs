@@ -189,6 +189,9 @@ impl Agent {
             {
                 self.handle_config_frame(arrival.now, &frame)
             }
+            Frame::ServiceRequest { gateway, sequence } => {
+                (self.cluster).handle_service_request(arrival.now, gateway, sequence)
+            }
             Frame::AddressChallenge {
                 session_id,
                 segment_counter,

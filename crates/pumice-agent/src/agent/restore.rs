@@ -225,7 +225,7 @@ impl Agent {
     fn is_plain_service_forbidden(&self, backup: Backup<'_>) -> bool {
         let threshold = PlainRecord::from_backup(backup).and_then(|record| record.threshold);
         (threshold.zip(self.config.credential.as_ref())).is_some_and(|(threshold, credential)| {
-            !credential.claims.services.contains(&threshold.service_id)
+            !credential.claims.allows_service(threshold.service_id)
         })
     }
 

@@ -21,6 +21,7 @@ use super::host::{Host, LOCAL_HOST};
 use super::link::{Link, Target};
 use super::nat_keepalive::{NatPresence, STALL_TIMEOUT};
 use super::registration::Registration;
+use super::service_report::ServiceReport;
 use super::{Arrival, DropReason};
 use crate::failover::Evidence;
 use crate::timer_queue::TimerQueue;
@@ -98,6 +99,7 @@ pub(crate) struct ClusterClient {
     /// Present at an inside endpoint.
     pub registration: Option<Registration>,
     pub config_copy: ConfigCopy,
+    pub service_report: ServiceReport,
     /// Present once the endpoint is fenced, revoked or departed.
     pub final_state: Option<AgentState>,
     /// The source of this host's datagrams before any NAT, if the runtime reports it.
@@ -139,6 +141,7 @@ impl ClusterClient {
                 Registration::new(credential.claims.clone(), config.zone, identity)
             }),
             config_copy: ConfigCopy::default(),
+            service_report: ServiceReport::default(),
             final_state: None,
             local_address_hash: None,
             config: ClientConfig {
@@ -316,7 +319,7 @@ impl ClusterClient {
             registration.send_heartbeats(
                 now,
                 &mut self.link,
-                heartbeat,
+                (heartbeat, self.service_report.table.as_ref()),
                 horizon,
                 self.config.user_timeout,
             );
@@ -436,7 +439,6 @@ impl ClusterClient {
         }
     }
 
-    /// Sends `frame` behind a heartbeat that only names this endpoint, so that no registration is needed.
     fn send_to_controller(
         &mut self,
         gateway: SocketAddr,
@@ -444,13 +446,23 @@ impl ClusterClient {
         credential: Option<&Credential>,
     ) {
         if let Some(credential) = credential {
-            let body = &pumice_wire::codec::encode(&Heartbeat {
-                member: credential.member,
-                ..Heartbeat::new(credential.claims.clone(), 0, 0)
-            });
-            self.link
-                .push_heartbeat(gateway, &[Frame::Heartbeat { body }, frame]);
+            (self.link).push_to_controller(gateway, (&credential.claims, credential.member), frame);
         }
+    }
+
+    /// Handles a [`Frame::ServiceRequest`].
+    pub fn handle_service_request(
+        &mut self,
+        now: Instant,
+        gateway: SocketAddr,
+        sequence: u64,
+    ) -> Result<(), DropReason> {
+        let (table, registration) = (self.service_report.table.as_mut())
+            .zip(self.registration.as_mut())
+            .ok_or(DropReason::Unexpected)?;
+        table.skip_to(sequence);
+        registration.request_service_pages(now, GatewayKey::from_address(gateway), sequence);
+        Ok(())
     }
 
     // Discovery.

@@ -188,6 +188,20 @@ impl Link {
         self.outbox.push_frames(&route, frames);
     }
 
+    /// Sends `frame` behind a heartbeat that only names this endpoint, so that no registration is needed.
+    pub fn push_to_controller(
+        &mut self,
+        address: SocketAddr,
+        (claims, member): (&pumice_wire::Claims, Option<pumice_wire::GroupMember>),
+        frame: Frame<'_>,
+    ) {
+        let body = &pumice_wire::codec::encode(&pumice_wire::Heartbeat {
+            member,
+            ..pumice_wire::Heartbeat::new(claims.clone(), 0, 0)
+        });
+        self.push_heartbeat(address, &[Frame::Heartbeat { body }, frame]);
+    }
+
     #[inline]
     pub fn allocate_packet(&mut self, target: Target, length: usize) -> &mut [u8] {
         let route = self.get_route(target);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use pumice_wire::codec::encode;
 use pumice_wire::{
     Claims, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, MAX_HEARTBEAT_ACK_LENGTH,
-    Precedence, ServiceId, Verdict, ZoneId,
+    Precedence, ServiceId, ServiceTable, Verdict, ZoneId,
 };
 use rand::Rng;
 
@@ -322,6 +322,16 @@ impl Registration {
         }
     }
 
+    /// Makes the changes of the service table after `sequence` precede a heartbeat to the gateway `key`.
+    pub fn request_service_pages(&mut self, now: Instant, key: GatewayKey, sequence: u64) {
+        if let Some(lease) = self.leases.get_mut(&key) {
+            lease.service_sequence = Some(sequence);
+            // The request is the answer to a heartbeat.
+            (lease.unanswered_count, lease.unechoed_count) = (0, 0);
+        }
+        self.expedite_heartbeat(now, key);
+    }
+
     pub fn expedite_all_heartbeats(&mut self, now: Instant) {
         self.leases
             .values_mut()
@@ -568,7 +578,7 @@ impl Registration {
         &mut self,
         now: Instant,
         link: &mut Link,
-        mut heartbeat: Heartbeat,
+        (mut heartbeat, service_table): (Heartbeat, Option<&ServiceTable>),
         horizon: Duration,
         user_timeout: Duration,
     ) {
@@ -603,6 +613,18 @@ impl Registration {
                     self.former_gateways.truncate(MAX_FORMER_COUNT - 1);
                     (self.former_gateways).push_front((key, lease.info.data_address));
                     return false;
+                }
+                let pages = (service_table.zip(lease.service_sequence.as_mut()))
+                    .map(|(table, sequence)| table.build_pages(sequence));
+                for (range, rows) in pages.iter().flatten() {
+                    link.push_to_controller(
+                        lease.info.data_address,
+                        (&heartbeat.claims, heartbeat.member),
+                        pumice_wire::Frame::ServicePage {
+                            range: *range,
+                            rows,
+                        },
+                    );
                 }
                 lease.sequence = lease.sequence.wrapping_add(1);
                 (heartbeat.sequence, heartbeat.nonce) = (lease.sequence, lease.nonce);

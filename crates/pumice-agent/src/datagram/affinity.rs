@@ -124,7 +124,7 @@ impl TupleAffinity {
             port: offer.port,
         };
         let is_accepted = server.listeners.is_accepting(address)
-            && uplink.claims.services.contains(&offer.threshold.service_id)
+            && uplink.claims.allows_service(offer.threshold.service_id)
             && self.records.has_room();
         // A flow that has begun without affinity keeps the tuple of its reply record.
         let own_tuple = server.replies.find_inner_tuple(uplink.now, tuple, address);

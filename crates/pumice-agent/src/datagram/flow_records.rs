@@ -380,11 +380,11 @@ mod tests {
             DatagramNotice::RemoveRecord(tuples[1]),
         ];
         assert_eq!(records.notices, expected_notices);
-        assert!(
+        assert_eq!(
             records
                 .thresholds
-                .build_report(create_instant(320))
-                .is_empty()
+                .build_report(create_instant(320), ServiceId(1)),
+            [None; 2]
         );
     }
 

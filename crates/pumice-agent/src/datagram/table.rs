@@ -6,8 +6,8 @@ use std::time::Duration;
 use pumice_wire::{
     Claims, DatagramPacket, FlowKey, FragmentKey, Frame, FrameParts, InnerAddress, Instant,
     IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
-    REASSEMBLY_TIMEOUT, Reassembler, ServiceId, ServiceOffer, Threshold, Tuple, Unreachable,
-    hash_tuple, join_fragments,
+    REASSEMBLY_TIMEOUT, Reassembler, ServiceId, ServiceOffer, Tuple, Unreachable, hash_tuple,
+    join_fragments,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +24,7 @@ use crate::cluster::host::LOCAL_HOST;
 use crate::cluster::link::Target;
 use crate::cluster::{Arrival, ClusterClient, DropReason};
 use crate::listeners::Listeners;
+use crate::plain::Thresholds;
 
 /// A draining backend stays this long after its latest datagram, for the reply and for lagging gateways.
 const DRAIN_DELAY: Duration = Duration::from_secs(2);
@@ -105,26 +106,25 @@ impl DatagramTable {
         (self.affinity.records.notices.pop_front()).or_else(|| self.notices.pop_front())
     }
 
-    pub fn iter_offers(&self) -> impl Iterator<Item = ServiceOffer> {
-        let offers = (self.listeners).get_offers(|port| self.affinity.records.count_flows(port));
-        offers.into_iter().map(|offer| {
-            let bytes = self.payload_bytes.get(&offer.port).unwrap_or(&[0; 2]);
-            ServiceOffer {
-                payload_kibibytes: bytes.map(|count| (count >> 10) as u32).into(),
-                ..offer
-            }
+    pub fn build_offer(&mut self, service_id: ServiceId) -> Option<ServiceOffer> {
+        let count_flows = |port| self.affinity.records.count_flows(port);
+        let offer = self.listeners.build_offer(service_id, count_flows)?;
+        let bytes = self.payload_bytes.get(&offer.port).unwrap_or(&[0; 2]);
+        Some(ServiceOffer {
+            payload_kibibytes: bytes.map(|count| (count >> 10) as u32).into(),
+            ..offer
         })
     }
 
-    pub fn iter_thresholds(&self, now: Instant) -> impl Iterator<Item = Threshold> {
-        (self.affinity.records.thresholds.build_report(now)).into_iter()
+    pub fn get_thresholds_mut(&mut self) -> &mut Thresholds {
+        &mut self.affinity.records.thresholds
     }
 
     pub fn restore_record(&mut self, now: Instant, claims: &Claims, record: SavedRecord) -> bool {
         let server = record.inner_tuple.destination;
         self.listeners.has_port(server.port)
             && claims.get_address_for(server.ip) == Some(server.ip)
-            && claims.services.contains(&record.offer.threshold.service_id)
+            && claims.allows_service(record.offer.threshold.service_id)
             && (self.affinity.records).insert(now, record, Stage::Established)
     }
 

@@ -1,9 +1,8 @@
 //! The bounds that a backend reports on the draws of its plain flows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use arrayvec::ArrayVec;
-use pumice_wire::{Instant, MAX_THRESHOLDS, Threshold};
+use pumice_wire::{FlowHashKind, Instant, ServiceId, Threshold};
 
 use super::cookies::MAX_COOKIE_AGE;
 
@@ -22,7 +21,11 @@ struct Usage {
 
 /// A histogram of draws, for each service and kind of flow hash.
 #[derive(Debug, Default)]
-pub(crate) struct Thresholds(BTreeMap<Threshold, Usage>);
+pub(crate) struct Thresholds {
+    usages: BTreeMap<Threshold, Usage>,
+    /// The services whose thresholds may have risen. The reporter takes them.
+    pub raised_ids: BTreeSet<ServiceId>,
+}
 
 impl Thresholds {
     /// Covers `threshold` for the lifetime of a cookie. Returns whether that raises the report.
@@ -33,6 +36,7 @@ impl Thresholds {
         let usage = self.get_usage(threshold);
         usage.live_since = covered_at.unwrap_or(usage.live_since);
         usage.retained_until = now + MAX_COOKIE_AGE;
+        (self.raised_ids).extend((!is_covered).then_some(threshold.service_id));
         !is_covered
     }
 
@@ -51,36 +55,47 @@ impl Thresholds {
             max_draw: u32::MAX,
             ..threshold
         };
-        let usages = self.0.range(threshold..=highest).map(|(_, usage)| usage);
+        let usages = self
+            .usages
+            .range(threshold..=highest)
+            .map(|(_, usage)| usage);
         usages.filter(move |usage| usage.is_live(now))
     }
 
     pub fn add_flow(&mut self, threshold: Threshold) {
-        self.get_usage(threshold).flow_count += 1;
+        let usage = self.get_usage(threshold);
+        usage.flow_count += 1;
+        if usage.flow_count == 1 {
+            self.raised_ids.insert(threshold.service_id);
+        }
     }
 
     pub fn remove_flow(&mut self, threshold: Threshold) {
         self.get_usage(threshold).flow_count -= 1;
     }
 
-    /// The highest threshold in use, for each service and kind.
-    pub fn build_report(&self, now: Instant) -> ArrayVec<Threshold, MAX_THRESHOLDS> {
-        let mut previous_key = None;
-        (self.0.iter().rev())
-            .filter(|(_, usage)| usage.is_live(now))
-            .map(|(&threshold, _)| threshold)
-            .filter(|threshold| {
-                let key = (threshold.service_id, threshold.kind);
-                previous_key.replace(key) != Some(key)
-            })
-            .take(MAX_THRESHOLDS)
-            .collect()
+    /// The highest draws in use for `service_id`, by [`FlowHashKind`]. It forgets the unused ones above them.
+    pub fn build_report(&mut self, now: Instant, service_id: ServiceId) -> [Option<u32>; 2] {
+        [FlowHashKind::Tuple, FlowHashKind::Source].map(|kind| {
+            let [lowest, highest] = [0, u32::MAX].map(|max_draw| Threshold {
+                service_id,
+                kind,
+                max_draw,
+            });
+            loop {
+                let (&threshold, usage) = self.usages.range(lowest..=highest).next_back()?;
+                if usage.is_live(now) {
+                    return Some(threshold.max_draw);
+                }
+                self.usages.remove(&threshold);
+            }
+        })
     }
 
     fn get_usage(&mut self, mut threshold: Threshold) -> &mut Usage {
         let shift = threshold.max_draw.leading_zeros() + SIGNIFICANT_BITS;
         threshold.max_draw |= u32::MAX.unbounded_shr(shift);
-        self.0.entry(threshold).or_default()
+        self.usages.entry(threshold).or_default()
     }
 }
 
@@ -92,8 +107,6 @@ impl Usage {
 
 #[cfg(test)]
 mod tests {
-    use pumice_wire::{FlowHashKind, ServiceId};
-
     use super::*;
 
     #[test]
@@ -113,14 +126,17 @@ mod tests {
         }
         let later = start + MAX_COOKIE_AGE;
         assert_eq!(
-            thresholds.build_report(later)[..],
-            [create_threshold(81_919)]
+            thresholds.build_report(later, ServiceId(1)),
+            [Some(81_919), None]
         );
         thresholds.remove_flow(create_threshold(70_000));
         assert_eq!(
-            thresholds.build_report(start)[..],
-            [create_threshold(81_919)]
+            thresholds.build_report(start, ServiceId(1)),
+            [Some(81_919), None]
         );
-        assert_eq!(thresholds.build_report(later)[..], [create_threshold(1023)]);
+        assert_eq!(
+            thresholds.build_report(later, ServiceId(1)),
+            [Some(1023), None]
+        );
     }
 }

@@ -214,6 +214,7 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
             arguments.route_protocols,
         )),
         listeners: Vec::new(),
+        accepts_udp: false,
         queue_count: arguments.queues,
         max_batch_delay: arguments.max_batch_delay.0,
         drain_timeout: arguments.drain_timeout.0,

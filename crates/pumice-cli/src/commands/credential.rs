@@ -43,8 +43,8 @@ pub struct IssueArguments {
     /// The endpoint's inner address. Repeat it for one IPv4 and one IPv6 address
     #[arg(long = "address", value_name = "IP", required = true)]
     addresses: Vec<IpAddr>,
-    /// A service that the endpoint may serve. Repeatable; a client needs none
-    #[arg(long = "service", value_name = "NAME", value_parser = pumice_config::parse_name)]
+    /// A service that the endpoint may serve, or '*' for all. Repeatable; a client needs none
+    #[arg(long = "service", value_name = "NAME", value_parser = parse_claim)]
     services: Vec<String>,
     /// Make one credential for every host whose underlay address is in this prefix
     #[arg(long, value_name = "PREFIX", value_parser = |text: &str| Prefix::try_from(text.to_owned()))]
@@ -190,10 +190,17 @@ fn describe_group(group: &GroupClaims) -> Result<String, String> {
     ))
 }
 
+fn parse_claim(text: &str) -> Result<String, String> {
+    match text {
+        "*" => Ok(text.into()),
+        name => pumice_config::parse_name(name),
+    }
+}
+
 fn build_claims(arguments: &IssueArguments) -> Result<Claims, String> {
     if arguments.services.len() > MAX_SERVICES {
         return Err(format!(
-            "--service: expected at most {MAX_SERVICES} services"
+            "--service: expected at most {MAX_SERVICES} services; '*' allows any number"
         ));
     }
     let mut claims = Claims {

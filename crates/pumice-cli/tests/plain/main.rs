@@ -13,6 +13,7 @@ mod fixture;
 mod floating;
 mod inbound;
 mod ip_fields;
+mod many_services;
 mod outbound;
 mod path_mtu;
 mod pauses;

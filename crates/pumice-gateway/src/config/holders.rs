@@ -59,7 +59,10 @@ impl<'a> HolderSet<'a> {
         };
         let mut backend_indexes = HashMap::<_, Vec<_>>::new();
         for (index, holder) in holders.iter().enumerate() {
-            for &service_id in &holder.claims.services {
+            let allows_any = holder.claims.allows_service(ServiceId::ANY);
+            let claims =
+                (holder.claims.services.iter()).filter(|&&id| id == ServiceId::ANY || !allows_any);
+            for &service_id in claims {
                 backend_indexes.entry(service_id).or_default().push(index);
             }
         }
@@ -83,10 +86,20 @@ impl<'a> HolderSet<'a> {
         entry: &RetiredEntry,
     ) -> impl Iterator<Item = (&Holder<'a>, Option<u32>)> {
         let (backend_indexes, other_count, blocks) = match &entry.resource {
-            Resource::Service { service_id, .. } => (self.backend_indexes.get(service_id), 0, None),
-            Resource::Outbound(reservation) => (None, self.holders.len(), reservation.get_blocks()),
+            Resource::Service { service_id, .. } => {
+                let claims = [*service_id, ServiceId::ANY];
+                (
+                    claims.map(|claim| self.backend_indexes.get(&claim)),
+                    0,
+                    None,
+                )
+            }
+            Resource::Outbound(reservation) => {
+                ([None; 2], self.holders.len(), reservation.get_blocks())
+            }
         };
-        let indexes = (backend_indexes.into_iter().flatten().copied()).chain(0..other_count);
+        let indexes =
+            (backend_indexes.into_iter().flatten().flatten().copied()).chain(0..other_count);
         (indexes.map(|index| (&self.holders[index], self.generations[index])))
             .filter(move |(holder, _)| {
                 (holder.is_leased || entry.reset.is_none())

@@ -342,7 +342,7 @@ impl Owner {
     #[inline]
     pub fn is_claimed(self, claims: &Claims) -> bool {
         match self {
-            Self::Service(service_id) => claims.services.contains(&service_id),
+            Self::Service(service_id) => claims.allows_service(service_id),
             Self::Host(ip) => claims.get_address_for(ip) == Some(ip),
         }
     }

@@ -483,7 +483,7 @@ impl Controller {
         Ok(())
     }
 
-    fn send_to_endpoint<'a>(
+    pub(super) fn send_to_endpoint<'a>(
         &mut self,
         (address, signer): (SocketAddr, Signer),
         frames: impl IntoIterator<Item = Frame<'a>>,

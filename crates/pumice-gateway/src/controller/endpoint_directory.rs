@@ -9,6 +9,7 @@ mod leases;
 mod pages;
 mod registry;
 mod service_bytes;
+mod service_tables;
 mod silent_sockets;
 mod succession;
 #[cfg(test)]
@@ -36,6 +37,7 @@ pub use self::leases::compute_min_lease;
 pub(super) use self::pages::{FIRST_ID, record_revoked_host, send_directory_pages};
 pub(super) use self::registry::{Entry, Registry, Report};
 use self::service_bytes::ServiceBytes;
+use self::service_tables::ServiceTables;
 use self::silent_sockets::SilentSockets;
 pub(super) use self::watches::apply_suspicion;
 use super::context::Context;
@@ -47,14 +49,15 @@ use crate::{Counters, DropReason, Lease, Settings};
 
 /// Grants and ends the leases of endpoints.
 ///
-/// A heartbeat passes [`Self::authenticate`], [`Self::verify_heartbeat`] and [`Self::admit_heartbeat`] in that
-/// order, with no change to `registry` in between. [`Self::build_ack`] then makes its answer.
+/// A heartbeat passes [`Self::authenticate`], [`Self::verify_heartbeat`], [`Self::load_service_table`] and
+/// [`Self::admit_heartbeat`] in that order, with no change to `registry` in between. [`Self::build_ack`] then makes its answer.
 pub(super) struct EndpointDirectory {
     pub registry: Registry,
     pub evictions: EvictionLog,
     /// The services that have an address in the settings.
     service_ids: BTreeSet<ServiceId>,
     service_bytes: ServiceBytes,
+    service_tables: ServiceTables,
     cluster_clock: ClusterClock,
     silent_sockets: SilentSockets,
     nonces: NonceIssuer,
@@ -72,6 +75,7 @@ impl EndpointDirectory {
             evictions: EvictionLog::default(),
             service_ids: collect_service_ids(&context.policy.settings),
             service_bytes: ServiceBytes::default(),
+            service_tables: ServiceTables::default(),
             cluster_clock: ClusterClock::new(
                 config.wall_clock_offset_micros,
                 context.now + context.leases.get_lease_duration(),
@@ -117,6 +121,27 @@ impl EndpointDirectory {
         sender: &HeartbeatSender<'_>,
     ) -> Verification {
         self.create_rules(context, counters).verify(sender)
+    }
+
+    /// See [`HeartbeatSender::load_service_table`].
+    pub fn load_service_table(
+        &mut self,
+        now: Instant,
+        sender: &mut HeartbeatSender<'_>,
+    ) -> Result<(), u64> {
+        sender.load_service_table(now, &mut self.service_tables)
+    }
+
+    /// Handles a `ServicePage` that `sender` has signed.
+    pub fn apply_service_page(
+        &mut self,
+        sender: &Receiver,
+        range: (u64, u64),
+        rows: &[u8],
+    ) -> Result<(), DropReason> {
+        // Without a copy, the next heartbeat draws a request.
+        let copy = (self.service_tables).find_copy(sender.signer.endpoint_id, sender.address);
+        Ok(copy.map_or(Ok(()), |copy| copy.apply_page(range, rows))?)
     }
 
     /// Grants the lease of `terms` if `sender` holds its identifier. Without a verdict it gets no answer.
@@ -265,6 +290,7 @@ impl EndpointDirectory {
     /// The periodic pass. It withdraws the offers of the backends that answer no challenge.
     pub fn check_leases(&mut self, context: &Context<'_>) -> LeaseCheck {
         let read_at = self.backlog_start.unwrap_or(context.now);
+        (self.service_tables).remove_unused(read_at - context.leases.get_lease_duration() * 4);
         leases::check_leases(context, &mut self.registry, read_at)
     }
 

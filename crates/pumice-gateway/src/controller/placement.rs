@@ -109,10 +109,10 @@ impl Placement {
         (self.pools).set_zone_shares(ZoneShares::new(context.config.zone, peer_zones));
         self.apply_offer_changes(registry);
         let get_flow_count = |endpoint_id, service_id| {
-            let entry = registry.entries.get(&endpoint_id).into_iter();
-            (entry.flat_map(|entry| &entry.report.offers))
-                .find(|offer| offer.service_id == service_id)
-                .map_or(0, |offer| offer.flow_count)
+            let entry = registry.entries.get(&endpoint_id);
+            let offers = entry.map_or(&[][..], |entry| &entry.report.offers);
+            (offers.binary_search_by_key(&service_id, |offer| offer.service_id))
+                .map_or(0, |index| offers[index].flow_count)
         };
         let period_fraction = interval.div_duration_f64(context.leases.heartbeat_period);
         self.pools
@@ -196,8 +196,7 @@ impl Placement {
                 if affine_ids.contains(&threshold.service_id)
                     && entry.is_some_and(|own| {
                         own.is_leased(context.now)
-                            && (own.endpoint.credential.claims.services)
-                                .contains(&threshold.service_id)
+                            && (own.endpoint.credential.claims).allows_service(threshold.service_id)
                     })
                     && !digest.holders.covers_threshold(endpoint_id, threshold)
                 {
@@ -403,9 +402,11 @@ fn iter_members<'a>(
 ) -> impl Iterator<Item = Member> + use<'a> {
     let default_timeout = context.config.holder_timeout.unwrap_or_default();
     let get_max_timeout = move |service_ids: &[pumice_wire::ServiceId]| {
-        let get_timeout =
-            |&id| (context.policy.settings).get_holder_timeout(Some(id), default_timeout);
-        (service_ids.iter().map(get_timeout)).fold(default_timeout, Duration::max)
+        let choices = context.policy.settings.balancing.iter();
+        let timeouts = choices.filter_map(|(&id, own)| {
+            (own.holder_timeout).filter(|_| service_ids.iter().any(|claim| claim.covers(id)))
+        });
+        timeouts.fold(default_timeout, Duration::max)
     };
     let entries = (registry.entries.get(&endpoint_id).into_iter())
         .flat_map(|entry| entry.silent_successors.iter().chain([entry]))

@@ -573,5 +573,5 @@ impl<'a> Turn<'a> {
 }
 
 fn offers_service(endpoint: &Endpoint, service_id: ServiceId) -> bool {
-    endpoint.credential.claims.services.contains(&service_id)
+    endpoint.credential.claims.allows_service(service_id)
 }

@@ -195,8 +195,7 @@ impl<'a> Turn<'a> {
         {
             return None;
         } else if let Some(service) = policy.datagrams.find_service(&flow.reverse()) {
-            return (claims.services.contains(&service.common.service_id))
-                .then_some(Side::Acceptor);
+            return (claims.allows_service(service.common.service_id)).then_some(Side::Acceptor);
         }
         let inner_ip = claims.get_address_for(source_ip)?;
         let is_allowed = source_ip == inner_ip && policy.datagrams.is_internal(flow)

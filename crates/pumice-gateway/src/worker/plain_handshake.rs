@@ -38,11 +38,7 @@ impl<'a> Turn<'a> {
         let service = self.snapshot.policy.find_service(address);
         match (input.sender, service) {
             (Sender::Inside(backend), Some(service))
-                if backend
-                    .credential
-                    .claims
-                    .services
-                    .contains(&service.service_id) =>
+                if backend.credential.claims.allows_service(service.service_id) =>
             {
                 self.record_busy_service(backend, reason, address);
                 let rejection = (backend.get_id(), reason, attempt);

@@ -57,6 +57,7 @@ fn every_frame_type_has_its_bytes() {
         source: client,
         destination: service,
     };
+    let service_row = create_service_row();
     let packet = &create_packet(tuple, TcpFlags::SYN, endpoint_id, session_id, b"data");
     let gateway = GatewayInfo {
         data_address: address,
@@ -314,6 +315,8 @@ fn every_frame_type_has_its_bytes() {
         Frame::DatagramRecheck { tuple, offer: flow_offer },
         Frame::DatagramHeld { token: udp_token, return_count: 1, service_id: flow_offer.threshold.service_id, info: Default::default(), packet: &udp_packet },
         Frame::History { process_id: 9, digest: token, wait_millis: 60_000, process_id_sum: 7 },
+        Frame::ServiceRequest { gateway: address, sequence: 3 },
+        Frame::ServicePage { range: (3, 5), rows: &encode_body((service_row, ServiceRow { service_id: ServiceId(2), ..Default::default() })) },
     ];
     let mut text = String::new();
     for frame in &frames {
@@ -341,6 +344,39 @@ fn every_frame_type_has_its_bytes() {
         BTreeSet::from_iter(frames.iter().map(Frame::get_type)),
         BTreeSet::from_iter((0..=u8::MAX).filter(is_known)),
         "each frame type needs a golden datagram"
+    );
+}
+
+fn create_service_row() -> ServiceRow {
+    let service_id = ServiceId::from_name("web");
+    ServiceRow {
+        service_id,
+        offer: Some(ServiceOffer {
+            service_id,
+            port: 80,
+            weight: 100,
+            is_healthy: true,
+            flow_count: 3,
+            payload_kibibytes: (4, 5),
+            response_times: None,
+        }),
+        max_draws: (Some(0xffff), None),
+    }
+}
+
+#[test]
+fn service_table_has_its_digest_and_extension_bytes() {
+    let mut table = ServiceTable::default();
+    table.set_row(create_service_row());
+    let claims = Peer::create_inside(7).credential.unwrap().claims;
+    let heartbeat = Heartbeat {
+        service_table: table.get_version(),
+        ..Heartbeat::new(claims, 1, 2)
+    };
+    let text = hex::encode(encode_body(heartbeat));
+    assert_eq!(
+        &text[text.len() - 36..],
+        "0d100000000000000001df1dfd58d8e28235"
     );
 }
 

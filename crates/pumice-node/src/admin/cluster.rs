@@ -112,12 +112,18 @@ fn describe_endpoint(
     let (claims, is_drained) = (&endpoint.claims, endpoint.is_drained);
     let is_usable = endpoint.state == EndpointState::Leased && !is_drained;
     let (mut weights, mut unhealthy_services) = (BTreeMap::new(), BTreeSet::new());
-    for service_id in &claims.services {
+    let offered_ids = endpoint
+        .reported_offers
+        .iter()
+        .map(|offer| offer.service_id);
+    let allowed_ids = offered_ids.filter(|&id| claims.allows_service(id));
+    for service_id in &BTreeSet::from_iter(allowed_ids.chain(claims.services.iter().copied())) {
         let Some(service) = services.get_mut(service_id) else {
             continue;
         };
-        let (weight, is_healthy) = (endpoint.offers.iter())
-            .find(|offer| offer.service_id == *service_id && is_usable)
+        let index = (endpoint.offers).binary_search_by_key(service_id, |offer| offer.service_id);
+        let (weight, is_healthy) = (index.ok().filter(|_| is_usable))
+            .map(|index| &endpoint.offers[index])
             .map_or((0, true), |offer| (offer.weight, offer.is_healthy));
         weights.insert(service.name.clone(), weight);
         unhealthy_services.extend((!is_healthy).then(|| service.name.clone()));
@@ -133,7 +139,7 @@ fn describe_endpoint(
         match services.get_mut(&offer.service_id) {
             Some(service) => {
                 service.flow_count += u64::from(offer.flow_count) * u64::from(is_leased);
-                let is_backend = is_leased && claims.services.contains(&offer.service_id);
+                let is_backend = is_leased && claims.allows_service(offer.service_id);
                 if let Some(times) = offer.response_times.filter(|_| is_backend) {
                     response_millis.insert(service.name.clone(), times.to_millis());
                 }

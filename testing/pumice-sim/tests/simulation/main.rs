@@ -48,6 +48,7 @@ mod queued_queries;
 mod readiness;
 mod regressions;
 mod seeds;
+mod service_tables;
 mod source_quota;
 mod steering;
 mod stream_integrity;

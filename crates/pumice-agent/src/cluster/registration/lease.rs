@@ -51,6 +51,8 @@ pub(super) struct Lease {
     pub zone: ZoneId,
     /// Whether the last answer had no cluster time, as those of version 0.3 do.
     pub lacks_cluster_time: bool,
+    /// The last change of the service table that was sent to the gateway, once it has requested any.
+    pub service_sequence: Option<u64>,
 }
 
 impl Lease {
@@ -82,6 +84,7 @@ impl Lease {
             host_failure_count: 0,
             zone: Default::default(),
             lacks_cluster_time: false,
+            service_sequence: None,
         }
     }
 

@@ -13,8 +13,9 @@ use pumice_wire::{
 use super::acks::{NonceIssuer, Receiver};
 use super::cluster_clock::ClusterClock;
 use super::pages::record_revoked_host;
-use super::registry::{Registry, Report};
+use super::registry::{Registry, Report, iter_offer_changes};
 use super::service_bytes::ServiceBytes;
+use super::service_tables::ServiceTables;
 use super::succession::ProcessOrder;
 use crate::backup_counts::BackupCounts;
 use crate::controller::context::Context;
@@ -56,6 +57,11 @@ impl<'a> HeartbeatSender<'a> {
         let (credential, secret_fingerprint) =
             find_signing_credential(context, registry, heartbeat, address, datagram)?;
         let issued_at = nonces.get_issue_time(heartbeat.nonce);
+        let (mut offers, mut thresholds) =
+            (heartbeat.offers.to_vec(), heartbeat.thresholds.to_vec());
+        offers.sort_by_key(|offer| offer.service_id);
+        offers.dedup_by_key(|offer| offer.service_id);
+        thresholds.sort_unstable();
         Some(Self {
             heartbeat,
             credential,
@@ -80,12 +86,29 @@ impl<'a> HeartbeatSender<'a> {
                 max_leased_count: heartbeat.max_leased_count,
                 config: heartbeat.config.clone(),
                 flow_count: heartbeat.flow_count,
-                offers: heartbeat.offers.to_vec(),
+                offers,
                 backup_counts: BackupCounts::from_heartbeat(heartbeat),
-                thresholds: heartbeat.thresholds.to_vec(),
+                thresholds,
                 egress_uses: heartbeat.egress_uses.to_vec(),
             },
         })
+    }
+
+    /// Takes the offers and thresholds from the table that the heartbeat names, if any. The nonce must be valid.
+    /// The error is the `sequence` of a `ServiceRequest`, which replaces the verdict.
+    pub(super) fn load_service_table(
+        &mut self,
+        now: Instant,
+        tables: &mut ServiceTables,
+    ) -> Result<(), u64> {
+        let version = self.heartbeat.service_table;
+        if version.sequence > 0 && !self.heartbeat.is_goodbye {
+            let copy = tables.open_copy(now, self.heartbeat.claims.endpoint_id, self.address);
+            let rows = copy.match_version(version)?;
+            self.report.offers = rows.clone().filter_map(|row| row.offer).collect();
+            self.report.thresholds = rows.flat_map(|row| row.iter_thresholds()).collect();
+        }
+        Ok(())
     }
 
     pub fn get_receiver(&self) -> Receiver {
@@ -576,10 +599,7 @@ impl HeartbeatRules<'_> {
         // The release that added the frame also added this field, which is never 0.
         endpoint.supports_handover = heartbeat.handover_mark != 0;
         endpoint.zone = heartbeat.zone;
-        let has_unknown_service = |report: &Report| {
-            (report.offers.iter()).any(|offer| !self.service_ids.contains(&offer.service_id))
-        };
-        let (mut is_changed, mut is_service_reported) = (true, has_unknown_service(&report));
+        let (mut is_changed, mut old_offers) = (true, &[][..]);
         if let Some(entry) = self.registry.entries.get_mut(&endpoint_id)
             && entry.endpoint.get_incarnation() == sender.incarnation
         {
@@ -594,12 +614,7 @@ impl HeartbeatRules<'_> {
                 }
                 report.proven_at = report.proven_at.max(entry.report.proven_at);
             }
-            let services = &old.credential.claims.services;
-            let offers = (report.offers.iter()).filter(|offer| {
-                services.contains(&offer.service_id) && self.service_ids.contains(&offer.service_id)
-            });
-            self.service_bytes
-                .add_increases(&entry.report.offers, offers);
+            old_offers = &entry.report.offers;
             report.first_proven_at = entry.report.first_proven_at;
             report.min_start_millis = report.min_start_millis.max(entry.report.min_start_millis);
             report.takeover_count = report.takeover_count.max(entry.report.takeover_count);
@@ -607,13 +622,27 @@ impl HeartbeatRules<'_> {
             is_changed = (old.epoch, old.address, &old.credential)
                 != (endpoint.epoch, endpoint.address, &endpoint.credential)
                 || old.zone != endpoint.zone;
-            is_service_reported &= !has_unknown_service(&entry.report);
+        }
+        let mut is_service_reported = false;
+        for (old, new) in iter_offer_changes(old_offers, &report.offers) {
+            match (old, new) {
+                (None, Some(new)) => {
+                    is_service_reported |= !self.service_ids.contains(&new.service_id)
+                }
+                (Some(old), Some(new))
+                    if self.service_ids.contains(&new.service_id)
+                        && heartbeat.claims.allows_service(new.service_id) =>
+                {
+                    self.service_bytes.add_increase(old, new);
+                }
+                _ => {}
+            }
         }
         match self.registry.entries.get_mut(&endpoint_id) {
             Some(entry) if !is_changed => entry.report = report,
             _ => self.registry.insert(endpoint, report),
         }
-        self.registry.set_offers(endpoint_id, &heartbeat.offers);
+        self.registry.set_offers(endpoint_id, &sender.report.offers);
         if is_service_reported {
             self.report_sender(DirectoryEventKind::UnknownService, sender);
         }

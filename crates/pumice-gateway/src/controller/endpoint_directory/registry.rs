@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use itertools::{EitherOrBoth, Itertools};
 use pumice_wire::{
     Claims, EndpointId, Incarnation, Instant, MAX_FORMER_INCARNATIONS, Precedence, ServiceOffer,
     Threshold,
@@ -48,10 +49,11 @@ pub(crate) struct Report {
     pub max_leased_count: u32,
     pub config: Option<pumice_wire::ConfigReport>,
     pub flow_count: u32,
-    /// The offers as they were reported, with their counts.
+    /// The offers as they were reported, with their counts, sorted by service.
     pub offers: Vec<ServiceOffer>,
     pub backup_counts: BackupCounts,
     pub egress_uses: Vec<pumice_wire::EgressUse>,
+    /// Sorted.
     pub thresholds: Vec<Threshold>,
 }
 
@@ -210,20 +212,17 @@ impl Entry {
     pub fn has_offers(&self) -> bool {
         !self.offers.is_empty()
     }
+}
 
-    fn iter_keyed_offers(&self) -> impl Iterator<Item = (BalancerKey, ServiceOffer)> {
-        let claims = &self.endpoint.credential.claims;
-        let families = [claims.ipv4.map(|_| true), claims.ipv6.map(|_| false)];
-        self.offers.iter().flat_map(move |&offer| {
-            (families.into_iter().flatten()).map(move |is_ipv4| {
-                let key = BalancerKey {
-                    service_id: offer.service_id,
-                    is_ipv4,
-                };
-                (key, offer)
-            })
-        })
-    }
+/// The old and the new offer of each service in which two sorted lists differ.
+pub(super) fn iter_offer_changes<'a>(
+    old: &'a [ServiceOffer],
+    new: &'a [ServiceOffer],
+) -> impl Iterator<Item = (Option<&'a ServiceOffer>, Option<&'a ServiceOffer>)> {
+    (old.iter())
+        .merge_join_by(new, |old, new| old.service_id.cmp(&new.service_id))
+        .map(EitherOrBoth::left_and_right)
+        .filter(|(old, new)| old != new)
 }
 
 /// A backend's new offer for one balancer, or the end of its offer.
@@ -447,14 +446,14 @@ impl Registry {
         }
     }
 
-    /// Makes the balancers use those of `offers` that have a weight and that the claims allow.
+    /// Makes the balancers use those of `offers` that have a weight and that the claims allow. They are sorted by service.
     pub fn set_offers(&mut self, endpoint_id: EndpointId, offers: &[ServiceOffer]) {
         let Some(entry) = self.entries.get_mut(&endpoint_id) else {
             return;
         };
-        let services = &entry.endpoint.credential.claims.services;
+        let claims = &entry.endpoint.credential.claims;
         let offers = (offers.iter())
-            .filter(|offer| offer.weight > 0 && services.contains(&offer.service_id))
+            .filter(|offer| offer.weight > 0 && claims.allows_service(offer.service_id))
             // A changed count must not rebuild a balancer.
             .map(|&offer| ServiceOffer {
                 payload_kibibytes: (0, 0),
@@ -469,22 +468,25 @@ impl Registry {
         // Slow start begins at this heartbeat if `has_history`, and otherwise at the process's start.
         let ramp_start_micros = i128::from(entry.report.arrived_at.as_micros())
             - i128::from(entry.report.uptime_millis) * 1000 * i128::from(!has_history);
-        let mut old_keys = Vec::from_iter(entry.iter_keyed_offers().map(|(key, _)| key));
-        entry.offers = offers.collect();
-        let create_change = |key, offer| OfferChange {
-            key,
-            endpoint_id,
-            group_id: entry.get_group_id(),
-            zone: entry.endpoint.zone,
-            offer,
-            ramp_start_micros,
-        };
-        for (key, offer) in entry.iter_keyed_offers() {
-            old_keys.retain(|&old_key| old_key != key);
-            self.offer_changes.push(create_change(key, Some(offer)));
+        let old_offers = std::mem::replace(&mut entry.offers, offers.collect());
+        let families = [claims.ipv4.map(|_| true), claims.ipv6.map(|_| false)];
+        for (old, new) in iter_offer_changes(&old_offers, &entry.offers) {
+            let service_id = old
+                .or(new)
+                .map_or_else(Default::default, |own| own.service_id);
+            let create_change = |is_ipv4| OfferChange {
+                key: BalancerKey {
+                    service_id,
+                    is_ipv4,
+                },
+                endpoint_id,
+                group_id: entry.get_group_id(),
+                zone: entry.endpoint.zone,
+                offer: new.copied(),
+                ramp_start_micros,
+            };
+            (self.offer_changes).extend(families.into_iter().flatten().map(create_change));
         }
-        self.offer_changes
-            .extend(old_keys.into_iter().map(|key| create_change(key, None)));
     }
 
     /// Returns whether there is room for another identifier, after removing the departed entry, or else

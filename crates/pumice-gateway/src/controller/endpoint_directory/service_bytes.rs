@@ -11,23 +11,13 @@ use pumice_wire::{ServiceId, ServiceOffer};
 pub(super) struct ServiceBytes(pub BTreeMap<ServiceId, [u64; 2]>);
 
 impl ServiceBytes {
-    /// Adds what one incarnation has counted between two of its heartbeats.
-    pub fn add_increases<'a>(
-        &mut self,
-        old_offers: &[ServiceOffer],
-        new_offers: impl Iterator<Item = &'a ServiceOffer>,
-    ) {
-        for offer in new_offers {
-            let old_offer = (old_offers.iter()).find(|old| old.service_id == offer.service_id);
-            // The first counts may include what preceded this gateway's start.
-            let old = old_offer.unwrap_or(offer).payload_kibibytes;
-            let (new, totals) = (
-                offer.payload_kibibytes,
-                self.0.entry(offer.service_id).or_default(),
-            );
-            totals[0] += compute_increase_bytes(old.0, new.0);
-            totals[1] += compute_increase_bytes(old.1, new.1);
-        }
+    /// Adds what one incarnation has counted between two of its offers. Its first counts are not added, since they
+    /// may include what preceded this gateway's start.
+    pub fn add_increase(&mut self, old_offer: &ServiceOffer, new_offer: &ServiceOffer) {
+        let (old, new) = (old_offer.payload_kibibytes, new_offer.payload_kibibytes);
+        let totals = self.0.entry(new_offer.service_id).or_default();
+        totals[0] += compute_increase_bytes(old.0, new.0);
+        totals[1] += compute_increase_bytes(old.1, new.1);
     }
 }
 

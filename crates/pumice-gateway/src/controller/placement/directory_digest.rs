@@ -40,6 +40,9 @@ struct ServiceEvidence {
     silent_complete_at: Instant,
     /// Raises the thresholds of those in lease.
     recent_bound: Option<DrawBound>,
+    /// The oldest report of them all. No bound replaces it for another service that the claim covers, since this
+    /// gateway may not know that a backend has begun to offer that one.
+    reported_at: Instant,
 }
 
 impl Default for ServiceEvidence {
@@ -49,6 +52,7 @@ impl Default for ServiceEvidence {
             leased_complete_at: Instant::MAX,
             silent_complete_at: Instant::MAX,
             recent_bound: None,
+            reported_at: Instant::MAX,
         }
     }
 }
@@ -339,7 +343,8 @@ impl DirectoryDigest {
         let (mut services, mut reported_at) = (HashMap::<_, ServiceEvidence>::new(), now);
         for member in self.holders.iter() {
             if now >= member.lease_end {
-                let may_hold = |id| now < member.lease_end + get_timeout(Some(id));
+                let may_hold =
+                    |id| id == ServiceId::ANY || now < member.lease_end + get_timeout(Some(id));
                 self.insert_silent_member(now, member, may_hold, &mut index, &mut services);
                 continue;
             }
@@ -348,6 +353,7 @@ impl DirectoryDigest {
                 let service = services.entry(service_id).or_default();
                 service.leased_count += 1;
                 service.leased_complete_at = service.leased_complete_at.min(member.reported_at);
+                service.reported_at = service.reported_at.min(member.reported_at);
             }
         }
         // An unheard gateway shows in heartbeats. Where they are rare, those of `contact_timeout` are thousands.
@@ -371,8 +377,14 @@ impl DirectoryDigest {
                 (service.recent_bound, service.leased_complete_at) = (Some(bound), time);
             }
         }
+        let get_reported_at = |claim| {
+            services
+                .get(&claim)
+                .map_or(Instant::MAX, |own| own.reported_at)
+        };
         for (&service_id, service) in &services {
-            let covered_at = service.leased_complete_at.min(service.silent_complete_at);
+            let covered_at = (service.leased_complete_at.min(service.silent_complete_at))
+                .min(get_reported_at(ServiceId::ANY));
             index.set_complete_at(service_id, covered_at.min(find_listed_at(Some(service_id))));
         }
         for member in self.holders.iter().filter(|member| now < member.lease_end) {
@@ -396,7 +408,7 @@ impl DirectoryDigest {
         let members = self.holders.iter().take_while(|_| has_candidates);
         let silent_members = Vec::from_iter(members.filter(|member| {
             (member.lease_end..member.lease_end + timeout).contains(&now)
-                && member.services.contains(&service_id)
+                && member.may_offer(service_id)
         }));
         let mut gaps = ServiceGaps {
             silent_since: silent_members.iter().map(|member| member.lease_end).min(),
@@ -451,6 +463,7 @@ impl DirectoryDigest {
         for &service_id in member.services.iter().filter(|&&id| may_hold(id)) {
             let service = services.entry(service_id).or_default();
             service.silent_complete_at = service.silent_complete_at.min(covered_at);
+            service.reported_at = service.reported_at.min(member.reported_at);
         }
     }
 }
@@ -461,16 +474,21 @@ fn insert_thresholds(
     member: &Member,
     find_min_bound: impl Fn(ServiceId) -> Option<DrawBound>,
 ) {
-    for &service_id in &member.services {
-        let reported = (member.thresholds.iter()).filter(|own| own.service_id == service_id);
-        match find_min_bound(service_id) {
-            Some(bound) => (reported.map(DrawBound::from_threshold))
-                .fold(bound, DrawBound::merge)
+    for &service_id in member.services.iter().filter(|&&id| id != ServiceId::ANY) {
+        if let Some(bound) = find_min_bound(service_id) {
+            let reported = member
                 .iter_thresholds(service_id)
-                .for_each(|threshold| index.insert(member.endpoint_id, threshold)),
-            None => reported.for_each(|&threshold| index.insert(member.endpoint_id, threshold)),
+                .map(DrawBound::from_threshold);
+            (reported
+                .fold(bound, DrawBound::merge)
+                .iter_thresholds(service_id))
+            .for_each(|threshold| index.insert(member.endpoint_id, threshold));
         }
     }
+    let is_raised = |id| member.services.contains(&id) && find_min_bound(id).is_some();
+    (member.thresholds.iter())
+        .filter(|own| member.may_offer(own.service_id) && !is_raised(own.service_id))
+        .for_each(|&threshold| index.insert(member.endpoint_id, threshold));
 }
 
 /// The earliest sending time of a report that arrived at `time`. One `period` allows for its delay.

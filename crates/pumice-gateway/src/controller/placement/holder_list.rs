@@ -19,6 +19,7 @@ pub(super) const MAX_PARTIAL_COUNT: usize = 120;
 pub(crate) struct Member {
     pub endpoint_id: EndpointId,
     pub incarnation: Incarnation,
+    /// The claims of its credential.
     pub services: SmallVec<[ServiceId; 2]>,
     pub lease_end: Instant,
     /// From then on it counts as gone.
@@ -27,11 +28,22 @@ pub(crate) struct Member {
     pub answering_gateway_count: u8,
     /// `thresholds` were computed after this time.
     pub reported_at: Instant,
+    /// Sorted.
     pub thresholds: SmallVec<[Threshold; 2]>,
     pub accepted_draws: Arc<[AcceptedDraws; 2]>,
 }
 
 impl Member {
+    pub fn may_offer(&self, service_id: ServiceId) -> bool {
+        self.services.iter().any(|claim| claim.covers(service_id))
+    }
+
+    /// The thresholds that it has reported for `service_id`.
+    pub fn iter_thresholds(&self, service_id: ServiceId) -> impl Iterator<Item = &Threshold> {
+        let start = (self.thresholds).partition_point(|own| own.service_id < service_id);
+        (self.thresholds[start..].iter()).take_while(move |own| own.service_id == service_id)
+    }
+
     /// Covers each flow that this gateway has heard of or has seen accepted.
     pub fn compute_own_bound(&self) -> DrawBound {
         let reported = self.thresholds.iter().map(DrawBound::from_threshold);
@@ -169,15 +181,17 @@ impl HolderList {
         self.members.values().flatten().map(|(member, _)| member)
     }
 
-    /// The listing of the members that may offer `service_id`, or of all members.
+    /// The listing of the members that may offer `service_id`, or of all members. It is the latter too while
+    /// a member may offer any service.
     pub fn get_listing(&self, service_id: Option<ServiceId>) -> &Listing {
         static EMPTY: Listing = Listing {
             digest: 0,
             partial_hashes: BTreeMap::new(),
             common_digest: 0,
         };
-        match service_id {
-            Some(service_id) => self.listings.services.get(&service_id).unwrap_or(&EMPTY),
+        let find_listing = |service_id| self.listings.services.get(&service_id).unwrap_or(&EMPTY);
+        match service_id.filter(|_| find_listing(ServiceId::ANY).digest == 0) {
+            Some(service_id) => find_listing(service_id),
             None => &self.listings.all,
         }
     }
@@ -186,11 +200,8 @@ impl HolderList {
     pub fn covers_threshold(&self, endpoint_id: EndpointId, threshold: &Threshold) -> bool {
         let members = self.members.get(&endpoint_id).into_iter().flatten();
         members
-            .flat_map(|(member, _)| &member.thresholds)
-            .any(|own| {
-                (own.service_id, own.kind) == (threshold.service_id, threshold.kind)
-                    && own.max_draw >= threshold.max_draw
-            })
+            .flat_map(|(member, _)| member.iter_thresholds(threshold.service_id))
+            .any(|own| own.kind == threshold.kind && own.max_draw >= threshold.max_draw)
     }
 
     pub fn take_changed_services(&mut self) -> BTreeSet<ServiceId> {

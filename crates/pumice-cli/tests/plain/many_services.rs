@@ -1,0 +1,136 @@
+//! A program that embeds the TUN agent, and changes thousands of services while it runs.
+
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use pumice::EndpointConfig;
+use pumice::offer::Offer;
+use pumice_testbed::{TIMEOUT, wait_for_value, wait_until};
+use pumice_tun::{TunAgent, TunConfig, TunInstance};
+use pumice_wire::Protocol;
+
+use crate::fixture::{EchoConnection, SERVER_PORT, Site, assert_echoes, start_echo_server};
+
+const SERVICE_COUNT: u16 = 3000;
+const HEALTHY_OFFER: Offer = Offer {
+    weight: 100,
+    is_healthy: true,
+};
+
+fn add_services(config: String) -> String {
+    let entries = String::from_iter((0..SERVICE_COUNT).map(|index| {
+        let port = 10_000 + index;
+        format!("{{ name = 's{index}', address = '192.0.2.3:{port}', access = 'public', fail_open = false }},\n")
+    }));
+    let udp_entry =
+        "{ name = 'dns', address = '192.0.2.3:53', access = 'public', protocol = 'udp' },";
+    config.replace("services = [", &format!("services = [{entries}{udp_entry}"))
+}
+
+#[test]
+fn embedded_agent_changes_single_services_among_thousands_and_keeps_their_flows() {
+    let Some(mut site) = Site::start_edited(&[], "", add_services) else {
+        return;
+    };
+    site.run_pumice("credential issue --id 1 --address 10.0.0.1 --service * --output 1.credential");
+    let host = site.router.add_host("link21", 21);
+    let endpoint = EndpointConfig {
+        gateways: vec!["10.9.10.2:7400".parse().unwrap()],
+        credential: Some(site.get_path("1.credential")),
+        ..EndpointConfig::default()
+    };
+    let config = TunConfig {
+        endpoint,
+        instance: TunInstance {
+            device: "pumice0".into(),
+            state_file: Some(site.get_path("1.state")),
+        },
+        routes: Vec::new(),
+        route_protocols: vec![Protocol::Tcp],
+        listeners: Vec::new(),
+        accepts_udp: true,
+        queue_count: 1,
+        max_batch_delay: Duration::ZERO,
+        drain_timeout: Duration::ZERO,
+    };
+    // Threads inherit the namespace.
+    let runtime = host.call(|| {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(1).enable_all().build().unwrap()
+    });
+    let agent = runtime
+        .block_on(runtime.spawn(TunAgent::start(config)))
+        .unwrap()
+        .unwrap();
+    let (services, (_stop_sender, stop_count)) =
+        (agent.get_services(), tokio::sync::watch::channel(0));
+    runtime.spawn(agent.run(stop_count));
+
+    let last_index = SERVICE_COUNT - 1;
+    let set_offer = |index: u16, offer| {
+        let port = SERVER_PORT + last_index - index;
+        (services.set_service(&format!("s{index}"), Protocol::Tcp, port, offer)).unwrap()
+    };
+    (0..SERVICE_COUNT).for_each(|index| set_offer(index, HEALTHY_OFFER));
+    let error = services.set_service("other", Protocol::Tcp, SERVER_PORT, HEALTHY_OFFER);
+    assert!(
+        error
+            .unwrap_err()
+            .to_string()
+            .contains("another listener has the address")
+    );
+    start_echo_server(&host, 1);
+    let connect = |site: &Site| {
+        EchoConnection::open(&site.peer, &format!("192.0.2.3:{}", 10_000 + last_index))
+    };
+    let mut connections = Vec::new();
+    for offer in [
+        Some(Offer {
+            weight: 0,
+            ..HEALTHY_OFFER
+        }),
+        Some(Offer {
+            is_healthy: false,
+            ..HEALTHY_OFFER
+        }),
+        None,
+    ] {
+        set_offer(last_index, HEALTHY_OFFER);
+        connections.extend((0..5).map(|_| wait_for_value("a connection", || connect(&site).ok())));
+        match offer {
+            Some(offer) => set_offer(last_index, offer),
+            None => services.remove_service(Protocol::Tcp, SERVER_PORT),
+        }
+        wait_until("a refusal", || connect(&site).is_err());
+        assert_echoes(&connections);
+    }
+    site.replace_gateways();
+    assert_echoes(&connections);
+    let status = site.run_pumice(&format!(
+        "status --json --config {}.toml",
+        site.gateways.keys().next().unwrap()
+    ));
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    let entries = status["services"].as_array().unwrap().iter();
+    let active_count = entries
+        .filter(|entry| entry["active_backend_count"] == 1)
+        .count();
+    assert_eq!(active_count, usize::from(last_index));
+
+    let server = host.call(|| UdpSocket::bind("10.0.0.1:53")).unwrap();
+    let client = site.peer.call(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    server
+        .set_read_timeout(Some(Duration::from_millis(100)))
+        .unwrap();
+    client.set_read_timeout(Some(TIMEOUT)).unwrap();
+    (services.set_service("dns", Protocol::Udp, 53, HEALTHY_OFFER)).unwrap();
+    let (_, source) = wait_for_value("a datagram", || {
+        client.send_to(b"query", "192.0.2.3:53").unwrap();
+        server.recv_from(&mut [0; 8]).ok()
+    });
+    server.send_to(b"answer", source).unwrap();
+    assert_eq!(
+        client.recv_from(&mut [0; 8]).unwrap(),
+        (6, "192.0.2.3:53".parse().unwrap())
+    );
+}

@@ -1,0 +1,208 @@
+//! The ports on which the agent accepts flows, and the offer of each.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pumice::offer::Offer;
+use pumice_agent::{Agent, Listener};
+use pumice_wire::{InnerAddress, Instant, Protocol, ServiceId};
+use tokio::sync::watch;
+
+use crate::data_path::{DataPath, Output};
+use crate::{TunError, TunListener};
+
+/// A protocol and a local port.
+type PortKey = (Protocol, u16);
+
+struct PortState {
+    service_id: Option<ServiceId>,
+    offer: Offer,
+    /// The offer that the agent has.
+    applied_offer: Option<Offer>,
+    /// Whether `offer` still follows the source of its [`TunListener`].
+    is_followed: bool,
+}
+
+#[derive(Default)]
+struct State {
+    ports: BTreeMap<PortKey, PortState>,
+    /// While the agent drains or its device is broken, every weight is 0.
+    is_unavailable: bool,
+}
+
+/// Changes the services of a running [`TunAgent`](crate::TunAgent), from any thread. Gateways have a change within
+/// about one round trip. The state file does not have it, so a successor needs its services in its
+/// [`listeners`](crate::TunConfig::listeners).
+#[derive(Clone)]
+pub struct TunServices {
+    path: Arc<DataPath>,
+    /// It is locked before the bridge.
+    state: Arc<Mutex<State>>,
+    has_datagrams: bool,
+}
+
+impl TunServices {
+    pub(crate) fn new(path: Arc<DataPath>, has_datagrams: bool) -> Self {
+        Self {
+            path,
+            state: Arc::default(),
+            has_datagrams,
+        }
+    }
+
+    /// Takes the offers of `listener`, which the agent has from its start, from `source`. The result follows them.
+    pub(crate) fn follow_source(
+        &self,
+        listener: &TunListener,
+        mut source: watch::Receiver<Offer>,
+    ) -> impl Future<Output = ()> + use<> {
+        let (key, services) = ((listener.protocol, listener.port), self.clone());
+        let port = PortState {
+            service_id: listener.service.as_deref().map(ServiceId::from_name),
+            offer: *source.borrow_and_update(),
+            applied_offer: None,
+            is_followed: true,
+        };
+        self.state.lock().ports.insert(key, port);
+        async move {
+            while source.changed().await.is_ok() {
+                match services.state.lock().ports.get_mut(&key) {
+                    Some(port) if port.is_followed => port.offer = *source.borrow(),
+                    _ => return,
+                }
+                services.path.tick_request.notify_one();
+            }
+        }
+    }
+
+    /// Offers the service `name` with the local server on `port`, or changes its offer. At weight 0 it drains: it
+    /// keeps its flows and takes no new ones. `offer` replaces the source that a listener had at the start.
+    ///
+    /// A port has one service, and a service one port. To change either, call [`Self::remove_service`] first.
+    pub fn set_service(
+        &self,
+        name: &str,
+        protocol: Protocol,
+        port: u16,
+        offer: Offer,
+    ) -> Result<(), TunError> {
+        let (key, service_id) = ((protocol, port), Some(ServiceId::from_name(name)));
+        if port == 0 || !(protocol.is_tcp() || protocol == Protocol::Udp && self.has_datagrams) {
+            return Err(TunError::InvalidSetting(format!(
+                "{name} on port {port}: expected a port above 0, of TCP or, with `accepts_udp`, of UDP"
+            )));
+        }
+        let mut state = self.state.lock();
+        let is_unavailable = state.is_unavailable;
+        let known = (state.ports.get(&key)).filter(|own| own.service_id == service_id);
+        let mut new_state = PortState {
+            service_id,
+            offer,
+            applied_offer: known.and_then(|own| own.applied_offer),
+            is_followed: false,
+        };
+        let is_new = known.is_none();
+        (self.path).update_bridge(&mut Output::default(), |bridge, now, _| {
+            if is_new {
+                add_listener(&mut bridge.agent, now, Some(name), key, 0)?;
+            }
+            new_state.apply_offer(&mut bridge.agent, now, key, is_unavailable);
+            Ok::<_, TunError>(())
+        })?;
+        state.ports.insert(key, new_state);
+        Ok(())
+    }
+
+    /// Withdraws the service on `port`, if there is one. Its flows continue.
+    pub fn remove_service(&self, protocol: Protocol, port: u16) {
+        let (mut state, address) = (self.state.lock(), get_listener_address(port));
+        if state.ports.remove(&(protocol, port)).is_some() {
+            (self.path).update_bridge(&mut Output::default(), |bridge, now, _| match protocol {
+                Protocol::Tcp => bridge.agent.stop_listening(now, address),
+                _ => bridge.agent.stop_listening_for_datagrams(now, address),
+            });
+        }
+    }
+
+    /// Gives the agent the offers that have changed. `save_health` first gets whether all are healthy, so that no
+    /// gateway learns of a health that a restart would forget.
+    pub(crate) fn apply_offers(
+        &self,
+        output: &mut Output,
+        is_unavailable: bool,
+        save_health: impl FnOnce(bool),
+    ) {
+        let mut state = self.state.lock();
+        save_health((state.ports.values()).all(|own| own.offer.is_healthy || !own.is_followed));
+        state.is_unavailable = is_unavailable;
+        let mut changed_ports = (state.ports.iter_mut())
+            .filter(|(_, own)| own.applied_offer != Some(own.compute_offer(is_unavailable)))
+            .peekable();
+        if changed_ports.peek().is_some() {
+            self.path.update_bridge(output, |bridge, now, _| {
+                for (&key, port) in changed_ports {
+                    port.apply_offer(&mut bridge.agent, now, key, is_unavailable);
+                }
+            });
+        }
+    }
+
+    pub(crate) fn list_tcp_ports(&self) -> Vec<u16> {
+        let state = self.state.lock();
+        let keys = state.ports.keys().filter(|(protocol, _)| protocol.is_tcp());
+        keys.map(|&(_, port)| port).collect()
+    }
+}
+
+impl PortState {
+    fn compute_offer(&self, is_unavailable: bool) -> Offer {
+        Offer {
+            weight: self.offer.weight * u16::from(!is_unavailable),
+            ..self.offer
+        }
+    }
+
+    fn apply_offer(&mut self, agent: &mut Agent, now: Instant, key: PortKey, is_unavailable: bool) {
+        let (offer, address) = (
+            self.compute_offer(is_unavailable),
+            get_listener_address(key.1),
+        );
+        if self.applied_offer.replace(offer) == Some(offer) {
+            return;
+        }
+        if key.0.is_tcp() {
+            agent.set_healthy(now, address, offer.is_healthy);
+            agent.set_weight(now, address, offer.weight);
+        } else {
+            agent.set_datagram_offer(now, address, offer.weight, offer.is_healthy);
+        }
+    }
+}
+
+/// The address under which the agent knows the listener on `port`.
+fn get_listener_address(port: u16) -> InnerAddress {
+    std::net::SocketAddr::from((std::net::Ipv4Addr::UNSPECIFIED, port)).into()
+}
+
+pub(crate) fn add_listener(
+    agent: &mut Agent,
+    now: Instant,
+    name: Option<&str>,
+    (protocol, port): PortKey,
+    weight: u16,
+) -> Result<(), TunError> {
+    let listener = Listener {
+        address: get_listener_address(port),
+        service: name.map(ServiceId::from_name),
+        weight,
+    };
+    let result = match protocol {
+        Protocol::Tcp => agent.listen(now, listener),
+        _ => agent.listen_for_datagrams(now, listener),
+    };
+    result.map_err(|error| {
+        let name = name.unwrap_or("listener");
+        TunError::InvalidSetting(format!("{name} on port {port}: {error}"))
+    })
+}

@@ -1,0 +1,27 @@
+# Thousands of services on one host
+
+## Problem
+
+A credential named at most 16 services, because each heartbeat carried the claims, an offer of 27 bytes for each service and up to two thresholds of 13. A node of a container cluster serves thousands, and they change while it runs.
+The offers are the easy part. The thresholds decide where a gateway looks for a plain flow and when it may reset one, and that argument assumes that an accepted heartbeat covers every flow of its sender.
+
+## Options
+
+| option | for | against |
+|---|---|---|
+| Claims in pages too | A credential still lists its services | Every new service needs a new credential on every node, and the keys derive from the claims |
+| A digest, and the whole list when it differs | No numbering | The first connection to an idle service raises a threshold. With 5,000 services that is 200 KB to each gateway, each time |
+| One threshold for all services of a host | Fits the heartbeat | The sole backend of one service has the highest threshold, so it becomes a candidate for every flow of all its services |
+| Renew the lease at once, and let the table follow | A lost page costs no heartbeat | Lookups, UDP reservations and resets would each need to know how old the table is |
+| **Numbered changes ahead of the heartbeat, which has their digest** | A heartbeat is either accepted with all its rows or not at all, so no other rule changes | A lease depends on the pages |
+
+The first design identified a table by a random number and trusted the change numbers. A restored snapshot has the same number and other changes, and a late last page could complete a copy that lacked a row. With the digest neither needs a rule: any wrong copy fails the comparison and is fetched again. That also lets a host drop its deletions.
+
+Pulling pages after a heartbeat was rejected without a trial: under steady changes each heartbeat would name a newer table than the one just pulled.
+
+## What a `*` claim costs
+
+A gateway cannot know that such a host has not just begun to offer a service, so it counts as a possible holder of every one. Its last report bounds every service's evidence, and the digests of single services give way to the digest of all endpoints.
+Without the first, `gateway_that_has_missed_a_new_service_does_not_reset_its_flow` loses its flow.
+
+Counts change with every connection. They are refreshed for 512 rows in each period, which bounds the pages on which a lease depends to 27 a second when no offer or threshold changes.
