@@ -73,7 +73,18 @@ Seeds 0 to 1399 then passed, each with six of ten kinds of fault.
 
 - **A record belongs to a tuple and a service.** When an address passed to another service, cached entries kept leading to the former backends if their credentials listed both names, while lookups asked only the new ones. Both records were confirmed, so flows alternated for as long as they sent. Queries and held packets now name the service, and a record of another service counts as absent until an opening replaces it. Clearing the caches would not have sufficed: a backend that offers both services would still answer with its former record.
 - **A flow's own reply record is no collision.** After a change from `"none"` to `"tuple"`, it made the new record take a substitute client port.
-- A change of `affinity` still moves most flows once. Without affinity each datagram is placed by a tree search, and with it by rendezvous, which thresholds need and whose cost is linear in the backends.
+- A change of `affinity` moved most flows once, because datagrams without affinity were placed by the tree search. Both modes now use rendezvous, which thresholds need. Its scan is linear in the backends, but a change of backends moves only the datagrams that must move.
+
+### A backend that was given up
+
+After `holder_timeout`, gateways confirm records without a silent backend. If that one returned, a tuple had two confirmed records, and no lookup ever asked both. Making a record provisional is always safe, so the backend now does that for all its records whenever it may have been given up: at a restart, and when a gateway answers that has not done so for 20 s. A starting gateway is exempt if another has answered meanwhile, so that adding gateways costs no lookups. The rule for each gateway covers a partition in which both sides kept one.
+
+| how the backend knows the timeout | why not |
+|---|---|
+| In each heartbeat's answer | Every heartbeat of every site is padded to the longest answer |
+| In the opening | It is stale after an edit during the absence |
+| Revoking as soon as a gateway may skip it, after 4.5 s | Any brief outage of all gateways would end in a storm of provisional records, each of which asks all candidates |
+| **A constant, which gateways also wait for** | Chosen. A `holder_timeout` below it only keeps records provisional for longer |
 
 ### Closed ports
 
@@ -96,6 +107,5 @@ A new flow's first datagram waits 2 round trips at the median with 3,000 backend
 
 ### Still open
 
-- A backend that returns after `holder_timeout` keeps its confirmed records, beside any that were confirmed meanwhile. The model has no such timeout.
 - Any silent backend makes every new record of its service provisional, so under constant churn none is confirmed. Those flows keep their backends, but each recovery asks all candidates.
 - The storm has not been compared with plain TCP's on one machine.

@@ -48,6 +48,13 @@ Six faults showed on hosts with containers, resolvers and servers of their own. 
 | An idle host lost a third of a burst 2.3 s after a gateway's death | Probes start with the first packet | Prefer a gateway that was heard within 1.5 s, which heartbeats provide up to 3,000 endpoints | Probing while idle: it undoes the bound on heartbeats. Holding the packet for a probe's answer: it would cover large clusters too, but adds a round trip to every sparse datagram there, and to one direction of NTP |
 | After a rollback, 0.3.1 copied a leftover `lookup main suppress_prefixlength N` without the suppression | It copies every rule whose attributes it knows | The rule also suppresses a device group that nobody has | Deleting a dropped prefix's rules: its containers' established flows need them. A `uidrange` of all users: a user namespace refuses it |
 
+Two of these remain as limits: the wildcard server on an unreserved port, which Linux routes alike without an agent, and the resolver on the inner address.
+
+## Restarts
+
+Mappings for ports 53 and 123 were not saved, to spare two writes for each query. That gave a VPN on port 53 another public port at each restart, so the exception is gone.
+A backend without affinity saves a flow at its second reply. Saving at the first would also cover a stream whose agent restarts between those two. But a resolver with 100,000 queries a second would keep 256 MB in its state file, and its TCP flows would wait while a successor read them.
+
 ## Amplification
 
 An ICMP error must quote two headers, so the answer to an empty datagram is 56 bytes for 28 over IPv4. Errors are cut to the length of their cause where that is possible, the backend kernel's too, and a worker sends 1,000 a second.

@@ -2,6 +2,7 @@
 //!
 //! The inside endpoint translates each packet, so that any gateway can forward it without state.
 
+mod absence;
 mod affinity;
 mod closed_ports;
 mod flow_records;
@@ -14,6 +15,7 @@ mod table;
 
 pub use flow_records::SavedRecord;
 pub use mappings::SavedMapping;
+pub use reply_records::SavedReply;
 pub(crate) use table::{DatagramTable, Uplink};
 
 use pumice_wire::{FlowKey, Tuple};
@@ -23,14 +25,43 @@ use pumice_wire::{FlowKey, Tuple};
 pub enum DatagramNotice {
     /// An IP packet for the host.
     Deliver(Vec<u8>),
-    /// A successor needs this mapping. Its flow's first packet leaves with the next flush.
-    Save(SavedMapping),
-    /// The saved mapping of this inner flow has ended.
-    Remove(FlowKey),
-    /// A successor needs this record, which replaces any other of its tuple.
-    SaveRecord(SavedRecord),
-    /// The saved record of this tuple has ended.
-    RemoveRecord(Tuple),
+    /// A successor needs this entry, which replaces any other with its key. Its packet leaves with the next flush.
+    Save(SavedEntry),
+    /// The saved entry with this key has ended.
+    Remove(EntryKey),
+}
+
+/// What a successor needs to continue one flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SavedEntry {
+    /// An outbound flow.
+    Mapping(SavedMapping),
+    /// A client's flow with tuple affinity.
+    Record(SavedRecord),
+    /// The replies to a client that gateways have not placed by a lookup of its tuple.
+    Reply(SavedReply),
+}
+
+/// The identity of a [`SavedEntry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum EntryKey {
+    /// The inner flow.
+    Mapping(FlowKey),
+    /// The tuple from the client to the service.
+    Record(Tuple),
+    /// The tuple from the server to the client.
+    Reply(Tuple),
+}
+
+impl SavedEntry {
+    /// Its identity.
+    pub fn get_key(&self) -> EntryKey {
+        match self {
+            Self::Mapping(mapping) => EntryKey::Mapping(mapping.flow),
+            Self::Record(record) => EntryKey::Record(record.tuple),
+            Self::Reply(reply) => EntryKey::Reply(reply.inner_tuple),
+        }
+    }
 }
 
 /// The totals of UDP and ping since the agent started.

@@ -32,7 +32,9 @@ pub use agent::{
 };
 pub use cluster::link::{Trace, Transmit};
 pub use config::AgentConfig;
-pub use datagram::{DatagramCounters, DatagramNotice, SavedMapping, SavedRecord};
+pub use datagram::{
+    DatagramCounters, DatagramNotice, EntryKey, SavedEntry, SavedMapping, SavedRecord, SavedReply,
+};
 pub use error::{ConnectError, FlowError, ListenError};
 pub use flow::{Ending, FlowId, FlowInfo};
 pub use listeners::Listener;

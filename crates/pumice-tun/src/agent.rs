@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use crate::data_path::{DataPath, Output, Threads};
 use crate::former_addresses::FormerAddresses;
 use crate::host::{HostSetup, check_conflicts};
-use crate::records::{ClusterRecord, MAX_SAVED_GATEWAYS};
+use crate::records::ClusterRecord;
 use crate::socket_checks::{TICK_INTERVAL, check_sockets, check_udp_sockets, leave_cluster};
 use crate::{TunConfig, TunCounters, TunError, TunServices, queries, setup};
 
@@ -31,7 +31,6 @@ pub struct TunAgent {
     _tasks: JoinSet<()>,
     diagnostics: SocketDiagnostics,
     output: Output,
-    saved_cluster: ClusterRecord,
     has_save_failed: bool,
     /// The earliest time of the next tick.
     next_tick_time: Instant,
@@ -154,7 +153,6 @@ impl TunAgent {
             _tasks: tasks,
             diagnostics,
             output: Output::default(),
-            saved_cluster: ClusterRecord::default(),
             has_save_failed: false,
             next_tick_time: read_clock() + TICK_INTERVAL,
             address_monitor: AddressMonitor::default(),
@@ -348,22 +346,9 @@ impl TunAgent {
             is_healthy,
             server_ip: (self.path.socket.lock_source_table())
                 .and_then(|mut table| *table.get_server_ip_mut()?),
-            gateways: bridge
-                .agent
-                .iter_gateways()
-                .take(MAX_SAVED_GATEWAYS - 1)
-                .collect(),
+            ..ClusterRecord::default()
         };
-        self.has_save_failed = false;
-        if cluster != self.saved_cluster && !cluster.gateways.is_empty() {
-            match bridge.state_file.write_cluster(&cluster) {
-                Ok(()) => self.saved_cluster = cluster,
-                Err(error) => {
-                    bridge.count_state_file_error(&error);
-                    self.has_save_failed = true;
-                }
-            }
-        }
+        self.has_save_failed = !bridge.save_cluster(cluster);
     }
 }
 

@@ -11,6 +11,7 @@ mod lifecycle;
 mod orphans;
 mod outbound;
 mod restore;
+mod saved_cluster;
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::net::IpAddr;
@@ -126,10 +127,9 @@ pub(super) struct Bridge {
     segment_limits: SegmentLimits,
     held_segments: accept::HeldSegments,
     saved_cookies: SavedCookies,
-    /// The slot of each saved mapping, by its inner flow.
-    mapping_slots: std::collections::HashMap<pumice_wire::FlowKey, u32>,
-    /// The slot of each saved record of a client's UDP flow.
-    record_slots: std::collections::HashMap<pumice_wire::Tuple, u32>,
+    /// The slot of each saved flow of UDP or ping.
+    entry_slots: std::collections::HashMap<pumice_agent::EntryKey, u32>,
+    saved_cluster: saved_cluster::SavedCluster,
     connections: Connections,
     /// The slots that share a tuple with another, until the sockets have shown which are live.
     pub conflicting_slots: Vec<SavedSlot>,
@@ -157,13 +157,13 @@ impl Bridge {
             moderator: Moderator::default(),
             segment_limits: SegmentLimits { ipv4, ipv6 },
             held_segments: accept::HeldSegments::default(),
+            saved_cluster: saved_cluster::SavedCluster::read(&state_file),
             state_file,
             counters: TunCounters::default(),
             device_addresses: inner_addresses.clone(),
             inner_addresses,
             saved_cookies: SavedCookies::default(),
-            mapping_slots: Default::default(),
-            record_slots: Default::default(),
+            entry_slots: Default::default(),
             connections: Connections::default(),
             conflicting_slots: Vec::new(),
             checks: BTreeSet::new(),

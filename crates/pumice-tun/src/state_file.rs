@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pumice_agent::{SavedMapping, SavedRecord};
+use pumice_agent::SavedEntry;
 use pumice_wire::codec::{Field, read_bytes};
 use pumice_wire::{Backup, MAX_CONFIG_COPY_LENGTH};
 use rustix::fs::OFlags;
@@ -27,10 +27,11 @@ const READ_BUFFER_LENGTH: usize = 128 << 10;
 const MAGIC: [u8; 4] = *b"PUMA";
 /// That of a [`CookieRecord`]. An earlier release takes such a slot for a damaged one, and frees it.
 const COOKIE_MAGIC: [u8; 4] = *b"PUMC";
-/// That of a [`SavedMapping`], which an earlier release frees too.
+/// That of a [`SavedEntry::Mapping`], which an earlier release frees too.
 const MAPPING_MAGIC: [u8; 4] = *b"PUMM";
-/// The same for a [`SavedRecord`].
+/// The same for the other kinds of [`SavedEntry`].
 const UDP_RECORD_MAGIC: [u8; 4] = *b"PUMU";
+const REPLY_MAGIC: [u8; 4] = *b"PUMR";
 const VERSION: u16 = 1;
 const IDENTITY_SLOT: u32 = 0;
 /// Every flow needs the identity, so its slot has a copy here, with another checksum.
@@ -55,8 +56,7 @@ pub(super) struct StateFile {
     free_slots: Vec<u32>,
     /// Those that [`Self::read_flows`] has passed, with their slots.
     cookie_records: Vec<(u32, CookieRecord)>,
-    mappings: Vec<(u32, SavedMapping)>,
-    udp_records: Vec<(u32, SavedRecord)>,
+    udp_entries: Vec<(u32, SavedEntry)>,
     /// The copy of the cluster configuration has a file of its own: `CRC-32 (4) | copy`. As the query
     /// socket, it is beside the configured path, not beside a symbolic link's target.
     copy_path: PathBuf,
@@ -104,8 +104,7 @@ impl StateFile {
             slot_count: FIRST_FLOW_SLOT,
             free_slots: Vec::new(),
             cookie_records: Vec::new(),
-            mappings: Vec::new(),
-            udp_records: Vec::new(),
+            udp_entries: Vec::new(),
             copy_path: path.with_added_extension("config"),
             config_copy: Arc::default(),
             copy_retry_at: None,
@@ -158,18 +157,15 @@ impl StateFile {
         let mut lost_count = 0;
         self.free_slots.clear();
         self.cookie_records.clear();
-        self.mappings.clear();
-        self.udp_records.clear();
+        self.udp_entries.clear();
         for slot in FIRST_FLOW_SLOT..self.slot_count {
             reader.read_exact(&mut bytes)?;
             if bytes == [0; SLOT_LENGTH] {
                 self.free_slots.push(slot);
             } else if let Some(record) = decode_slot(COOKIE_MAGIC, &mut bytes) {
                 self.cookie_records.push((slot, record));
-            } else if let Some(mapping) = decode_slot(MAPPING_MAGIC, &mut bytes) {
-                self.mappings.push((slot, mapping));
-            } else if let Some(record) = decode_slot(UDP_RECORD_MAGIC, &mut bytes) {
-                self.udp_records.push((slot, record));
+            } else if let Some(entry) = decode_udp_entry(&mut bytes) {
+                self.udp_entries.push((slot, entry));
             } else if !decode_slot(MAGIC, &mut bytes)
                 .filter(|((flow, _), _): &((FlowRecord, _), _)| flow.tuple.has_one_family())
                 .is_some_and(|((flow, backup), trailer)| restore(slot, flow, backup, trailer))
@@ -226,22 +222,13 @@ impl StateFile {
         self.write_slot(COOKIE_MAGIC, slot, record)
     }
 
-    /// The mappings that the last [`Self::read_flows`] has found, with their slots.
-    pub fn take_mappings(&mut self) -> Vec<(u32, SavedMapping)> {
-        std::mem::take(&mut self.mappings)
+    /// The flows of UDP and ping that the last [`Self::read_flows`] has found, with their slots.
+    pub fn take_udp_entries(&mut self) -> Vec<(u32, SavedEntry)> {
+        std::mem::take(&mut self.udp_entries)
     }
 
-    pub fn write_mapping(&self, slot: u32, mapping: &SavedMapping) -> io::Result<()> {
-        self.write_slot(MAPPING_MAGIC, slot, mapping)
-    }
-
-    /// The records of UDP flows that the last [`Self::read_flows`] has found, with their slots.
-    pub fn take_udp_records(&mut self) -> Vec<(u32, SavedRecord)> {
-        std::mem::take(&mut self.udp_records)
-    }
-
-    pub fn write_udp_record(&self, slot: u32, record: &SavedRecord) -> io::Result<()> {
-        self.write_slot(UDP_RECORD_MAGIC, slot, record)
+    pub fn write_udp_entry(&self, slot: u32, entry: &SavedEntry) -> io::Result<()> {
+        (self.file).write_all_at(&encode_udp_entry(entry), get_offset(slot))
     }
 
     pub fn clear_flow(&mut self, slot: u32) -> io::Result<()> {
@@ -318,6 +305,20 @@ impl StateFile {
     }
 }
 
+fn encode_udp_entry(entry: &SavedEntry) -> SlotBytes {
+    match entry {
+        SavedEntry::Mapping(mapping) => encode_slot(MAPPING_MAGIC, mapping),
+        SavedEntry::Record(record) => encode_slot(UDP_RECORD_MAGIC, record),
+        SavedEntry::Reply(reply) => encode_slot(REPLY_MAGIC, reply),
+    }
+}
+
+fn decode_udp_entry(bytes: &mut SlotBytes) -> Option<SavedEntry> {
+    (decode_slot(MAPPING_MAGIC, bytes).map(SavedEntry::Mapping))
+        .or_else(|| decode_slot(UDP_RECORD_MAGIC, bytes).map(SavedEntry::Record))
+        .or_else(|| decode_slot(REPLY_MAGIC, bytes).map(SavedEntry::Reply))
+}
+
 fn encode_slot<'a>(magic: [u8; 4], record: &impl Field<'a>) -> SlotBytes {
     let mut bytes = [0; SLOT_LENGTH];
     let output = &mut bytes.as_mut_slice();
@@ -389,6 +390,7 @@ fn decode_slot<'a, T: Field<'a>>(magic: [u8; 4], bytes: &'a mut SlotBytes) -> Op
 mod tests {
     use std::net::SocketAddr;
 
+    use pumice_agent::{SavedMapping, SavedRecord, SavedReply};
     use pumice_wire::{EndpointId, Incarnation, MAX_BACKUP_LENGTH, Origin, SessionId, Tuple};
 
     use super::super::records::{Handshake, KernelId, MAX_SAVED_GATEWAYS, SynFields};
@@ -505,10 +507,36 @@ mod tests {
         assert_eq!(file.read_cluster(), Some(cluster));
     }
 
+    fn assert_golden_slot(slot_bytes: &SlotBytes, entry: SavedEntry) {
+        let directory = tempfile::tempdir().unwrap();
+        assert_eq!(&encode_udp_entry(&entry), slot_bytes);
+        let mut file = create_file(&directory.path().join("state"), 0);
+        (file
+            .file
+            .write_all_at(slot_bytes, get_offset(FIRST_FLOW_SLOT)))
+        .unwrap();
+        assert_eq!(file.read_flows(|_, _, _, _| true).unwrap(), 0);
+        assert_eq!(file.take_udp_entries(), [(FIRST_FLOW_SLOT, entry)]);
+    }
+
+    #[test]
+    fn released_reply_slot_is_read_and_written_unchanged() {
+        let create_tuple = |text: &str| Tuple {
+            source: text.parse::<SocketAddr>().unwrap().into(),
+            destination: SocketAddr::from(([198, 51, 100, 1], 5000)).into(),
+        };
+        let reply = SavedReply {
+            inner_tuple: create_tuple("10.0.0.7:5300"),
+            outer_tuple: create_tuple("192.0.2.1:53"),
+            reply_seconds: 5,
+            is_internal: true,
+        };
+        let slot_bytes = include_bytes!("../../../golden/v3/reply-slot.bin");
+        assert_golden_slot(slot_bytes, SavedEntry::Reply(reply));
+    }
+
     #[test]
     fn released_mapping_slot_is_read_and_written_unchanged() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("state");
         let parse_address = |text: &str| text.parse::<std::net::SocketAddr>().unwrap().into();
         let tuple = pumice_wire::Tuple {
             source: parse_address("10.0.0.7:5000"),
@@ -523,19 +551,11 @@ mod tests {
             generation: 3,
         };
         let slot_bytes = include_bytes!("../../../golden/v3/mapping-slot.bin");
-        assert_eq!(&encode_slot(MAPPING_MAGIC, &mapping), slot_bytes);
-        let mut file = create_file(&path, 0);
-        (file
-            .file
-            .write_all_at(slot_bytes, get_offset(FIRST_FLOW_SLOT)))
-        .unwrap();
-        assert_eq!(file.read_flows(|_, _, _, _| true).unwrap(), 0);
-        assert_eq!(file.take_mappings(), [(FIRST_FLOW_SLOT, mapping)]);
+        assert_golden_slot(slot_bytes, SavedEntry::Mapping(mapping));
     }
 
     #[test]
     fn released_udp_record_slot_is_read_and_written_unchanged() {
-        let directory = tempfile::tempdir().unwrap();
         let create_tuple = |text: &str| pumice_wire::Tuple {
             source: std::net::SocketAddr::from(([198, 51, 100, 1], 5000)).into(),
             destination: text.parse::<std::net::SocketAddr>().unwrap().into(),
@@ -557,14 +577,7 @@ mod tests {
             is_internal: false,
         };
         let slot_bytes = include_bytes!("../../../golden/v3/udp-record-slot.bin");
-        assert_eq!(&encode_slot(UDP_RECORD_MAGIC, &record), slot_bytes);
-        let mut file = create_file(&directory.path().join("state"), 0);
-        (file
-            .file
-            .write_all_at(slot_bytes, get_offset(FIRST_FLOW_SLOT)))
-        .unwrap();
-        assert_eq!(file.read_flows(|_, _, _, _| true).unwrap(), 0);
-        assert_eq!(file.take_udp_records(), [(FIRST_FLOW_SLOT, record)]);
+        assert_golden_slot(slot_bytes, SavedEntry::Record(record));
     }
 
     #[test]

@@ -131,6 +131,10 @@ pub fn get_threshold_grace(period: core::time::Duration) -> core::time::Duration
     period * 3 / 2
 }
 
+/// A gateway confirms a record without a backend only after this long a silence, or `holder_timeout` if that is longer.
+/// A backend that returns after this long makes its records provisional.
+pub const MIN_ABSENCE_TIMEOUT: core::time::Duration = core::time::Duration::from_secs(20);
+
 wire_enum! {
     /// What a backend has of a UDP tuple.
     pub enum RecordState {

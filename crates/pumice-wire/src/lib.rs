@@ -85,8 +85,8 @@ pub use datagram::{
     get_max_segment_size,
 };
 pub use datagram_flow::{
-    DirectOffer, FlowKey, FlowOffer, PacketInfo, PartHeader, PortGrant, Protocol, RecordState,
-    get_threshold_grace,
+    DirectOffer, FlowKey, FlowOffer, MIN_ABSENCE_TIMEOUT, PacketInfo, PartHeader, PortGrant,
+    Protocol, RecordState, get_threshold_grace,
 };
 #[cfg(feature = "std")]
 pub use datagram_packet::{DatagramPacket, PacketKind, Unreachable, build_datagram_packet};

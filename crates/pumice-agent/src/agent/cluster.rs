@@ -145,8 +145,8 @@ impl Agent {
             self.stop_agent(state);
         } else if effects.is_accepted {
             self.start_reseal(now, &ack);
-            self.answer_waiting_requests(now);
         }
+        self.pass_ack_to_datagrams(now, &ack);
         self.update_inside_list(now);
         self.cluster.check_anycast_source(now, &ack);
         self.config.anycast = self.cluster.link.anycast;

@@ -1,11 +1,11 @@
 //! The calls of a transport that carries UDP and ping. Only an inside endpoint has them.
 
-use pumice_wire::{Frame, InnerAddress, Instant, ParseError, Protocol};
+use pumice_wire::{Frame, HeartbeatAck, InnerAddress, Instant, ParseError, Protocol};
 
 use super::{Agent, Arrival};
 use crate::cluster::DropReason;
 use crate::datagram::{DatagramTable, Uplink};
-use crate::{DatagramNotice, ListenError, Listener, SavedMapping, SavedRecord};
+use crate::{DatagramNotice, ListenError, Listener, SavedEntry};
 
 impl Agent {
     /// Lets the host open flows of those `protocols` that are not TCP.
@@ -70,17 +70,11 @@ impl Agent {
         self.datagrams.as_mut()?.poll_notice()
     }
 
-    /// Continues a predecessor's outbound flow, and returns whether it is valid.
-    pub fn restore_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
-        (self.datagrams.as_mut()).is_some_and(|table| table.restore_mapping(now, mapping))
-    }
-
-    /// Continues a client's flow that a predecessor has held, and returns whether it is valid. Call it before the
-    /// first heartbeat.
-    pub fn restore_record(&mut self, now: Instant, record: SavedRecord) -> bool {
+    /// Continues a predecessor's flow, and returns whether it is valid. Call it before the first heartbeat.
+    pub fn restore_entry(&mut self, now: Instant, entry: SavedEntry) -> bool {
         (self.config.credential.as_ref())
             .zip(self.datagrams.as_mut())
-            .is_some_and(|(own, table)| table.restore_record(now, &own.claims, record))
+            .is_some_and(|(own, table)| table.restore_entry(now, &own.claims, entry))
     }
 
     /// Whether [`Self::end_idle_mappings`] is due.
@@ -124,9 +118,9 @@ impl Agent {
         }
     }
 
-    pub(super) fn answer_waiting_requests(&mut self, now: Instant) {
+    pub(super) fn pass_ack_to_datagrams(&mut self, now: Instant, ack: &HeartbeatAck) {
         if let Some((table, mut uplink)) = self.open_uplink(now) {
-            table.answer_waiting_requests(&mut uplink);
+            table.handle_heartbeat_ack(&mut uplink, ack);
         }
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use pumice_wire::{FlowOffer, Instant, RecordState, ServiceId, Tuple, wire_struct};
 
-use super::DatagramNotice;
 use super::closed_ports::ClosedPorts;
+use super::{DatagramNotice, EntryKey, SavedEntry};
 use crate::cluster::discovery::GatewayKey;
 use crate::plain::Thresholds;
 
@@ -31,7 +31,7 @@ wire_struct! {
         pub inner_tuple: Tuple,
         /// The terms of its opening.
         pub offer: FlowOffer,
-        /// Whether no other backend has a confirmed record of `tuple`.
+        /// Whether no other backend has a confirmed record of `tuple`. A successor does not rely on it.
         pub is_confirmed: bool,
         /// Whether the client is an inside host at its inner address.
         pub is_internal: bool,
@@ -61,6 +61,15 @@ pub(super) struct Record {
     recheck_time: Instant,
     /// When the host first refused a datagram since the server's latest one.
     refused_at: Option<Instant>,
+}
+
+impl Record {
+    fn set_confirmed(&mut self, is_confirmed: bool) -> Option<DatagramNotice> {
+        let is_changed =
+            std::mem::replace(&mut self.saved.is_confirmed, is_confirmed) != is_confirmed;
+        (is_changed && self.stage != Stage::Unanswered)
+            .then_some(DatagramNotice::Save(SavedEntry::Record(self.saved)))
+    }
 }
 
 #[derive(Debug)]
@@ -185,12 +194,15 @@ impl FlowRecords {
     }
 
     pub fn confirm_record(&mut self, tuple: &Tuple) {
-        if let Some(record) = self.records.get_mut(tuple)
-            && !std::mem::replace(&mut record.saved.is_confirmed, true)
-            && record.stage != Stage::Unanswered
-        {
-            (self.notices).push_back(DatagramNotice::SaveRecord(record.saved));
+        if let Some(record) = self.records.get_mut(tuple) {
+            self.notices.extend(record.set_confirmed(true));
         }
+    }
+
+    /// Makes every record provisional, so that its flow's traffic confirms it anew or makes it yield.
+    pub fn revoke_confirmations(&mut self) {
+        let records = self.records.values_mut();
+        (self.notices).extend(records.filter_map(|record| record.set_confirmed(false)));
     }
 
     pub fn remove(&mut self, tuple: &Tuple) {
@@ -206,7 +218,7 @@ impl FlowRecords {
             decrement_count(&mut self.source_counts, quota.source_key);
         }
         if record.stage != Stage::Unanswered {
-            (self.notices).push_back(DatagramNotice::RemoveRecord(*tuple));
+            (self.notices).push_back(DatagramNotice::Remove(EntryKey::Record(*tuple)));
         }
     }
 
@@ -237,7 +249,7 @@ impl FlowRecords {
         record.refused_at = None;
         let mut stage = record.stage;
         if stage == Stage::Unanswered {
-            (self.notices).push_back(DatagramNotice::SaveRecord(record.saved));
+            (self.notices).push_back(DatagramNotice::Save(SavedEntry::Record(record.saved)));
             stage = Stage::Answered;
         }
         self.renew_record(now, tuple, stage)
@@ -376,8 +388,8 @@ mod tests {
             assert_eq!(records.count_records(), expected_count, "at {seconds} s");
         }
         let expected_notices = [
-            DatagramNotice::SaveRecord(create_record(2)),
-            DatagramNotice::RemoveRecord(tuples[1]),
+            DatagramNotice::Save(SavedEntry::Record(create_record(2))),
+            DatagramNotice::Remove(EntryKey::Record(tuples[1])),
         ];
         assert_eq!(records.notices, expected_notices);
         assert_eq!(

@@ -48,11 +48,6 @@ impl SavedMapping {
     pub fn get_outer_flow(&self) -> FlowKey {
         with_source(self.flow, self.public)
     }
-
-    /// Whether the flow lasts long enough to be saved.
-    pub(super) fn is_persistent(&self) -> bool {
-        !is_query(&self.flow)
-    }
 }
 
 #[derive(Debug)]

@@ -1,9 +1,12 @@
 //! How a backend translates its server's replies to datagrams that were placed without a lookup.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use pumice_wire::{DirectOffer, InnerAddress, Instant, RecentMap, Tuple, hash_tuple};
+use hashbrown::HashMap;
+use pumice_wire::{DirectOffer, InnerAddress, Instant, RecentMap, Tuple, hash_tuple, wire_struct};
 
+use super::{DatagramNotice, EntryKey, SavedEntry};
 use crate::cluster::discovery::GatewayKey;
 
 /// A flood of this many tuples displaces a record, which then loses its reply. Twice as many take 70 MB.
@@ -12,11 +15,34 @@ const CAPACITY: usize = 200_000;
 const CANDIDATE_COUNT: u64 = 8;
 const MIN_SUBSTITUTE_PORT: u16 = 1024;
 
+wire_struct! {
+    /// What a backend needs to translate its server's replies to one client.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct SavedReply {
+        /// From the server to the client, as the server sends them.
+        pub inner_tuple: Tuple,
+        /// The same as the client receives them.
+        pub outer_tuple: Tuple,
+        /// How long it lasts after the flow's latest datagram.
+        pub reply_seconds: u32,
+        /// Whether the client is an inside host at its inner address.
+        pub is_internal: bool,
+    }
+}
+
+impl SavedReply {
+    fn get_lifetime(&self) -> Duration {
+        Duration::from_secs(self.reply_seconds.into())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ReplyRecord {
-    pub service: InnerAddress,
-    pub client_port: u16,
+    service: InnerAddress,
+    client_port: u16,
     pub placement: Placement,
+    /// Whether the next reply is saved. The only reply to a DNS query is not, since that would cost two writes.
+    is_lasting: bool,
 }
 
 /// How a client's latest datagram has reached the backend.
@@ -40,13 +66,26 @@ impl ReplyRecord {
     }
 }
 
-/// By the tuple of the server's replies.
+/// The keys are the tuples of the server's replies.
 #[derive(Debug)]
-pub(super) struct ReplyRecords(RecentMap<Tuple, ReplyRecord>);
+pub(super) struct ReplyRecords {
+    /// The changes that the state file needs.
+    pub notices: VecDeque<DatagramNotice>,
+    records: RecentMap<Tuple, ReplyRecord>,
+    /// At most [`CAPACITY`], each with its time in `timers`.
+    saved_replies: HashMap<Tuple, (SavedReply, Instant)>,
+    /// When to check whether the record of each saved reply has ended.
+    timers: BTreeSet<(Instant, Tuple)>,
+}
 
 impl ReplyRecords {
     pub fn new() -> Self {
-        Self(RecentMap::new(CAPACITY))
+        Self {
+            notices: VecDeque::new(),
+            records: RecentMap::new(CAPACITY),
+            saved_replies: HashMap::new(),
+            timers: BTreeSet::new(),
+        }
     }
 
     /// Records a client's datagram with `tuple` for `server`, and returns the tuple that the server sees. That
@@ -59,20 +98,55 @@ impl ReplyRecords {
         placement: Placement,
         is_held: impl Fn(&Tuple) -> bool,
     ) -> Option<Tuple> {
-        let inner_tuple = self.find_inner_tuple(now, tuple, server).or_else(|| {
+        let own_tuple = self.find_inner_tuple(now, tuple, server);
+        let inner_tuple = own_tuple.or_else(|| {
             iter_inner_tuples(tuple, server).find(|own| !self.has_record(now, own) && !is_held(own))
         })?;
+        let key = inner_tuple.reverse();
+        if own_tuple.is_none() {
+            self.remove_saved_reply(&key);
+        }
         let record = ReplyRecord {
             service: tuple.destination,
             client_port: tuple.source.port,
             placement,
+            is_lasting: self
+                .records
+                .get(now, &key)
+                .is_some_and(|own| own.is_lasting),
         };
-        self.renew_record(now, inner_tuple.reverse(), record);
+        self.renew_record(now, key, record);
         Some(inner_tuple)
     }
 
+    /// Continues a predecessor's record, unless its tuple is in use.
+    pub fn restore_reply(&mut self, now: Instant, saved: SavedReply) -> bool {
+        let key = saved.inner_tuple;
+        let record = ReplyRecord {
+            service: saved.outer_tuple.source,
+            client_port: saved.outer_tuple.destination.port,
+            placement: Placement {
+                offer: DirectOffer {
+                    port: key.source.port,
+                    reply_seconds: saved.reply_seconds,
+                },
+                gateway: GatewayKey::NONE,
+                is_internal: saved.is_internal,
+            },
+            is_lasting: true,
+        };
+        let is_valid = !self.saved_replies.contains_key(&key)
+            && key.has_one_family()
+            && record.get_outer_tuple(&key).has_one_family();
+        if is_valid {
+            self.renew_record(now, key, record);
+            self.insert_saved_reply(now, saved);
+        }
+        is_valid
+    }
+
     pub fn has_record(&self, now: Instant, inner_tuple: &Tuple) -> bool {
-        self.0.get(now, &inner_tuple.reverse()).is_some()
+        self.records.get(now, &inner_tuple.reverse()).is_some()
     }
 
     /// The tuple with which `server` sees the client's datagrams of `tuple`, if they have a record.
@@ -83,21 +157,80 @@ impl ReplyRecords {
         server: InnerAddress,
     ) -> Option<Tuple> {
         iter_inner_tuples(tuple, server).find(|own| {
-            (self.0.get(now, &own.reverse()))
+            (self.records.get(now, &own.reverse()))
                 .is_some_and(|record| record.get_outer_tuple(&own.reverse()) == tuple.reverse())
         })
     }
 
     /// Renews and returns the record for the server's reply with `tuple`.
     pub fn use_record(&mut self, now: Instant, tuple: &Tuple) -> Option<ReplyRecord> {
-        let record = *self.0.get(now, tuple)?;
-        self.renew_record(now, *tuple, record);
+        let record = *self.records.get(now, tuple)?;
+        let saved = SavedReply {
+            inner_tuple: *tuple,
+            outer_tuple: record.get_outer_tuple(tuple),
+            reply_seconds: record.placement.offer.reply_seconds,
+            is_internal: record.placement.is_internal,
+        };
+        if record.is_lasting
+            && self
+                .saved_replies
+                .get(tuple)
+                .is_none_or(|own| own.0 != saved)
+        {
+            self.insert_saved_reply(now, saved);
+            (self.notices).push_back(DatagramNotice::Save(SavedEntry::Reply(saved)));
+        }
+        let is_lasting = true;
+        self.renew_record(
+            now,
+            *tuple,
+            ReplyRecord {
+                is_lasting,
+                ..record
+            },
+        );
         Some(record)
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|&(time, _)| time)
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        while let Some(&(_, key)) = self.timers.first().filter(|own| own.0 <= now) {
+            match self
+                .records
+                .get(now, &key)
+                .and(self.saved_replies.get(&key))
+            {
+                Some(&(saved, _)) => self.insert_saved_reply(now, saved),
+                None => self.remove_saved_reply(&key),
+            }
+        }
+    }
+
+    fn insert_saved_reply(&mut self, now: Instant, saved: SavedReply) {
+        let (key, time) = (saved.inner_tuple, now + saved.get_lifetime());
+        if let Some((_, old_time)) = self.saved_replies.insert(key, (saved, time)) {
+            self.timers.remove(&(old_time, key));
+        } else if self.saved_replies.len() > CAPACITY
+            && let Some(&(_, oldest_key)) = self.timers.first()
+        {
+            self.remove_saved_reply(&oldest_key);
+        }
+        self.timers.insert((time, key));
+    }
+
+    fn remove_saved_reply(&mut self, key: &Tuple) {
+        if let Some((_, time)) = self.saved_replies.remove(key) {
+            self.timers.remove(&(time, *key));
+            (self.notices).push_back(DatagramNotice::Remove(EntryKey::Reply(*key)));
+        }
     }
 
     fn renew_record(&mut self, now: Instant, tuple: Tuple, record: ReplyRecord) {
         let lifetime = Duration::from_secs(record.placement.offer.reply_seconds.into());
-        self.0.insert(now, tuple, record, lifetime);
+        self.records.insert(now, tuple, record, lifetime);
     }
 }
 
@@ -155,5 +288,18 @@ mod tests {
             let end_time = Instant::ZERO + Duration::from_secs(5);
             assert_eq!(records.use_record(end_time, &reply_tuple), None);
         }
+        assert_eq!(records.notices, []);
+        let key = inner_tuples[1].reverse();
+        for seconds in 1..=20 {
+            let now = Instant::ZERO + Duration::from_secs(seconds);
+            assert!(seconds > 7 || records.use_record(now, &key).is_some());
+            records.remove_expired(now);
+            assert!(seconds >= 12 || records.notices.len() == 1);
+        }
+        assert_eq!(
+            records.notices[1],
+            DatagramNotice::Remove(EntryKey::Reply(key))
+        );
+        assert_eq!(records.get_deadline(), None);
     }
 }

@@ -4,21 +4,22 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use pumice_wire::{
-    Claims, DatagramPacket, FlowKey, FragmentKey, Frame, FrameParts, InnerAddress, Instant,
-    IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
-    REASSEMBLY_TIMEOUT, Reassembler, ServiceId, ServiceOffer, Tuple, Unreachable, hash_tuple,
-    join_fragments,
+    Claims, DatagramPacket, FlowKey, FragmentKey, Frame, FrameParts, HeartbeatAck, InnerAddress,
+    Instant, IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
+    REASSEMBLY_TIMEOUT, Reassembler, ServiceId, ServiceOffer, Tuple, Unreachable, Verdict,
+    hash_tuple, join_fragments,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::absence::AbsenceDetector;
 use super::affinity::{Server, TupleAffinity};
 use super::flow_records::{SavedRecord, Stage};
 use super::gateway_probes::{GatewayProbes, MAX_EVIDENCE_AGE};
 use super::grants::{Grants, RequestTimeout};
 use super::mappings::Mappings;
 use super::reply_records::{Placement, ReplyRecords};
-use super::{DatagramCounters, DatagramNotice, SavedMapping};
+use super::{DatagramCounters, DatagramNotice, EntryKey, SavedEntry, SavedMapping};
 use crate::cluster::discovery::GatewayKey;
 use crate::cluster::host::LOCAL_HOST;
 use crate::cluster::link::Target;
@@ -51,6 +52,7 @@ pub(crate) struct DatagramTable {
     grants: Grants,
     replies: ReplyRecords,
     affinity: TupleAffinity,
+    absence: AbsenceDetector,
     /// The payload that the server on each port has received and sent.
     payload_bytes: BTreeMap<u16, [u64; 2]>,
     probes: GatewayProbes,
@@ -73,6 +75,7 @@ impl DatagramTable {
             grants: Grants::new(),
             replies: ReplyRecords::new(),
             affinity: TupleAffinity::new(ChaCha8Rng::from_rng(&mut rng)),
+            absence: AbsenceDetector::default(),
             payload_bytes: BTreeMap::new(),
             probes: GatewayProbes::default(),
             fragments: Reassembler::new(REASSEMBLY_TIMEOUT),
@@ -103,7 +106,9 @@ impl DatagramTable {
     }
 
     pub fn poll_notice(&mut self) -> Option<DatagramNotice> {
-        (self.affinity.records.notices.pop_front()).or_else(|| self.notices.pop_front())
+        (self.affinity.records.notices.pop_front())
+            .or_else(|| self.replies.notices.pop_front())
+            .or_else(|| self.notices.pop_front())
     }
 
     pub fn build_offer(&mut self, service_id: ServiceId) -> Option<ServiceOffer> {
@@ -120,18 +125,45 @@ impl DatagramTable {
         &mut self.affinity.records.thresholds
     }
 
-    pub fn restore_record(&mut self, now: Instant, claims: &Claims, record: SavedRecord) -> bool {
-        let server = record.inner_tuple.destination;
-        self.listeners.has_port(server.port)
-            && claims.get_address_for(server.ip) == Some(server.ip)
-            && claims.allows_service(record.offer.threshold.service_id)
-            && (self.affinity.records).insert(now, record, Stage::Established)
+    pub fn restore_entry(&mut self, now: Instant, claims: &Claims, entry: SavedEntry) -> bool {
+        let is_own_server = |server: InnerAddress| {
+            self.listeners.has_port(server.port)
+                && claims.get_address_for(server.ip) == Some(server.ip)
+        };
+        match entry {
+            SavedEntry::Mapping(mapping) => {
+                // A query may still be unanswered.
+                self.outbound_protocols.contains(&mapping.flow.protocol)
+                    && self.mappings.insert_mapping(now, mapping)
+                    && self.mappings.record_sent(now, &mapping.flow).is_some()
+            }
+            SavedEntry::Record(record) => {
+                // Gateways may have given the predecessor up.
+                let record = SavedRecord {
+                    is_confirmed: false,
+                    ..record
+                };
+                is_own_server(record.inner_tuple.destination)
+                    && claims.allows_service(record.offer.threshold.service_id)
+                    && (self.affinity.records).insert(now, record, Stage::Established)
+            }
+            SavedEntry::Reply(reply) => {
+                is_own_server(reply.inner_tuple.source)
+                    && reply.reply_seconds > 0
+                    && self.replies.restore_reply(now, reply)
+            }
+        }
     }
 
-    /// Call it after a gateway has accepted a heartbeat.
-    pub fn answer_waiting_requests(&mut self, uplink: &mut Uplink<'_>) {
-        let (affinity, server) = self.split_affinity();
-        affinity.answer_waiting_requests(uplink, &server);
+    pub fn handle_heartbeat_ack(&mut self, uplink: &mut Uplink<'_>, ack: &HeartbeatAck) {
+        let period = Duration::from_millis(ack.period_millis.into());
+        if self.absence.record_answer(uplink.now, &ack.gateway, period) {
+            self.affinity.records.revoke_confirmations();
+        }
+        if ack.verdict == Verdict::Accepted {
+            let (affinity, server) = self.split_affinity();
+            affinity.answer_waiting_requests(uplink, &server);
+        }
     }
 
     fn split_affinity(&mut self) -> (&mut TupleAffinity, Server<'_>) {
@@ -140,11 +172,6 @@ impl DatagramTable {
             replies: &self.replies,
         };
         (&mut self.affinity, server)
-    }
-
-    pub fn restore_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
-        self.outbound_protocols.contains(&mapping.flow.protocol)
-            && self.mappings.insert_mapping(now, mapping)
     }
 
     /// Handles an IP packet of the host, which may be a fragment.
@@ -332,7 +359,7 @@ impl DatagramTable {
             self.notices.push_back(DatagramNotice::Deliver(error));
             return Ok(());
         };
-        (self.notices).extend((mapping.is_persistent()).then_some(DatagramNotice::Save(mapping)));
+        (self.notices).push_back(DatagramNotice::Save(SavedEntry::Mapping(mapping)));
         (packets.iter())
             .try_for_each(|(bytes, length)| self.handle_whole_packet(uplink, bytes, *length))
     }
@@ -522,6 +549,7 @@ impl DatagramTable {
         let deadlines = [
             self.mappings.get_deadline(),
             self.grants.get_deadline(),
+            self.replies.get_deadline(),
             self.affinity.records.get_deadline(),
             self.fragments.get_deadline(),
             self.parts.incomplete_frames.get_deadline(),
@@ -535,6 +563,7 @@ impl DatagramTable {
         }
         self.send_requests(uplink);
         self.affinity.records.remove_expired(uplink.now);
+        self.replies.remove_expired(uplink.now);
         self.fragments.drop_expired(uplink.now);
         self.parts.incomplete_frames.drop_expired(uplink.now);
         self.counters.incomplete_count +=
@@ -552,8 +581,7 @@ impl DatagramTable {
     }
 
     fn remove_saved_mapping(&mut self, mapping: SavedMapping) {
-        (self.notices)
-            .extend((mapping.is_persistent()).then_some(DatagramNotice::Remove(mapping.flow)));
+        (self.notices).push_back(DatagramNotice::Remove(EntryKey::Mapping(mapping.flow)));
     }
 
     fn send_requests(&mut self, uplink: &mut Uplink<'_>) {

@@ -64,15 +64,20 @@ pub fn add_echo_backend(site: &Site, id: usize, extra_options: &str) -> (InsideH
 
 pub fn add_masqueraded_container(host: &Namespace) -> Namespace {
     let container = host.add_host("container", 90);
+    add_masquerade(host, "pumice0", "");
+    container
+}
+
+/// Makes `host` a NAT for what it forwards to `device`, with the `flags` of nftables' `masquerade`.
+pub fn add_masquerade(host: &Namespace, device: &str, flags: &str) {
     host.enable_forwarding();
     for command in [
         "add table inet nat",
         "add chain inet nat output { type nat hook postrouting priority 100 ; }",
-        "add rule inet nat output oifname pumice0 masquerade",
+        &format!("add rule inet nat output oifname {device} masquerade {flags}"),
     ] {
         host.run(&format!("nft {command}"));
     }
-    container
 }
 
 pub struct EchoServer {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pumice_testbed::{Namespace, Process, expect_failure};
 
-use crate::fixture::{PROGRAM, Site};
+use crate::fixture::{InsideHost, PROGRAM, Site};
 use crate::udp_fixture::*;
 
 const PEER_SERVER: &str = "10.9.1.2:7000";
@@ -49,14 +49,32 @@ fn default_route_leaves_out_the_replies_of_servers_on_reserved_ports() {
 }
 
 #[test]
-fn known_issue_wildcard_server_on_an_ephemeral_port_replies_from_its_own_address() {
-    const MESSAGE: &str = "the replies come from the server's address";
-    let Some(site) = start_site(&[]) else {
+fn wildcard_server_on_an_ephemeral_port_replies_from_the_default_route_as_without_an_agent() {
+    let Some(site) = start_site(&["nft"]) else {
         return;
     };
     let host = add_agent(&site, 3, ALL_ROUTES);
     let results = check_reply_sources(&site, &host.namespace, 51_820);
-    expect_failure(MESSAGE, || assert_eq!(results, [true; 2], "{MESSAGE}"));
+    assert_eq!(results, [false; 2]);
+    // The same host without an agent, whose default route is a second link to a NAT.
+    let InsideHost {
+        mut process,
+        namespace,
+        ..
+    } = host;
+    process.send_signal(pumice_io::Signal::TERM);
+    process.wait_for_success();
+    let nat = site.router.add_host("nat", 91);
+    let [near, far] = [
+        ["172.31.0.1/24", "fd31::1/64"],
+        ["172.31.0.2/24", "fd31::2/64"],
+    ];
+    nat.connect("inside", &near, &namespace, "eth1", &far);
+    add_masquerade(&nat, "eth0", "");
+    namespace.set_sysctl("net/ipv4/conf/all/rp_filter", "2");
+    namespace.run("ip route replace default via 172.31.0.1");
+    namespace.run("ip route replace default via fd31::1");
+    assert_eq!(check_reply_sources(&site, &namespace, 51_821), results);
 }
 
 #[test]
@@ -142,17 +160,18 @@ fn local_resolver_can_look_up_a_seed_without_a_gateway() {
 }
 
 #[test]
-fn known_issue_local_resolver_on_the_inner_address_can_look_up_a_seed_without_a_gateway() {
-    const MESSAGE: &str = "the query reaches the name server";
+fn local_resolver_on_the_inner_address_needs_a_known_gateway() {
     let Some(mut site) = start_site(&["unshare", "mount"]) else {
         return;
     };
     let (_agent, host) = isolate_host_with_local_resolver(&mut site);
     let server = EchoServer::start(&site.peer, &[NAME_SERVER.into()]);
     let socket = host.call(|| UdpSocket::bind("10.0.0.3:0")).unwrap();
-    socket.send_to(b"query", NAME_SERVER).unwrap();
-    let result = server.sources.recv_timeout(LOSS_TIMEOUT);
-    expect_failure(MESSAGE, || assert!(result.is_ok(), "{MESSAGE}"));
+    socket.connect(NAME_SERVER).unwrap();
+    socket.send(b"query").unwrap();
+    assert!(server.sources.recv_timeout(LOSS_TIMEOUT).is_err());
+    site.start_gateway(0);
+    assert_echo(&socket, 10);
 }
 
 #[test]

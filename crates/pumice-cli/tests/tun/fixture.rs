@@ -208,15 +208,6 @@ impl Agent {
         });
     }
 
-    /// The agent saves its gateways at its next tick, up to 50 ms after it has learned them.
-    pub fn wait_for_saved_gateway(&self, octets: [u8; 4]) {
-        let index = (self.arguments.iter()).position(|word| word == "--state-file");
-        let path = &self.arguments[index.unwrap() + 1];
-        wait_until("the state file has the gateway", || {
-            (std::fs::read(path).unwrap().windows(octets.len())).any(|bytes| bytes == octets)
-        });
-    }
-
     /// Sends SIGKILL if the agent runs, and starts it again with the same arguments.
     pub fn restart(&mut self, namespace: &Namespace) {
         self.process.kill();

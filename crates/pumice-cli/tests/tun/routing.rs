@@ -319,7 +319,6 @@ fn datagrams_reach_a_gateway_within_a_route() {
         network.cluster.kill_gateway(index).unwrap();
     }
     exchange_messages(&client, &server);
-    agents[0].wait_for_saved_gateway([10, 8, 0, 2]);
     agents[0].restart(&network.client);
     exchange_messages(&client, &server);
     for ip in ["10.8.0.1", "10.8.0.3", "10.8.0.200"] {

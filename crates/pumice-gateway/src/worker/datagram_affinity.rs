@@ -7,8 +7,9 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
 use pumice_wire::{
-    DatagramPacket, EndpointId, FlowKey, FlowOffer, Frame, LinkToken, PacketInfo, PacketKind,
-    Protocol, RecordState, RefuseReason, ServiceId, Threshold, Tuple, compute_draw,
+    DatagramPacket, EndpointId, FlowKey, FlowOffer, Frame, LinkToken, MIN_ABSENCE_TIMEOUT,
+    PacketInfo, PacketKind, Protocol, RecordState, RefuseReason, ServiceId, Threshold, Tuple,
+    compute_draw,
 };
 
 use super::Turn;
@@ -313,7 +314,7 @@ impl<'a> Turn<'a> {
                 return backend.is_some();
             };
             let lease_end = silent.lease_end.load();
-            is_complete &= now >= lease_end + self.get_holder_timeout(service_id);
+            is_complete &= now >= lease_end + self.get_absence_timeout(service_id);
             is_blocked |= !holders.can_skip_backend(now, service_id, id, lease_end);
             false
         });
@@ -329,9 +330,12 @@ impl<'a> Turn<'a> {
         self.take_flow_step(tuple, step);
     }
 
-    fn get_holder_timeout(&self, service_id: ServiceId) -> Duration {
+    /// The silence after which a backend no longer prevents the confirmation of records.
+    fn get_absence_timeout(&self, service_id: ServiceId) -> Duration {
         let default = self.state.config.holder_timeout.unwrap_or_default();
-        (self.snapshot.policy.settings).get_holder_timeout(Some(service_id), default)
+        (self.snapshot.policy.settings)
+            .get_holder_timeout(Some(service_id), default)
+            .max(MIN_ABSENCE_TIMEOUT)
     }
 
     /// Whether the gateway has listened for a lease, or agrees with a peer that has.
@@ -351,7 +355,7 @@ impl<'a> Turn<'a> {
         );
         let agreed_at = self.now - holders.period * AGREEMENT_PERIOD_COUNT;
         self.is_warm()
-            && index.history_length >= self.get_holder_timeout(service_id)
+            && index.history_length >= self.get_absence_timeout(service_id)
             && index.is_complete(Some(service_id), agreed_at)
             && (holders.gaps.get(&service_id))
                 .is_some_and(|gaps| gaps.silent_since.is_none() && gaps.better_peers.is_empty())

@@ -297,7 +297,7 @@ impl<'a> Turn<'a> {
     }
 
     /// The backend for the datagrams of `client` with `tuple`, its port, and what its hash covers. Gateways with equal
-    /// views agree. With affinity it is the first after `rejecter_id` in rendezvous order, and so has a low draw.
+    /// views agree. It is the first after `rejecter_id` in rendezvous order, and so has a low draw.
     pub(super) fn place_datagram(
         &self,
         service: &DatagramServicePolicy,
@@ -337,11 +337,9 @@ impl<'a> Turn<'a> {
         };
         ([false, true].into_iter())
             .find_map(|allows_overdue| {
-                let select = |own: &Backend| select_backend(own, allows_overdue);
-                match service.has_affinity() {
-                    true => balancer.pick_next(flow_hash, rejecter_id, select),
-                    false => balancer.pick(flow_hash, select),
-                }
+                balancer.pick_next(flow_hash, rejecter_id, |own| {
+                    select_backend(own, allows_overdue)
+                })
             })
             .ok_or(Failure::Unreachable)
     }

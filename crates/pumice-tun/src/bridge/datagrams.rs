@@ -24,19 +24,12 @@ impl Bridge {
                     output.push_packet(0, &[&[0; OFFLOAD_HEADER_LENGTH], &packet[..]].concat());
                     Ok(())
                 }
-                DatagramNotice::Save(mapping) => {
-                    let slot = self.state_file.allocate_slot();
-                    self.mapping_slots.insert(mapping.flow, slot);
-                    self.state_file.write_mapping(slot, &mapping)
-                }
-                DatagramNotice::Remove(flow) => (self.mapping_slots.remove(&flow))
-                    .map_or(Ok(()), |slot| self.state_file.clear_flow(slot)),
-                DatagramNotice::SaveRecord(record) => {
-                    let slot = *(self.record_slots.entry(record.tuple))
+                DatagramNotice::Save(entry) => {
+                    let slot = *(self.entry_slots.entry(entry.get_key()))
                         .or_insert_with(|| self.state_file.allocate_slot());
-                    self.state_file.write_udp_record(slot, &record)
+                    self.state_file.write_udp_entry(slot, &entry)
                 }
-                DatagramNotice::RemoveRecord(tuple) => (self.record_slots.remove(&tuple))
+                DatagramNotice::Remove(key) => (self.entry_slots.remove(&key))
                     .map_or(Ok(()), |slot| self.state_file.clear_flow(slot)),
             };
             if let Err(error) = result {
@@ -47,16 +40,9 @@ impl Bridge {
 
     /// Continues the mappings and records that the last read of the state file has found.
     pub(super) fn restore_mappings(&mut self, now: Instant) -> io::Result<()> {
-        for (slot, mapping) in self.state_file.take_mappings() {
-            if self.agent.restore_mapping(now, mapping) {
-                self.mapping_slots.insert(mapping.flow, slot);
-            } else {
-                self.state_file.clear_flow(slot)?;
-            }
-        }
-        for (slot, record) in self.state_file.take_udp_records() {
-            if self.agent.restore_record(now, record) {
-                self.record_slots.insert(record.tuple, slot);
+        for (slot, entry) in self.state_file.take_udp_entries() {
+            if self.agent.restore_entry(now, entry) {
+                self.entry_slots.insert(entry.get_key(), slot);
             } else {
                 self.state_file.clear_flow(slot)?;
             }

@@ -53,6 +53,7 @@ impl Bridge {
         {
             self.count_state_file_error(&error);
         }
+        self.save_gateways();
         self.handle_datagram_notices(output);
         while let Some(notice) = self.agent.poll_notice() {
             let id = notice.flow;

@@ -99,8 +99,7 @@ fn server_sees_the_real_client_port_after_a_change_of_affinity() {
 }
 
 #[test]
-#[should_panic(expected = "the backend has changed")]
-fn known_issue_flows_keep_their_backends_through_a_change_of_affinity() {
+fn flows_keep_their_backends_through_a_change_of_affinity() {
     assert_flows_outlast_affinity_changes(3);
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use pumice_agent::DatagramNotice;
+use pumice_agent::{DatagramNotice, EntryKey, SavedEntry};
 use pumice_gateway::Affinity;
 use pumice_sim::{Micros, ProcessId, SECOND, SERVICE};
 use pumice_wire::{DatagramPacket, FlowKey, InnerAddress, PacketKind, build_datagram_packet};
@@ -140,7 +140,7 @@ impl AffinitySite {
         }
         for (backend, notice) in std::mem::take(&mut self.site.state_changes) {
             match notice {
-                DatagramNotice::SaveRecord(record) => {
+                DatagramNotice::Save(SavedEntry::Record(record)) => {
                     let index = get_flow_index(record.tuple.source);
                     self.records.insert((index, backend), record.is_confirmed);
                     let records = self.records.range((index, self.backends[0])..);
@@ -148,7 +148,7 @@ impl AffinitySite {
                     let count = records.filter(|&(_, &is_confirmed)| is_confirmed).count();
                     assert!(count <= 1, "flow {index} has {count} confirmed records");
                 }
-                DatagramNotice::RemoveRecord(tuple) => {
+                DatagramNotice::Remove(EntryKey::Record(tuple)) => {
                     let key = (get_flow_index(tuple.source), backend);
                     if self.records.remove(&key) != Some(true) {
                         self.yielded_records.push(key);

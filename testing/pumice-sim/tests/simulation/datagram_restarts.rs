@@ -1,17 +1,20 @@
-//! What UDP loses at an agent's restart beyond the datagrams in flight.
+//! The UDP flows that continue through an agent's restart.
 
-use pumice_agent::DatagramNotice;
 use pumice_sim::{SECOND, SERVICE};
 use pumice_wire::{DatagramPacket, build_datagram_packet};
 
 use crate::datagram_site::*;
 
-/// One socket sends to `server_port` twice a second for a minute, from one public port.
+/// One socket sends to `server_port` twice a second for a minute, from one public port, and its agent restarts.
 fn assert_lasting_mapping_is_saved(server_port: u16) {
-    let (mut site, _, host) = DatagramSite::new(0).start_default();
+    let (mut site, _, mut host) = DatagramSite::new(0).start_default();
     let server = get_peer_address(0, server_port);
     let flow = create_udp_flow(site.get_socket_address(host, server.ip, 5000), server);
-    for _ in 0..120 {
+    for index in 0..120 {
+        if index == 60 {
+            host = site.restart_host(host, 1);
+            site.cluster.run_for(2 * SECOND);
+        }
         site.send_from_host(host, build_datagram_packet(&flow, b"request"));
         site.cluster.run_for(SECOND / 2);
     }
@@ -21,11 +24,6 @@ fn assert_lasting_mapping_is_saved(server_port: u16) {
     );
     sources.dedup();
     assert_eq!((packets.len(), sources.len()), (120, 1));
-    let is_saved = site.cluster.update_stack(host, |stack, _| {
-        std::iter::from_fn(|| stack.get_agent_mut().poll_datagram_notice())
-            .any(|notice| matches!(notice, DatagramNotice::Save(_)))
-    });
-    assert!(is_saved, "the mapping is not saved");
 }
 
 #[test]
@@ -34,16 +32,13 @@ fn lasting_mapping_is_saved() {
 }
 
 #[test]
-#[should_panic(expected = "the mapping is not saved")]
-fn known_issue_lasting_mapping_to_port_53_is_saved() {
+fn lasting_mapping_to_port_53_is_saved() {
     assert_lasting_mapping_is_saved(53);
 }
 
-/// The server answers one request with a datagram each second. No part of its record is saved, so a new
-/// process stands for the restarted agent.
+/// The server answers one request with a datagram each second.
 #[test]
-#[should_panic(expected = "the replies have stopped")]
-fn known_issue_stream_of_replies_outlasts_a_restart_of_its_agent() {
+fn stream_of_replies_outlasts_a_restart_of_its_agent() {
     let (mut site, [gateway, _], mut host) = DatagramSite::new(0).start_default();
     let request = create_udp_flow(get_peer_address(0, 7000), SERVICE);
     let address = site.cluster.get_address(gateway);
@@ -62,11 +57,7 @@ fn known_issue_stream_of_replies_outlasts_a_restart_of_its_agent() {
         site.receive_packets(None).len()
     };
     assert_eq!(count_replies(&mut site, host), 10);
-    site.cluster.kill(host);
-    host = site.add_host(1);
+    host = site.restart_host(host, 1);
     site.cluster.run_for(2 * SECOND);
-    assert!(
-        count_replies(&mut site, host) > 0,
-        "the replies have stopped"
-    );
+    assert_eq!(count_replies(&mut site, host), 10);
 }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
-use pumice_agent::{DatagramNotice, Listener};
+use pumice_agent::{DatagramNotice, Listener, SavedEntry};
 use pumice_gateway::{Affinity, DatagramService, EgressRule, Service};
 use pumice_sim::{
     Datagram, FilterAction, PLAIN_PEER_PORT, ProcessId, SECOND, SERVICE, SERVICE_V6, TestCluster,
@@ -137,6 +137,29 @@ impl DatagramSite {
             }
         });
         host
+    }
+
+    /// Kills `host`, and starts endpoint `endpoint_id` with the entries that `host` has saved.
+    pub fn restart_host(&mut self, host: ProcessId, endpoint_id: u32) -> ProcessId {
+        self.receive_packets(Some(host));
+        let mut entries = Vec::<SavedEntry>::new();
+        for (_, notice) in self.state_changes.extract_if(.., |(id, _)| *id == host) {
+            let (key, entry) = match notice {
+                DatagramNotice::Save(entry) => (entry.get_key(), Some(entry)),
+                DatagramNotice::Remove(key) => (key, None),
+                DatagramNotice::Deliver(_) => continue,
+            };
+            entries.retain(|own| own.get_key() != key);
+            entries.extend(entry);
+        }
+        self.cluster.kill(host);
+        let successor = self.add_host(endpoint_id);
+        self.cluster.update_stack(successor, |stack, now| {
+            for entry in entries {
+                assert!(stack.get_agent_mut().restore_entry(now, entry));
+            }
+        });
+        successor
     }
 
     /// The address of the socket of `host` with `port` and the IP version of `peer_ip`.

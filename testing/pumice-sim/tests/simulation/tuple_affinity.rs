@@ -145,14 +145,50 @@ fn record_of_a_backend_that_returns_after_holder_timeout_ends_once_it_is_idle() 
 }
 
 #[test]
-#[should_panic(expected = "neither confirmed record has yielded")]
-fn known_issue_one_record_yields_when_a_backend_returns_after_holder_timeout() {
+fn one_record_yields_when_a_backend_returns_after_holder_timeout() {
     let (mut site, gateways, _) = resume_holder_after_timeout();
     for gateway in gateways.repeat(5) {
         assert_eq!(site.exchange(gateway, 0..1).len(), 1);
     }
     let record_count = site.list_records(0).len();
     assert!(record_count < 2, "neither confirmed record has yielded");
+}
+
+#[test]
+fn flow_has_one_holder_after_a_partition_of_over_holder_timeout() {
+    let (mut site, gateways) = AffinitySite::new(0).start::<2>(2);
+    let holder = site.exchange(gateways[0], 0..1)[&0];
+    let other = *site.backends.iter().find(|&&id| id != holder).unwrap();
+    let cluster = &mut site.site.cluster;
+    let links = [
+        (holder, gateways[1]),
+        (other, gateways[0]),
+        (gateways[0], gateways[1]),
+    ];
+    let rules = links.map(|(first, second)| {
+        [
+            cluster.cut_link(first, second),
+            cluster.cut_link(second, first),
+        ]
+    });
+    for gateway in gateways {
+        cluster.update_gateway(gateway, |own, now| {
+            (own.controller).set_peers(now, vec![own.controller.get_info()])
+        });
+    }
+    site.run_for(3 * HOLDER_TIMEOUT);
+    // Neither side can tell the other from a dead one.
+    let is_confirmed = site.records.remove(&(0, holder)).unwrap();
+    assert_eq!(site.exchange(gateways[1], 0..1)[&0], other);
+    assert_eq!(site.list_records(0), [(other, true)]);
+    site.records.insert((0, holder), is_confirmed);
+    (rules.into_iter().flatten()).for_each(|rule| site.site.cluster.network.remove_rule(rule));
+    site.site.cluster.update_membership();
+    site.run_for(2 * HOLDER_TIMEOUT);
+    for gateway in gateways.repeat(5) {
+        assert_eq!(site.exchange(gateway, 0..1).len(), 1);
+    }
+    assert!(matches!(site.list_records(0)[..], [(_, true)]));
 }
 
 #[test]
