@@ -215,8 +215,11 @@ local read_packet_info = define_group("packet info", {
 })
 local read_udp_tuple = define_group("tuple", { define_address("source"), define_address("destination") })
 local read_reservation = define_hex("reservation", 8)
+local read_idle_seconds = define_integer("idle_seconds", 4)
+local read_return_count = define_integer("return_count", 1)
+local read_connection_id = define_hex("connection_id", 16)
 local read_flow_offer = define_group("flow offer", {
-    read_port, define_integer("idle_seconds", 4), read_threshold, read_quota,
+    read_port, read_idle_seconds, read_threshold, read_quota,
 })
 local read_generation = define_integer("mapping_generation", 8)
 local read_flow = define_group("flow", {
@@ -528,8 +531,13 @@ local frames = {
     [160] = { "DatagramYield", { read_udp_tuple, read_reservation } },
     [161] = { "DatagramRecheck", { read_udp_tuple, read_flow_offer } },
     [162] = { "DatagramHeld", {
-        read_link_token, define_integer("return_count", 1), read_service_id, read_packet_info, read_packet,
+        read_link_token, read_return_count, read_service_id, read_packet_info, read_packet,
     } },
+    [163] = { "DatagramIdentified", {
+        read_link_token, read_return_count, read_service_id, read_idle_seconds, define_list(read_connection_id),
+        define_integer("is_unclaimed", 1), read_packet_info, read_packet,
+    } },
+    [164] = { "ConnectionQuery", { read_lookup_id, read_udp_tuple, read_service_id, read_connection_id } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

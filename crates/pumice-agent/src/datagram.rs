@@ -5,6 +5,7 @@
 mod absence;
 mod affinity;
 mod closed_ports;
+mod connection_ids;
 mod flow_records;
 mod gateway_probes;
 mod grants;
@@ -13,12 +14,13 @@ mod reply_records;
 mod reservations;
 mod table;
 
+pub use connection_ids::SavedConnectionId;
 pub use flow_records::SavedRecord;
 pub use mappings::SavedMapping;
 pub use reply_records::SavedReply;
 pub(crate) use table::{DatagramTable, Uplink};
 
-use pumice_wire::{FlowKey, Tuple};
+use pumice_wire::{ConnectionId, FlowKey, ServiceId, Tuple};
 
 /// Something that the transport of UDP and ping must act on before the next [`flush`](crate::Agent::flush).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +42,8 @@ pub enum SavedEntry {
     Record(SavedRecord),
     /// The replies to a client that gateways have not placed by a lookup of its tuple.
     Reply(SavedReply),
+    /// A connection of DTLS or QUIC.
+    ConnectionId(SavedConnectionId),
 }
 
 /// The identity of a [`SavedEntry`].
@@ -51,6 +55,8 @@ pub enum EntryKey {
     Record(Tuple),
     /// The tuple from the server to the client.
     Reply(Tuple),
+    /// The service and the id.
+    ConnectionId(ServiceId, ConnectionId),
 }
 
 impl SavedEntry {
@@ -60,6 +66,7 @@ impl SavedEntry {
             Self::Mapping(mapping) => EntryKey::Mapping(mapping.flow),
             Self::Record(record) => EntryKey::Record(record.tuple),
             Self::Reply(reply) => EntryKey::Reply(reply.inner_tuple),
+            Self::ConnectionId(saved) => EntryKey::ConnectionId(saved.service_id, saved.id),
         }
     }
 }

@@ -33,7 +33,8 @@ pub use agent::{
 pub use cluster::link::{Trace, Transmit};
 pub use config::AgentConfig;
 pub use datagram::{
-    DatagramCounters, DatagramNotice, EntryKey, SavedEntry, SavedMapping, SavedRecord, SavedReply,
+    DatagramCounters, DatagramNotice, EntryKey, SavedConnectionId, SavedEntry, SavedMapping,
+    SavedRecord, SavedReply,
 };
 pub use error::{ConnectError, FlowError, ListenError};
 pub use flow::{Ending, FlowId, FlowInfo};

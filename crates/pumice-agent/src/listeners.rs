@@ -122,6 +122,10 @@ impl Listeners {
         (self.find_service_index(service_id)).is_some_and(|index| !self.entries[index].is_closed)
     }
 
+    pub fn find_port(&self, service_id: ServiceId) -> Option<u16> {
+        Some(self.addresses.get(&service_id)?.port)
+    }
+
     pub fn set_weight(&mut self, address: InnerAddress, weight: u16) {
         self.update_entry(address, |entry| entry.listener.weight = weight);
     }

@@ -111,6 +111,8 @@ labelled_enum! {
         PacketReassembled = "packet_reassembled",
         /// No backend held a UDP flow with tuple affinity, so it was opened at one.
         DatagramFlowPlaced = "datagram_flow_placed",
+        /// No likely holder of a tuple had its packet's connection id, so the other backends were asked.
+        ConnectionIdSearched = "connection_id_searched",
         /// A host was granted public ports for a UDP or ping flow.
         MappingGranted = "mapping_granted",
         /// A ping to a service or egress address was answered.
@@ -234,8 +236,11 @@ labelled_enum! {
         Incomplete = "incomplete",
         /// It is for a UDP service that has no backend, or whose `access`, `allowed_sources` or `limits` exclude it.
         DatagramRefused = "datagram_refused",
-        /// It is UDP or ICMP, beyond the share that those have while TCP flows wait for their recovery.
+        /// It is UDP or ICMP, beyond the share that those have while TCP flows wait for their recovery, or that
+        /// searches for connection ids have.
         DatagramShed = "datagram_shed",
+        /// It has a DTLS or QUIC connection id that no backend knows.
+        UnknownConnectionId = "unknown_connection_id",
         /// It is a ping beyond the rate that a worker answers.
         IcmpRate = "icmp_rate",
     }

@@ -11,5 +11,7 @@ mod policy;
 pub(crate) use fragments::Fragments;
 pub(crate) use holders::{DatagramHolders, ServiceGaps};
 pub(crate) use lookups::{FlowLookup, FlowLookups, HeldPacket, PacketOrigin, Step};
-pub use policy::{Affinity, DatagramService};
-pub(crate) use policy::{DatagramPolicy, DatagramServicePolicy, validate_datagram_services};
+pub use policy::{Affinity, DatagramService, IdLayout, ServerIdField};
+pub(crate) use policy::{
+    DatagramPolicy, DatagramServicePolicy, PacketId, validate_datagram_services,
+};

@@ -32,6 +32,7 @@ const MAPPING_MAGIC: [u8; 4] = *b"PUMM";
 /// The same for the other kinds of [`SavedEntry`].
 const UDP_RECORD_MAGIC: [u8; 4] = *b"PUMU";
 const REPLY_MAGIC: [u8; 4] = *b"PUMR";
+const CONNECTION_ID_MAGIC: [u8; 4] = *b"PUMI";
 const VERSION: u16 = 1;
 const IDENTITY_SLOT: u32 = 0;
 /// Every flow needs the identity, so its slot has a copy here, with another checksum.
@@ -310,6 +311,7 @@ fn encode_udp_entry(entry: &SavedEntry) -> SlotBytes {
         SavedEntry::Mapping(mapping) => encode_slot(MAPPING_MAGIC, mapping),
         SavedEntry::Record(record) => encode_slot(UDP_RECORD_MAGIC, record),
         SavedEntry::Reply(reply) => encode_slot(REPLY_MAGIC, reply),
+        SavedEntry::ConnectionId(id) => encode_slot(CONNECTION_ID_MAGIC, id),
     }
 }
 
@@ -317,6 +319,7 @@ fn decode_udp_entry(bytes: &mut SlotBytes) -> Option<SavedEntry> {
     (decode_slot(MAPPING_MAGIC, bytes).map(SavedEntry::Mapping))
         .or_else(|| decode_slot(UDP_RECORD_MAGIC, bytes).map(SavedEntry::Record))
         .or_else(|| decode_slot(REPLY_MAGIC, bytes).map(SavedEntry::Reply))
+        .or_else(|| decode_slot(CONNECTION_ID_MAGIC, bytes).map(SavedEntry::ConnectionId))
 }
 
 fn encode_slot<'a>(magic: [u8; 4], record: &impl Field<'a>) -> SlotBytes {
@@ -520,7 +523,7 @@ mod tests {
     }
 
     #[test]
-    fn released_reply_slot_is_read_and_written_unchanged() {
+    fn released_reply_and_connection_id_slots_are_read_and_written_unchanged() {
         let create_tuple = |text: &str| Tuple {
             source: text.parse::<SocketAddr>().unwrap().into(),
             destination: SocketAddr::from(([198, 51, 100, 1], 5000)).into(),
@@ -533,6 +536,14 @@ mod tests {
         };
         let slot_bytes = include_bytes!("../../../golden/v3/reply-slot.bin");
         assert_golden_slot(slot_bytes, SavedEntry::Reply(reply));
+        let id = pumice_agent::SavedConnectionId {
+            service_id: pumice_wire::ServiceId(5),
+            id: [7; 16],
+            tuple: reply.outer_tuple.reverse(),
+            idle_seconds: 300,
+        };
+        let slot_bytes = include_bytes!("../../../golden/v3/connection-id-slot.bin");
+        assert_golden_slot(slot_bytes, SavedEntry::ConnectionId(id));
     }
 
     #[test]

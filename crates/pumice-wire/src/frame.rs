@@ -427,6 +427,17 @@ frames! {
         info: crate::PacketInfo,
         packet: &'a [u8],
     }
+    /// The same for a packet with a connection id, which the backend sends back unless that id is its own.
+    DatagramIdentified = 163 {
+        token: LinkToken,
+        return_count: u8,
+        offer: crate::ConnectionOffer,
+        info: crate::PacketInfo,
+        packet: &'a [u8],
+    }
+    /// Gateway to backend: would you take a packet with this `id` and `tuple`? A [`Frame::DatagramAnswer`] says
+    /// *confirmed* if so, and *provisional* if the backend has only an idle flow of `tuple`.
+    ConnectionQuery = 164 { lookup_id: u64, tuple: crate::Tuple, service_id: crate::ServiceId, id: crate::ConnectionId }
 }
 
 impl<'a> Frame<'a> {
@@ -478,6 +489,7 @@ impl<'a> Frame<'a> {
                 | Self::DatagramForward { .. }
                 | Self::DatagramDirect { .. }
                 | Self::DatagramHeld { .. }
+                | Self::DatagramIdentified { .. }
                 | Self::Unreachable { .. }
                 | Self::Queued { .. }
                 | Self::Redirect { .. }

@@ -13,6 +13,7 @@ pub mod codec;
 #[cfg(feature = "std")]
 mod config_copy;
 mod config_report;
+mod connection_id;
 mod control;
 mod datagram;
 mod datagram_flow;
@@ -73,6 +74,7 @@ pub use config_report::{
     ConfigReport, ConfigSummary, ConfigVersion, MAX_AWAITED_IDS, MAX_RETIRED_COUNTS, PageHeader,
     RetiredCount,
 };
+pub use connection_id::{ConnectionId, ConnectionOffer, find_dtls_id, find_quic_id};
 pub use control::{
     Claims, DirectoryEntry, EndpointHint, GatewayInfo, GatewayState, HANDOVER_MARK, Heartbeat,
     HeartbeatAck, KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH,

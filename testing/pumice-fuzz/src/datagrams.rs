@@ -1,10 +1,10 @@
-//! The parsers of UDP, ICMP, fragments and frame parts, alone and in a gateway and its backend.
+//! The parsers of UDP, ICMP, connection ids, fragments and frame parts, alone and in a gateway and its backend.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_agent::Listener;
-use pumice_gateway::{Affinity, DatagramService};
+use pumice_gateway::{Affinity, DatagramService, IdLayout, ServerIdField};
 use pumice_sim::{Datagram, PLAIN_PEER_PORT, SECOND, SERVICE, SERVICE_V6, TestCluster};
 use pumice_wire::checksum::{finish_checksum, sum_bytes};
 use pumice_wire::codec::Field;
@@ -29,6 +29,12 @@ fn list_packets(mut input: &[u8]) -> Vec<Vec<u8>> {
 
 /// Whatever is built from a packet that parses must parse and verify.
 fn check_packet(bytes: &[u8]) {
+    for id in [
+        pumice_wire::find_dtls_id(bytes),
+        pumice_wire::find_quic_id(bytes),
+    ] {
+        assert!(id.is_none_or(|id| id.len() < bytes.len() && bytes.ends_with(id)));
+    }
     let Ok(packet) = DatagramPacket::parse(bytes) else {
         return;
     };
@@ -67,11 +73,25 @@ pub fn run_packets(input: &[u8]) {
         weight: 1,
     };
     (cluster.settings.datagram_services).extend(services.into_iter().map(|service| {
-        let affinity = match service.address.ip.is_ipv4() {
-            true => Affinity::None,
-            false => Affinity::Tuple,
+        let (affinity, id_layout) = match (service.address.ip.is_ipv4(), input.len() % 3) {
+            (true, 0) => (Affinity::None, None),
+            (false, 0) => (Affinity::Tuple, None),
+            (is_ipv4, index) => {
+                let field = ServerIdField {
+                    offset: 1,
+                    length: 1,
+                };
+                let layout = [IdLayout::ServerId(field), IdLayout::Prefix(4)][index - 1];
+                (
+                    [Affinity::Dtls, Affinity::Quic][usize::from(is_ipv4)],
+                    Some(layout),
+                )
+            }
         };
-        DatagramService::new(service, affinity)
+        DatagramService {
+            id_layout,
+            ..DatagramService::new(service, affinity)
+        }
     }));
     let [gateway] = cluster.add_gateways();
     let (address, host) = (cluster.get_address(gateway), cluster.add_client(1));
@@ -129,13 +149,21 @@ pub fn create_corpus() -> Vec<Vec<u8>> {
                 (build_datagram_packet(&flow, &[7; 1300]), Vec::new());
             (IpPacket::parse(&long_request).expect("it is valid"))
                 .split_packet(1, 1, |bytes| fragments.push(bytes.to_vec()));
-            corpus.extend([vec![request, error], fragments].map(|packets| {
-                Vec::from_iter(
-                    packets
-                        .iter()
-                        .flat_map(|own| [&(own.len() as u16).to_be_bytes(), &own[..]].concat()),
-                )
-            }));
+            // Both DTLS 1.3 and QUIC find an id in it. Its length selects the layout.
+            let [first, second, third] = [0, 1, 2].map(|length| {
+                let payload = [&b"\x3c\0\x01id"[..], &[0; 2][..length]].concat();
+                let opening = build_datagram_packet(&flow, b"\xc0");
+                vec![opening, build_datagram_packet(&flow, &payload)]
+            });
+            corpus.extend(
+                [vec![request, error], fragments, first, second, third].map(|packets| {
+                    Vec::from_iter(
+                        packets
+                            .iter()
+                            .flat_map(|own| [&(own.len() as u16).to_be_bytes(), &own[..]].concat()),
+                    )
+                }),
+            );
         }
     }
     corpus

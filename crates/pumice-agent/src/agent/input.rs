@@ -164,6 +164,8 @@ impl Agent {
             | Frame::DatagramForward { .. }
             | Frame::DatagramDirect { .. }
             | Frame::DatagramHeld { .. }
+            | Frame::DatagramIdentified { .. }
+            | Frame::ConnectionQuery { .. }
             | Frame::DatagramQuery { .. }
             | Frame::DatagramOpen { .. }
             | Frame::DatagramYield { .. }

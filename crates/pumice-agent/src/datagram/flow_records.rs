@@ -53,8 +53,9 @@ pub(super) struct Record {
     pub saved: SavedRecord,
     /// That of the client's latest datagram.
     pub gateway: GatewayKey,
-    stage: Stage,
-    has_request: bool,
+    pub stage: Stage,
+    /// When the client has last sent a datagram to this process.
+    pub requested_at: Option<Instant>,
     end_time: Instant,
     /// Its key in [`FlowRecords::timers`], which is not after `end_time`.
     check_time: Instant,
@@ -175,7 +176,7 @@ impl FlowRecords {
             saved,
             gateway: GatewayKey::NONE,
             stage,
-            has_request: stage != Stage::Unanswered,
+            requested_at: None,
             end_time,
             check_time: end_time,
             recheck_time: now + RECHECK_INTERVAL,
@@ -235,7 +236,7 @@ impl FlowRecords {
         };
         (record.gateway, record.saved.is_internal) = (gateway, is_internal);
         (self.closed_ports).record_request(now, record.saved.inner_tuple.destination);
-        if !std::mem::replace(&mut record.has_request, true) {
+        if record.requested_at.replace(now).is_none() && record.stage == Stage::Unanswered {
             record.end_time = now + UNANSWERED_TIMEOUT.min(record.saved.offer.get_idle_timeout());
         }
         record.stage != Stage::Unanswered && self.renew_record(now, tuple, Stage::Established)

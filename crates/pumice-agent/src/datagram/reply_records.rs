@@ -51,6 +51,8 @@ pub(super) struct Placement {
     pub offer: DirectOffer,
     pub gateway: GatewayKey,
     pub is_internal: bool,
+    /// When it has arrived, if it has a connection id.
+    pub identified_at: Option<Instant>,
 }
 
 impl ReplyRecord {
@@ -110,10 +112,11 @@ impl ReplyRecords {
             service: tuple.destination,
             client_port: tuple.source.port,
             placement,
-            is_lasting: self
-                .records
-                .get(now, &key)
-                .is_some_and(|own| own.is_lasting),
+            is_lasting: placement.identified_at.is_some()
+                || self
+                    .records
+                    .get(now, &key)
+                    .is_some_and(|own| own.is_lasting),
         };
         self.renew_record(now, key, record);
         Some(inner_tuple)
@@ -132,6 +135,7 @@ impl ReplyRecords {
                 },
                 gateway: GatewayKey::NONE,
                 is_internal: saved.is_internal,
+                identified_at: None,
             },
             is_lasting: true,
         };
@@ -143,6 +147,11 @@ impl ReplyRecords {
             self.insert_saved_reply(now, saved);
         }
         is_valid
+    }
+
+    /// How the latest datagram that the server has seen with `inner_tuple` has arrived.
+    pub fn get_placement(&self, now: Instant, inner_tuple: &Tuple) -> Option<Placement> {
+        Some(self.records.get(now, &inner_tuple.reverse())?.placement)
     }
 
     pub fn has_record(&self, now: Instant, inner_tuple: &Tuple) -> bool {
@@ -275,6 +284,7 @@ mod tests {
             },
             gateway: GatewayKey::NONE,
             is_internal: false,
+            identified_at: None,
         };
         let mut insert_record = |tuple| {
             (records.insert_record(Instant::ZERO, &tuple, server, placement, |_| false)).unwrap()

@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use pumice_wire::{
-    Claims, DatagramPacket, FlowKey, FragmentKey, Frame, FrameParts, HeartbeatAck, InnerAddress,
-    Instant, IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
-    REASSEMBLY_TIMEOUT, Reassembler, ServiceId, ServiceOffer, Tuple, Unreachable, Verdict,
-    hash_tuple, join_fragments,
+    Claims, ConnectionId, ConnectionOffer, DatagramPacket, DirectOffer, FlowKey, FragmentKey,
+    Frame, FrameParts, HeartbeatAck, InnerAddress, Instant, IpPacket, LinkToken, PacketInfo,
+    PacketKind, ParseError, PortGrant, Protocol, REASSEMBLY_TIMEOUT, Reassembler, RecordState,
+    ServiceId, ServiceOffer, Tuple, Unreachable, Verdict, hash_tuple, join_fragments,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::absence::AbsenceDetector;
 use super::affinity::{Server, TupleAffinity};
+use super::connection_ids::{ConnectionIds, SavedConnectionId};
 use super::flow_records::{SavedRecord, Stage};
 use super::gateway_probes::{GatewayProbes, MAX_EVIDENCE_AGE};
 use super::grants::{Grants, RequestTimeout};
@@ -29,6 +30,9 @@ use crate::plain::Thresholds;
 
 /// A draining backend stays this long after its latest datagram, for the reply and for lagging gateways.
 const DRAIN_DELAY: Duration = Duration::from_secs(2);
+/// A new connection id on a tuple that its client has used this recently belongs to that client. No NAT gives a port
+/// to another client so soon.
+const TUPLE_REUSE_DELAY: Duration = Duration::from_secs(10);
 /// A packet goes through its first choice if this many gateways are all silent.
 const MAX_CANDIDATE_COUNT: usize = 64;
 
@@ -53,6 +57,7 @@ pub(crate) struct DatagramTable {
     replies: ReplyRecords,
     affinity: TupleAffinity,
     absence: AbsenceDetector,
+    connection_ids: ConnectionIds,
     /// The payload that the server on each port has received and sent.
     payload_bytes: BTreeMap<u16, [u64; 2]>,
     probes: GatewayProbes,
@@ -76,6 +81,7 @@ impl DatagramTable {
             replies: ReplyRecords::new(),
             affinity: TupleAffinity::new(ChaCha8Rng::from_rng(&mut rng)),
             absence: AbsenceDetector::default(),
+            connection_ids: ConnectionIds::default(),
             payload_bytes: BTreeMap::new(),
             probes: GatewayProbes::default(),
             fragments: Reassembler::new(REASSEMBLY_TIMEOUT),
@@ -108,6 +114,7 @@ impl DatagramTable {
     pub fn poll_notice(&mut self) -> Option<DatagramNotice> {
         (self.affinity.records.notices.pop_front())
             .or_else(|| self.replies.notices.pop_front())
+            .or_else(|| self.connection_ids.notices.pop_front())
             .or_else(|| self.notices.pop_front())
     }
 
@@ -146,6 +153,15 @@ impl DatagramTable {
                 is_own_server(record.inner_tuple.destination)
                     && claims.allows_service(record.offer.threshold.service_id)
                     && (self.affinity.records).insert(now, record, Stage::Established)
+            }
+            SavedEntry::ConnectionId(saved) => {
+                let thresholds = &mut self.affinity.records.thresholds;
+                let is_restored = self.listeners.find_port(saved.service_id).is_some()
+                    && self.connection_ids.insert_id(now, saved, thresholds);
+                if is_restored {
+                    self.drain_end = self.drain_end.max(now + saved.get_idle_timeout());
+                }
+                is_restored
             }
             SavedEntry::Reply(reply) => {
                 is_own_server(reply.inner_tuple.source)
@@ -296,21 +312,117 @@ impl DatagramTable {
     ) -> Result<bool, ParseError> {
         let packet = DatagramPacket::parse(bytes)?;
         packet.verify_checksum()?;
-        let (records, tuple) = (&mut self.affinity.records, &packet.flow.tuple);
-        let record = records
-            .get_for_service(tuple, service_id)
-            .filter(|_| packet.flow.protocol == Protocol::Udp);
-        let Some(inner_tuple) = record.map(|record| record.saved.inner_tuple) else {
+        let tuple = &packet.flow.tuple;
+        // An error about a reply to a client that has changed its address quotes no id of the server.
+        let moved_tuple = (packet.kind == PacketKind::Error)
+            .then(|| self.find_reply_tuple(uplink, tuple, service_id))
+            .flatten();
+        let records = &mut self.affinity.records;
+        let record = records.get_for_service(tuple, service_id);
+        let inner_tuple = record.map(|own| own.saved.inner_tuple).or(moved_tuple);
+        let Some(inner_tuple) = inner_tuple.filter(|_| packet.flow.protocol == Protocol::Udp)
+        else {
             return Ok(false);
         };
         if packet.kind == PacketKind::Udp {
-            self.drain_end = uplink.now + DRAIN_DELAY;
+            self.drain_end = self.drain_end.max(uplink.now + DRAIN_DELAY);
             if records.record_request(uplink.now, tuple, arrival.key, info.is_internal) {
                 self.request_recheck(uplink, tuple);
             }
         }
         self.count_payload(&packet, inner_tuple.destination.port, 0);
         self.deliver_packet(&packet, &inner_tuple, info.fragment_length)?;
+        Ok(true)
+    }
+
+    /// The tuple with which the server of `service_id` sees `tuple`, if that has a reply record.
+    fn find_reply_tuple(
+        &self,
+        uplink: &Uplink<'_>,
+        tuple: &Tuple,
+        service_id: ServiceId,
+    ) -> Option<Tuple> {
+        let server = InnerAddress {
+            ip: uplink.claims.get_address_for(tuple.destination.ip)?,
+            port: self.listeners.find_port(service_id)?,
+        };
+        self.replies.find_inner_tuple(uplink.now, tuple, server)
+    }
+
+    /// The answer to a [`Frame::ConnectionQuery`].
+    fn get_connection_state(
+        &self,
+        uplink: &Uplink<'_>,
+        tuple: &Tuple,
+        service_id: ServiceId,
+        id: ConnectionId,
+    ) -> RecordState {
+        if self.connection_ids.has_id(service_id, id) {
+            return RecordState::Confirmed;
+        }
+        let record = self.affinity.records.get_for_service(tuple, service_id);
+        let requested_at = (record.filter(|own| own.stage != Stage::Unanswered))
+            .map(|own| own.requested_at)
+            .or_else(|| {
+                let inner_tuple = self.find_reply_tuple(uplink, tuple, service_id)?;
+                Some(
+                    self.replies
+                        .get_placement(uplink.now, &inner_tuple)?
+                        .identified_at,
+                )
+            });
+        match requested_at {
+            Some(Some(time)) if uplink.now - time < TUPLE_REUSE_DELAY => RecordState::Confirmed,
+            Some(_) => RecordState::Provisional,
+            None => RecordState::Absent,
+        }
+    }
+
+    /// Delivers the packet of a [`Frame::DatagramIdentified`], or returns false if its connection is not here.
+    fn receive_identified_packet(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        arrival: &Arrival,
+        offer: ConnectionOffer,
+        info: PacketInfo,
+        bytes: &[u8],
+    ) -> Result<bool, ParseError> {
+        let ConnectionOffer {
+            service_id,
+            idle_seconds,
+            ..
+        } = offer;
+        let (now, tuple) = (uplink.now, DatagramPacket::parse(bytes)?.flow.tuple);
+        let Some(port) = (self.listeners.find_port(service_id)).filter(|_| idle_seconds > 0) else {
+            return Ok(false);
+        };
+        if let Some(id) = offer.id {
+            match self.get_connection_state(uplink, &tuple, service_id, id) {
+                RecordState::Confirmed => {}
+                RecordState::Provisional if offer.is_unclaimed => {}
+                _ => return Ok(false),
+            }
+            let saved = SavedConnectionId {
+                service_id,
+                id,
+                tuple,
+                idle_seconds,
+            };
+            (self.connection_ids).record_packet(now, saved, &mut self.affinity.records.thresholds);
+        }
+        self.drain_end = (self.drain_end).max(now + Duration::from_secs(idle_seconds.into()));
+        if !self.receive_held_packet(uplink, arrival, service_id, info, bytes)? {
+            let placement = Placement {
+                offer: DirectOffer {
+                    port,
+                    reply_seconds: idle_seconds,
+                },
+                gateway: arrival.key,
+                is_internal: info.is_internal,
+                identified_at: Some(now),
+            };
+            self.receive_packet(uplink, bytes, info.fragment_length, Some(placement))?;
+        }
         Ok(true)
     }
 
@@ -375,6 +487,7 @@ impl DatagramTable {
             Frame::DatagramForward { token, .. }
             | Frame::DatagramDirect { token, .. }
             | Frame::DatagramHeld { token, .. }
+            | Frame::DatagramIdentified { token, .. }
                 if token != uplink.token =>
             {
                 return Err(DropReason::Unauthenticated);
@@ -392,6 +505,7 @@ impl DatagramTable {
                     offer,
                     gateway: arrival.key,
                     is_internal: info.is_internal,
+                    identified_at: None,
                 };
                 self.receive_packet(uplink, packet, info.fragment_length, Some(placement))?;
             }
@@ -408,6 +522,34 @@ impl DatagramTable {
                         frame,
                     );
                 }
+            }
+            Frame::DatagramIdentified {
+                offer,
+                info,
+                packet,
+                ..
+            } => {
+                if !self.receive_identified_packet(uplink, arrival, offer, info, packet)? {
+                    (uplink.cluster.link).push_divisible_frame(
+                        arrival.sender,
+                        &mut self.parts,
+                        frame,
+                    );
+                }
+            }
+            Frame::ConnectionQuery {
+                lookup_id,
+                tuple,
+                service_id,
+                id,
+            } => {
+                let answer = Frame::DatagramAnswer {
+                    lookup_id,
+                    tuple,
+                    state: self.get_connection_state(uplink, &tuple, service_id, id),
+                    reservation: 0,
+                };
+                uplink.cluster.link.push_answer(arrival.sender, &answer);
             }
             Frame::DatagramQuery {
                 lookup_id,
@@ -518,7 +660,7 @@ impl DatagramTable {
         match (packet.flow.protocol, packet.kind) {
             (Protocol::Udp, PacketKind::Error) => self.replies.find_inner_tuple(now, tuple, server),
             (Protocol::Udp, _) => {
-                self.drain_end = now + DRAIN_DELAY;
+                self.drain_end = self.drain_end.max(now + DRAIN_DELAY);
                 self.count_payload(packet, server.port, 0);
                 // The service may have had tuple affinity, and the record then translates the replies.
                 let records = &self.affinity.records;
@@ -550,6 +692,7 @@ impl DatagramTable {
             self.mappings.get_deadline(),
             self.grants.get_deadline(),
             self.replies.get_deadline(),
+            self.connection_ids.get_deadline(),
             self.affinity.records.get_deadline(),
             self.fragments.get_deadline(),
             self.parts.incomplete_frames.get_deadline(),
@@ -564,6 +707,7 @@ impl DatagramTable {
         self.send_requests(uplink);
         self.affinity.records.remove_expired(uplink.now);
         self.replies.remove_expired(uplink.now);
+        (self.connection_ids).remove_expired(uplink.now, &mut self.affinity.records.thresholds);
         self.fragments.drop_expired(uplink.now);
         self.parts.incomplete_frames.drop_expired(uplink.now);
         self.counters.incomplete_count +=

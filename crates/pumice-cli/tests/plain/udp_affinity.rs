@@ -2,16 +2,14 @@
 
 use std::net::UdpSocket;
 
-use pumice_testbed::{Process, wait_until};
+use pumice_testbed::{Namespace, Process, wait_until};
 
 use crate::fixture::{InsideHost, Site};
 use crate::udp_fixture::*;
 
 /// Its UDP services have the default affinity.
 fn start_affine_site(programs: &[&str]) -> Option<Site> {
-    Site::start_edited(programs, "", |config| {
-        add_udp_entries(config).replace(", affinity = 'none'", "")
-    })
+    Site::start_edited(programs, "", |config| set_affinity(config, ""))
 }
 
 /// Doubles the two `backends` and kills every gateway, twice. `check_progress` runs before and after each step.
@@ -84,33 +82,100 @@ fn wait_for_more_lines(clients: &[Process], text: &str) {
     }
 }
 
-#[test]
-fn libcoap_keeps_its_dtls_sessions() {
-    let Some(mut site) = start_affine_site(&["coap-server-openssl", "coap-client-openssl"]) else {
+/// Runs clients behind a NAT, and returns their output. If `is_rebinding`, it changes their ports at each check.
+fn run_faults_behind_nat(
+    site: &mut Site,
+    add_backend: impl Fn(&Site, usize) -> (InsideHost, Process),
+    client_command: &str,
+    progress_text: &str,
+    is_rebinding: bool,
+) -> Vec<String> {
+    let mut backends = Vec::from([1, 2].map(|id| add_backend(site, id)));
+    let (nat, client_host) = (
+        site.router.add_host("nat", 91),
+        Namespace::create("clients"),
+    );
+    nat.connect(
+        "inside",
+        &["172.31.0.1/24"],
+        &client_host,
+        "eth0",
+        &["172.31.0.2/24"],
+    );
+    client_host.run("ip route add default via 172.31.0.1");
+    add_masquerade(&nat, "eth0", "fully-random");
+    nat.run("nft add chain inet nat zones { type filter hook prerouting priority raw ; }");
+    let mut zone = 0;
+    let clients = [(); 8].map(|()| client_host.start(client_command));
+    run_faults(site, &mut backends, add_backend, || {
+        wait_for_more_lines(&clients, progress_text);
+        if is_rebinding {
+            // Former ports still pass replies, since a QUIC client that only waits for one would never send again.
+            zone += 1;
+            nat.run(&format!(
+                "nft add rule inet nat zones iifname inside ct original zone set {zone}"
+            ));
+            // An exchange may have been in flight.
+            (0..2).for_each(|_| wait_for_more_lines(&clients, progress_text));
+        }
+    });
+    Vec::from_iter(clients.iter().map(Process::read_output))
+}
+
+/// `suffix` is that of libcoap's programs.
+fn run_libcoap(edit_config: fn(String) -> String, suffix: &str, has_connection_ids: bool) {
+    let [server, client] = ["server", "client"].map(|role| format!("coap-{role}-{suffix}"));
+    let Some(mut site) = Site::start_edited(&[&server, &client, "nft"], "", edit_config) else {
         return;
     };
     // The server takes the port after that of its option for DTLS.
     let add_backend = |site: &Site, id: usize| {
         let host = add_udp_backend(site, id, "");
-        let command = format!(
-            "coap-server-openssl -A 10.0.0.{id} -p {} -k secret",
-            UDP_PORT - 1
-        );
+        let command = format!("{server} -A 10.0.0.{id} -p {} -k secret", UDP_PORT - 1);
         let server = host.namespace.start(&command);
         (host, server)
     };
-    let mut backends = Vec::from([1, 2].map(|id| add_backend(&site, id)));
-    // Each sends a request a second in one session, which another backend could not decrypt.
-    let command = "stdbuf -oL coap-client-openssl -k secret -u user -G 250 -B 250 -v 6 coaps://192.0.2.1:80/time";
-    let clients = [(); 8].map(|()| site.peer.start(command));
-    run_faults(&mut site, &mut backends, add_backend, || {
-        wait_for_more_lines(&clients, "c:2.05");
-    });
+    // Each sends a request a second in one session, which another backend could not decrypt. The option that
+    // negotiates an id also changes the client's own port, after this many packets.
+    let id_option = if has_connection_ids { "-d 250" } else { "" };
+    let command = format!(
+        "stdbuf -oL {client} {id_option} -k secret -u user -G 250 -B 250 -v 6 coaps://192.0.2.1:80/time"
+    );
+    run_faults_behind_nat(
+        &mut site,
+        add_backend,
+        &command,
+        "c:2.05",
+        has_connection_ids,
+    );
+}
+
+fn set_affinity(config: String, keys: &str) -> String {
+    add_udp_entries(config).replace(", affinity = 'none'", keys)
+}
+
+const DTLS_KEYS: &str = ", affinity = 'dtls', connection_id_length = 4";
+
+#[test]
+fn libcoap_keeps_its_dtls_sessions() {
+    run_libcoap(|config| set_affinity(config, ""), "openssl", false);
 }
 
 #[test]
-fn ngtcp2_keeps_its_quic_connections() {
-    let Some(mut site) = start_affine_site(&["gtlsserver", "gtlsclient", "openssl"]) else {
+fn libcoap_without_connection_ids_keeps_its_sessions_by_tuple() {
+    run_libcoap(|config| set_affinity(config, DTLS_KEYS), "openssl", false);
+}
+
+/// Build libcoap with `cmake -DDTLS_BACKEND=mbedtls`, and put its programs on `PATH` with the suffix `-mbedtls`.
+#[test]
+#[ignore = "it needs libcoap 4.3.5 with Mbed TLS 3.6, which Debian lacks"]
+fn libcoap_keeps_its_dtls_sessions_through_changes_of_port() {
+    run_libcoap(|config| set_affinity(config, DTLS_KEYS), "mbedtls", true);
+}
+
+fn run_ngtcp2(edit_config: fn(String) -> String, is_rebinding: bool) {
+    let programs = ["gtlsserver", "gtlsclient", "openssl", "nft"];
+    let Some(mut site) = Site::start_edited(&programs, "", edit_config) else {
         return;
     };
     let command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -keyout key.pem -out certificate.pem";
@@ -125,21 +190,31 @@ fn ngtcp2_keeps_its_quic_connections() {
         let server = site.start_program(&host.namespace, &command);
         (host, server)
     };
-    let mut backends = Vec::from([1, 2].map(|id| add_backend(&site, id)));
     // Linux adds no delay here, so the loss of datagrams is what slows the clients down.
     let command = "gtlsclient --no-quic-dump --no-http-dump --tx-loss=0.1 --timeout=120s --handshake-timeout=60s \
                    --nstreams=1000000 192.0.2.1 80 https://test/file";
-    let clients = [(); 6].map(|()| site.peer.start(command));
-    run_faults(&mut site, &mut backends, add_backend, || {
-        wait_for_more_lines(&clients, "[:status: 200]");
-    });
-    for client in &clients {
-        assert_eq!(
-            client
-                .read_output()
-                .matches("QUIC handshake has completed")
-                .count(),
-            1
-        );
+    for output in run_faults_behind_nat(
+        &mut site,
+        add_backend,
+        command,
+        "[:status: 200]",
+        is_rebinding,
+    ) {
+        assert_eq!(output.matches("QUIC handshake has completed").count(), 1);
+        // The server validates each new address.
+        assert_eq!(output.contains("PATH_CHALLENGE"), is_rebinding);
     }
+}
+
+#[test]
+fn ngtcp2_keeps_its_quic_connections() {
+    run_ngtcp2(|config| set_affinity(config, ""), false);
+}
+
+#[test]
+fn ngtcp2_keeps_its_quic_connections_through_changes_of_port() {
+    run_ngtcp2(
+        |config| set_affinity(config, ", affinity = 'quic', connection_id_length = 8"),
+        true,
+    );
 }

@@ -58,6 +58,8 @@ struct ServiceEntry {
     affinity: Option<Affinity>,
     #[serde(skip_serializing_if = "is_default")]
     idle_timeout_millis: Option<u64>,
+    #[serde(skip_serializing_if = "is_default")]
+    id_layout: Option<crate::IdLayout>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -97,6 +99,7 @@ impl Entries {
                 fails_closed: balancing.fails_closed,
                 holder_timeout_millis: (balancing.holder_timeout).map(|own| own.as_millis() as u64),
                 affinity: udp.map(|own| own.affinity),
+                id_layout: udp.and_then(|own| own.id_layout),
                 idle_timeout_millis: (udp.map(|own| own.idle_timeout))
                     .filter(|&timeout| timeout != DatagramService::DEFAULT_IDLE_TIMEOUT)
                     .map(|timeout| timeout.as_millis() as u64),
@@ -248,6 +251,7 @@ fn add_service(shared: &mut SharedConfig, address: SocketAddr, entry: ServiceEnt
         Some(affinity) => (shared.datagram_services).push(DatagramService {
             service,
             affinity,
+            id_layout: entry.id_layout,
             idle_timeout: (entry.idle_timeout_millis)
                 .map_or(DatagramService::DEFAULT_IDLE_TIMEOUT, Duration::from_millis),
         }),

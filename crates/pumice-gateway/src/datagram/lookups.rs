@@ -2,12 +2,14 @@
 //!
 //! The **target** is asked first, and reserves the tuple. A **round** then asks the other candidates, and only
 //! one that began after the reservation may open the flow. `journal/udp-tuple-affinity.md` has the reasons.
+//!
+//! A search for a connection id asks in the same order and then all other backends, and opens nothing.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{EndpointId, FlowOffer, Instant, PacketInfo, RecordState, Tuple};
+use pumice_wire::{ConnectionId, EndpointId, FlowOffer, Instant, PacketInfo, RecordState, Tuple};
 
 use crate::DropReason;
 
@@ -65,6 +67,10 @@ pub(crate) struct FlowLookup {
     pub id: u64,
     /// It has none if the holder of a provisional record has asked for it.
     pub packets: Vec<HeldPacket>,
+    /// That of its first packet, which it then searches for instead of the tuple.
+    pub connection_id: Option<ConnectionId>,
+    /// How many of the last candidates have no threshold for the tuple, until the search has paid for those.
+    pub unlikely_count: usize,
     pub target: Option<(EndpointId, FlowOffer)>,
     /// The target's latest answer.
     pub target_state: Option<RecordState>,
@@ -108,6 +114,12 @@ impl FlowLookup {
         (self.round_id, self.remaining_ids) = (Some(round_id), candidate_ids);
         (self.provisional_id, self.pending_ids) = (None, Vec::new());
         self.evaluate_round(if is_busy { 1 } else { usize::MAX })
+    }
+
+    /// The number of unlikely candidates, if [`Self::take_candidates`] with `count` would return the first of them.
+    pub fn take_unlikely_count(&mut self, count: usize) -> Option<usize> {
+        (self.remaining_ids.len().saturating_sub(count) < self.unlikely_count)
+            .then(|| std::mem::take(&mut self.unlikely_count))
     }
 
     /// Makes up to `count` more candidates pending, and returns them.
@@ -166,7 +178,9 @@ impl FlowLookup {
     /// A silent target or candidate delays only a new flow.
     pub fn handle_tick(&mut self) -> Step {
         self.tick_count += 1;
-        match self.find_provisional_holder() {
+        // A connection id may belong to any backend that has not been asked.
+        let has_asked_all = self.connection_id.is_none() || self.remaining_ids.is_empty();
+        match self.find_provisional_holder().filter(|_| has_asked_all) {
             Some(holder_id) if self.tick_count > 1 && !self.packets.is_empty() => {
                 self.is_complete = false;
                 Step::UseProvisional(holder_id)

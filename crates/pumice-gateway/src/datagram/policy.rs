@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use ipnet::IpNet;
-use pumice_wire::{FlowKey, InnerAddress, Protocol, ServiceId};
+use pumice_wire::{
+    ConnectionId, DatagramPacket, EndpointId, FlowKey, InnerAddress, PacketKind, Protocol,
+    ServiceId, find_dtls_id, find_quic_id,
+};
 
 use crate::keys::KeyedHasher;
 use crate::policy::ServicePolicy;
@@ -22,6 +25,8 @@ pub struct DatagramService {
     pub affinity: Affinity,
     /// How long a flow with affinity lasts without a datagram.
     pub idle_timeout: Duration,
+    /// What gateways read of a connection id. It counts only with [`Affinity::Dtls`] and [`Affinity::Quic`].
+    pub id_layout: Option<IdLayout>,
 }
 
 impl DatagramService {
@@ -34,6 +39,7 @@ impl DatagramService {
             service,
             affinity,
             idle_timeout: Self::DEFAULT_IDLE_TIMEOUT,
+            id_layout: None,
         }
     }
 }
@@ -46,15 +52,71 @@ pub enum Affinity {
     None,
     /// A record at that backend, which gateways look up by the client's address and port.
     Tuple,
+    /// The same, but a DTLS record with a connection id follows that id.
+    Dtls,
+    /// The same, but a QUIC packet with a short header follows its connection id.
+    Quic,
+}
+
+/// The part of a server's connection ids that leads to its backend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IdLayout {
+    /// The backend remembers this many leading bytes of each id, and gateways search for them.
+    Prefix(u8),
+    /// These bytes are the backend's endpoint identifier.
+    ServerId(ServerIdField),
+}
+
+/// The bytes of a connection id that are a big-endian endpoint identifier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerIdField {
+    /// The index of the first.
+    pub offset: u8,
+    /// From 1 to 4.
+    pub length: u8,
+}
+
+/// What a client's packet says about its backend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PacketId {
+    Connection(ConnectionId),
+    Server(EndpointId),
 }
 
 pub(crate) struct DatagramServicePolicy {
     pub common: ServicePolicy,
     pub idle_seconds: u32,
     affinity: Affinity,
+    id_layout: Option<IdLayout>,
 }
 
 impl DatagramServicePolicy {
+    /// The id in the IP packet `bytes`, if it has one that the service's affinity follows.
+    pub fn read_packet_id(&self, bytes: &[u8]) -> Option<PacketId> {
+        let layout = self.id_layout?;
+        let packet =
+            (DatagramPacket::parse(bytes).ok()).filter(|own| own.kind == PacketKind::Udp)?;
+        let id_bytes = match self.affinity {
+            Affinity::Dtls => find_dtls_id(packet.get_payload())?,
+            Affinity::Quic => find_quic_id(packet.get_payload())?,
+            Affinity::None | Affinity::Tuple => return None,
+        };
+        Some(match layout {
+            IdLayout::Prefix(length) => {
+                let (mut id, range) = (ConnectionId::default(), ..usize::from(length));
+                id.get_mut(range)?.copy_from_slice(id_bytes.get(range)?);
+                PacketId::Connection(id)
+            }
+            IdLayout::ServerId(ServerIdField { offset, length }) => {
+                let field = id_bytes.get(offset.into()..)?.get(..length.into())?;
+                let number = (field.iter()).fold(0, |number, &byte| number << 8 | u32::from(byte));
+                PacketId::Server(EndpointId(number))
+            }
+        })
+    }
+
     pub fn has_affinity(&self) -> bool {
         self.affinity != Affinity::None
     }
@@ -83,6 +145,7 @@ impl DatagramPolicy {
             idle_seconds: (own.idle_timeout.as_millis().div_ceil(1000).try_into())
                 .unwrap_or(u32::MAX),
             affinity: own.affinity,
+            id_layout: own.id_layout,
         };
         let prefixes = shared.iter_plain_prefixes().chain(retired_prefixes);
         Self {

@@ -87,6 +87,12 @@ impl HolderIndex {
         time <= *limit.unwrap_or(&self.complete_at)
     }
 
+    /// The endpoints that have a threshold for `service_id`, whatever it covers.
+    pub fn iter_service_holders(&self, service_id: ServiceId) -> impl Iterator<Item = EndpointId> {
+        let lists = self.holders.get(&service_id).into_iter().flatten();
+        lists.flat_map(|list| list.endpoint_ids.iter().copied())
+    }
+
     /// The candidates with their scores under the weights of `balancer`. The lowest is the most likely holder's.
     pub fn iter_candidates(
         &self,

@@ -7,16 +7,18 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
 use pumice_wire::{
-    DatagramPacket, EndpointId, FlowKey, FlowOffer, Frame, LinkToken, MIN_ABSENCE_TIMEOUT,
-    PacketInfo, PacketKind, Protocol, RecordState, RefuseReason, ServiceId, Threshold, Tuple,
-    compute_draw,
+    ConnectionId, ConnectionOffer, DatagramPacket, EndpointId, FlowKey, FlowOffer, Frame,
+    LinkToken, MIN_ABSENCE_TIMEOUT, PacketInfo, PacketKind, Protocol, RecordState, RefuseReason,
+    ServiceId, Threshold, Tuple, compute_draw,
 };
 
 use super::Turn;
 use super::input::Input;
 use super::placement::Failure;
 use super::scheduling::Request;
-use crate::datagram::{DatagramServicePolicy, FlowLookup, HeldPacket, PacketOrigin, Step};
+use crate::datagram::{
+    DatagramServicePolicy, FlowLookup, HeldPacket, PacketId, PacketOrigin, Step,
+};
 use crate::directory::Endpoint;
 use crate::limits::Client;
 use crate::plain::HolderCache;
@@ -32,6 +34,9 @@ const MAX_REJECTION_COUNT: u8 = 8;
 const MAX_PACKET_AGE: Duration = Duration::from_secs(2);
 /// The queued lookups that a worker starts in a second while TCP flows wait for their recovery.
 const BACKLOG_LOOKUP_RATE: u32 = 2000;
+/// The queries that a worker may spend in a second on backends that have no threshold for a connection id's tuple.
+/// Anybody can forge an id, which then costs one for each backend.
+const SEARCH_QUERY_RATE: usize = 200_000;
 /// With this many lookups or with unread input, a worker asks one candidate and two more for each denial.
 const BUSY_LOOKUP_COUNT: usize = 256;
 /// Peers' lists of endpoints are this many periods old at most, while all agree.
@@ -47,12 +52,19 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         let tuple = packet.flow.tuple;
         let cache = self.state.datagrams.holders.as_ref();
-        let holder = (cache.and_then(|cache| cache.find_holder(&tuple)))
+        let packet_id = service.read_packet_id(packet.ip.bytes);
+        let holder_id = match packet_id {
+            Some(PacketId::Server(id)) => Some(id),
+            _ => cache.and_then(|cache| cache.find_holder(&tuple)),
+        };
+        let holder = holder_id
             .and_then(|id| self.snapshot.directory.get_leased(self.now, id))
             .filter(|holder| offers_service(holder, service.common.service_id));
         if let Some(holder) = holder {
-            self.send_to_holder(holder, service, &tuple, packet.ip.bytes, origin);
+            self.send_to_holder(holder, service, &tuple, packet.ip.bytes, origin, None);
             return Ok(());
+        } else if let Some(PacketId::Server(_)) = packet_id {
+            return self.fail_datagram(packet, origin, Failure::Unreachable, None);
         }
         let packet = HeldPacket {
             bytes: packet.ip.bytes.into(),
@@ -61,6 +73,11 @@ impl<'a> Turn<'a> {
         };
         if !self.state.datagrams.lookups.insert(tuple, Some(packet))? {
             return Ok(());
+        }
+        if let (Some(PacketId::Connection(id)), Some(lookup)) =
+            (packet_id, self.get_flow_lookup(&tuple))
+        {
+            lookup.connection_id = Some(id);
         }
         self.count_event(Event::CacheMiss);
         let target = self.find_target(service, &tuple, origin, None).ok();
@@ -263,11 +280,20 @@ impl<'a> Turn<'a> {
         let Some(service) = self.find_affine_service(tuple) else {
             return self.drop_flow_lookup(tuple, DropReason::UnknownDestination);
         };
-        let query = Frame::DatagramQuery {
-            lookup_id,
-            tuple: *tuple,
-            service_id: service.common.service_id,
-            offer,
+        let service_id = service.common.service_id;
+        let query = match (self.get_flow_lookup(tuple)).and_then(|own| own.connection_id) {
+            Some(id) => Frame::ConnectionQuery {
+                lookup_id,
+                tuple: *tuple,
+                service_id,
+                id,
+            },
+            None => Frame::DatagramQuery {
+                lookup_id,
+                tuple: *tuple,
+                service_id,
+                offer,
+            },
         };
         self.state.datagrams.lookups.record_query(tuple);
         self.send_to_backend(endpoint_id, &query);
@@ -302,9 +328,22 @@ impl<'a> Turn<'a> {
                     && compute_draw(hashes[own.kind as usize], *id) <= own.max_draw
             })
             .map(|&(id, _)| id);
-        let ids = IndexSet::<_, FixedState>::from_iter(
+        let mut ids = IndexSet::<_, FixedState>::from_iter(
             candidates.into_iter().map(|(_, id)| id).chain(raised_ids),
         );
+        let likely_count = ids.len();
+        let is_search =
+            (self.get_flow_lookup(tuple)).is_some_and(|own| own.connection_id.is_some());
+        if is_search {
+            ids.extend(snapshot.plain.holders.iter_service_holders(service_id));
+            let raised = holders.raised_thresholds.iter();
+            ids.extend(
+                raised
+                    .filter(|own| own.1.service_id == service_id)
+                    .map(|own| own.0),
+            );
+        }
+        let unlikely_count = ids.len() - likely_count;
         let mut candidate_ids = Vec::from_iter(ids.into_iter().rev());
         let mut is_complete = self.has_evidence(service_id);
         let mut is_blocked = !self.is_warm() || holders.lacks_threshold(now, service_id);
@@ -318,7 +357,8 @@ impl<'a> Turn<'a> {
             is_blocked |= !holders.can_skip_backend(now, service_id, id, lease_end);
             false
         });
-        let is_busy = self.state.admission.has_unread_input()
+        let is_busy = is_search
+            || self.state.admission.has_unread_input()
             || self.state.datagrams.lookups.len() >= BUSY_LOOKUP_COUNT;
         let round_id = self.state.datagrams.lookups.allocate_id();
         let Some(lookup) = self.get_flow_lookup(tuple) else {
@@ -326,6 +366,7 @@ impl<'a> Turn<'a> {
         };
         candidate_ids.retain(|&id| Some(id) != lookup.get_target_id());
         (lookup.is_complete, lookup.is_blocked) = (is_complete, is_blocked);
+        lookup.unlikely_count = unlikely_count;
         let step = lookup.start_round(round_id, candidate_ids, is_busy);
         self.take_flow_step(tuple, step);
     }
@@ -361,14 +402,16 @@ impl<'a> Turn<'a> {
                 .is_some_and(|gaps| gaps.silent_since.is_none() && gaps.better_peers.is_empty())
     }
 
-    /// A peer that may reach a backend of `service_id` which this gateway cannot.
-    fn find_better_peer(&self, service_id: ServiceId, hash: u64) -> Option<SocketAddr> {
+    /// A peer that may reach a backend for `tuple` which this gateway cannot.
+    fn find_better_peer(&self, tuple: &Tuple) -> Option<SocketAddr> {
+        let service_id = self.find_affine_service(tuple)?.common.service_id;
         let addresses = &self
             .snapshot
             .datagram_holders
             .gaps
             .get(&service_id)?
             .better_peers;
+        let hash = (self.snapshot.policy.placement_hasher).hash(&(*tuple, self.now.as_micros()));
         Some(addresses[(hash as usize).checked_rem(addresses.len())?])
     }
 
@@ -384,7 +427,16 @@ impl<'a> Turn<'a> {
             Step::StartRound => self.start_flow_round(&tuple),
             Step::Widen(count) => {
                 let round_id = lookup.round_id.unwrap_or_default();
-                for candidate_id in lookup.take_candidates(count) {
+                let unlikely_count = lookup.take_unlikely_count(count);
+                let candidate_ids = lookup.take_candidates(count);
+                if let Some(query_count) = unlikely_count {
+                    let rate = SEARCH_QUERY_RATE.div_ceil(query_count) as u32;
+                    if !(self.state.datagrams.search_budget).try_acquire(self.now, rate) {
+                        return self.drop_flow_lookup(&tuple, DropReason::DatagramShed);
+                    }
+                    self.count_event(Event::ConnectionIdSearched);
+                }
+                for candidate_id in candidate_ids {
                     self.send_flow_query(candidate_id, round_id, &tuple, None);
                 }
             }
@@ -396,6 +448,10 @@ impl<'a> Turn<'a> {
                 }
                 self.deliver_packets(&tuple, holder_id, Event::SessionRecovered);
             }
+            Step::UseProvisional(holder_id) if lookup.connection_id.is_some() => {
+                self.end_failed_search(&tuple, Some(holder_id));
+            }
+            Step::Place if lookup.connection_id.is_some() => self.end_failed_search(&tuple, None),
             Step::UseProvisional(holder_id) => {
                 if lookup.is_complete && provisional_target_id == Some(holder_id) {
                     self.send_open(holder_id, tuple, reservation, true);
@@ -461,9 +517,7 @@ impl<'a> Turn<'a> {
     fn open_datagram_flow(&mut self, tuple: &Tuple) {
         self.release_flow_slot(tuple);
         let service = self.find_affine_service(tuple);
-        let hash = (self.snapshot.policy.placement_hasher).hash(&(*tuple, self.now.as_micros()));
-        let better_peer =
-            service.and_then(|own| self.find_better_peer(own.common.service_id, hash));
+        let better_peer = self.find_better_peer(tuple);
         let (Some(service), Some(lookup)) = (service, self.get_flow_lookup(tuple)) else {
             return self.drop_flow_lookup(tuple, DropReason::UnknownDestination);
         };
@@ -496,6 +550,30 @@ impl<'a> Turn<'a> {
                 return self.deliver_packets(tuple, target_id, Event::DatagramFlowPlaced);
             }
         };
+        self.fail_flow_lookup(tuple, failure, better_peer);
+    }
+
+    /// Ends a search for a connection id that no backend has claimed. The id then belongs to the idle flow of `tuple`
+    /// at `holder_id`, unless a backend that this gateway could not ask may have it.
+    fn end_failed_search(&mut self, tuple: &Tuple, holder_id: Option<EndpointId>) {
+        let better_peer = self.find_better_peer(tuple);
+        let is_blocked = self.get_flow_lookup(tuple).is_some_and(|lookup| {
+            let is_relayed = (lookup.packets.first()).is_some_and(|own| own.origin.is_relayed);
+            lookup.is_blocked || better_peer.is_some() && !is_relayed
+        });
+        match holder_id {
+            _ if is_blocked => self.fail_flow_lookup(tuple, Failure::Unreachable, better_peer),
+            Some(holder_id) => self.deliver_packets(tuple, holder_id, Event::SessionRecovered),
+            None => self.drop_flow_lookup(tuple, DropReason::UnknownConnectionId),
+        }
+    }
+
+    fn fail_flow_lookup(
+        &mut self,
+        tuple: &Tuple,
+        failure: Failure,
+        better_peer: Option<SocketAddr>,
+    ) {
         for held in self.remove_flow_lookup(tuple) {
             let result = (DatagramPacket::parse(&held.bytes).map_err(DropReason::from))
                 .and_then(|packet| self.fail_datagram(&packet, held.origin, failure, better_peer));
@@ -521,6 +599,9 @@ impl<'a> Turn<'a> {
         if let Some(cache) = &mut state.holders {
             cache.insert(tuple, holder_id);
         }
+        let searched_id = self
+            .get_flow_lookup(tuple)
+            .and_then(|own| own.connection_id);
         let packets = self.remove_flow_lookup(tuple);
         if let Some(first) = packets.first() {
             self.count_event(event);
@@ -531,7 +612,14 @@ impl<'a> Turn<'a> {
         }
         for packet in packets {
             match self.now - packet.arrived_at < MAX_PACKET_AGE {
-                true => self.send_to_holder(holder, service, tuple, &packet.bytes, packet.origin),
+                true => self.send_to_holder(
+                    holder,
+                    service,
+                    tuple,
+                    &packet.bytes,
+                    packet.origin,
+                    searched_id,
+                ),
                 false => self.state.counters.count_drop(DropReason::RecoveryFailed),
             }
         }
@@ -544,16 +632,42 @@ impl<'a> Turn<'a> {
         tuple: &Tuple,
         packet: &[u8],
         origin: PacketOrigin,
+        searched_id: Option<ConnectionId>,
     ) {
         if origin.return_count == 0 {
             self.count_datagram(tuple, "forwarded");
         }
-        let frame = Frame::DatagramHeld {
-            token: holder.link_token,
-            return_count: origin.return_count,
-            service_id: service.common.service_id,
-            info: origin.info,
-            packet,
+        let (token, service_id) = (holder.link_token, service.common.service_id);
+        let PacketOrigin {
+            return_count, info, ..
+        } = origin;
+        let frame = match service.read_packet_id(packet) {
+            None => Frame::DatagramHeld {
+                token,
+                return_count,
+                service_id,
+                info,
+                packet,
+            },
+            Some(packet_id) => {
+                let id = match packet_id {
+                    PacketId::Connection(id) => Some(id),
+                    PacketId::Server(_) => None,
+                };
+                let offer = ConnectionOffer {
+                    service_id,
+                    idle_seconds: service.idle_seconds,
+                    id,
+                    is_unclaimed: id == searched_id,
+                };
+                Frame::DatagramIdentified {
+                    token,
+                    return_count,
+                    offer,
+                    info,
+                    packet,
+                }
+            }
         };
         self.forward_to_endpoint(holder, &frame);
     }

@@ -43,6 +43,13 @@ impl<'a> Turn<'a> {
                     info,
                     packet,
                     ..
+                }
+                | &Frame::DatagramIdentified {
+                    token,
+                    return_count,
+                    info,
+                    packet,
+                    ..
                 },
                 _,
             ) => self.handle_datagram_return(input, token, (return_count, info), packet),

@@ -154,6 +154,7 @@ impl<'a> Turn<'a> {
             | Frame::DatagramForward { .. }
             | Frame::DatagramRelay { .. }
             | Frame::DatagramHeld { .. }
+            | Frame::DatagramIdentified { .. }
             | Frame::DatagramAnswer { .. }
             | Frame::DatagramRecheck { .. }
             | Frame::MappingRequest { .. } => self.handle_datagram_frame(input, &frame),

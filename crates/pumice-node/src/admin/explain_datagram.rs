@@ -28,7 +28,7 @@ pub(super) async fn explain_datagram(
                 address: address.into(),
             },
             match has_affinity {
-                true => "A UDP service with tuple affinity has the address. A new flow opens at this backend, and one that another backend holds stays there.",
+                true => "A UDP service with tuple affinity has the address. A new flow opens at this backend, and one that another backend holds, by its tuple or its connection id, stays there.",
                 false => "A UDP service without affinity has the address. A hash picks the backend for each datagram, so the flow may move when the backends or their weights change.",
             }.into(),
         ),

@@ -200,6 +200,12 @@ pub struct ServiceConfig {
     /// How long a UDP flow with affinity lasts without a datagram.
     #[serde(default, skip_serializing_if = "is_default")]
     pub idle_timeout: Option<ConfigDuration>,
+    /// With the affinity `dtls` or `quic`: how many leading bytes tell the servers' connection ids apart.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub connection_id_length: Option<u8>,
+    /// Instead of that: the bytes of those ids that are their backend's endpoint identifier.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub server_id: Option<pumice_gateway::ServerIdField>,
     /// Who may connect to `address`. Without it, only inside endpoints may, and loading warns.
     #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
     pub access: Option<Access>,
@@ -235,6 +241,8 @@ impl ServiceConfig {
             protocol: Default::default(),
             affinity: None,
             idle_timeout: None,
+            connection_id_length: None,
+            server_id: None,
             access: Some(Access::Public),
             allowed_sources: None,
             limits: Limits::default(),

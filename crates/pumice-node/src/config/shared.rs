@@ -6,7 +6,9 @@ use std::path::Path;
 
 use ipnet::IpNet;
 use pumice_config::{ConfigError, PortRange, load_text, parse_toml};
-use pumice_gateway::{Balancing, DatagramService, Limits, OutsideRoute, Service, SharedConfig};
+use pumice_gateway::{
+    Balancing, DatagramService, IdLayout, Limits, OutsideRoute, Service, SharedConfig,
+};
 use pumice_wire::{EndpointId, Protocol, ServiceId};
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +119,8 @@ impl SharedKeys {
         let datagram_services = self.services.iter().filter_map(|service| {
             Some(DatagramService {
                 affinity: service.get_affinity()?,
+                id_layout: (service.connection_id_length.map(IdLayout::Prefix))
+                    .or(service.server_id.map(IdLayout::ServerId)),
                 idle_timeout: (service.idle_timeout)
                     .map_or(DatagramService::DEFAULT_IDLE_TIMEOUT, |own| own.0),
                 service: build_service(service),
@@ -234,7 +238,14 @@ impl From<&SharedConfig> for SharedKeys {
         let mut services = Vec::from_iter(services.map(|(service, udp)| {
             let balancing = config.get_balancing(service.service_id);
             let name = config.service_names.get(&service.service_id);
+            let (connection_id_length, server_id) = match udp.and_then(|own| own.id_layout) {
+                Some(IdLayout::Prefix(length)) => (Some(length), None),
+                Some(IdLayout::ServerId(field)) => (None, Some(field)),
+                None => (None, None),
+            };
             ServiceConfig {
+                connection_id_length,
+                server_id,
                 name: name.cloned().unwrap_or_default(),
                 address: service.address.into(),
                 protocol: udp.map_or(Protocol::Tcp, |_| Protocol::Udp),
@@ -299,6 +310,8 @@ mod tests {
                 {name = 'b', address = '192.0.2.1:80', access = 'inside', algorithm = 'source-affinity', slow_start = '1500ms', holder_timeout = '10s', fail_open = false},
                 {name = 'a', address = '[2001:db8::1]:80', access = 'public', allowed_sources = ['10.0.0.0/8'], limits = {connections = 7}},
                 {name = 'c', address = '[2001:db8::1]:80', access = 'public', protocol = 'udp', affinity = 'tuple', idle_timeout = '2h'},
+                {name = 'd', address = '[2001:db8::1]:81', access = 'public', protocol = 'udp', affinity = 'dtls', connection_id_length = 6},
+                {name = 'e', address = '[2001:db8::1]:82', access = 'public', protocol = 'udp', affinity = 'quic', server_id = {offset = 1, length = 2}},
             ]
             egress = [
                 {inner = '10.0.0.9', public = '198.51.100.9', ports = '2000-2999', destinations = ['100.64.0.0/10']},

@@ -127,6 +127,26 @@ fn each_invalid_value_names_its_key_and_cause() {
             "`affinity = \"tuple\"`",
         ),
         (
+            "plain = {}\nservices = [{name = 'a', address = '192.0.2.1:443', protocol = 'udp', affinity = 'quic'}]",
+            "services[0].affinity",
+            "exactly one of",
+        ),
+        (
+            "plain = {}\nservices = [{name = 'a', address = '192.0.2.1:443', protocol = 'udp', affinity = 'DTLS', connection_id_length = 17}]",
+            "services[0].connection_id_length",
+            "4 to 16",
+        ),
+        (
+            "plain = {}\nservices = [{name = 'a', address = '192.0.2.1:443', protocol = 'udp', connection_id_length = 8}]",
+            "services[0].connection_id_length",
+            "it needs",
+        ),
+        (
+            "plain = {}\nservices = [{name = 'a', address = '192.0.2.1:443', protocol = 'udp', affinity = 'quic', server_id = {offset = 0, length = 5}}]",
+            "services[0].server_id.length",
+            "1 to 4",
+        ),
+        (
             "plain = {}\nservices = [{name = 'coap', address = '192.0.2.1:53', protocol = 'udp', idle_timeout = '0s'}]",
             "services[0].idle_timeout",
             "1s",

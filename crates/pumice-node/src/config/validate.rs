@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use pumice_config::{ConfigDuration, ConfigError, ConfigSize, PATH_MTU_RANGE};
+use pumice_gateway::Affinity;
 use pumice_io::MAX_WORKER_COUNT;
 use pumice_wire::Protocol;
 
@@ -286,12 +287,13 @@ impl SharedKeys {
                 (Protocol::Tcp, Some(_)) => refuse(key, "it needs `protocol = \"udp\"`")?,
                 _ => {}
             }
+            check_id_layout(&format!("services[{index}]"), service)?;
             if let Some(timeout) = service.idle_timeout {
                 let key = format!("services[{index}].idle_timeout");
-                if service.get_affinity() != Some(pumice_gateway::Affinity::Tuple) {
+                if matches!(service.get_affinity(), None | Some(Affinity::None)) {
                     refuse(
                         &key,
-                        "it needs `protocol = \"udp\"` and `affinity = \"tuple\"`",
+                        "it needs `protocol = \"udp\"` and `affinity = \"tuple\"`, `\"dtls\"` or `\"quic\"`",
                     )?;
                 }
                 let range = Duration::from_secs(1).into()..=Duration::from_hours(7 * 24).into();
@@ -307,6 +309,26 @@ impl SharedKeys {
             }
         }
         Ok(())
+    }
+}
+
+fn check_id_layout(entry: &str, service: &super::ServiceConfig) -> Check {
+    let [length_key, field_key] =
+        ["connection_id_length", "server_id"].map(|key| format!("{entry}.{key}"));
+    let has_ids = matches!(service.affinity, Some(Affinity::Dtls | Affinity::Quic));
+    let affinity_cause = "it needs `affinity = \"dtls\"` or `\"quic\"`";
+    match (has_ids, service.connection_id_length, service.server_id) {
+        (false, None, None) => Ok(()),
+        (false, Some(_), _) => refuse(length_key, affinity_cause),
+        (false, _, Some(_)) => refuse(field_key, affinity_cause),
+        (true, Some(length), None) => check_range(&length_key, length, 4..=16),
+        (true, None, Some(field)) => {
+            check_range(&format!("{field_key}.length"), field.length, 1..=4)
+        }
+        (true, ..) => refuse(
+            format!("{entry}.affinity"),
+            "it needs exactly one of `connection_id_length` and `server_id`",
+        ),
     }
 }
 

@@ -11,6 +11,7 @@ mod bundling;
 mod closed_window;
 mod configuration;
 mod congestion;
+mod connection_ids;
 mod cookie_handover;
 mod datagram_idle_hosts;
 mod datagram_restarts;

@@ -1,0 +1,186 @@
+//! The connection ids that a backend has seen on its own flows. `journal/udp-connection-ids.md` has the design.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+use pumice_wire::{ConnectionId, FlowHashKind, Instant, ServiceId, Threshold, Tuple, wire_struct};
+
+use super::{DatagramNotice, EntryKey, SavedEntry};
+use crate::plain::Thresholds;
+
+/// They take about 200 MB. Beyond it, a new connection has only tuple affinity.
+const MAX_ID_COUNT: usize = 500_000;
+/// A further id replaces the oldest that its tuple has brought, so that one flow cannot fill the table.
+const MAX_IDS_PER_TUPLE: usize = 16;
+
+type Key = (ServiceId, ConnectionId);
+
+wire_struct! {
+    /// What a successor needs to claim a connection id.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct SavedConnectionId {
+        /// The service.
+        pub service_id: ServiceId,
+        /// The id.
+        pub id: ConnectionId,
+        /// That of the first packet with the id.
+        pub tuple: Tuple,
+        /// How long it lasts without a packet of the client.
+        pub idle_seconds: u32,
+    }
+}
+
+impl SavedConnectionId {
+    pub(super) fn get_idle_timeout(&self) -> Duration {
+        Duration::from_secs(self.idle_seconds.into())
+    }
+
+    /// It covers no tuple, but lists this backend among the holders of the service.
+    fn get_threshold(&self) -> Threshold {
+        Threshold {
+            service_id: self.service_id,
+            kind: FlowHashKind::Tuple,
+            max_draw: 0,
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Claim {
+    saved: SavedConnectionId,
+    end_time: Instant,
+    /// Its time in [`ConnectionIds::timers`], which is not after `end_time`.
+    check_time: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ConnectionIds {
+    /// The changes that the state file needs.
+    pub notices: VecDeque<DatagramNotice>,
+    claims: HashMap<Key, Claim>,
+    /// The oldest first.
+    keys_by_tuple: HashMap<Tuple, Vec<Key>>,
+    timers: BTreeSet<(Instant, Key)>,
+}
+
+impl ConnectionIds {
+    pub fn has_id(&self, service_id: ServiceId, id: ConnectionId) -> bool {
+        self.claims.contains_key(&(service_id, id))
+    }
+
+    /// Records a client's packet with the id of `saved`, and claims that id if it is new.
+    pub fn record_packet(
+        &mut self,
+        now: Instant,
+        saved: SavedConnectionId,
+        thresholds: &mut Thresholds,
+    ) {
+        if let Some(claim) = self.claims.get_mut(&(saved.service_id, saved.id)) {
+            claim.end_time = now + claim.saved.get_idle_timeout();
+        } else if self.insert_id(now, saved, thresholds) {
+            (self.notices).push_back(DatagramNotice::Save(SavedEntry::ConnectionId(saved)));
+        }
+    }
+
+    /// Adds a new or a restored id, unless it is present or there is no room.
+    pub fn insert_id(
+        &mut self,
+        now: Instant,
+        saved: SavedConnectionId,
+        thresholds: &mut Thresholds,
+    ) -> bool {
+        let (key, end_time) = ((saved.service_id, saved.id), now + saved.get_idle_timeout());
+        if self.claims.len() >= MAX_ID_COUNT || self.claims.contains_key(&key) {
+            return false;
+        }
+        let keys = self.keys_by_tuple.entry(saved.tuple).or_default();
+        keys.reserve_exact(1);
+        keys.push(key);
+        if keys.len() > MAX_IDS_PER_TUPLE {
+            let oldest_key = keys[0];
+            self.remove_id(oldest_key, thresholds);
+        }
+        let claim = Claim {
+            saved,
+            end_time,
+            check_time: end_time,
+        };
+        self.claims.insert(key, claim);
+        self.timers.insert((end_time, key));
+        thresholds.reserve(now, saved.get_threshold());
+        thresholds.add_flow(saved.get_threshold());
+        true
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|&(time, _)| time)
+    }
+
+    pub fn remove_expired(&mut self, now: Instant, thresholds: &mut Thresholds) {
+        while let Some(&(_, key)) = self.timers.first().filter(|own| own.0 <= now) {
+            self.timers.pop_first();
+            match self.claims.get_mut(&key) {
+                Some(claim) if now < claim.end_time => {
+                    claim.check_time = claim.end_time;
+                    self.timers.insert((claim.end_time, key));
+                }
+                _ => self.remove_id(key, thresholds),
+            }
+        }
+    }
+
+    fn remove_id(&mut self, key: Key, thresholds: &mut Thresholds) {
+        let Some(claim) = self.claims.remove(&key) else {
+            return;
+        };
+        self.timers.remove(&(claim.check_time, key));
+        thresholds.remove_flow(claim.saved.get_threshold());
+        if let Entry::Occupied(mut entry) = self.keys_by_tuple.entry(claim.saved.tuple) {
+            entry.get_mut().retain(|own| *own != key);
+            if entry.get().is_empty() {
+                entry.remove();
+            }
+        }
+        (self.notices).push_back(DatagramNotice::Remove(EntryKey::ConnectionId(key.0, key.1)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+
+    #[test]
+    fn tuple_keeps_its_latest_ids_until_they_are_idle() {
+        let (mut ids, mut thresholds) = (ConnectionIds::default(), Thresholds::default());
+        let create_instant = |seconds| Instant::ZERO + Duration::from_secs(seconds);
+        let create_id = |port, number| {
+            let address = SocketAddr::from(([192, 0, 2, 1], port)).into();
+            SavedConnectionId {
+                service_id: ServiceId(1),
+                id: [number; 16],
+                tuple: Tuple {
+                    source: address,
+                    destination: address,
+                },
+                idle_seconds: 100,
+            }
+        };
+        ids.record_packet(create_instant(0), create_id(1, 0), &mut thresholds);
+        for number in 1..=200 {
+            ids.record_packet(create_instant(0), create_id(2, number), &mut thresholds);
+        }
+        ids.record_packet(create_instant(50), create_id(3, 0), &mut thresholds);
+        for (seconds, expected_count) in [(99, 17), (100, 1), (149, 1), (150, 0)] {
+            ids.remove_expired(create_instant(seconds), &mut thresholds);
+            let numbers = (0..=200).filter(|&number| ids.has_id(ServiceId(1), [number; 16]));
+            assert!(numbers.eq([0].into_iter().chain(185..=200).take(expected_count)));
+            let report = thresholds.build_report(create_instant(seconds), ServiceId(1));
+            assert_eq!(report.iter().flatten().count(), expected_count.min(1));
+        }
+        assert!(ids.keys_by_tuple.is_empty() && ids.notices.len() == 2 * 201);
+    }
+}

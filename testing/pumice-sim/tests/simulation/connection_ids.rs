@@ -1,0 +1,279 @@
+//! Clients of a QUIC service whose addresses change.
+
+use std::time::Duration;
+
+use pumice_gateway::{Affinity, DropReason, Event, IdLayout, ServerIdField};
+use pumice_sim::{ProcessId, SECOND, SERVICE};
+use pumice_wire::{DatagramPacket, FlowKey, Unreachable, build_datagram_packet};
+
+use crate::affinity_site::{AffinitySite, HOLDER_TIMEOUT, create_flow};
+use crate::datagram_site::DatagramSite;
+
+const LONG_HEADER: &[u8] = b"\xc0handshake";
+const CLIENT_COUNT: u32 = 40;
+const LAYOUTS: [IdLayout; 2] = [
+    IdLayout::Prefix(8),
+    IdLayout::ServerId(ServerIdField {
+        offset: 1,
+        length: 2,
+    }),
+];
+
+struct QuicSite {
+    site: DatagramSite,
+    gateways: [ProcessId; 2],
+    backends: Vec<ProcessId>,
+}
+
+/// A connection, with the index of its backend.
+#[derive(Clone, Copy)]
+struct Connection {
+    number: u32,
+    backend_index: usize,
+}
+
+impl Connection {
+    fn build_payload(self) -> Vec<u8> {
+        let server_id = (self.backend_index as u16 + 1).to_be_bytes();
+        [
+            &[0x40, 0][..],
+            &server_id,
+            &self.number.to_be_bytes(),
+            b"payload",
+        ]
+        .concat()
+    }
+}
+
+impl QuicSite {
+    fn start(layout: IdLayout, backend_count: usize) -> Self {
+        let mut site = AffinitySite::new(0);
+        for service in &mut site.site.cluster.settings.datagram_services {
+            (service.affinity, service.id_layout) = (Affinity::Quic, Some(layout));
+            service.idle_timeout = Duration::from_secs(200);
+        }
+        let (AffinitySite { site, backends, .. }, gateways) = site.start(backend_count);
+        Self {
+            site,
+            gateways,
+            backends,
+        }
+    }
+
+    fn send_packet(&mut self, gateway_index: usize, packet: &[u8]) {
+        let address = self.site.cluster.get_address(self.gateways[gateway_index]);
+        self.site.send_from_peer(address, packet);
+    }
+
+    /// The index of the backend that gets `payload` from the client address `address_index`, and the flow of its
+    /// replies. One of those must reach that address.
+    fn exchange(
+        &mut self,
+        gateway_index: usize,
+        address_index: u32,
+        payload: &[u8],
+    ) -> Option<(usize, FlowKey)> {
+        let flow = create_flow(address_index);
+        self.send_packet(gateway_index, &build_datagram_packet(&flow, payload));
+        self.site.cluster.run_for(SECOND / 20);
+        let mut deliveries = Vec::new();
+        for (index, &backend) in self.backends.iter().enumerate() {
+            for bytes in self.site.receive_packets(Some(backend)) {
+                let packet = DatagramPacket::parse(&bytes).unwrap();
+                assert_eq!(packet.get_payload(), payload);
+                deliveries.push((index, packet.flow.reverse()));
+            }
+        }
+        assert!(deliveries.len() <= 1, "{deliveries:?}");
+        let (index, reply_flow) = deliveries.pop()?;
+        assert_eq!(self.send_reply(index, reply_flow), flow.reverse());
+        Some((index, reply_flow))
+    }
+
+    fn send_reply(&mut self, backend_index: usize, flow: FlowKey) -> FlowKey {
+        (self.site).send_from_host(
+            self.backends[backend_index],
+            build_datagram_packet(&flow, b"reply"),
+        );
+        self.site.cluster.run_for(SECOND / 100);
+        let [bytes] = &self.site.receive_packets(None)[..] else {
+            panic!("the reply of {flow:?} has not arrived once");
+        };
+        DatagramPacket::parse(bytes).unwrap().flow
+    }
+
+    fn open_connection(&mut self, number: u32, address_index: u32) -> Connection {
+        let (backend_index, _) = self.exchange(0, address_index, LONG_HEADER).unwrap();
+        let connection = Connection {
+            number,
+            backend_index,
+        };
+        self.assert_delivery(0, address_index, connection);
+        connection
+    }
+
+    fn open_connections(&mut self) -> Vec<Connection> {
+        Vec::from_iter((0..CLIENT_COUNT).map(|index| self.open_connection(index, index)))
+    }
+
+    #[track_caller]
+    fn assert_delivery(
+        &mut self,
+        gateway_index: usize,
+        address_index: u32,
+        connection: Connection,
+    ) -> FlowKey {
+        let delivery = self.exchange(gateway_index, address_index, &connection.build_payload());
+        let index = delivery.map(|(index, _)| index);
+        assert_eq!(
+            index,
+            Some(connection.backend_index),
+            "connection {}",
+            connection.number
+        );
+        delivery.unwrap().1
+    }
+
+    fn count_events(&self, event: Event) -> u64 {
+        self.site.cluster.sum_counters().get_event(event)
+    }
+}
+
+#[test]
+fn connections_follow_new_addresses_through_new_gateways_new_backends_and_restarts() {
+    for layout in LAYOUTS {
+        let mut site = QuicSite::start(layout, 4);
+        let connections = site.open_connections();
+        assert_eq!(site.count_events(Event::ConnectionIdSearched), 0);
+        for round in 1..=4 {
+            match round {
+                1 => site
+                    .backends
+                    .extend([5, 6, 7, 8].map(|id| site.site.add_host(id))),
+                2 => {
+                    site.gateways = site
+                        .gateways
+                        .map(|id| site.site.cluster.restart_gateway(id))
+                }
+                3 => site.backends[0] = site.site.restart_host(site.backends[0], 1),
+                // The records of the first tuples end meanwhile.
+                _ => site.site.cluster.run_for(130 * SECOND),
+            }
+            site.site.cluster.run_for(HOLDER_TIMEOUT);
+            for (index, gateway_index) in
+                (0..CLIENT_COUNT).flat_map(|index| [(index, 0), (index, 1)])
+            {
+                site.assert_delivery(
+                    gateway_index,
+                    round * 1000 + index,
+                    connections[index as usize],
+                );
+            }
+        }
+        let has_searched = site.count_events(Event::ConnectionIdSearched) > 0;
+        assert_eq!(has_searched, layout == LAYOUTS[0]);
+    }
+}
+
+#[test]
+fn sleeping_clients_keep_their_backends_when_their_nat_reuses_their_ports() {
+    for layout in LAYOUTS {
+        let mut site = QuicSite::start(layout, 4);
+        let connections = site.open_connections();
+        site.site.cluster.run_for(30 * SECOND);
+        for index in 0..CLIENT_COUNT {
+            site.open_connection(100 + index, index);
+        }
+        for shift in 1..=2 {
+            site.site.cluster.run_for(30 * SECOND);
+            for index in 0..CLIENT_COUNT {
+                site.assert_delivery(
+                    0,
+                    (index + shift) % CLIENT_COUNT,
+                    connections[index as usize],
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn new_id_on_a_known_tuple_stays_with_its_backend_and_then_follows_the_client() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let mut connection = site.open_connection(0, 0);
+    for (index, idle_duration) in (0..).zip([0, 0, 30 * SECOND]) {
+        site.site.cluster.run_for(idle_duration);
+        connection.number += 1;
+        let query_count = site.count_events(Event::QuerySent);
+        site.assert_delivery(0, index, connection);
+        assert_eq!(
+            site.count_events(Event::QuerySent) > query_count,
+            idle_duration > 0
+        );
+        site.assert_delivery(0, index + 1, connection);
+    }
+    site.site.cluster.run_for(200 * SECOND);
+    assert_eq!(site.exchange(0, 9, &connection.build_payload()), None);
+}
+
+#[test]
+fn moved_client_gets_replies_after_a_restart_and_its_errors_reach_the_server() {
+    let mut site = QuicSite::start(LAYOUTS[0], 1);
+    let connection = site.open_connection(0, 0);
+    let reply_flow = site.assert_delivery(0, 1, connection);
+    site.backends[0] = site.site.restart_host(site.backends[0], 1);
+    site.site.cluster.run_for(60 * SECOND);
+    let outer_flow = site.send_reply(0, reply_flow);
+    assert_eq!(outer_flow.tuple.source, SERVICE);
+    let reply = build_datagram_packet(&outer_flow, b"reply");
+    let error = (DatagramPacket::parse(&reply).unwrap()).build_unreachable(Unreachable::Port);
+    site.send_packet(0, &error);
+    site.site.cluster.run_for(SECOND);
+    assert_eq!(site.site.receive_packets(Some(site.backends[0])).len(), 1);
+}
+
+#[test]
+fn moved_client_reaches_a_backend_that_only_a_peer_hears() {
+    for layout in LAYOUTS {
+        let mut site = QuicSite::start(layout, 4);
+        let connection = site.open_connections()[0];
+        (site.site.cluster).cut_link(site.backends[connection.backend_index], site.gateways[0]);
+        site.site.cluster.run_for(6 * SECOND);
+        site.assert_delivery(0, 1000, connection);
+    }
+}
+
+#[test]
+fn flood_of_forged_ids_opens_nothing_and_has_a_budget_of_queries() {
+    const FLOOD_COUNT: u32 = 40_000;
+    let mut site = QuicSite::start(LAYOUTS[0], 50);
+    let connections = Vec::from_iter((0..200).map(|index| site.open_connection(index, index)));
+    let query_count = site.count_events(Event::QuerySent);
+    for number in 1000..1000 + FLOOD_COUNT {
+        let payload = Connection {
+            number,
+            backend_index: 0,
+        }
+        .build_payload();
+        site.send_packet(0, &build_datagram_packet(&create_flow(number), &payload));
+        site.site.cluster.run_for(25);
+    }
+    site.assert_delivery(0, 0, connections[0]);
+    site.site.cluster.run_for(3 * SECOND);
+    assert_eq!(site.site.receive_packets(None).len(), 0);
+    let counters = site.site.cluster.sum_counters();
+    let drop_counts = [DropReason::UnknownConnectionId, DropReason::DatagramShed]
+        .map(|own| counters.get_drop(own));
+    assert_eq!(
+        drop_counts.iter().sum::<u64>(),
+        u64::from(FLOOD_COUNT),
+        "{drop_counts:?}"
+    );
+    // The likely holders of each tuple, and the budget of one second with its burst.
+    let query_count = site.count_events(Event::QuerySent) - query_count;
+    let worker_count = u64::from(site.site.cluster.gateway_config.worker_count);
+    assert!(
+        drop_counts[1] > 0 && query_count < 6 * u64::from(FLOOD_COUNT) + 400_000 * worker_count,
+        "{query_count}"
+    );
+}
