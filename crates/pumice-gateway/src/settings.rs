@@ -199,7 +199,7 @@ pub enum SettingsError {
         "{0} is the address of another gateway or a route's `via`, which a gateway with `[plain]` would no longer reach; use an address that no host has"
     )]
     CapturedHost(IpAddr),
-    #[error("cannot allocate 13 bytes for each of {0} flows, as `[plain]` needs at the start")]
+    #[error("cannot allocate 16 bytes for each of {0} flows, as `[plain]` needs at the start")]
     HolderTableTooLarge(usize),
     #[error("no gateway counts outbound connections; use `connections_per_source`")]
     OutboundConnectionLimit,

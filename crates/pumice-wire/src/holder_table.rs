@@ -1,13 +1,11 @@
 //! The table in which workers and the XDP program cache the holders of plain flows.
 
-use crate::{EndpointId, Incarnation, Packet, SequenceNumber, TcpFlags, Tuple, hash_tuple};
+use crate::{EndpointId, Packet, TcpFlags, Tuple, hash_tuple};
 
 /// The slots of a [`HolderBucket`].
-pub const HOLDER_BUCKET_LENGTH: usize = 5;
-/// The base-2 logarithm of the unit of a guess's time, in nanoseconds: 268 ms.
-const GUESS_TIME_SHIFT: u32 = 28;
-/// A bucket allows one guess in this many units. A repeated segment follows sooner than that.
-const GUESS_INTERVAL: u16 = 9;
+pub const HOLDER_BUCKET_LENGTH: usize = 4;
+/// A bucket allows one guess in this time. A repeated segment follows sooner than that.
+const GUESS_INTERVAL_NANOS: u64 = 2_400_000_000;
 
 /// An atomic integer with relaxed access. BPF cannot compile those of the standard library.
 pub trait SharedInteger<T> {
@@ -41,16 +39,14 @@ implement_shared_integer!(AtomicU64, u64);
 /// One cache line of the table. Any of its slots may hold a tuple.
 #[derive(Default)]
 #[repr(C)]
-pub struct HolderBucket<Word, HalfWord> {
-    /// Each is a [`HolderEntry`].
+pub struct HolderBucket<Word> {
+    /// Each is a [`HolderEntry`]. At most one has no holder, and records a guess.
     pub entries: [Word; HOLDER_BUCKET_LENGTH],
-    /// The [`SequenceTag`] of each entry.
-    pub tags: [HalfWord; HOLDER_BUCKET_LENGTH],
-    /// 16 bits each of the key and of the time of the latest guess, or 0.
-    guess: HalfWord,
+    /// The [`SequenceTag`](crate::SequenceTag) of each entry, or the time of the guess in nanoseconds.
+    pub tags: [Word; HOLDER_BUCKET_LENGTH],
 }
 
-impl<Word: SharedInteger<u64>, HalfWord: SharedInteger<u32>> HolderBucket<Word, HalfWord> {
+impl<Word: SharedInteger<u64>> HolderBucket<Word> {
     /// The index of the entry that has `key`.
     #[inline(always)]
     pub fn find_index(&self, key: HolderEntry) -> Option<usize> {
@@ -76,22 +72,30 @@ impl<Word: SharedInteger<u64>, HalfWord: SharedInteger<u32>> HolderBucket<Word, 
         }
     }
 
-    /// Returns whether a segment that [allows it](allows_guess), and whose `key` has no entry, may go to its best
-    /// candidate without a query.
+    /// The index for [`Self::store_guess`], if a segment that [allows it](allows_guess), and whose `key` has no
+    /// holder, may go to its best candidate without a query.
     ///
     /// A flow gets one guess, since that candidate may have crashed: its next miss is a query, whose answer is
-    /// cached. No guess creates an entry, so no payload follows one.
+    /// cached.
     #[inline(always)]
-    pub fn admit_guess(&self, key: HolderEntry, now_nanos: u64) -> bool {
-        let (fingerprint, time) = ((key.0 >> 48) as u16, (now_nanos >> GUESS_TIME_SHIFT) as u16);
-        let previous = self.guess.get();
-        let is_admitted = previous == 0
-            || (previous >> 16) as u16 != fingerprint
-                && time.wrapping_sub(previous as u16) >= GUESS_INTERVAL;
-        if is_admitted {
-            (self.guess).set((u32::from(fingerprint) << 16 | u32::from(time)).max(1));
+    pub fn select_guess_index(&self, key: HolderEntry, now_nanos: u64) -> Option<usize> {
+        for (index, (slot, time)) in self.entries.iter().zip(&self.tags).enumerate() {
+            let entry = HolderEntry(slot.get());
+            if entry.0 != 0 && !entry.get_holder_id().is_inside() {
+                let is_due = now_nanos.saturating_sub(time.get()) >= GUESS_INTERVAL_NANOS;
+                return (is_due && !entry.has_key(key)).then_some(index);
+            }
         }
-        is_admitted
+        Some(self.select_index(key, (now_nanos >> 10) as usize))
+    }
+
+    /// Records a guess for `key` at `index`. It names no holder, so no payload follows it.
+    #[inline(always)]
+    pub fn store_guess(&self, index: usize, key: HolderEntry, now_nanos: u64) {
+        if let (Some(slot), Some(time)) = (self.entries.get(index), self.tags.get(index)) {
+            slot.set(key.with_holder(EndpointId::OUTSIDE).0);
+            time.set(now_nanos);
+        }
     }
 }
 
@@ -137,79 +141,20 @@ impl HolderEntry {
     }
 }
 
-/// The `SND.NXT` of a connection's inside end plus that end's incarnation, or 0 if it is unknown.
-/// It tells that connection from any other on the same tuple. After a claim it has an earlier `SND.NXT`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SequenceTag(pub u32);
-
-impl SequenceTag {
-    /// A segment that ends at most this far before `SND.NXT` is a retransmission.
-    const MAX_FLIGHT: u32 = 1 << 24;
-
-    /// How far an acknowledgment may be behind the tag, and ahead of it, for [`Self::covers`]. The first is
-    /// Linux's default limit of a send buffer. Beyond either, a query renews the tag.
-    const COVERED_DISTANCES: [u32; 2] = [1 << 22, 1 << 18];
-
-    /// Whether a segment with `acknowledgment` is of the connection that the tag has seen at `incarnation`. An entry
-    /// outlives its connection and its holder's process, so a payload follows it only then.
-    #[inline(always)]
-    pub fn covers(self, incarnation: Incarnation, acknowledgment: SequenceNumber) -> bool {
-        let [behind, ahead] = Self::COVERED_DISTANCES;
-        let offset = (acknowledgment.0.wrapping_add(incarnation.0)).wrapping_sub(self.0);
-        self.0 != 0 && offset.wrapping_add(behind) <= behind + ahead
-    }
-
-    /// The tag after `incarnation` has claimed a segment with `acknowledgment`, if it changes.
-    #[inline(always)]
-    pub fn renew(self, incarnation: Incarnation, acknowledgment: SequenceNumber) -> Option<Self> {
-        (!self.covers(incarnation, acknowledgment))
-            .then_some(Self(acknowledgment.0.wrapping_add(incarnation.0)))
-    }
-
-    /// The tag after `incarnation` has sent a segment with `flags` that ends at `end`, if it changes.
-    #[inline(always)]
-    pub fn advance(
-        self,
-        incarnation: Incarnation,
-        flags: TcpFlags,
-        end: SequenceNumber,
-    ) -> Option<Self> {
-        let tag = end.0.wrapping_add(incarnation.0);
-        let is_new = self.0 == 0
-            || flags.contains(TcpFlags::SYN)
-            || self.0.wrapping_sub(tag) > Self::MAX_FLIGHT;
-        // An RST takes its sequence number from the segment that it answers.
-        (is_new && !flags.contains(TcpFlags::RST)).then_some(Self(tag))
-    }
-
-    /// The incarnation whose `SND.NXT` is `acknowledgment`. For another connection's, it is random.
-    pub fn derive_incarnation(self, acknowledgment: u32) -> Option<Incarnation> {
-        (self.0 != 0).then_some(Incarnation(self.0.wrapping_sub(acknowledgment)))
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use core::sync::atomic::{AtomicU32, AtomicU64};
+    use core::sync::atomic::AtomicU64;
 
     use super::*;
 
     #[test]
-    fn tag_covers_one_in_a_thousand_acknowledgments() {
-        let (incarnation, number) = (Incarnation(77), SequenceNumber(5));
-        let tag = SequenceTag(0).renew(incarnation, number).unwrap();
-        let numbers = (0..=u32::MAX).step_by(1 << 12).map(SequenceNumber);
-        let covered_count = numbers.filter(|&own| tag.covers(incarnation, own)).count();
-        assert_eq!((1 << 20) / covered_count, 963);
-        assert!(tag.covers(incarnation, number) && !tag.covers(Incarnation(1 << 30), number));
-        assert!(!SequenceTag(0).covers(Incarnation(0), SequenceNumber(0)));
-    }
-
-    #[test]
     fn flow_gets_one_guess_and_its_bucket_one_in_two_seconds() {
-        let bucket = HolderBucket::<AtomicU64, AtomicU32>::default();
+        let bucket = HolderBucket::<AtomicU64>::default();
         let admit_guess = |fingerprint: u64, now_millis: u64| {
-            bucket.admit_guess(HolderEntry(fingerprint << 48), now_millis * 1_000_000)
+            let (key, now_nanos) = (HolderEntry(fingerprint << 48), now_millis * 1_000_000);
+            (bucket.select_guess_index(key, now_nanos))
+                .map(|index| bucket.store_guess(index, key, now_nanos))
+                .is_some()
         };
         assert!(admit_guess(1, 260));
         assert!(!admit_guess(1, 261) && !admit_guess(2, 2260));

@@ -49,6 +49,7 @@ mod reassembly;
 mod recent_map;
 mod seal;
 mod segment;
+mod sequence_tag;
 #[cfg(feature = "std")]
 mod service_table;
 mod tcp_options;
@@ -110,7 +111,7 @@ pub use group::{
     MAX_GROUP_HOST_BITS,
 };
 pub use holder_table::{
-    HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, SequenceTag, SharedInteger, allows_guess,
+    HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, SharedInteger, allows_guess,
 };
 pub use horizon::Horizon;
 pub use icmp::IcmpError;
@@ -148,6 +149,7 @@ pub use segment::{
     MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,
     Timestamps,
 };
+pub use sequence_tag::{SentRange, SequenceTag, TagContext};
 #[cfg(feature = "std")]
 pub use service_table::{MAX_HOST_SERVICES, ServiceRow, ServiceTable, ServiceTableCopy};
 pub use time::Instant;

@@ -40,7 +40,7 @@ pub struct Grant {
     pub scope: GrantScope,
     /// The first and the last local port.
     pub ports: [u16; 2],
-    /// Whether a port of a block names its holder, so that a miss needs no query.
+    /// Whether a port of a block names its holder, so that no other host is a candidate.
     pub is_exclusive: bool,
 }
 

@@ -25,13 +25,24 @@ fn iter_fixtures() -> impl Iterator<Item = PlainFixture> {
         })
 }
 
+fn park_segment(fixture: &PlainFixture, port: &mut u16, payload: &[u8]) -> (Vec<u8>, (u8, u64)) {
+    park_segment_of(fixture, port, payload, |port| {
+        fixture.create_inbound_tuple(port)
+    })
+}
+
 /// Sends `payload` on new flows from `port` on, and has each claimed, until the program queries about one.
 /// Returns that flow's packet and the query.
-fn park_segment(fixture: &PlainFixture, port: &mut u16, payload: &[u8]) -> (Vec<u8>, (u8, u64)) {
+fn park_segment_of(
+    fixture: &PlainFixture,
+    port: &mut u16,
+    payload: &[u8],
+    create_tuple: impl Fn(u16) -> Tuple,
+) -> (Vec<u8>, (u8, u64)) {
     wait_for_value("the program queries", || {
         fixture.base.renew_lease(0);
         *port += 1;
-        let packet = encode_segment(fixture.create_inbound_tuple(*port), payload);
+        let packet = encode_segment(create_tuple(*port), payload);
         fixture.send_from_peer(&packet);
         let query = fixture.receive_query(&packet);
         if query.1 & OFFLOADED_LOOKUP_BIT != 0 {
@@ -48,9 +59,9 @@ fn park_segment(fixture: &PlainFixture, port: &mut u16, payload: &[u8]) -> (Vec<
 }
 
 /// Sends a packet with the peer's `tuple`, and returns whether the program forwarded it. It needs no query.
-fn forward_from_peer(fixture: &PlainFixture, tuple: Tuple) -> bool {
+fn forward_from_peer(fixture: &PlainFixture, tuple: Tuple, payload: &[u8]) -> bool {
     let (packet, old_count) = (
-        encode_segment(tuple, b"data"),
+        encode_segment(tuple, payload),
         fixture.base.get_metric("xdp.forwarded"),
     );
     fixture.send_from_peer(&packet);
@@ -90,7 +101,7 @@ fn unseen_outbound_flows_stay_in_the_program_in_both_directions() {
                 server_port += 1;
                 // A gateway that has just started asks first.
                 fixture.forward_to_peer(fixture.create_outbound_tuple(server_port, 2500));
-                let packet = encode_segment(fixture.create_outbound_tuple(server_port, 2501), b"?");
+                let packet = encode_segment(fixture.create_outbound_tuple(server_port, 2501), b"");
                 fixture.send_from_peer(&packet);
                 match fixture
                     .try_receive_at_backend(pumice_testbed::TIMEOUT)
@@ -109,9 +120,23 @@ fn unseen_outbound_flows_stay_in_the_program_in_both_directions() {
         for public_port in [2000, 2700, 2999] {
             assert!(forward_from_peer(
                 &fixture,
-                fixture.create_outbound_tuple(60_000, public_port)
+                fixture.create_outbound_tuple(60_000, public_port),
+                b""
             ));
             assert!(fixture.forward_to_peer(fixture.create_outbound_tuple(60_001, public_port)));
+            // The port's owner may be a successor, so a payload waits for its claim.
+            let (port, create_tuple) = (&mut 30_000, |port| {
+                fixture.create_outbound_tuple(port, public_port)
+            });
+            wait_until("the program handles the claim", || {
+                let old_count = fixture.base.get_metric("xdp.recovered");
+                let (packet, query) = park_segment_of(&fixture, port, b"secret", create_tuple);
+                let answer = fixture.encode_answer(query, SegmentClaim::Held);
+                fixture.base.send(End::Backend, 0, &answer);
+                fixture.expect_packet(&packet);
+                assert!(forward_from_peer(&fixture, create_tuple(*port), b"data"));
+                fixture.base.get_metric("xdp.recovered") > old_count
+            });
         }
     }
 }
@@ -182,7 +207,8 @@ fn payload_waits_for_its_claim_for_each_pair_of_ip_versions() {
                 fixture.expect_packet(&packet);
                 assert!(forward_from_peer(
                     &fixture,
-                    fixture.create_inbound_tuple(*port)
+                    fixture.create_inbound_tuple(*port),
+                    b"data"
                 ));
                 fixture.base.get_metric("xdp.recovered") > old_count
             });
@@ -289,10 +315,10 @@ fn payload_of_another_connection_or_for_a_successor_does_not_follow_an_entry() {
     };
     let tuple = fixture.create_inbound_tuple(1000);
     claim_packet(&fixture, &encode_segment(tuple, b"first"));
-    assert!(forward_from_peer(&fixture, tuple));
+    assert!(forward_from_peer(&fixture, tuple, b"data"));
     let header = SegmentHeader {
         flags: TcpFlags::ACK,
-        acknowledgment: SequenceNumber(1 << 31),
+        acknowledgment: SequenceNumber(0xfedc_ba98 + 1),
         ..SegmentHeader::default()
     };
     let other_packet = PacketBuilder {

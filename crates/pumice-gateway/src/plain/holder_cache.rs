@@ -5,14 +5,16 @@
 //! program share the table. A closed flow's entry stays until it is overwritten.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pumice_wire::{
     EndpointId, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, Incarnation, Instant, Packet,
-    SegmentSummary, SequenceNumber, SequenceTag, Tuple,
+    SegmentSummary, SequenceNumber, SequenceTag, TagContext, TcpFlags, Tuple,
 };
 
-type Bucket = HolderBucket<AtomicU64, AtomicU32>;
+use crate::directory::Endpoint;
+
+type Bucket = HolderBucket<AtomicU64>;
 
 /// The memory of a [`HolderCache`]: at least one bucket, all zeroed.
 pub type HolderSlots = Arc<dyn AsRef<[Bucket]> + Send + Sync>;
@@ -71,29 +73,41 @@ impl HolderCache {
         );
     }
 
-    /// Caches the endpoint whose `incarnation` has claimed `segment`.
+    /// Caches the `holder` that has claimed `segment`.
     pub(crate) fn record_claim(
         &mut self,
+        now: Instant,
         segment: &SegmentSummary,
-        holder_id: EndpointId,
-        incarnation: Incarnation,
+        holder: &Endpoint,
     ) {
-        self.insert(&segment.tuple, holder_id);
-        if let Some((_, slot)) = self.find_slot(&segment.tuple)
-            && let Some(number) = segment.acknowledgment
-            && let Some(tag) =
-                SequenceTag(slot.load(Relaxed)).renew(incarnation, SequenceNumber(number))
-        {
-            slot.store(tag.0, Relaxed);
+        self.insert(&segment.tuple, holder.get_id());
+        if let Some(number) = segment.acknowledgment {
+            self.update_tag(now, &segment.tuple, holder, |tag, context| {
+                Some(tag.record_claim(context, SequenceNumber(number)))
+            });
         }
     }
 
-    /// Whether the tag of the entry for a peer's `packet` [covers](SequenceTag::covers) it.
+    /// Records a peer's `packet`, and returns whether its entry names `holder` and [covers](SequenceTag::covers) it.
     #[inline]
-    pub(crate) fn covers_packet(&self, packet: &Packet<'_>, incarnation: Incarnation) -> bool {
-        self.find_slot(&packet.tuple).is_some_and(|(_, slot)| {
-            SequenceTag(slot.load(Relaxed)).covers(incarnation, packet.get_acknowledgment())
-        })
+    pub(crate) fn record_received(
+        &self,
+        now: Instant,
+        packet: &Packet<'_>,
+        holder: &Endpoint,
+    ) -> bool {
+        let number = packet.get_acknowledgment();
+        packet.get_flags().contains(TcpFlags::ACK)
+            && self.update_tag(now, &packet.tuple, holder, |tag, context| {
+                (tag.covers(context, number)).then(|| tag.record_received(context, number))
+            })
+    }
+
+    /// Records a client's SYN with `tuple`.
+    pub(crate) fn record_syn(&self, tuple: &Tuple) {
+        if let Some((_, slot)) = self.find_slot(tuple) {
+            slot.store(SequenceTag(slot.load(Relaxed)).clear_range().0, Relaxed);
+        }
     }
 
     /// Removes the entry of `tuple` if it names `holder_id`.
@@ -104,27 +118,47 @@ impl HolderCache {
         }
     }
 
-    /// See [`HolderBucket::admit_guess`].
+    /// Records a guess for `tuple` and returns true, if [`HolderBucket::select_guess_index`] allows one.
     pub(crate) fn admit_guess(&self, now: Instant, tuple: &Tuple) -> bool {
-        let (bucket, key) = self.locate_bucket(tuple);
-        bucket.admit_guess(key, now.as_micros().wrapping_mul(1000))
+        let ((bucket, key), now_nanos) = (self.locate_bucket(tuple), convert_to_nanos(now));
+        (bucket.select_guess_index(key, now_nanos))
+            .map(|index| bucket.store_guess(index, key, now_nanos))
+            .is_some()
     }
 
-    /// Records `packet`, which goes to a plain peer, if its sender is the cached holder.
+    /// Records `packet`, which goes to a plain peer, if its `sender` is the cached holder.
     #[inline]
-    pub(crate) fn record_sent(
+    pub(crate) fn record_sent(&self, now: Instant, packet: &Packet<'_>, sender: &Endpoint) {
+        self.update_tag(now, &packet.tuple.reverse(), sender, |tag, context| {
+            Some(tag.record_sent(context, packet.into()))
+        });
+    }
+
+    /// Stores what `update` returns, if `holder` is the cached one of `tuple`. Returns whether there is such a tag.
+    #[inline]
+    fn update_tag(
         &self,
-        packet: &Packet<'_>,
-        sender_id: EndpointId,
-        incarnation: Incarnation,
-    ) {
-        let (flags, end) = (packet.get_flags(), packet.get_end_sequence());
-        if let Some((holder_id, slot)) = self.find_slot(&packet.tuple.reverse())
-            && holder_id == sender_id
-            && let Some(tag) = SequenceTag(slot.load(Relaxed)).advance(incarnation, flags, end)
-        {
+        now: Instant,
+        tuple: &Tuple,
+        holder: &Endpoint,
+        update: impl FnOnce(SequenceTag, TagContext) -> Option<SequenceTag>,
+    ) -> bool {
+        let Some((_, slot)) = self
+            .find_slot(tuple)
+            .filter(|&(id, _)| id == holder.get_id())
+        else {
+            return false;
+        };
+        let context = TagContext {
+            now_nanos: convert_to_nanos(now),
+            incarnation: holder.get_incarnation(),
+        };
+        let old_tag = SequenceTag(slot.load(Relaxed));
+        let new_tag = update(old_tag, context);
+        if let Some(tag) = new_tag.filter(|&tag| tag != old_tag) {
             slot.store(tag.0, Relaxed);
         }
+        new_tag.is_some()
     }
 
     #[cfg(feature = "fault-injection")]
@@ -135,13 +169,13 @@ impl HolderCache {
 
     /// The holder of `tuple`, and the slot of its [`SequenceTag`].
     #[inline]
-    fn find_slot(&self, tuple: &Tuple) -> Option<(EndpointId, &AtomicU32)> {
+    fn find_slot(&self, tuple: &Tuple) -> Option<(EndpointId, &AtomicU64)> {
         let (bucket, key) = self.locate_bucket(tuple);
         let entries = (bucket.entries.iter()).map(|slot| HolderEntry(slot.load(Relaxed)));
         let (entry, slot) = entries
             .zip(&bucket.tags)
             .find(|(entry, _)| entry.has_key(key))?;
-        Some((entry.get_holder_id(), slot))
+        Some((entry.get_holder_id(), slot)).filter(|(id, _)| id.is_inside())
     }
 
     #[inline]
@@ -150,4 +184,9 @@ impl HolderCache {
         let (index, key) = HolderEntry::locate(self.seed, buckets.len() as u32, tuple);
         (&buckets[index as usize], key)
     }
+}
+
+#[inline]
+fn convert_to_nanos(time: Instant) -> u64 {
+    time.as_micros().wrapping_mul(1000)
 }

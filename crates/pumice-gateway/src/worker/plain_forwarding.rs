@@ -183,13 +183,8 @@ impl<'a> Turn<'a> {
         let holder = (holder_id.filter(|&id| Some(id) != arrival.returner_id))
             .and_then(|id| self.snapshot.directory.get_leased(self.now, id))
             .filter(|holder| {
-                packet.payload.is_empty()
-                    || self
-                        .state
-                        .plain
-                        .holders
-                        .covers_packet(packet, holder.get_incarnation())
-                    || self.find_sole_owner(&packet.tuple).is_some()
+                (self.state.plain.holders).record_received(self.now, packet, holder)
+                    || packet.payload.is_empty()
             });
         match holder {
             // A relayed packet is forwarded only after its holder has claimed it. A wrong holder would
@@ -334,11 +329,10 @@ impl<'a> Turn<'a> {
         let is_accepted = flags.contains(TcpFlags::SYN)
             && self.find_cached_holder(&packet.tuple.reverse()).is_none();
         let holders = &mut self.state.plain.holders;
-        // An outbound flow needs its entry only for the sequence tag, or while its port has several owners.
         if side == Side::Opener || is_accepted {
             holders.insert(&packet.tuple.reverse(), token.endpoint_id);
         }
-        holders.record_sent(&packet, token.endpoint_id, endpoint.get_incarnation());
+        holders.record_sent(self.now, &packet, endpoint);
         if flags.contains(TcpFlags::SYN) {
             let expected_flags = match side {
                 Side::Opener => TcpFlags::SYN,

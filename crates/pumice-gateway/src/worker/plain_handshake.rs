@@ -163,6 +163,7 @@ impl<'a> Turn<'a> {
                 return Err(DropReason::ReceiverUnreachable);
             }
         };
+        self.state.plain.holders.record_syn(&tuple);
         header.flags = TcpFlags::SYN;
         let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
         self.send_frame(

@@ -217,11 +217,7 @@ impl<'a> Turn<'a> {
             .filter(|lookup| !lookup.is_expired(self.now))
             .ok_or(DropReason::StaleAnswer)?;
         // The summary of an ICMP error has the numbers of the holder's own segment, which are as good.
-        (self.state.plain.holders).record_claim(
-            &lookup.segment,
-            endpoint.get_id(),
-            endpoint.get_incarnation(),
-        );
+        (self.state.plain.holders).record_claim(self.now, &lookup.segment, endpoint);
         if lookup.is_remembered {
             return Ok(());
         }

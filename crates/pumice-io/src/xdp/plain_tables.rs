@@ -11,7 +11,7 @@ use pumice_xdp::PrefixKey;
 
 use super::mapped_array::{MappedArray, SharedElement};
 
-type Bucket = HolderBucket<AtomicU64, AtomicU32>;
+type Bucket = HolderBucket<AtomicU64>;
 
 // SAFETY: it has only atomic integers.
 unsafe impl SharedElement for Bucket {}

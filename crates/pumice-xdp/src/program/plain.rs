@@ -12,11 +12,10 @@ use pumice_wire::checksum::sum_bytes;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     AddressKey, DatagramFlags, DatagramHeader, EndpointId, GrantScope, HOLDER_BUCKET_LENGTH,
-    HolderEntry, Incarnation, LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet,
-    SequenceNumber, SequenceTag, SharedInteger, TcpFlags, sum_valid_packet,
+    HolderEntry, Incarnation, LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet, SentRange,
+    SequenceNumber, SequenceTag, SharedInteger, TagContext, TcpFlags, sum_valid_packet,
 };
 
-use super::atomic::AtomicU32;
 use super::maps::{self, get_parameters};
 use super::underlay::{Underlay, select_output};
 use super::{
@@ -50,7 +49,7 @@ pub(super) struct Segment {
     pub length: u16,
     sum: u16,
     has_payload: bool,
-    end: SequenceNumber,
+    sent_range: SentRange,
     acknowledgment: SequenceNumber,
     pub bucket_index: u32,
     /// With `destination`, it is a [`Key`] of [`PLAIN_PREFIXES`].
@@ -186,7 +185,7 @@ fn parse_packet<const IS_INNER_IPV4: bool>(
     segment.destination = PrefixKey::from(packet.tuple.destination.ip);
     segment.sum = sum_valid_packet(packet.as_bytes(), IS_INNER_IPV4);
     segment.flags = packet.get_flags();
-    segment.end = packet.get_end_sequence();
+    segment.sent_range = (&packet).into();
     segment.acknowledgment = packet.get_acknowledgment();
     segment.has_payload = !packet.payload.is_empty();
     let (parameters, revision) = (get_parameters(), maps::get_plain_table()?.revision.get());
@@ -223,19 +222,23 @@ fn select_holder<const IS_IPV4: bool, const IS_CLAIMED: bool>(
         }
         if IS_CLAIMED {
             insert_entry(segment);
-            renew_tag(segment);
+            record_claim(segment);
         }
-        if IS_CLAIMED || !segment.has_payload || is_covered(segment) {
+        if IS_CLAIMED || record_received(segment) || !segment.has_payload {
             return Outcome::Forwarded;
         }
     }
-    if let Some(table) = maps::get_plain_table() {
-        segment.set_holder(table.get_owner_hint(&segment.address_key));
-        if authorize_holder(segment).is_some() && segment.is_outbound && segment.is_exclusive {
-            return Outcome::Forwarded;
-        }
+    let Some(table) = maps::get_plain_table() else {
+        return Outcome::FlowMiss;
+    };
+    segment.set_holder(table.get_owner_hint(&segment.address_key));
+    let is_owner =
+        authorize_holder(segment).is_some() && segment.is_outbound && segment.is_exclusive;
+    // The owner may be the successor of the process that held the flow, on another host.
+    if is_owner && !segment.has_payload {
+        return Outcome::Forwarded;
     }
-    plain_misses::handle_miss::<IS_IPV4>(context, segment).unwrap_or(Outcome::FlowMiss)
+    plain_misses::handle_miss::<IS_IPV4>(context, segment, is_owner).unwrap_or(Outcome::FlowMiss)
 }
 
 /// `Some` if the inside end in `segment` has a lease, and a grant for the segment's flow.
@@ -394,42 +397,52 @@ fn insert_entry(segment: &Segment) {
     }
 }
 
-/// The slot of the flow's [`SequenceTag`], if the inside end in `segment` is its cached holder.
+/// Stores what `update` returns, if the inside end in `segment` is the cached holder. It is `Some` if there is
+/// such a tag.
 #[inline(always)]
-fn find_tag_slot(segment: &Segment) -> Option<&'static AtomicU32> {
+fn update_tag(
+    segment: &Segment,
+    update: impl FnOnce(SequenceTag, TagContext) -> Option<SequenceTag>,
+) -> Option<()> {
     let bucket = maps::get_holder_bucket(segment.bucket_index)?;
     let index = (bucket.entries.iter()).position(|slot| slot.get() == segment.entry.0)?;
-    (bucket.tags).get(bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index)))
+    let slot = (bucket.tags).get(bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index)))?;
+    let context = TagContext {
+        now_nanos: segment.now_nanos,
+        incarnation: Incarnation(segment.holder.incarnation),
+    };
+    let old_tag = SequenceTag(slot.get());
+    let new_tag = update(old_tag, context)?;
+    if new_tag != old_tag {
+        slot.set(new_tag.0);
+    }
+    Some(())
 }
 
-/// Whether the payload of a peer's `segment` may follow its entry.
+/// Records a peer's `segment`, and returns whether its payload may follow its entry.
 #[inline(never)]
-fn is_covered(segment: &Segment) -> bool {
-    let incarnation = Incarnation(segment.holder.incarnation);
-    find_tag_slot(segment)
-        .is_some_and(|slot| SequenceTag(slot.get()).covers(incarnation, segment.acknowledgment))
+fn record_received(segment: &Segment) -> bool {
+    let number = segment.acknowledgment;
+    let update = |tag: SequenceTag, context| {
+        (tag.covers(context, number)).then(|| tag.record_received(context, number))
+    };
+    segment.flags.contains(TcpFlags::ACK) && update_tag(segment, update).is_some()
 }
 
 /// Records that the inside end has claimed a peer's `segment`.
 #[inline(never)]
-fn renew_tag(segment: &Segment) {
-    let incarnation = Incarnation(segment.holder.incarnation);
-    if let Some(slot) = find_tag_slot(segment)
-        && let Some(tag) = SequenceTag(slot.get()).renew(incarnation, segment.acknowledgment)
-    {
-        slot.set(tag.0);
-    }
+fn record_claim(segment: &Segment) {
+    update_tag(segment, |tag, context| {
+        Some(tag.record_claim(context, segment.acknowledgment))
+    });
 }
 
 /// Records that the inside end has sent `segment`.
 #[inline(never)]
 fn record_sent(segment: &Segment) {
-    let incarnation = Incarnation(segment.holder.incarnation);
-    if let Some(slot) = find_tag_slot(segment)
-        && let Some(tag) = SequenceTag(slot.get()).advance(incarnation, segment.flags, segment.end)
-    {
-        slot.set(tag.0);
-    }
+    update_tag(segment, |tag, context| {
+        Some(tag.record_sent(context, segment.sent_range))
+    });
 }
 
 /// The frame from `offset` on, if that has `min_length` bytes. The verifier allows access only to those.

@@ -1,4 +1,4 @@
-//! Finds the holder of a plain client's segment that has no entry.
+//! Finds the holder of a plain peer's segment that no entry covers.
 //!
 //! A bare ACK may go straight to the best candidate. Any other segment is parked, and its frame becomes the
 //! query. The claim's frame then becomes the segment again. Any other answer, or none, leaves it to the worker.
@@ -8,9 +8,9 @@ use core::sync::atomic::Ordering::Relaxed;
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    CandidateList, DatagramFlags, DatagramHeader, EndpointId, MAX_CANDIDATE_COUNT,
-    OFFLOADED_LOOKUP_BIT, PLAIN_ANSWER_FRAME_TYPE, PLAIN_QUERY_FRAME_TYPE, SegmentSummary,
-    TRAILER_LENGTH, TcpFlags, allows_guess, compute_draw, mix_bits,
+    CandidateList, DatagramFlags, DatagramHeader, EndpointId, HOLDER_BUCKET_LENGTH,
+    MAX_CANDIDATE_COUNT, OFFLOADED_LOOKUP_BIT, PLAIN_ANSWER_FRAME_TYPE, PLAIN_QUERY_FRAME_TYPE,
+    SegmentSummary, TRAILER_LENGTH, TcpFlags, allows_guess, compute_draw, mix_bits,
 };
 
 use super::backups::{self, Datagram};
@@ -18,7 +18,7 @@ use super::maps::{self, get_parameters};
 use super::plain::{self, Segment};
 use super::queries::{self, Query};
 use super::underlay::{self, Underlay};
-use super::{Dispatch, PACKET_OFFSET, erase_bounds, get_worker_lane, hide_value};
+use super::{Dispatch, PACKET_OFFSET, bound_index, erase_bounds, get_worker_lane, hide_value};
 use crate::headers::ETHERNET_HEADER_LENGTH;
 use crate::{Outcome, Phase, RingHeader};
 
@@ -32,12 +32,13 @@ const MAX_QUERY_COUNT: u64 = 256;
 const IPV4_SUMMARY_LENGTH: usize = 2 * (5 + 2) + 4 + 5;
 const IPV6_SUMMARY_LENGTH: usize = 2 * (17 + 2) + 4 + 5;
 
-/// Handles the miss of a peer's frame. After [`Outcome::Guessed`], `segment` names the receiver. Only
-/// [`Outcome::Queried`] changes the frame.
+/// Handles the miss of a peer's frame. If `has_owner`, `segment` names the owner of a server's destination port.
+/// After [`Outcome::Guessed`], it names the receiver. Only [`Outcome::Queried`] changes the frame.
 #[inline(always)]
 pub(super) fn handle_miss<const IS_IPV4: bool>(
     context: &XdpContext,
     segment: &mut Segment,
+    has_owner: bool,
 ) -> Option<Outcome> {
     let table = maps::get_plain_recovery_table(segment.get_lane(), 0)?;
     if segment.now_nanos >= table.permit_end_nanos.load(Relaxed)
@@ -45,30 +46,35 @@ pub(super) fn handle_miss<const IS_IPV4: bool>(
     {
         return None;
     }
+    if !has_owner {
+        select_candidate(context, segment)?;
+        plain::authorize_holder(segment)?;
+        if admit_guess(context, segment) {
+            return Some(Outcome::Guessed);
+        }
+    }
+    match segment.destination.is_ipv4 != 0 {
+        true => query_candidate::<IS_IPV4, true, IPV4_SUMMARY_LENGTH>(context, segment)?,
+        false => query_candidate::<IS_IPV4, false, IPV6_SUMMARY_LENGTH>(context, segment)?,
+    }
+    Some(Outcome::Queried)
+}
+
+/// Names the best candidate for a client's frame in `segment`.
+#[inline(always)]
+fn select_candidate(context: &XdpContext, segment: &mut Segment) -> Option<()> {
     let CandidateList {
         start,
         length,
         has_source_affinity,
     } = maps::get_plain_table()?.find_candidate_list(&segment.address_key)?;
-    let is_inner_ipv4 = segment.destination.is_ipv4 != 0;
-    let flow_hash = match is_inner_ipv4 {
+    let flow_hash = match segment.destination.is_ipv4 != 0 {
         true => hash_flow::<true>(context, has_source_affinity),
         false => hash_flow::<false>(context, has_source_affinity),
     };
-    segment.set_holder(EndpointId(find_best_candidate(
-        flow_hash,
-        start.into(),
-        length.into(),
-    )));
-    plain::authorize_holder(segment)?;
-    if is_guess_admitted(context, segment) {
-        return Some(Outcome::Guessed);
-    }
-    match is_inner_ipv4 {
-        true => query_candidate::<IS_IPV4, true, IPV4_SUMMARY_LENGTH>(context, segment)?,
-        false => query_candidate::<IS_IPV4, false, IPV6_SUMMARY_LENGTH>(context, segment)?,
-    }
-    Some(Outcome::Queried)
+    let candidate_id = find_best_candidate(flow_hash, start.into(), length.into());
+    segment.set_holder(EndpointId(candidate_id));
+    Some(())
 }
 
 /// The hash by which the flow of the peer's frame was placed.
@@ -126,16 +132,22 @@ pub extern "C" fn find_best_candidate(flow_hash: u64, start: u32, length: u32) -
 }
 
 #[inline(never)]
-fn is_guess_admitted(context: &XdpContext, segment: &Segment) -> bool {
+fn admit_guess(context: &XdpContext, segment: &Segment) -> bool {
     let is_allowed = match segment.destination.is_ipv4 != 0 {
         true => plain::get_packet::<true>(context, ETHERNET_HEADER_LENGTH)
             .is_some_and(|packet| allows_guess(&packet)),
         false => plain::get_packet::<false>(context, ETHERNET_HEADER_LENGTH)
             .is_some_and(|packet| allows_guess(&packet)),
     };
-    is_allowed
-        && (maps::get_holder_bucket(segment.bucket_index))
-            .is_some_and(|bucket| bucket.admit_guess(segment.entry, segment.now_nanos))
+    if is_allowed
+        && let Some(bucket) = maps::get_holder_bucket(segment.bucket_index)
+        && let Some(index) = bucket.select_guess_index(segment.entry, segment.now_nanos)
+    {
+        let index = bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index));
+        bucket.store_guess(index, segment.entry, segment.now_nanos);
+        return true;
+    }
+    false
 }
 
 /// Parks the peer's packet, and turns its frame into the query to the holder in `segment`.

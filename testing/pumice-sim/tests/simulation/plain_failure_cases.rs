@@ -246,13 +246,12 @@ fn flows_recover_through_a_cache_and_a_lookup_table_that_are_too_small() {
         let connections = trial.open_flows(100);
         trial.kill_gateway(0);
         exchange_all(&mut trial.site.cluster, &connections);
-        // Outbound flows need no lookup.
         let drop_count = trial
             .site
             .cluster
             .sum_counters()
             .get_drop(DropReason::HoldFull);
-        assert_eq!(drop_count > 0, trial.is_inbound);
+        assert!(drop_count > 0);
     });
 }
 
