@@ -54,6 +54,8 @@ pub(crate) struct Balancer {
     backends: Vec<Backend>,
     /// Parallel to `backends`.
     seeds: Vec<DrawSeed>,
+    /// The backends that have far fewer flows than their share, in order.
+    pub underloaded_ids: Vec<EndpointId>,
     branches: Vec<Branch>,
     root: Node,
     max_weight: u32,
@@ -80,6 +82,7 @@ impl Balancer {
             .collect(),
             likely_score_gap: 4.0 / total_weight as f64,
             backends,
+            underloaded_ids: Vec::new(),
             branches,
             root,
         }
@@ -135,6 +138,11 @@ impl Balancer {
             Ok(index) => Candidate::invert_weight(backends[index].weight, self.max_weight),
             Err(_) => Candidate::MIN_INVERSE_WEIGHT,
         }
+    }
+
+    /// Whether `endpoint_id` is as likely to hold an old flow as its weight says.
+    pub fn is_established(&self, endpoint_id: EndpointId) -> bool {
+        self.underloaded_ids.binary_search(&endpoint_id).is_err()
     }
 
     pub fn len(&self) -> usize {

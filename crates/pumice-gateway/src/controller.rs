@@ -495,14 +495,21 @@ impl Controller {
                 self.placement.get_balancers(),
             );
             let directory = &self.directory.registry.directory;
-            table.publish_policy(now, &self.policy, |service_id, is_ipv4| {
-                let balancer = balancers.get(&crate::snapshot::BalancerKey {
-                    service_id,
-                    is_ipv4,
-                });
-                let is_leased = |id| directory.get_leased(now, id).is_some();
-                holders.list_first_candidates(service_id, balancer.map(Arc::as_ref), is_leased)
-            });
+            table.publish_policy(
+                now,
+                (&self.policy, self.config.zone),
+                |service_id, is_ipv4| {
+                    let balancer = balancers.get(&crate::snapshot::BalancerKey {
+                        service_id,
+                        is_ipv4,
+                    });
+                    holders.list_first_candidates(
+                        (service_id, self.config.zone),
+                        balancer.map(Arc::as_ref),
+                        |id| directory.get_leased(now, id),
+                    )
+                },
+            );
         }
         &mut self.outbox
     }

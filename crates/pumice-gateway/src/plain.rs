@@ -7,6 +7,7 @@ mod egress;
 mod holder_cache;
 mod holder_index;
 mod lookups;
+mod preference;
 mod program_table;
 mod zone_order;
 
@@ -19,8 +20,10 @@ pub(crate) use egress::{
     EgressTable, intersect_ports, summarize_egress, validate_egress, validate_egress_rules,
 };
 pub use holder_cache::{HolderCache, HolderSlots};
-pub(crate) use holder_index::{FlowHashes, HolderIndex};
+pub(crate) use holder_index::{FlowHashes, HolderIndex, classify_backend};
 pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Pass, Step, add_denier};
+pub(crate) use preference::Preference;
+pub(crate) use program_table::ServiceCandidates;
 pub use program_table::{ProgramTable, ProgramTableMemory};
 pub(crate) use pumice_wire::is_routable;
 pub(crate) use zone_order::interleave_zones;

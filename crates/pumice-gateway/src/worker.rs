@@ -165,6 +165,7 @@ impl Worker {
             plain: PlainState::new(
                 holders,
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
+                config.zone,
             ),
             datagrams: datagram_inbound::DatagramState::new(
                 config.get_worker_share(config.max_held_bytes),

@@ -137,7 +137,8 @@ pub use plain::{
     hash_tuple, is_routable, mix_bits,
 };
 pub use plain_table::{
-    AddressKey, Candidate, CandidateList, Grant, GrantScope, MAX_CANDIDATE_COUNT, PlainTable,
+    AddressKey, Candidate, CandidateClass, CandidateList, Grant, GrantScope, MAX_CANDIDATE_COUNT,
+    PlainTable,
 };
 pub use reasons::{DenyReason, RefuseReason, RejectReason, ResetCause};
 #[cfg(feature = "std")]

@@ -7,9 +7,9 @@
 //! Everything else is a hint, which selects an endpoint whose grant is then required.
 
 use crate::plain::hash_ip;
-use crate::{EndpointId, SharedInteger, Tuple, is_routable, mix_bits};
+use crate::{EndpointId, SharedInteger, Tuple, ZoneId, is_routable, mix_bits};
 
-/// The program leaves the misses of a service with more candidates to the workers, whose scan is vectorized.
+/// The program leaves the misses of a service with more candidates in one zone to the workers, whose scan is vectorized.
 pub const MAX_CANDIDATE_COUNT: usize = 1024;
 /// The candidates of all services together.
 const CANDIDATE_CAPACITY: usize = 1 << 16;
@@ -21,6 +21,8 @@ const OWNER_HINT_COUNT: usize = 1 << 18;
 const OWNER_HINT_SHIFT: u32 = 6;
 /// A record's value has 47 bits. Above them are a set bit and the low bits of the revision.
 const VALUE_BIT_COUNT: u32 = 47;
+/// The width of each of the two lengths in the record of a zone's candidates.
+const LENGTH_BIT_COUNT: u32 = 15;
 
 /// The flows that a [`Grant`] covers, on one IP address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,7 +147,24 @@ impl Candidate {
     }
 }
 
-/// Where a [`PlainTable`] has the candidates of one service address.
+/// The backends among which a lookup selects its first candidate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CandidateClass {
+    /// Their zone, or [`ZoneId::NONE`] at a gateway without one.
+    pub zone: ZoneId,
+    /// Whether it lacks those that have far fewer flows than their share, as after they were added.
+    pub is_established: bool,
+}
+
+impl CandidateClass {
+    /// The class as one word.
+    #[inline(always)]
+    pub fn to_bits(self) -> u64 {
+        u64::from(self.zone.0) << 1 | u64::from(self.is_established)
+    }
+}
+
+/// Where a [`PlainTable`] has the candidates of one class for one service address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CandidateList {
     /// The index of the first.
@@ -211,14 +230,16 @@ impl<Word: SharedInteger<u64>, HalfWord: SharedInteger<u32>> PlainTable<Word, Ha
         }
     }
 
-    /// The candidates of the service address of `key`.
+    /// The candidates of the service address of `key`, in the [`CandidateClass`] with `class_bits`.
     #[inline(always)]
-    pub fn find_candidate_list(&self, key: &AddressKey) -> Option<CandidateList> {
-        let value = self.find_value(key.compute_record_key(0, GrantScope::Service))?;
+    pub fn find_candidate_list(&self, key: &AddressKey, class_bits: u64) -> Option<CandidateList> {
+        let value =
+            self.find_value(key.compute_record_key(class_bits >> 1, GrantScope::Service))?;
         Some(CandidateList {
             start: value as u16,
-            length: (value >> 16) as u16,
-            has_source_affinity: value >> 32 & 1 != 0,
+            length: (value >> (16 + LENGTH_BIT_COUNT * (class_bits as u32 & 1))) as u16
+                % (1 << LENGTH_BIT_COUNT),
+            has_source_affinity: value >> 46 & 1 != 0,
         })
     }
 
@@ -247,12 +268,20 @@ impl<Word: SharedInteger<u64>, HalfWord: SharedInteger<u32>> PlainTable<Word, Ha
         }
     }
 
-    /// Makes `list` that of the service address of `key`.
-    pub fn insert_candidate_list(&self, key: &AddressKey, list: CandidateList, rotation: usize) {
+    /// Makes `list` that of `zone` for the service address of `key`. Its first `established_count` candidates are
+    /// the established ones.
+    pub fn insert_candidate_list(
+        &self,
+        (key, zone): (&AddressKey, ZoneId),
+        list: CandidateList,
+        established_count: usize,
+        rotation: usize,
+    ) {
         let value = u64::from(list.start)
             | u64::from(list.length) << 16
-            | u64::from(list.has_source_affinity) << 32;
-        let record_key = key.compute_record_key(0, GrantScope::Service);
+            | (established_count.min(list.length.into()) as u64) << (16 + LENGTH_BIT_COUNT)
+            | u64::from(list.has_source_affinity) << 46;
+        let record_key = key.compute_record_key(zone.0.into(), GrantScope::Service);
         self.insert_value(record_key, key.revision, value, rotation);
     }
 

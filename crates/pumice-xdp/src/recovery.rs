@@ -105,7 +105,9 @@ pub struct RecoveryTable {
     /// The program starts recoveries until this time, in nanoseconds of `CLOCK_MONOTONIC`. The
     /// worker extends it only while it polls the table and has no deep queue of its own.
     pub permit_end_nanos: AtomicU64,
-    _padding: [u64; 7],
+    /// The bits of the `CandidateClass` that the program asks first about a plain client's segment.
+    pub class_bits: AtomicU64,
+    _padding: [u64; 6],
     /// See [`Self::record_claim`].
     claims: AtomicU64,
     _claims_padding: [u64; 7],

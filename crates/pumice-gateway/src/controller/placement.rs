@@ -5,6 +5,7 @@ mod directory_digest;
 mod holder_list;
 mod peer_agreement;
 mod recent_draws;
+mod underload;
 mod zone_weights;
 
 use std::net::SocketAddr;

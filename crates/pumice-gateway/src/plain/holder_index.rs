@@ -6,11 +6,13 @@
 
 use hashbrown::HashMap;
 use pumice_wire::{
-    Candidate, DrawSeed, EndpointId, FlowHashKind, Incarnation, Instant, MAX_CANDIDATE_COUNT,
-    ServiceId, Threshold, compute_draw,
+    Candidate, CandidateClass, DrawSeed, EndpointId, FlowHashKind, Incarnation, Instant, ServiceId,
+    Threshold, ZoneId, compute_draw,
 };
 
+use super::ServiceCandidates;
 use crate::balancer::Balancer;
+use crate::directory::Endpoint;
 use crate::draw_scan::{MaxDraws, find_low_draw};
 
 /// The hashes of one flow, indexed by [`FlowHashKind`].
@@ -107,21 +109,37 @@ impl HolderIndex {
         .map(move |(id, draw)| (create_candidate(id, draw, balancer).compute_score(draw), id))
     }
 
-    /// The backends among which the XDP program selects a miss's first candidate, and the kind of their draws.
-    pub fn list_first_candidates(
+    /// The backends among which the XDP program selects a miss's first candidate. `find_leased` returns those that
+    /// have a lease.
+    pub fn list_first_candidates<'a>(
         &self,
-        service_id: ServiceId,
+        (service_id, own_zone): (ServiceId, ZoneId),
         balancer: Option<&Balancer>,
-        is_leased: impl Fn(EndpointId) -> bool,
-    ) -> (Vec<Candidate>, FlowHashKind) {
+        find_leased: impl Fn(EndpointId) -> Option<&'a Endpoint>,
+    ) -> ServiceCandidates {
         let kind = balancer.map_or(FlowHashKind::Tuple, Balancer::get_hash_kind);
         let list = (self.holders.get(&service_id)).map(|lists| &lists[kind as usize]);
         let candidates = (list.into_iter())
             .flat_map(|list| list.endpoint_ids.iter().zip(&list.max_draws))
-            .filter(|&(&id, _)| is_leased(id))
-            .take(MAX_CANDIDATE_COUNT + 1)
-            .map(|(&id, &max_draw)| create_candidate(id, max_draw, balancer));
+            .filter_map(|(&id, &max_draw)| {
+                let class = classify_backend(find_leased(id)?, own_zone, balancer);
+                Some((class, create_candidate(id, max_draw, balancer)))
+            });
         (candidates.collect(), kind)
+    }
+}
+
+/// The class of `backend` at a gateway in `own_zone`. Source affinity ignores zones.
+pub(crate) fn classify_backend(
+    backend: &Endpoint,
+    own_zone: ZoneId,
+    balancer: Option<&Balancer>,
+) -> CandidateClass {
+    let has_zones = own_zone != ZoneId::NONE
+        && balancer.is_none_or(|own| own.get_hash_kind() == FlowHashKind::Tuple);
+    CandidateClass {
+        zone: if has_zones { backend.zone } else { own_zone },
+        is_established: balancer.is_none_or(|own| own.is_established(backend.get_id())),
     }
 }
 

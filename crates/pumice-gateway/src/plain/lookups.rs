@@ -135,7 +135,7 @@ pub(crate) struct Lookup {
     offloaded_id: u64,
     /// Whether a peer gateway may get the packet if no candidate claims it.
     pub is_relayable: bool,
-    /// The candidate that was asked before the others were listed.
+    /// The candidate that was asked first in this round, before the others were listed.
     first_id: Option<EndpointId>,
     /// The candidates whose answers are outstanding.
     pub pending_ids: Vec<EndpointId>,
@@ -236,8 +236,7 @@ impl Lookup {
 
     /// Starts a round with `candidate_ids`, the most likely holder last.
     pub fn set_candidates(&mut self, mut candidate_ids: Vec<EndpointId>) {
-        let first_id = self.first_id.take();
-        candidate_ids.retain(|&id| Some(id) != first_id);
+        candidate_ids.retain(|&id| Some(id) != self.first_id);
         self.remaining_ids = Some(candidate_ids);
     }
 
@@ -257,9 +256,11 @@ impl Lookup {
         Step::Widen(2)
     }
 
-    /// Whether an answer can only be that of the best candidate.
-    pub fn has_asked_only_best(&self) -> bool {
-        self.remaining_ids.is_none() && self.returner_id.is_none() && self.pass != Pass::Prompt
+    /// Whether `endpoint_id` was asked first, as the best candidate.
+    pub fn is_best_candidate(&self, endpoint_id: EndpointId) -> bool {
+        self.first_id == Some(endpoint_id)
+            && self.returner_id.is_none()
+            && self.pass != Pass::Prompt
     }
 
     /// Whether no candidate has been queried yet.

@@ -1,18 +1,23 @@
 //! Writes the [`PlainTable`] that an XDP program reads.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use pumice_wire::{
-    AddressKey, Candidate, FlowHashKind, Grant, GrantScope, Instant, LinkToken, PlainTable,
-    ServiceId, SharedInteger, Tuple,
+    AddressKey, Candidate, CandidateClass, FlowHashKind, Grant, GrantScope, Instant, LinkToken,
+    PlainTable, ServiceId, SharedInteger, Tuple, ZoneId,
 };
 
+use crate::Service;
 use crate::policy::Policy;
 
 /// The candidates are hints, and the thresholds change no faster.
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The leased backends of one service and IP version, and the kind of their draws.
+pub(crate) type ServiceCandidates = (Vec<(CandidateClass, Candidate)>, FlowHashKind);
 
 /// The memory of a [`ProgramTable`].
 pub type ProgramTableMemory = Arc<dyn AsRef<PlainTable<AtomicU64, AtomicU32>> + Send + Sync>;
@@ -81,8 +86,8 @@ impl ProgramTable {
     pub(crate) fn publish_policy(
         &mut self,
         now: Instant,
-        policy: &Policy,
-        list_candidates: impl Fn(ServiceId, bool) -> (Vec<Candidate>, FlowHashKind),
+        (policy, own_zone): (&Policy, ZoneId),
+        list_candidates: impl Fn(ServiceId, bool) -> ServiceCandidates,
     ) {
         let table = (*self.memory).as_ref();
         if table.revision.get() == policy.revision && now < self.next_publish_time {
@@ -90,22 +95,46 @@ impl ProgramTable {
         }
         table.revision.set(policy.revision);
         self.next_publish_time = now + PUBLISH_INTERVAL;
+        let get_key = |service: &Service| (service.service_id, service.address.ip.is_ipv4());
         let (mut lists, mut start) = (hashbrown::HashMap::new(), 0);
-        for service in &policy.settings.services {
-            let (service_id, is_ipv4) = (service.service_id, service.address.ip.is_ipv4());
-            let list = *lists.entry((service_id, is_ipv4)).or_insert_with(|| {
-                let (candidates, kind) = list_candidates(service_id, is_ipv4);
-                let list = table.store_candidates(start, &candidates, kind == FlowHashKind::Source);
-                start += usize::from(list.length);
-                list
+        let mut zones = BTreeSet::from([own_zone]);
+        for key @ (service_id, is_ipv4) in policy.settings.services.iter().map(get_key) {
+            lists.entry(key).or_insert_with(|| {
+                let (mut candidates, kind) = list_candidates(service_id, is_ipv4);
+                candidates.sort_by_key(|(class, _)| (class.zone, !class.is_established));
+                let groups = candidates.chunk_by(|first, second| first.0.zone == second.0.zone);
+                Vec::from_iter(groups.map(|group| {
+                    let values = Vec::from_iter(group.iter().map(|&(_, candidate)| candidate));
+                    let list = table.store_candidates(start, &values, kind == FlowHashKind::Source);
+                    start += usize::from(list.length);
+                    zones.insert(group[0].0.zone);
+                    let established_count =
+                        group.partition_point(|(class, _)| class.is_established);
+                    (group[0].0.zone, list, established_count)
+                }))
             });
+        }
+        for service in &policy.settings.services {
             let tuple = Tuple {
                 source: service.address,
                 destination: service.address,
             };
-            self.rotation = self.rotation.wrapping_add(1);
             let key = AddressKey::new(self.seed, policy.revision, &tuple);
-            table.insert_candidate_list(&key, list, self.rotation);
+            for &zone in &zones {
+                // A service that has no backend in `zone` uses its largest one.
+                let groups = lists[&get_key(service)].iter();
+                if let Some(&(_, list, established_count)) =
+                    groups.max_by_key(|(own, list, _)| (*own == zone, list.length))
+                {
+                    self.rotation = self.rotation.wrapping_add(1);
+                    table.insert_candidate_list(
+                        (&key, zone),
+                        list,
+                        established_count,
+                        self.rotation,
+                    );
+                }
+            }
         }
     }
 }

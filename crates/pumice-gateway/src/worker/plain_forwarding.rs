@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use pumice_wire::{
     AddressCounter, EndpointId, Frame, IcmpError, InnerAddress, Instant, IpFields, LinkToken,
     Packet, PacketBuilder, ParseError, SegmentHeader, SegmentSummary, SessionFlags, SessionId,
-    TcpFlags, Tuple, get_max_plain_packet_length,
+    TcpFlags, Tuple, ZoneId, get_max_plain_packet_length,
 };
 
 use super::input::{Input, Sender};
@@ -13,7 +13,7 @@ use super::{Turn, Worker};
 use crate::config::Owner;
 use crate::directory::Endpoint;
 use crate::flow_events::DeferredSegment;
-use crate::plain::{Arrival, HolderCache, LookupTable, ProgramTable, is_routable};
+use crate::plain::{Arrival, HolderCache, LookupTable, Preference, ProgramTable, is_routable};
 use crate::record::Side;
 use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
@@ -21,6 +21,7 @@ use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, S
 pub(super) struct PlainState {
     pub holders: HolderCache,
     pub lookups: LookupTable,
+    pub preference: Preference,
     pub program_table: Option<ProgramTable>,
     output_bytes: Vec<u8>,
     /// The length and the deadline of each packet in `output_bytes`.
@@ -28,10 +29,11 @@ pub(super) struct PlainState {
 }
 
 impl PlainState {
-    pub fn new(holders: HolderCache, lookups: LookupTable) -> Self {
+    pub fn new(holders: HolderCache, lookups: LookupTable, own_zone: ZoneId) -> Self {
         Self {
             holders,
             lookups,
+            preference: Preference::new(own_zone),
             program_table: None,
             output_bytes: Vec::new(),
             output_lengths: Vec::new(),
@@ -324,9 +326,9 @@ impl<'a> Turn<'a> {
         let is_reset = flags.contains(TcpFlags::RST);
         let (endpoint, side) = self.authorize_sender(input, token, &packet.tuple, is_reset)?;
         self.record_grant(endpoint, &packet.tuple.reverse());
-        // An inbound flow gets its entry from the SYN-ACK, since an offered SYN may be lost. Anyone can forge a
-        // SYN, so that displaces no other entry.
-        let is_accepted = flags.contains(TcpFlags::SYN)
+        // An inbound flow gets its entry from the SYN-ACK, since an offered SYN may be lost, or from a payload,
+        // whose answer then needs no query. Anyone can forge a SYN, so neither displaces the tuple's other entry.
+        let is_accepted = (flags.contains(TcpFlags::SYN) || !packet.payload.is_empty())
             && self.find_cached_holder(&packet.tuple.reverse()).is_none();
         let holders = &mut self.state.plain.holders;
         if side == Side::Opener || is_accepted {

@@ -4,15 +4,17 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use pumice_wire::{
-    EndpointId, Frame, IcmpError, Instant, Packet, SegmentClaim, SegmentSummary, Tuple,
-    allows_guess,
+    EndpointId, FlowHashKind, Frame, IcmpError, Instant, Packet, SegmentClaim, SegmentSummary,
+    Tuple, allows_guess,
 };
+use smallvec::SmallVec;
 
 use super::Turn;
 use super::input::{Input, Sender};
 use super::scheduling::Request;
+use crate::balancer::Balancer;
 use crate::directory::Endpoint;
-use crate::plain::{Arrival, Evidence, Lookup, Pass, Step, interleave_zones};
+use crate::plain::{Arrival, Evidence, Lookup, Pass, Step, classify_backend, interleave_zones};
 use crate::scheduler::{Class, Entry};
 use crate::snapshot::{BalancerKey, Snapshot};
 use crate::{DropReason, Event};
@@ -122,7 +124,7 @@ impl<'a> Turn<'a> {
     ) -> Option<EndpointId> {
         let is_eligible = |id: &EndpointId| Some(*id) != returner_id;
         let find_best = || match returner_id {
-            None => Some(self.iter_candidates(tuple).min()?.1),
+            None => self.find_preferred_candidate(tuple),
             Some(_) => self
                 .list_candidates(tuple, None)
                 .into_iter()
@@ -131,6 +133,53 @@ impl<'a> Turn<'a> {
         (holder_id.filter(is_eligible))
             .or_else(find_best)
             .or(returner_id)
+    }
+
+    /// The best candidate of the preferred class, or else of all.
+    fn find_preferred_candidate(&self, tuple: &Tuple) -> Option<EndpointId> {
+        let mut candidates = SmallVec::<[_; 32]>::from_iter(self.iter_candidates(tuple));
+        let (preferred, balancer) = (self.state.plain.preference.class, self.find_balancer(tuple));
+        let is_preferred = |id| {
+            (self.snapshot.directory.get_leased(self.now, id)).is_some_and(|backend| {
+                let class = classify_backend(backend, self.state.config.zone, balancer);
+                class.zone == preferred.zone && (class.is_established || !preferred.is_established)
+            })
+        };
+        let best_id = candidates.iter().min()?.1;
+        if is_preferred(best_id)
+            || balancer.is_some_and(|own| own.get_hash_kind() == FlowHashKind::Source)
+        {
+            return Some(best_id);
+        }
+        candidates.sort_unstable();
+        let preferred_id = candidates
+            .iter()
+            .map(|&(_, id)| id)
+            .find(|&id| is_preferred(id));
+        preferred_id.or(Some(best_id))
+    }
+
+    /// Records the claim of `holder` for a peer's `tuple`, and whether that `is_best` among the candidates.
+    fn update_preference(&mut self, tuple: &Tuple, holder: &Endpoint, is_best: bool) {
+        if is_best {
+            self.state.plain.preference.record_first_claims(1);
+        } else if let balancer @ Some(_) = self.find_balancer(tuple) {
+            let class = classify_backend(holder, self.state.config.zone, balancer);
+            self.state.plain.preference.record_later_claim(class);
+        }
+    }
+
+    /// That of the service to which a client sends `tuple`.
+    pub(super) fn find_balancer(&self, tuple: &Tuple) -> Option<&'a Balancer> {
+        let key = BalancerKey {
+            service_id: self
+                .snapshot
+                .policy
+                .find_service(tuple.destination)?
+                .service_id,
+            is_ipv4: tuple.source.ip.is_ipv4(),
+        };
+        self.snapshot.balancers.get(&key).map(Arc::as_ref)
     }
 
     /// The best candidate that is not late, if the flow is not to wait for the late `first_id`.
@@ -211,8 +260,12 @@ impl<'a> Turn<'a> {
             self.take_step(id, step);
             return Ok(());
         }
-        let is_best = lookup.has_asked_only_best();
+        let (is_best, tuple) = (
+            lookup.is_best_candidate(endpoint.get_id()),
+            lookup.segment.tuple,
+        );
         lookups.record_claim(is_best);
+        self.update_preference(&tuple, endpoint, is_best);
         let lookup = (self.remove_lookup(id))
             .filter(|lookup| !lookup.is_expired(self.now))
             .ok_or(DropReason::StaleAnswer)?;

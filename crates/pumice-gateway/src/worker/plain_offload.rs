@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pumice_wire::{EndpointId, GrantScope, Instant, Packet, SegmentSummary, Tuple};
+use pumice_wire::{CandidateClass, EndpointId, GrantScope, Instant, Packet, SegmentSummary, Tuple};
 
 use super::{Turn, Worker};
 use crate::config::Owner;
@@ -36,6 +36,11 @@ impl Worker {
         !self.state.plain.lookups.has_stray_majority()
     }
 
+    /// The backends that a forwarder is to ask first.
+    pub fn get_candidate_class(&self) -> CandidateClass {
+        self.state.plain.preference.class
+    }
+
     /// Continues the lookup that `query` has begun. Its answer still counts.
     pub fn adopt_plain_query(&mut self, now: Instant, query: OffloadedQuery<'_>) {
         if let Err(reason) = self.start_turn(now).adopt_query(query) {
@@ -46,6 +51,7 @@ impl Worker {
     /// Counts `count` plain flows that a forwarder has recovered in `mean_latency`.
     pub fn count_plain_recoveries(&mut self, count: u64, mean_latency: Duration) {
         let state = &mut self.state;
+        state.plain.preference.record_first_claims(count);
         for _ in 0..count {
             state.plain.lookups.record_claim(true);
             state.counters.count_event(Event::CacheMiss);

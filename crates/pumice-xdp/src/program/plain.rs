@@ -319,6 +319,7 @@ fn try_decapsulate<const IS_IPV4: bool>(
         return Err(Outcome::ControlFlag);
     }
     segment.now_nanos = dispatch.now_nanos;
+    prefetch_bucket(segment);
     segment.set_holder(token.endpoint_id);
     authorize_holder(segment).ok_or(Outcome::NoLease)?;
     if segment.link_secret != token.secret
@@ -330,7 +331,7 @@ fn try_decapsulate<const IS_IPV4: bool>(
     let next_hop = (maps::find_next_hop(&segment.destination.ip, segment.destination.is_ipv4 != 0))
         .filter(|hop| u32::from(segment.length) <= hop.mtu)
         .ok_or(Outcome::NoNextHop)?;
-    if segment.is_outbound {
+    if segment.is_outbound || segment.has_payload && !find_cached_holder(segment).is_inside() {
         insert_entry(segment);
     }
     record_sent(segment);
@@ -373,6 +374,14 @@ fn parse_datagram<const IS_IPV4: bool>(
         _ => parse_packet::<false>(context, offset, segment)?,
     }
     (usize::from(segment.length) == packet_length).then_some(token)
+}
+
+/// Starts to load the bucket of `segment`. BPF has no prefetch, but no instruction waits for this value.
+#[inline(always)]
+fn prefetch_bucket(segment: &Segment) {
+    if let Some(bucket) = maps::get_holder_bucket(segment.bucket_index) {
+        bucket.entries[0].get();
+    }
 }
 
 /// The holder that the entry for the key in `segment` names, or 0.

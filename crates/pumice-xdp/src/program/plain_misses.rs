@@ -47,7 +47,7 @@ pub(super) fn handle_miss<const IS_IPV4: bool>(
         return None;
     }
     if !has_owner {
-        select_candidate(context, segment)?;
+        select_candidate(context, segment, table.class_bits.load(Relaxed))?;
         plain::authorize_holder(segment)?;
         if admit_guess(context, segment) {
             return Some(Outcome::Guessed);
@@ -60,14 +60,14 @@ pub(super) fn handle_miss<const IS_IPV4: bool>(
     Some(Outcome::Queried)
 }
 
-/// Names the best candidate for a client's frame in `segment`.
+/// Names in `segment` the best candidate for a client's frame, in the class with `class_bits`.
 #[inline(always)]
-fn select_candidate(context: &XdpContext, segment: &mut Segment) -> Option<()> {
+fn select_candidate(context: &XdpContext, segment: &mut Segment, class_bits: u64) -> Option<()> {
     let CandidateList {
         start,
         length,
         has_source_affinity,
-    } = maps::get_plain_table()?.find_candidate_list(&segment.address_key)?;
+    } = maps::get_plain_table()?.find_candidate_list(&segment.address_key, class_bits)?;
     let flow_hash = match segment.destination.is_ipv4 != 0 {
         true => hash_flow::<true>(context, has_source_affinity),
         false => hash_flow::<false>(context, has_source_affinity),

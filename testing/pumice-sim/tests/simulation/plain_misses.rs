@@ -82,11 +82,17 @@ fn create_weighted_site(weight: u16) -> (Site, Vec<[End; 2]>) {
     (site, flows)
 }
 
-/// Adds 20 backends with flows of their own, so that they are the best candidates of many earlier flows.
+/// Adds 20 backends with over half of their share of the flows, so that they are the first candidates of many
+/// earlier ones.
 fn double_backends(site: &mut Site) -> Vec<ProcessId> {
+    add_backends(site, 8000)
+}
+
+/// Adds 20 backends, and then opens `flow_count` flows.
+fn add_backends(site: &mut Site, flow_count: usize) -> Vec<ProcessId> {
     let backends = Vec::from_iter((21..=40).map(|id| site.cluster.add_backend(id)));
     site.cluster.run_for(2 * SECOND);
-    for _ in 0..1000 {
+    for _ in 0..flow_count {
         site.cluster.start_connect(site.peer, 0, SERVICE);
         site.cluster.run_for(SECOND / 5000);
     }
@@ -124,6 +130,63 @@ fn first_query_reaches_the_holder_with_unequal_weights() {
         (1000..1020).contains(&query_count),
         "query_count = {query_count}"
     );
+}
+
+#[test]
+fn added_backends_are_asked_first_only_once_their_own_flows_miss() {
+    let (mut site, old_flows) = create_weighted_site(1);
+    add_backends(&mut site, 0);
+    let new_openers = Vec::from_iter((0..600).map(|_| {
+        site.cluster.run_for(SECOND / 5000);
+        site.cluster.start_connect(site.peer, 0, SERVICE)
+    }));
+    site.cluster.run_for(3 * SECOND);
+    site.route_through(1);
+    let old_openers = Vec::from_iter(old_flows.iter().map(|&[opener, _]| opener));
+    let mut old_count = 0;
+    for (openers, max_extra_count) in [(old_openers, 20), (new_openers, 150)] {
+        for &opener in &openers {
+            site.cluster.send(opener, b"request");
+            site.cluster.run_for(MILLISECOND);
+        }
+        let count = site.cluster.sum_counters().get_event(Event::QuerySent);
+        let extra_count = count - std::mem::replace(&mut old_count, count) - openers.len() as u64;
+        assert!(
+            extra_count <= max_extra_count,
+            "extra_count = {extra_count}"
+        );
+    }
+}
+
+#[test]
+fn answer_to_a_push_through_the_same_gateway_needs_no_query() {
+    let (mut site, flows) = create_weighted_site(1);
+    site.cluster.kill(site.gateways[0]);
+    site.cluster.run_for(5 * SECOND);
+    run_push_storm(&mut site, &flows);
+    (flows.iter()).for_each(|&[opener, _]| site.cluster.send(opener, b"response"));
+    site.cluster.run_for(10 * MILLISECOND);
+    assert!((flows.iter()).all(|&[_, end]| site.cluster.get_flow(end).received == b"response"));
+    assert_eq!(site.cluster.sum_counters().get_event(Event::CacheMiss), 0);
+}
+
+#[test]
+fn late_claim_of_the_best_candidate_does_not_make_later_lookups_skip_it() {
+    let (mut site, mut flows) = create_weighted_site(1);
+    let holder = flows[0][1].process;
+    flows.retain(|[_, acceptor]| acceptor.process == holder);
+    delay_backend(&mut site, holder);
+    site.route_through(1);
+    let query_counts = flows[..2].iter().map(|&[opener, _]| {
+        let count_queries = |site: &Site| site.cluster.sum_counters().get_event(Event::QuerySent);
+        let old_count = count_queries(&site);
+        site.cluster.send(opener, b"request");
+        site.cluster.run_for(50 * MILLISECOND);
+        let query_count = count_queries(&site) - old_count;
+        site.cluster.run_for(700 * MILLISECOND);
+        query_count
+    });
+    assert_eq!(Vec::from_iter(query_counts), [1, 1]);
 }
 
 #[test]
@@ -258,7 +321,9 @@ fn flood_of_stray_acks_ends_the_guesses_until_flows_are_claimed_again() {
     );
     site.cluster.run_for(5 * SECOND);
     let (requesting_flows, pushed_flows) = flows.split_at(500);
-    run_storm(&mut site, requesting_flows);
+    site.route_through(1);
+    (requesting_flows.iter()).for_each(|&[opener, _]| site.cluster.send(opener, b"request"));
+    site.cluster.run_for(5 * SECOND);
     run_push_storm(&mut site, pushed_flows);
     assert!(count_guesses(&site) > flood_count + 400);
 }

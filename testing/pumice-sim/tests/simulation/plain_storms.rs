@@ -51,8 +51,9 @@ fn queue_of_a_dead_candidate_drains_to_the_holders() {
     let (mut site, backends, openers) = open_flows();
     let candidate = site.cluster.add_backend(3);
     site.cluster.run_for(SECOND);
-    // These raise its threshold, so that it is the first candidate of many earlier flows.
-    for _ in 0..300 {
+    // These give it a threshold and over half of its share, so that it is the first candidate of many earlier flows.
+    for _ in 0..2 * FLOW_COUNT {
+        site.cluster.run_for(100);
         let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
         site.cluster.send(opener, b"x");
     }

@@ -389,3 +389,21 @@ fn recovery_asks_its_own_zone_first_and_then_the_best_of_each_other_one() {
         );
     }
 }
+
+#[test]
+fn storm_from_another_zone_soon_costs_one_query_for_each_flow() {
+    let mut site = ZonalSite::new([12; 3], |_| {});
+    let flows = [0, 1, 2].map(|index| site.open_plain_flows(index, 5 * FLOW_COUNT));
+    site.cluster.run_for(2 * SECOND);
+    site.route_through(0, site.zones[1].gateways[1]);
+    let query_counts = Vec::from_iter(flows[0].chunks(flows[0].len() / 2).map(|half| {
+        let old_count = site.cluster.sum_counters().get_event(Event::QuerySent);
+        exchange_all(&mut site.cluster, half);
+        site.cluster.sum_counters().get_event(Event::QuerySent) - old_count
+    }));
+    assert_eq!(
+        query_counts[1],
+        flows[0].len() as u64 / 2,
+        "{query_counts:?}"
+    );
+}

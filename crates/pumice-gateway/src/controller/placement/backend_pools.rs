@@ -10,6 +10,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, ServiceId, ServiceOffer, ZoneId};
 
+use super::underload::{BackendLoad, find_underloaded_ids};
 use super::zone_weights::ZoneShares;
 use crate::balancer::{Backend, Balancer};
 use crate::snapshot::BalancerKey;
@@ -56,6 +57,7 @@ struct Pool {
     is_ramping: bool,
     /// Whether a member was healthy and not drained at the last rebuild.
     has_healthy_member: bool,
+    underloaded_ids: Vec<EndpointId>,
 }
 
 impl Pool {
@@ -108,6 +110,21 @@ impl Pool {
         backends
     }
 
+    /// Returns whether the underloaded members have changed.
+    fn update_underloaded_ids(&mut self, get_flow_count: impl Fn(EndpointId) -> u32) -> bool {
+        let loads = self
+            .members
+            .iter()
+            .map(|(&endpoint_id, member)| BackendLoad {
+                endpoint_id,
+                zone: member.zone,
+                weight: member.offer.weight.into(),
+                flow_count: get_flow_count(endpoint_id),
+            });
+        let ids = find_underloaded_ids(loads.collect());
+        std::mem::replace(&mut self.underloaded_ids, ids) != self.underloaded_ids
+    }
+
     /// Moves each load factor `step` of the way to the value that the flow counts ask for.
     fn update_load_factors(&mut self, step: f64, get_flow_count: impl Fn(EndpointId) -> u32) {
         let mut members: Vec<_> = (self.members.iter_mut())
@@ -135,6 +152,8 @@ pub(super) struct BackendPools {
     pools: BTreeMap<BalancerKey, Pool>,
     changed_keys: BTreeSet<BalancerKey>,
     zone_shares: ZoneShares,
+    /// The heartbeat periods since the last search for underloaded members.
+    load_age: f64,
 }
 
 impl BackendPools {
@@ -194,8 +213,18 @@ impl BackendPools {
         get_flow_count: impl Fn(EndpointId, ServiceId) -> u32,
     ) {
         let step = period_fraction / f64::from(SMOOTHING_PERIOD_COUNT);
+        let has_new_loads = self.load_age + period_fraction >= 1.0;
+        self.load_age = (self.load_age + period_fraction).fract();
         for (&key, pool) in &mut self.pools {
-            if settings.get_balancing(key.service_id).algorithm == Algorithm::LeastConnections {
+            let algorithm = settings.get_balancing(key.service_id).algorithm;
+            // With source affinity, one client can have most of the flows.
+            if has_new_loads
+                && algorithm != Algorithm::SourceAffinity
+                && pool.update_underloaded_ids(|id| get_flow_count(id, key.service_id))
+            {
+                self.changed_keys.insert(key);
+            }
+            if algorithm == Algorithm::LeastConnections {
                 pool.update_load_factors(step, |id| get_flow_count(id, key.service_id));
             } else if !pool.is_ramping {
                 continue;
@@ -233,6 +262,10 @@ impl BackendPools {
             );
             pool.next_rebuild_at =
                 now + REBUILD_INTERVAL_PER_BACKEND * backends.len().saturating_sub(1) as u32;
+            let underloaded_ids = match balancing.algorithm {
+                Algorithm::SourceAffinity => Vec::new(),
+                _ => pool.underloaded_ids.clone(),
+            };
             if pool.members.is_empty() {
                 self.pools.remove(&key);
             }
@@ -240,7 +273,9 @@ impl BackendPools {
             if backends.is_empty() {
                 balancers.remove(&key);
             } else {
-                balancers.insert(key, Arc::new(Balancer::new(backends, balancing.algorithm)));
+                let mut balancer = Balancer::new(backends, balancing.algorithm);
+                balancer.underloaded_ids = underloaded_ids;
+                balancers.insert(key, Arc::new(balancer));
             }
             false
         });

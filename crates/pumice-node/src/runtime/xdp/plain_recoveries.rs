@@ -9,15 +9,51 @@ use pumice_io::xdp::RecoveryTables;
 use pumice_wire::{EndpointId, Instant};
 use pumice_xdp::{Phase, RecoveryTable, SlotLock, select_plain_shard};
 
-use super::recoveries::read_query_time;
+use super::recoveries::{ANSWER_TIMEOUT, read_query_time};
 
 /// One worker's tables of parked segments. A gateway without plain peers has none.
 pub(super) struct PlainRecoveries {
-    pub tables: Arc<RecoveryTables>,
-    pub lane: u8,
+    tables: Arc<RecoveryTables>,
+    lane: u8,
+    timeout: AnswerTimeout,
+}
+
+/// How long a parked segment waits for its answer. An answer queues behind the storm, at the backend and in the
+/// gateway's own receive queue, and a lookup for each late one would lengthen both.
+#[derive(Default)]
+struct AnswerTimeout {
+    latency: Duration,
+    measured_at: Instant,
+}
+
+impl AnswerTimeout {
+    /// The program handles no claim for a segment that has waited 1 s.
+    const MAX: Duration = Duration::from_millis(900);
+
+    /// Records the mean latency of the latest claims.
+    fn record_latency(&mut self, now: Instant, latency: Duration) {
+        (self.latency, self.measured_at) = (latency.max(self.estimate_latency(now)), now);
+    }
+
+    /// One poll may see only a prompt backend's claims, so the highest latency decays with the time.
+    fn estimate_latency(&self, now: Instant) -> Duration {
+        self.latency.saturating_sub(now - self.measured_at)
+    }
+
+    fn compute_duration(&self, now: Instant) -> Duration {
+        (ANSWER_TIMEOUT + 2 * self.estimate_latency(now)).min(Self::MAX)
+    }
 }
 
 impl PlainRecoveries {
+    pub fn new(tables: Arc<RecoveryTables>, lane: u8) -> Self {
+        Self {
+            tables,
+            lane,
+            timeout: AnswerTimeout::default(),
+        }
+    }
+
     fn iter_tables(&self) -> impl Iterator<Item = &RecoveryTable> {
         self.tables.iter_plain_tables(self.lane)
     }
@@ -33,14 +69,9 @@ impl PlainRecoveries {
         (lock.map(|(table, lock)| hand_over_segment(worker, now, table, lock, lookup_id))).is_some()
     }
 
-    /// Gives `worker` each segment that has waited for `timeout`. Returns whether any other is parked.
-    pub fn take_expired_segments(
-        &self,
-        worker: &mut Worker,
-        now: Instant,
-        timeout: Duration,
-    ) -> bool {
-        let mut has_others = false;
+    /// Gives `worker` each segment that has timed out. Returns whether any other is parked.
+    pub fn take_expired_segments(&self, worker: &mut Worker, now: Instant) -> bool {
+        let (timeout, mut has_others) = (self.timeout.compute_duration(now), false);
         for table in self.iter_tables() {
             for (index, _, lookup_id) in table.iter_used_slots() {
                 if now - read_query_time(table.get_slot(index)) >= timeout
@@ -56,21 +87,23 @@ impl PlainRecoveries {
     }
 
     /// Has `worker` count the flows that the program has recovered since the last call. Returns whether there are any.
-    pub fn take_claims(&self, worker: &mut Worker) -> bool {
-        let mut has_claims = false;
-        for (count, latency_micros) in self.iter_tables().map(RecoveryTable::take_claims) {
-            if let Some(mean_micros) = latency_micros.checked_div(count) {
-                worker.count_plain_recoveries(count, Duration::from_micros(mean_micros));
-                has_claims = true;
-            }
+    pub fn take_claims(&mut self, worker: &mut Worker, now: Instant) -> bool {
+        let claims = self.iter_tables().map(RecoveryTable::take_claims);
+        let (count, total_micros) = claims.fold((0, 0), |sum, own| (sum.0 + own.0, sum.1 + own.1));
+        if let Some(latency) = total_micros.checked_div(count).map(Duration::from_micros) {
+            worker.count_plain_recoveries(count, latency);
+            self.timeout.record_latency(now, latency);
         }
-        has_claims
+        count > 0
     }
 
-    /// Lets the program guess and query until `end`, unless `worker` objects.
+    /// Lets the program guess and query until `end`, unless `worker` objects, in the class that `worker` prefers.
     pub fn set_permit(&self, worker: &Worker, end: Instant) {
         let end_nanos = end.as_micros() * 1000 * u64::from(worker.permits_plain_recovery());
-        (self.iter_tables()).for_each(|table| table.permit_end_nanos.store(end_nanos, Relaxed));
+        for table in self.iter_tables() {
+            (table.class_bits).store(worker.get_candidate_class().to_bits(), Relaxed);
+            table.permit_end_nanos.store(end_nanos, Relaxed);
+        }
     }
 }
 
@@ -93,4 +126,22 @@ fn hand_over_segment(
     };
     worker.adopt_plain_query(now, query);
     lock.unlock(Phase::Vacant);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeout_follows_a_queue_and_returns_when_that_has_drained() {
+        let get_time = |millis| Instant::ZERO + Duration::from_millis(millis);
+        let mut timeout = AnswerTimeout::default();
+        assert_eq!(timeout.compute_duration(get_time(0)), ANSWER_TIMEOUT);
+        timeout.record_latency(get_time(1000), Duration::from_millis(150));
+        timeout.record_latency(get_time(1010), Duration::from_millis(1));
+        let durations = [1010, 1150].map(|millis| timeout.compute_duration(get_time(millis)));
+        assert_eq!(durations, [Duration::from_millis(380), ANSWER_TIMEOUT]);
+        timeout.record_latency(get_time(2000), Duration::from_millis(999));
+        assert_eq!(timeout.compute_duration(get_time(2000)), AnswerTimeout::MAX);
+    }
 }

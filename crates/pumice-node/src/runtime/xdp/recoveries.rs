@@ -29,7 +29,7 @@ const PERMIT_GRACE_PERIOD: Duration = Duration::from_millis(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(3);
 /// A parked packet has one query. After this long, the worker takes the packet and queries again.
 /// It exceeds the delay of a saturated receive queue, since the second query would add to that load.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 /// The scheduler keeps at most this many queries unanswered. An eighth of the buckets are then full.
 const MAX_COPY_COUNT: u32 = 2560;
 /// A search for timeouts reads every parked slot, which the program may be writing on another core.
@@ -68,10 +68,7 @@ impl ProgramRecoveries {
     ) -> Self {
         worker.enable_offload(MAX_COPY_COUNT);
         Self {
-            plain: PlainRecoveries {
-                tables: tables.clone(),
-                lane,
-            },
+            plain: PlainRecoveries::new(tables.clone(), lane),
             may_have_segments: false,
             table: LaneTable {
                 tables,
@@ -148,15 +145,13 @@ impl ProgramRecoveries {
         {
             return;
         }
+        let has_claims = self.plain.take_claims(worker, now);
         if now >= self.timeout_scan_at {
             self.timeout_scan_at = now + TIMEOUT_SCAN_INTERVAL;
             self.table.take_expired_packets(worker, now);
-            self.may_have_segments = self
-                .plain
-                .take_expired_segments(worker, now, ANSWER_TIMEOUT);
+            self.may_have_segments = self.plain.take_expired_segments(worker, now);
         }
         let (used_count, adopted_count) = self.table.take_entries(worker, now);
-        let has_claims = self.plain.take_claims(worker);
         let has_activity =
             std::mem::take(&mut self.has_activity) || adopted_count > 0 || has_claims;
         if worker.get_queued_packet_count() > 0 {
