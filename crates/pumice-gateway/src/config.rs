@@ -15,6 +15,7 @@ mod sync;
 mod types;
 mod underlay;
 
+pub use self::entries::decode_config_entry;
 pub(crate) use entries::{iter_addresses, list_changes};
 pub(crate) use holders::Holder;
 pub(crate) use release::{Completeness, Evidence, PeerLosses};

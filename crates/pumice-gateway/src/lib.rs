@@ -44,7 +44,7 @@ mod worker;
 pub use backup_counts::BackupCounts;
 pub use config::{
     ConfigAction, ConfigChange, ConfigConflict, ConfigOrigin, ConfigStatus, ConfigUpdate,
-    GenerationSummary, RetiredStatus, UpdatePreview,
+    GenerationSummary, RetiredStatus, UpdatePreview, decode_config_entry,
 };
 pub use controller::{
     Controller, ControllerStatus, DirectoryEvent, DirectoryEventKind, EndpointState,

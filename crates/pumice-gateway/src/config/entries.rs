@@ -196,6 +196,13 @@ impl Entries {
     }
 }
 
+/// A configuration with only the entry `key`, given the old or the new `value` of a [`ConfigChange`].
+pub fn decode_config_entry(key: &str, value: &str) -> Option<SharedConfig> {
+    let mut shared = SharedConfig::default();
+    decode_entry(&mut shared, key, value).ok()?;
+    Some(shared)
+}
+
 fn decode_entry(
     shared: &mut SharedConfig,
     key: &str,
