@@ -42,13 +42,17 @@ const TRAFFIC_EVENTS: [Event; 7] = [
     Event::ListWatchAnswered,
 ];
 
-/// Runs the gateway that the file at `config_path` describes.
+/// Runs the gateway that the file at `config_path` describes. `default_state_directory` applies if that has no
+/// `state_directory`.
 ///
 /// SIGHUP closes the flow log's files and reloads the configuration.
 /// SIGTERM or SIGINT starts a drain. The function returns `Ok` when traffic
 /// has moved away, when `drain_timeout` has passed, or at a second signal. An eviction starts a drain
 /// too, which ends with [`NodeError::Evicted`].
-pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
+pub fn run_gateway(
+    config_path: &Path,
+    default_state_directory: Option<&Path>,
+) -> Result<(), NodeError> {
     let config = NodeConfig::load(config_path)?;
     let admin_tokens = config.load_admin_tokens()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -58,7 +62,12 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
         let mut stop_signals = StopSignals::register()?;
         let hangups = signal(SignalKind::hangup())?;
         let (exit_sender, mut exits) = mpsc::unbounded_channel();
-        let node = Arc::new(Node::start(&config, config_path, &exit_sender)?);
+        let node = Arc::new(Node::start(
+            &config,
+            config_path,
+            default_state_directory,
+            &exit_sender,
+        )?);
         let _admin_server = match &config.admin {
             Some(address) => Some(
                 AdminServer::start(address, admin_tokens, node.clone())

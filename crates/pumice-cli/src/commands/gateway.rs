@@ -23,6 +23,9 @@ pub struct Arguments {
     /// The configuration file
     #[arg(long, short, value_name = "FILE", required = true)]
     config: Option<PathBuf>,
+    /// Where to save the cluster configuration if the file has no `state_directory`
+    #[arg(long, value_name = "DIRECTORY")]
+    default_state_directory: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -43,7 +46,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let Some(path) = &arguments.config {
         // Each worker has up to a dozen descriptors, and systemd's soft limit is 1,024.
         pumice_io::raise_open_file_limit()?;
-        pumice_node::run_gateway(path)?;
+        pumice_node::run_gateway(path, arguments.default_state_directory.as_deref())?;
     }
     Ok(ExitCode::SUCCESS)
 }

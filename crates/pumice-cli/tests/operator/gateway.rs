@@ -245,3 +245,41 @@ fn sigpipe_ends_a_status_command_but_not_its_gateway() {
     }
     gateway.wait_for_members(1);
 }
+
+#[test]
+fn gateway_with_the_arguments_of_the_systemd_unit_saves_its_state_unless_its_file_names_a_directory()
+ {
+    let unit = include_str!("../../../../packaging/systemd/pumice-gateway.service");
+    let arguments = (unit
+        .lines()
+        .find_map(|line| line.strip_prefix("ExecStart=/usr/bin/pumice ")))
+    .unwrap()
+    .replace("/etc/pumice/", "")
+    .replace("/var/lib/pumice", "default");
+    for own_name in [None, Some("own")] {
+        let directory = create_cluster_directory();
+        let config = NodeConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            admin: Some(AdminAddress::Unix("admin.sock".into())),
+            state_directory: own_name.map(PathBuf::from),
+            ..NodeConfig::default()
+        };
+        config.save(&directory.path().join("gateway.toml")).unwrap();
+        let gateway = Gateway {
+            process: Process::spawn(&mut build_command(directory.path(), &arguments)),
+            admin_path: directory.path().join("admin.sock"),
+        };
+        gateway.wait_for_members(1);
+        expect_exit(
+            directory.path(),
+            "evict --config gateway.toml --endpoint 7",
+            0,
+            "",
+        );
+        let has_file = |name: &str| directory.path().join(name).join("evictions.bin").exists();
+        assert_eq!(
+            ["default", "own"].map(has_file),
+            [own_name.is_none(), own_name.is_some()]
+        );
+    }
+}

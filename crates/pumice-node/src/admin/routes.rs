@@ -123,7 +123,7 @@ mod tests {
         .unwrap();
         let (exit_sender, _exits) = tokio::sync::mpsc::unbounded_channel();
         let config_path = directory.path().join("gateway.toml");
-        let node = Arc::new(Node::start(&config, &config_path, &exit_sender).unwrap());
+        let node = Arc::new(Node::start(&config, &config_path, None, &exit_sender).unwrap());
         let fetch_status = async || {
             let response = get_readiness(State(node.clone())).await.into_response();
             (

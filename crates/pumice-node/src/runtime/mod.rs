@@ -88,6 +88,7 @@ impl Node {
     pub(crate) fn start(
         config: &NodeConfig,
         config_path: &Path,
+        default_state_directory: Option<&Path>,
         exit_sender: &ExitSender,
     ) -> Result<Self, NodeError> {
         let settings = config.load_settings(config_path)?;
@@ -124,8 +125,11 @@ impl Node {
         let mut controller = Controller::new(gateway_config, settings, rand::random(), now)
             .map_err(|error| convert_settings_error(config_path, error))?;
         tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");
-        let state_directory = (config.state_directory.as_deref())
-            .map(|path| StateDirectory::open(path, &mut controller));
+        let state_directory = (config
+            .state_directory
+            .as_deref()
+            .or(default_state_directory))
+        .map(|path| StateDirectory::open(path, &mut controller));
         let mut running_config = config.clone();
         running_config.set_shared_keys(SharedKeys::from(&controller.get_settings().shared));
 

@@ -453,37 +453,48 @@ fn replaced_gateways_wait_for_a_copy_before_they_serve_an_endpoint_without_one()
     }
 }
 
-/// The gateways cannot tell the paused holder of the latest generation from a cluster that never had one.
+/// Without their state, the gateways cannot tell the paused holder of the latest generation from a new cluster.
 #[test]
-fn hosts_can_share_public_ports_before_replaced_gateways_get_the_latest_generation() {
+fn new_flow_can_take_a_live_tuple_only_if_every_gateway_has_lost_its_state() {
     const BLOCK_LENGTH: usize = 16;
-    let mut site = Site::new();
-    let (first_host, server) = (site.cluster.add_client(40), site.get_server_address());
-    site.cluster.run_for(5 * SECOND);
-    let mut rules = site.cluster.settings.egress_rules.clone();
-    // It gives host 40 the block that the file gives host 41.
-    rules[0].ports = 1040..=2063;
-    for rules in [Vec::new(), rules] {
-        site.apply_edit(0, |own| own.egress_rules = rules).unwrap();
-        site.cluster.run_for(RELEASE_TIME);
-    }
-    let open_flow = |site: &mut Site, host, server| {
-        let connection = site.connect_ends([host, site.peer], server);
-        get_public_address(&site.cluster, connection)
-    };
-    let sources = [(); BLOCK_LENGTH].map(|()| open_flow(&mut site, first_host, server));
+    for is_state_lost in [true, false] {
+        let mut site = Site::new();
+        let (first_host, server) = (site.cluster.add_client(40), site.get_server_address());
+        site.cluster.run_for(5 * SECOND);
+        let mut rules = site.cluster.settings.egress_rules.clone();
+        // It gives host 40 the block that the file gives host 41.
+        rules[0].ports = 1040..=2063;
+        for rules in [Vec::new(), rules] {
+            site.apply_edit(0, |own| own.egress_rules = rules).unwrap();
+            site.cluster.run_for(RELEASE_TIME);
+        }
+        let old_flows =
+            [(); BLOCK_LENGTH].map(|()| site.connect_ends([first_host, site.peer], server));
+        let sources = old_flows.map(|flow| get_public_address(&site.cluster, flow));
 
-    site.cluster.set_paused(first_host, true);
-    site.restart_all_gateways();
-    let second_host = site.cluster.add_client(41);
-    site.cluster.run_for(5 * SECOND);
-    let other_server = InnerAddress {
-        port: server.port + 1,
-        ..server
-    };
-    site.cluster.listen(site.peer, other_server.port, None);
-    let source = open_flow(&mut site, second_host, other_server);
-    assert!(sources.contains(&source), "{source:?} {sources:?}");
+        site.cluster.set_paused(first_host, true);
+        match is_state_lost {
+            true => site.restart_all_gateways(),
+            false => site.restart_all_from_disks(),
+        }
+        let second_host = site.cluster.add_client(41);
+        site.cluster.run_for(5 * SECOND);
+        let new_flow = site.connect_ends([second_host, site.peer], server);
+        let source = get_public_address(&site.cluster, new_flow);
+        assert_eq!(sources.contains(&source), is_state_lost);
+
+        site.cluster.set_paused(first_host, false);
+        site.cluster.run_for(5 * SECOND);
+        for (flow, old_source) in old_flows.into_iter().zip(sources) {
+            match old_source == source {
+                true => assert_eq!(
+                    site.cluster.get_flow(flow.acceptor).error,
+                    Some(pumice_agent::FlowError::ResetByPeer)
+                ),
+                false => site.cluster.exchange(flow.opener, flow.acceptor),
+            }
+        }
+    }
 }
 
 /// Makes two generations within a heartbeat period, opens a flow on the ports that the second adds, and
