@@ -489,6 +489,7 @@ local frames = {
         read_token, define_hex("copy_id", 8), read_page_index, define_integer("page_count", 2),
         define_rest("page", "bytes"),
     } },
+    [109] = { "CurrentRoute", { read_session_id, define_rest("entry_ids", "bytes") } },
     [121] = { "ServiceDigests", { define_hex("process_id", 8), define_rest("service_digests", "bytes") } },
     [122] = { "History", {
         define_hex("process_id", 8), define_hex("digest", 8), define_integer("history_wait_millis", 4),

@@ -16,7 +16,7 @@ use crate::limits::Limiter;
 use crate::plain::EgressTable;
 use crate::prefix_map::PrefixMap;
 use crate::sealer::Sealer;
-use crate::{Access, Secret, Service, Settings};
+use crate::{Access, Locator, Secret, Service, Session, Settings};
 
 /// Validated settings, with their lookup tables and expanded keys.
 pub(crate) struct Policy {
@@ -272,6 +272,17 @@ impl Policy {
     /// The underlay address of the longest prefix that contains `ip`.
     pub fn find_route(&self, ip: IpAddr) -> Option<SocketAddr> {
         self.routes.find_longest_match(ip).copied()
+    }
+
+    /// Whether a new outbound flow could get the public tuple and the outside acceptor of `session`.
+    pub fn has_current_route(&self, session: &Session) -> bool {
+        let (source, destination) = (
+            session.public_tuple.source,
+            session.public_tuple.destination,
+        );
+        self.find_route(destination.ip).map(Locator::Outside) == Some(session.acceptor)
+            && self.settings.public_ports.contains(&source.port)
+            && self.public_addresses.binary_search(&source.ip).is_ok()
     }
 
     /// The public addresses with the IP version of `ip`, sorted.

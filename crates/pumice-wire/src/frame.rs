@@ -368,6 +368,9 @@ frames! {
     ConfigRequest = 107 { token: u64, gateway: SocketAddr, first_index: u16 }
     /// An answer to [`Frame::ConfigRequest`]. An endpoint sends it behind such a heartbeat too.
     ConfigPage = 108 { header: crate::PageHeader, bytes: &'a [u8] }
+    /// Gateway to inside opener, behind a [`Frame::Accept`]: the current routes and pool cover this flow, so it does
+    /// not count for the retired entries with `entry_ids`.
+    CurrentRoute = 109 { session_id: SessionId, entry_ids: &'a [u8] }
     /// Between control addresses: consecutive [`Eviction`](crate::Eviction) values that the receiver may lack.
     Evictions = 130 { header: crate::EvictionHeader, entries: &'a [u8] }
     /// Gateway to inside endpoint, instead of an answer: send me the rows of your service table that have changed

@@ -76,6 +76,15 @@ impl Agent {
         now: Instant,
         frame: &Frame<'_>,
     ) -> Result<(), DropReason> {
+        if let Frame::CurrentRoute {
+            session_id,
+            entry_ids,
+        } = *frame
+        {
+            let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
+            (self.cluster.config_copy).exclude_flow(self.flows[index].get_id(index), entry_ids);
+            return Ok(());
+        }
         let credential = self.config.credential.as_ref();
         if let Some(copy) = self.cluster.handle_config_frame(now, frame, credential)? {
             self.replace_config_copy(now, &copy)?;

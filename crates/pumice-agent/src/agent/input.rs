@@ -186,7 +186,10 @@ impl Agent {
             Frame::Cookie { nonce, cookie } => self.handle_cookie(arrival, nonce, cookie),
             Frame::Query { session_id } => self.handle_query(arrival, session_id),
             Frame::Repair { backup, evidence } => self.handle_repair(arrival, backup, evidence),
-            Frame::ConfigOffer { .. } | Frame::ConfigRequest { .. } | Frame::ConfigPage { .. }
+            Frame::ConfigOffer { .. }
+            | Frame::ConfigRequest { .. }
+            | Frame::ConfigPage { .. }
+            | Frame::CurrentRoute { .. }
                 if self.endpoint_id.is_inside() =>
             {
                 self.handle_config_frame(arrival.now, &frame)

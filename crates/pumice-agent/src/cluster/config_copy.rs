@@ -2,7 +2,7 @@
 //!
 //! Gateways that have lost their disks fetch the copy back. The endpoint reads only its header.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +67,8 @@ pub(crate) struct ConfigCopy {
     bytes: Arc<[u8]>,
     report: ConfigReport,
     retired: BTreeMap<u64, RetiredEntry>,
+    /// The flows that do not count for an entry, each after that entry's id. The copy may not have it yet.
+    exclusions: BTreeSet<(u64, FlowId)>,
     download: Option<(SocketAddr, ConfigDownload)>,
     /// The longest heartbeat period of any gateway since the last retired entry was counted.
     max_period: Duration,
@@ -130,6 +132,23 @@ impl ConfigCopy {
         Some(copy)
     }
 
+    /// Takes the fields of a `CurrentRoute`. An opener does not know a routed flow's public address, so it cannot
+    /// tell a flow of the current pool from one of a retired pool by itself.
+    pub fn exclude_flow(&mut self, id: FlowId, mut entry_ids: &[u8]) {
+        while let Ok(entry_id) = u64::read(&mut entry_ids) {
+            // A final list may have the flow too, if that was still opening.
+            if (self.retired.get(&entry_id)).is_none_or(|own| {
+                !own.is_final
+                    || own
+                        .flow_ids
+                        .iter()
+                        .any(|ids| ids.binary_search(&id).is_ok())
+            }) {
+                self.exclusions.insert((entry_id, id));
+            }
+        }
+    }
+
     /// Replaces the copy, and returns the flows that it orders to be reset.
     pub fn replace_copy(
         &mut self,
@@ -171,7 +190,7 @@ impl ConfigCopy {
     /// Updates the report. Returns the flows that have opened on an entry between its reset and its fence.
     pub fn count_flows(&mut self, now: Instant, flows: &impl FlowSource) -> Vec<FlowId> {
         let mut reset_ids = Vec::new();
-        if self.retired.is_empty() || now < self.recount_at {
+        if self.retired.is_empty() && self.exclusions.is_empty() || now < self.recount_at {
             return reset_ids;
         }
         self.recount_at = now + RECOUNT_INTERVAL;
@@ -210,9 +229,14 @@ impl ConfigCopy {
             if let Some(ids) = &mut entry.flow_ids {
                 ids.retain(|&id| {
                     (flows.find_addresses(id)).is_some_and(|flow| is_match(&entry.selector, &flow))
+                        && !self.exclusions.contains(&(*entry_id, id))
                 });
             }
         }
+        self.exclusions.retain(|(entry_id, id)| {
+            flows.find_addresses(*id).is_some()
+                && !self.retired.get(entry_id).is_some_and(|own| own.is_final)
+        });
         self.update_flow_counts();
         reset_ids
     }

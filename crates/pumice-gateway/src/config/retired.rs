@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::{HashMap, HashSet};
 use ipnet::IpNet;
-use pumice_wire::codec::{List, Suffix};
+use pumice_wire::codec::{List, Suffix, encode};
 use pumice_wire::{Claims, FlowKind, FlowSelector, InnerAddress, ServiceId};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,9 @@ use super::reservation::{
     Address, AddressSet, Arbiter, Reservation, has_all_ports, list_reservations,
 };
 use crate::{BlockRange, SettingsError, SharedConfig};
+
+/// Bounds a `CurrentRoute` frame. A new flow counts for the entries beyond it, which only delays their release.
+const MAX_ROUTE_IDS_LENGTH: usize = 256;
 
 /// The part of a configuration on which flows depend, or whose tuples they occupy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -357,6 +360,8 @@ pub(crate) struct RetiredIndex {
     blocked_addresses: HashSet<InnerAddress>,
     blocked_ranges: HashSet<BlockRange>,
     blocked_destinations: AddressSet,
+    /// The encoded ids of the first entries of routes.
+    pub route_ids: Vec<u8>,
 }
 
 impl RetiredIndex {
@@ -372,8 +377,13 @@ impl RetiredIndex {
                 } => {
                     (index.services.entry(address.into()).or_default()).push((service_id, is_reset))
                 }
-                Resource::Outbound(reservation) => (index.egress)
-                    .extend((reservation.get_blocks()).map(|_| (reservation.clone(), is_reset))),
+                Resource::Outbound(reservation) if entry.has_plain_flows() => {
+                    index.egress.push((reservation.clone(), is_reset))
+                }
+                Resource::Outbound(_) if index.route_ids.len() < MAX_ROUTE_IDS_LENGTH => {
+                    index.route_ids.extend(encode(&entry.id))
+                }
+                Resource::Outbound(_) => {}
             }
             let overlap = coverage.find_overlap(entry);
             index.blocked_addresses.extend(overlap.service_addresses);

@@ -265,6 +265,14 @@ impl<'a> Turn<'a> {
                 packet,
             },
         );
+        let policy = &self.snapshot.policy;
+        if !policy.retired.route_ids.is_empty() && policy.has_current_route(session) {
+            let frame = Frame::CurrentRoute {
+                session_id: session.session_id,
+                entry_ids: &policy.retired.route_ids,
+            };
+            self.send_frame(opener_route, &frame);
+        }
         self.count_event(Event::AcceptForwarded);
         self.record_result(CONNECTED, session.opener_tuple, opener_route.address);
         (self.state.statistics)

@@ -319,6 +319,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::ServicePage { range: (3, 5), rows: &encode_body((service_row, ServiceRow { service_id: ServiceId(2), ..Default::default() })) },
         Frame::DatagramIdentified { token: udp_token, return_count: 1, offer: pumice_wire::ConnectionOffer { service_id: flow_offer.threshold.service_id, idle_seconds: 300, id: Some([7; 16]), is_unclaimed: true }, info: Default::default(), packet: &udp_packet },
         Frame::ConnectionQuery { lookup_id: 9, tuple, service_id: flow_offer.threshold.service_id, id: [7; 16] },
+        Frame::CurrentRoute { session_id, entry_ids: &encode_body((token, 9u64)) },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -458,9 +458,27 @@ fn flow_that_opens_after_the_fence_does_not_count_for_the_former_pool() {
 }
 
 #[test]
-#[should_panic(expected = "the former pool is not released")]
-fn known_issue_former_pool_is_released_while_a_flow_of_the_new_one_lives() {
-    assert_former_pool_is_released(SECOND);
+fn former_pool_is_released_while_a_flow_of_the_new_one_lives() {
+    for delay in [SECOND / 100, SECOND] {
+        assert_former_pool_is_released(delay);
+    }
+}
+
+#[test]
+fn flow_of_a_new_pool_reserves_it_once_that_is_retired_too() {
+    let (mut site, old) = create_routed_site(0);
+    site.apply_edit(0, |own| own.public_ports = 3000..=3000)
+        .unwrap();
+    site.cluster.run_for(SECOND);
+    let new = site.cluster.connect(old.opener.process, SERVER);
+    site.apply_edit(0, |own| own.public_ports = 4000..=4000)
+        .unwrap();
+    for (connection, expected_count) in [(old, 1), (new, 0)] {
+        site.cluster.run_for(RELEASE_TIME);
+        site.cluster.close(connection);
+        site.cluster.run_for(RELEASE_TIME);
+        assert_eq!(site.count_retired(), [expected_count; 2]);
+    }
 }
 
 #[test]
