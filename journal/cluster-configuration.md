@@ -24,7 +24,7 @@ The four special checks of 0.3.1 (changed layout, narrowed destinations, changed
 | The digest has no time and no author | | Forty SIGHUPs at once give one generation. |
 | A gateway gives no lease to an endpoint whose generation it lacks | The generation in `PlainSyn`, `CookieSyn`, `PlainGrant` and the XDP program; or a stale flag that stops all new flows | No data frame changes. With the flag, one endpoint that reports a false generation would stop a gateway; now it loses only its own lease. |
 | Retired entries are in a clear header of the copy, and the endpoint reports counts | A query for each entry | The endpoint holds the pages anyway. Only retired entries are counted, so a thousand used addresses cost nothing. |
-| The endpoint takes a list of an entry's flows once | A generation in each flow | A flow has no spare byte, and the state file would change. An opener does not know a routed flow's public address, so after a change of the pool only age tells old flows from new. |
+| The endpoint takes a list of an entry's flows once | A generation in each flow | A flow has no spare byte, and the state file would change. An opener does not know a routed flow's public address, so age tells old flows from new, and within the first four periods [the gateway does](#flows-of-a-new-pool). |
 | Undo patches in the history | Former generations on each gateway's disk | A rollback then works through any gateway, with no disk. They are limited to 256 KiB, beside the latest. |
 | Named JSON entries, deflated | The binary codec | A difference, a three-way merge and an undo are then one map operation, and a new key needs one line in each direction. |
 
@@ -70,3 +70,31 @@ A gateway cannot know a host that has been silent since before its start, or has
 An offer names the version that it replaces, which the gateway knows from the last heartbeat. After a first update that version was outdated, so the endpoint ignored the second update's offer until its next heartbeat.
 In seed 9000000000780005463, a flow opened on the new ports meanwhile, every gateway was replaced, and no process had that generation. An endpoint now answers such an offer with a heartbeat, which leaves a few round trips.
 Closing that window too would delay every new flow of a host until it reports the generation, at each update. It stays a limit, since it takes the loss of all gateways and of their disks.
+
+## Flows of a new pool
+
+An endpoint lists an entry's flows four heartbeat periods after it has learnt of the entry. A routed flow that opened on a new pool within that time was in the list, and kept the former pool reserved for its whole life.
+
+| option | why not |
+|---|---|
+| The public address in every `Accept` | Each flow and the state file would grow, and after a pool has shrunk the address fits both pools. |
+| The gateway's version behind the `Accept` | The endpoint may never hold that very version, and the numbers of a fork are not comparable. |
+| **The ids of the retired routes that the flow does not need** | Chosen. An id always means the same flows, so the note is valid before the copy arrives, and for no entry that is retired later. |
+
+The frame is sent only while a route is retired. If it is lost, or the agent restarts, the flow counts as before, which is the safe side.
+
+## Updates in all kinds of seeds
+
+At first only seeds with plain peers drew updates, and none of them had routes, lists or partitions between gateways. Changing the existing seeds would have changed every regression seed, so an offset adds an operator to any script.
+Each edit also revokes an unused identifier. A revocation outlasts conflicts and rollbacks, so at the end every gateway must have that of each edit whose gateway still runs.
+
+| first failures | cause | change |
+|---|---|---|
+| 2 of 15,000 with agents | The operator had renamed a service to one without backends, behind a lasting partition. A gateway with a partial directory rightly does not refuse such a connect. | Only seeds with plain peers rename a service, where it retires an entry that flows need. |
+| 2 of 6,000 with plain peers | A rule's `destinations` had lost the server of a dead host's flow, and the entry was released. | None in the product. It is the limit of a released address, and the checker and the guarantees now name this form. |
+
+## A start of all gateways without state
+
+The limit's test showed only a shared public port, toward two different servers. It now shows the shared tuple and the reset of the old flow, and that saved state prevents both.
+Avoiding the ports that a late copy may claim is not possible: an unknown generation may have given any port to any host. The same inputs also arise in a new cluster, which must open flows.
+So the packaged unit now saves the state by default, through an argument. A key in the file would have made 0.3.1 refuse that file after a rollback.

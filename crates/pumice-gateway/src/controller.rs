@@ -745,6 +745,14 @@ impl Controller {
         self.directory.get_key_usage()
     }
 
+    /// Whether a current or a retired entry covers the `tuple` of a plain peer's segments.
+    #[cfg(feature = "fault-injection")]
+    pub fn has_plain_owner(&self, tuple: pumice_wire::Tuple) -> bool {
+        (self.policy.iter_owners(tuple.destination, tuple.source))
+            .next()
+            .is_some()
+    }
+
     /// The directory, in identifier order.
     pub fn iter_endpoints(&self, now: Instant) -> impl Iterator<Item = EndpointStatus> {
         self.directory.iter_endpoints(now, &self.policy)

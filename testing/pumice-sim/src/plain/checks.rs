@@ -167,7 +167,9 @@ impl PlainRun {
         } else if log.error.is_none() && stream.is_shut_down && !is_waiting {
             Ok("lost stream with nothing to send")
         } else if is_peer
-            && (log.tuple).is_some_and(|own| self.is_address_released(own.destination))
+            && (log.tuple).is_some_and(|own| {
+                self.is_address_released(own.destination) || self.is_server_released(own)
+            })
         {
             // The address is no longer the cluster's.
             Ok("lost stream of a released address")

@@ -27,8 +27,10 @@ use crate::{End, FilterAction, Marks, ProcessId, SERVICE, SERVICE_V6, SeedResult
 
 /// The seeds from this one on have plain peers.
 pub const FIRST_PLAIN_SEED: u64 = 9_000_000_000_000_000_000;
-/// Those from this one on also have zones and evictions.
+/// Those from this one to the next constant also have zones and evictions.
 pub const FIRST_PLAIN_ZONE_SEED: u64 = FIRST_PLAIN_SEED + crate::ZONE_OFFSET;
+/// Those from this one on have no zones, but edits of the lists of egress rules and partitions between gateways.
+pub const FIRST_PLAIN_UPDATE_SEED: u64 = FIRST_PLAIN_SEED + crate::UPDATE_OFFSET;
 /// No fault hides a live endpoint for this long.
 const HOLDER_TIMEOUT: Micros = 25 * SECOND;
 /// Traffic and faults start within this time.
@@ -156,7 +158,10 @@ impl PlainRun {
         });
         let router = Router::install(&mut cluster, random.random());
         let mut run = Self {
-            evictor: Evictor::new(u32::from(seed >= FIRST_PLAIN_ZONE_SEED) * (2 + seed as u32 % 2)),
+            evictor: Evictor::new(
+                u32::from((FIRST_PLAIN_ZONE_SEED..FIRST_PLAIN_UPDATE_SEED).contains(&seed))
+                    * (2 + seed as u32 % 2),
+            ),
             operator: Operator::new(seed, cluster.settings.shared.clone()),
             cluster,
             random,

@@ -10,6 +10,7 @@ use pumice_wire::{Horizon, Instant};
 use super::endpoints::WALL_CLOCK_ORIGIN_MILLIS;
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
+use super::updates::resolve_conflict;
 use crate::scripted::renew_credential;
 use crate::{Gateway, ProcessId, Processor, Program};
 
@@ -177,12 +178,15 @@ impl Run<'_> {
 
     pub fn reload_settings(&mut self, index: u32) {
         let settings = self.read_settings(index);
-        let mut result = Ok(());
+        let (mut result, has_updates) = (Ok(()), self.operator.is_some());
         self.update_gateway(index, |gateway, now| {
             let (controller, shared) = (&mut gateway.controller, settings.shared.clone());
             result = controller.replace_settings(now, settings.clone());
-            // Two gateways have made generation 1 from different files. The operator chooses this one.
-            if let Err(SettingsError::Conflict(_)) = result {
+            if has_updates && matches!(result, Err(SettingsError::Conflict(_))) {
+                result = resolve_conflict(controller, now, &shared)
+                    .and_then(|()| controller.replace_settings(now, settings));
+            } else if let Err(SettingsError::Conflict(_)) = result {
+                // Two gateways have made generation 1 from different files. The operator chooses this one.
                 let update = ConfigUpdate {
                     resolves_conflict: true,
                     ..ConfigAction::Apply(shared).into()

@@ -14,6 +14,7 @@ mod script;
 mod stale_nodes;
 mod storm;
 mod superseded;
+mod updates;
 mod vanish;
 mod verdict;
 mod windows;
@@ -27,7 +28,9 @@ use rayon::prelude::*;
 
 use run::{Run, create_plan};
 use script::Script;
-pub use script::{NAT_OFFSET, OFFLOAD_OFFSET, OTHER_SIZE_OFFSET, VANISH_OFFSET, ZONE_OFFSET};
+pub use script::{
+    NAT_OFFSET, OFFLOAD_OFFSET, OTHER_SIZE_OFFSET, UPDATE_OFFSET, VANISH_OFFSET, ZONE_OFFSET,
+};
 pub use storm::STORM_SEEDS;
 
 use crate::plain::{FIRST_PLAIN_SEED, execute_plain_seed};

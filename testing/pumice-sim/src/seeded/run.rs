@@ -18,6 +18,7 @@ use super::network::{Disturbance, FaultyNetwork};
 use super::script::{Generator, Script, Step};
 use super::stale_nodes::WrongKeyFile;
 use super::stale_nodes::create_rotated_keys;
+use super::updates::Operator;
 use crate::{Cluster, ProcessId};
 
 /// Something that the driver does at a set time.
@@ -100,6 +101,8 @@ pub struct Run<'a> {
     /// The sessions that superseded processes have accepted.
     pub late_acceptors: HashMap<SessionId, Endpoint>,
     pub epoch_log: EpochLog,
+    /// Present if the script has updates of the configuration.
+    pub operator: Option<Operator>,
     /// Whether a restarted gateway has its `discovery_timeout` even if no endpoint has a configuration copy.
     pub waits_without_copy: bool,
     task_queue: BTreeMap<(Micros, u64), Task>,
@@ -188,12 +191,15 @@ impl<'a> Run<'a> {
         let lease = 3 * tuning.heartbeat_period;
         let mut cluster = Cluster::new(FaultyNetwork::new(seed, tuning.latency, disturbances));
         (cluster.batch_delay, cluster.is_tracing) = (tuning.batch_delay, is_tracing);
+        let settings = create_settings(script, plan, create_rotated_keys(generator.draw_seed()));
+        let has_updates = (script.steps.iter()).any(|step| step.1 == Step::UpdateConfig);
         let mut run = Self {
             script,
             plan,
             tally,
             cluster,
-            settings: create_settings(script, plan, create_rotated_keys(generator.draw_seed())),
+            operator: has_updates.then(|| Operator::new(seed, settings.shared.clone())),
+            settings,
             generator,
             instances: BTreeMap::new(),
             history: History::new(RunLog {
@@ -312,6 +318,7 @@ impl<'a> Run<'a> {
                 }
             }
             Task::Step(Step::SetKeyFile(index, file)) => self.set_key_file(index, file),
+            Task::Step(Step::UpdateConfig) => self.update_config(),
             Task::Step(Step::Clone(target)) => self.clone_host(target),
             Task::Step(Step::RevokeReplaced) => self.revoke_replaced_identities(),
             Task::Step(Step::RotateKey {

@@ -16,6 +16,7 @@ use super::faults::add_faults;
 use super::network::{Disturbance, Effect};
 use super::stale_nodes::{StaleNode, WrongKeyFile};
 use super::storm::{STORM_SEEDS, add_storm};
+use super::updates::add_updates;
 use super::vanish::add_vanished_devices;
 use crate::NatKind;
 
@@ -49,6 +50,8 @@ pub enum Step {
         lag: Micros,
         activates_at_once: bool,
     },
+    /// An operator applies an edit or a rollback through some gateway.
+    UpdateConfig,
     /// Every NAT forgets its mappings.
     ClearNatMappings,
     /// The clock skips to this time, through a silence in which no flow has anything to send.
@@ -66,6 +69,8 @@ pub const OFFLOAD_OFFSET: u64 = 2 * VANISH_OFFSET;
 /// Adding this to any seed below it repeats its script with zones, and evicts each process that stops.
 /// In half of those seeds, inside endpoints choose gateways themselves also behind routers.
 pub const ZONE_OFFSET: u64 = 2 * OFFLOAD_OFFSET;
+/// Adding this to any seed below it repeats its script with changes of the cluster configuration.
+pub const UPDATE_OFFSET: u64 = 2 * ZONE_OFFSET;
 
 /// Settings that scenario files cannot express.
 #[derive(Clone, Debug, PartialEq)]
@@ -159,6 +164,11 @@ pub fn to_duration(micros: Micros) -> ConfigDuration {
 impl Script {
     /// Derives the script of `seed`.
     pub fn generate(seed: u64) -> Self {
+        if let Some(seed) = seed.checked_sub(UPDATE_OFFSET) {
+            let mut script = Self::generate(seed % UPDATE_OFFSET);
+            add_updates(&mut script);
+            return script;
+        }
         if let Some(seed) = seed.checked_sub(ZONE_OFFSET) {
             let mut script = Self::generate(seed % ZONE_OFFSET);
             let cluster = &mut script.scenario.cluster;

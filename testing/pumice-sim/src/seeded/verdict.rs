@@ -38,10 +38,14 @@ impl Run<'_> {
         self.poll_until(limit, |run| {
             // A late segment or a superseded process may still complete a handshake.
             run.close_flows();
-            run.list_leaks().is_empty() && run.list_divergences().is_empty()
+            run.restore_config();
+            run.list_leaks().is_empty()
+                && run.list_divergences().is_empty()
+                && run.list_config_divergences().is_empty()
         });
         result.failures.extend(self.list_leaks());
         result.failures.extend(self.list_divergences());
+        self.add_update_results(&mut result);
         result.failures.extend(self.list_unready_gateways());
 
         let mut counters = self.counters.clone();

@@ -98,6 +98,37 @@ fn seeds_with_plain_peers_zones_and_evictions_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_configuration_updates_keep_every_promise_and_lose_no_edit() {
+    let seeds = [0, NAT_OFFSET].into_iter().flat_map(|offset| {
+        let first_seed = pumice_sim::UPDATE_OFFSET + offset;
+        first_seed..first_seed + 500
+    });
+    let result = run_seeds(Vec::from_iter(seeds), |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    for label in ["apply", "rollback", "conflict", "refused"] {
+        let count = result.marks[&("update", label)];
+        assert!(count > 10, "{label}: {count}");
+    }
+}
+
+#[test]
+fn seeds_with_plain_peers_list_edits_and_partitions_keep_every_promise() {
+    let first_seed = pumice_sim::FIRST_PLAIN_UPDATE_SEED;
+    let result = run_seeds(first_seed..first_seed + 1000, |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    for label in [
+        "live stream",
+        "apply",
+        "rollback",
+        "conflict",
+        "cut link between gateways",
+    ] {
+        let count = result.marks[&("plain", label)];
+        assert!(count > 100, "{label}: {count}");
+    }
+}
+
+#[test]
 fn regression_seeds_keep_every_promise() {
     let lines = include_str!("regression_seeds.txt").lines();
     let words = lines
