@@ -217,7 +217,7 @@ local read_udp_tuple = define_group("tuple", { define_address("source"), define_
 local read_reservation = define_hex("reservation", 8)
 local read_idle_seconds = define_integer("idle_seconds", 4)
 local read_return_count = define_integer("return_count", 1)
-local read_connection_id = define_hex("connection_id", 16)
+local read_connection_id = define_fixed("connection_id", 16, "bytes")
 local read_flow_offer = define_group("flow offer", {
     read_port, read_idle_seconds, read_threshold, read_quota,
 })

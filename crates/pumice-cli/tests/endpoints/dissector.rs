@@ -201,7 +201,7 @@ fn tshark_reads_the_golden_frames_of_udp_and_ping() {
     let directory = tempfile::tempdir().unwrap();
     let [text_path, capture] =
         ["frames.txt", "capture.pcap"].map(|name| directory.path().join(name));
-    let expected_types = Vec::from_iter((150..=162).map(|number| number.to_string()));
+    let expected_types = Vec::from_iter((150..=164).map(|number| number.to_string()));
     let lines = include_str!("../../../../golden/v3/frames.txt")
         .lines()
         .filter_map(|line| {
