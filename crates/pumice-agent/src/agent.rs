@@ -24,7 +24,6 @@ mod restore;
 mod saved_cookies;
 mod steering;
 mod timers;
-mod unicast_fallback;
 mod window_probes;
 
 use std::collections::VecDeque;
@@ -121,12 +120,8 @@ pub struct Agent {
     pub(crate) plain: PlainTable,
     /// Present at an inside endpoint.
     datagrams: Option<Box<DatagramTable>>,
-    /// By flow index: the gateways that replace the anycast address.
-    unicast_fallbacks: std::collections::BTreeMap<u32, unicast_fallback::UnicastFallback>,
     /// By flow index, for the flows that have had a loss through the gateway of an outside peer with `anycast`.
     return_routes: std::collections::BTreeMap<u32, crate::failover::ReturnRoute>,
-    /// Until then, accepted flows start with a unicast fallback.
-    admission_fallbacks_end: Instant,
     quotas: SourceQuotas,
     listeners: Listeners,
     tombstones: Tombstones,
@@ -181,6 +176,8 @@ impl Agent {
         now: Instant,
     ) -> Self {
         config.path_mtu = config.path_mtu.max(DEFAULT_PATH_MTU);
+        // An inside endpoint knows every gateway, and leaves a failed one sooner than routers do.
+        config.anycast = config.anycast.filter(|_| config.credential.is_none());
         let incarnation = identity.incarnation;
         let credential = config.credential.as_ref();
         let mut key_rng = rng.clone();
@@ -199,9 +196,7 @@ impl Agent {
                     .or(config.is_plain_peer.then(Default::default)),
                 plain_key,
             ),
-            unicast_fallbacks: Default::default(),
             return_routes: Default::default(),
-            admission_fallbacks_end: Instant::ZERO,
             quotas: SourceQuotas::default(),
             listeners: Listeners::default(),
             former_sessions: FormerSessions::default(),

@@ -17,7 +17,7 @@ pub struct AgentConfig {
     pub zone: ZoneId,
     /// Data addresses of gateways, from which the agent learns the others.
     pub seeds: Vec<SocketAddr>,
-    /// If set, all flows go to this address and routers choose the gateway.
+    /// If set, all flows of an outside endpoint go to this address, and routers choose the gateway.
     pub anycast: Option<SocketAddr>,
     /// Makes an outside endpoint emulate a host without an agent, for load generators. It sends
     /// `Plain` frames to `anycast`, only its TCP retransmits, and it issues no SYN cookies.

@@ -24,7 +24,8 @@ pub struct EndpointConfig {
     pub credential: Option<PathBuf>,
     /// The zone of an inside endpoint. It prefers that zone's gateways, and they prefer it.
     pub zone: Option<String>,
-    /// An address that routers spread over the gateways. Flows are then sent only there.
+    /// An address that routers spread over the gateways. An outside endpoint then sends its flows only
+    /// there. An inside endpoint always chooses gateways itself.
     pub anycast: Option<SocketAddr>,
     /// The UDP address to bind. The default is a free port, on loopback if the gateways are there.
     pub bind: Option<SocketAddr>,

@@ -246,8 +246,7 @@ impl Plan {
     /// Returns the product's defaults with the scenario's overrides, for a host started at `time`.
     pub fn get_agent_config(&self, credential: Option<Credential>, time: Micros) -> AgentConfig {
         let scenario = self.schedule.scenario();
-        let uses_anycast = scenario.cluster.steering != Steering::Endpoint
-            && (credential.is_none() || scenario.cluster.inside_anycast);
+        let uses_anycast = scenario.cluster.steering != Steering::Endpoint;
         AgentConfig {
             credential,
             seeds: self.get_seeds(time),

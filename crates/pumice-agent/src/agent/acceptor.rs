@@ -1,8 +1,8 @@
 //! The acceptor's side of the handshake, where public tuples are arbitrated.
 
 use pumice_wire::{
-    Backup, DeviceBinding, Frame, InnerAddress, Instant, KeyCommitment, PacketBuilder,
-    RejectReason, SegmentHeader, SessionId, SessionOption, TcpFlags, Tuple,
+    DeviceBinding, Frame, InnerAddress, Instant, KeyCommitment, PacketBuilder, RejectReason,
+    SegmentHeader, SessionId, SessionOption, TcpFlags, Tuple,
 };
 
 use super::input::{Deliver, Segment};
@@ -109,7 +109,6 @@ impl Agent {
                 }
             }
             self.deliver_segment(arrival, index, &segment, None, deliver);
-            self.acknowledge_syn(arrival, backup);
             return Ok(());
         }
         if self.tombstones.contains(session_id) {
@@ -176,20 +175,10 @@ impl Agent {
         self.device_bindings.set(index, binding);
         self.quotas
             .add_flow(arrival.now, index, quota, is_validated);
-        self.start_admission_fallback(arrival.now, index, arrival.key);
         // Anyone can send a SYN to an outside acceptor, so its origin would prove nothing.
         let origin = origin.as_ref().filter(|_| self.endpoint_id.is_inside());
         self.deliver_segment(arrival, index, &segment, Some(origin), deliver);
-        self.acknowledge_syn(arrival, backup);
         Ok(())
-    }
-
-    /// Frees the SYN's slot in the query window of the worker that delivered it, if routers may take the
-    /// SYN-ACK to another.
-    fn acknowledge_syn(&mut self, arrival: &Arrival, backup: Backup<'_>) {
-        if self.config.anycast.is_some() && self.endpoint_id.is_inside() {
-            (self.cluster.link).push_frame(arrival.sender, &Frame::Backup { backup });
-        }
     }
 
     /// The worker that awaits the SYN-ACK of the flow at `index`, unless routers choose it or no slot is held.

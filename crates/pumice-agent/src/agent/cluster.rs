@@ -148,8 +148,6 @@ impl Agent {
         }
         self.pass_ack_to_datagrams(now, &ack);
         self.update_inside_list(now);
-        self.cluster.check_anycast_source(now, &ack);
-        self.config.anycast = self.cluster.link.anycast;
         Ok(())
     }
 

@@ -123,7 +123,6 @@ impl Agent {
             self.expire_flow(id.index);
             self.schedule_flow(id.index);
             self.flows.remove(id.index);
-            self.unicast_fallbacks.remove(&id.index);
             self.return_routes.remove(&id.index);
             self.device_bindings.set(id.index, None);
             if host_index != LOCAL_HOST {

@@ -17,7 +17,7 @@ impl Agent {
     /// Starts a pass over the flows if the oldest remaining gateway's `age` is below `keepalive_interval`.
     /// After a slower replacement, every peer has had a segment or refreshed its list.
     pub(super) fn handle_gateway_set_replacement(&mut self, now: Instant, age: Duration) {
-        if age < self.config.keepalive_interval && self.config.anycast.is_none() {
+        if age < self.config.keepalive_interval {
             self.replacement_scan = Scan::default();
             self.replacement_scan.deadline = Some(now + BATCH_INTERVAL);
         }

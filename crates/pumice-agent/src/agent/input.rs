@@ -84,9 +84,6 @@ impl Agent {
         let trust = self.authenticate_datagram(&datagram);
         for frame in datagram.iter_frames() {
             let result = match frame {
-                Ok(Frame::NatKeepalive { address_hash, .. }) if self.endpoint_id.is_inside() => {
-                    self.cluster.handle_anycast_reply(&arrival, address_hash)
-                }
                 Ok(frame) if trust == Trust::Full || !frame.requires_authentication() => {
                     self.handle_frame(&arrival, frame, deliver)
                 }

@@ -157,21 +157,6 @@ impl Agent {
         }
     }
 
-    /// Where a holder with an anycast address sends a segment of the flow at `index` instead, since the
-    /// device's NAT may not admit the gateway that routers choose. Resends go to both.
-    #[inline]
-    pub(super) fn route_to_device(&self, index: u32) -> Option<Target> {
-        let flow = &self.flows[index];
-        if self.config.anycast.is_none()
-            || !matches!(flow.return_path, ReturnPath::Holder(_))
-            || flow.resend_timer.timeout_count > 0
-        {
-            return None;
-        }
-        let gateways = &self.cluster.hosts[flow.host_index as usize].gateways;
-        gateways.get_target(flow.return_path.get_peer_gateway()?, flow.flow_key)
-    }
-
     /// Chooses where the holder of the flow at `index` copies a segment that goes to `target`.
     ///
     /// A device's NAT may admit only the gateway through which it was heard. So that one gets a copy of
@@ -186,10 +171,7 @@ impl Agent {
         let flow = &self.flows[index];
         let key = flow.return_path.get_peer_gateway()?;
         let is_resend = flow.resend_timer.timeout_count > 0;
-        let is_needed = match self.config.anycast {
-            Some(_) => is_resend && matches!(flow.return_path, ReturnPath::Holder(_)),
-            None => key != flow.gateway && (is_ack_or_first || is_resend),
-        };
+        let is_needed = key != flow.gateway && (is_ack_or_first || is_resend);
         if !is_needed || matches!(flow.phase, Phase::Accepting { .. }) {
             return None;
         }

@@ -32,11 +32,6 @@ const MAX_HOLDER_COUNT: usize = 256;
 const MIN_UNANSWERED_FLUSH_COUNT: u8 = 6;
 
 impl Agent {
-    /// The configured anycast address, which an inside endpoint may have stopped using.
-    pub fn get_anycast_address(&self) -> Option<SocketAddr> {
-        self.cluster.link.anycast_check.address
-    }
-
     /// Sets the source of this host's datagrams, as its own routing table gives it. A host that is
     /// seen at another address is behind a NAT. A change makes a device's flows migrate at once.
     pub fn set_local_address(&mut self, now: Instant, address: SocketAddr) {

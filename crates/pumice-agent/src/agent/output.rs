@@ -135,9 +135,7 @@ impl Agent {
         {
             return;
         }
-        let Some(target) =
-            (self.route_to_device(index)).or_else(|| self.route_segment(now, index, expects_reply))
-        else {
+        let Some(target) = self.route_segment(now, index, expects_reply) else {
             return;
         };
         let alternative = self.route_alternative(index).filter(|_| length == 0);
@@ -205,8 +203,8 @@ impl Agent {
         let mark = match (may_have_nat, self.config.anycast) {
             (true, None) => Some(NatMark::Steered),
             (true, Some(_)) => Some(NatMark::Anycast),
-            (false, Some(_)) if !self.endpoint_id.is_inside() => Some(NatMark::AnycastWithoutNat),
-            (false, _) => None,
+            (false, Some(_)) => Some(NatMark::AnycastWithoutNat),
+            (false, None) => None,
         };
         if let Some(mark) = mark {
             mark.write_to_packet(bytes, flow.tuple.source.ip.is_ipv4());
@@ -228,9 +226,7 @@ impl Agent {
         flow.handle_sent(now, header, 0);
         self.schedule_flow(index);
         let old_target = self.get_syn_ack_target(index);
-        let Some(target) =
-            (self.route_to_device(index)).or_else(|| self.route_segment(now, index, true))
-        else {
+        let Some(target) = self.route_segment(now, index, true) else {
             return;
         };
         if let Some(old_target) = old_target.filter(|&old| old != target) {

@@ -213,8 +213,7 @@ impl Agent {
         let phase = Phase::Accepting {
             is_validated: cookie_syn_ack.is_some(),
             attempt: offer.attempt,
-            // With `anycast`, only a rejection takes it. If that is lost, the client repeats its SYN.
-            reply_target: self.config.anycast.map(|_| Box::new(arrival.sender)),
+            reply_target: None,
         };
         let mut flow = Flow::new(
             arrival.now,
@@ -496,9 +495,7 @@ impl Agent {
                     self.plain.schedule_resend(now + interval, id);
                 }
                 // The gateway that delivered the SYN may have died with the final ACK.
-                if let Phase::Accepting { reply_target, .. } = &mut self.flows[id.index].phase
-                    && self.config.anycast.is_none()
-                {
+                if let Phase::Accepting { reply_target, .. } = &mut self.flows[id.index].phase {
                     *reply_target = None;
                 }
                 self.move_flow(id.index);

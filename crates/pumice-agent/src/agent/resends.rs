@@ -81,8 +81,6 @@ impl Agent {
         }
         if should_move {
             self.move_after_loss(now, index);
-        } else if reason != WaitReason::Queued {
-            self.update_unicast_fallback_after_timeout(now, index);
         }
         self.resend_segment(now, index);
         if should_move && reason != WaitReason::Sweep && now - wait_start >= horizon {

@@ -28,11 +28,7 @@ impl Agent {
         let target = match (self.config.anycast, &flow.phase) {
             (Some(address), _) => {
                 let lane_count = self.cluster.hosts[flow.host_index as usize].anycast_lane_count;
-                (self.find_unicast_fallback(index)).or(Some(Target::for_flow(
-                    address,
-                    lane_count,
-                    flow.flow_key,
-                )))
+                Some(Target::for_flow(address, lane_count, flow.flow_key))
             }
             (
                 None,
@@ -151,7 +147,6 @@ impl Agent {
             false => Evidence::None,
         };
         self.record_gateway_heard(arrival, index, evidence);
-        self.update_unicast_fallback_after_segment(arrival.now, index, observation);
         let is_arrival_avoided = self.update_return_route(arrival, index, observation);
         let flow = &mut self.flows[index];
         let mut is_payload_due = observation.is_loss_proven;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Credential, DatagramFlags, DatagramToken, EndpointId, Frame, Heartbeat, HeartbeatAck, Horizon,
-    Incarnation, Instant, ServiceId, Signer, Verdict, hash_underlay_address, iter_config_pages,
+    Credential, DatagramFlags, EndpointId, Frame, Heartbeat, HeartbeatAck, Horizon, Incarnation,
+    Instant, ServiceId, Signer, Verdict, iter_config_pages,
 };
 use rand::Rng;
 use slab::Slab;
@@ -47,10 +47,6 @@ const CLUSTER_CHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_ALIAS_SILENCE: Duration = Duration::from_secs(1);
 /// A watch is not acknowledged, so a lost one is missing for this long.
 const WATCH_RENEWAL_INTERVAL: Duration = Duration::from_secs(3000);
-/// The least time between two anycast checks. It is below a heartbeat period, whose answers drive them.
-const ANYCAST_CHECK_INTERVAL: Duration = Duration::from_millis(700);
-/// Every gateway answers a heartbeat within this many periods, so one that disagrees extends the suspension.
-const SUSPENSION_PERIOD_COUNT: u32 = 3;
 
 /// What the owner of the flows must do after a `HeartbeatAck`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -348,52 +344,6 @@ impl ClusterClient {
         age
     }
 
-    /// Checks that an inside endpoint reaches the anycast address from the source that `ack` has registered.
-    ///
-    /// Gateways take its segments from no other. A NAT with a port for each destination, or a second local
-    /// address, can make the two differ, and the endpoint then chooses gateways itself.
-    pub fn check_anycast_source(&mut self, now: Instant, ack: &HeartbeatAck) {
-        let check = &mut self.link.anycast_check;
-        let Some(address) = check.address else { return };
-        let registered_hash = hash_underlay_address(ack.observed_address);
-        // If gateways see the routing table's source for the anycast address, the two paths agree.
-        let may_differ = (self.local_address_hash).is_some_and(|hash| hash != registered_hash);
-        if !may_differ {
-            check.source_hash = None;
-        } else if ack.verdict == Verdict::Accepted
-            && check
-                .source_hash
-                .is_some_and(|hash| hash != registered_hash)
-        {
-            let period = Duration::from_millis(ack.period_millis.into());
-            check.suspension_end = now + SUSPENSION_PERIOD_COUNT * period;
-        }
-        let anycast = (check.suspension_end <= now).then_some(address);
-        if may_differ && check.next_check_time <= now {
-            check.next_check_time = now + ANYCAST_CHECK_INTERVAL;
-            let token = DatagramToken(self.incarnation.0);
-            self.link
-                .push_nat_keepalive(Target { address, lane: 0 }, token, &[]);
-        }
-        self.link.anycast = anycast;
-    }
-
-    /// Handles the reply to a check, which has no tag.
-    pub fn handle_anycast_reply(
-        &mut self,
-        arrival: &Arrival,
-        source_hash: u32,
-    ) -> Result<(), DropReason> {
-        let check = &mut self.link.anycast_check;
-        if check.address != Some(arrival.sender.address)
-            || arrival.header.token.0 != self.incarnation.0
-        {
-            return Err(DropReason::Unauthenticated);
-        }
-        check.source_hash = Some(source_hash);
-        Ok(())
-    }
-
     // The configuration copy.
 
     /// Returns the copy that `frame` completes. Call [`Self::request_config_pages`] afterwards.
@@ -474,9 +424,7 @@ impl ClusterClient {
         if has_changed {
             self.probers.seeds = list;
             let list = self.hosts[LOCAL_HOST as usize].gateways.get_list();
-            if self.final_state.is_none()
-                && (self.link.anycast.is_none() || self.registration.is_some())
-            {
+            if self.final_state.is_none() && self.link.anycast.is_none() {
                 self.probers
                     .build_prober(now, &mut self.link, LOCAL_HOST)
                     .probe_unlisted_seeds(list);
@@ -683,16 +631,18 @@ impl ClusterClient {
         has_backups: bool,
         rng: &mut impl Rng,
     ) -> Result<(u32, Evidence), DropReason> {
-        // A gateway answers an inside endpoint's request to the anycast address from its own.
-        let (host_index, age) = (std::iter::once(arrival.sender.address).chain(self.link.anycast))
-            .flat_map(|address| self.probers.codec.decode(arrival.now, kind, address, token))
-            .find(|&(host_index, age)| {
-                // An older token counts only on a path so slow that no later request has been answered.
-                self.hosts.get(host_index as usize).is_some_and(|host| {
-                    age < TOKEN_PERIOD || host.gateways.is_newest_answer(arrival.now - age)
-                })
+        // An inside endpoint's seed may be the anycast address, for which a gateway answers from its own.
+        let seeds = (self.probers.seeds.iter()).filter(|_| self.registration.is_some());
+        let (host_index, age) = (std::iter::once(arrival.sender.address)
+            .chain(seeds.map(|seed| seed.address)))
+        .flat_map(|address| self.probers.codec.decode(arrival.now, kind, address, token))
+        .find(|&(host_index, age)| {
+            // An older token counts only on a path so slow that no later request has been answered.
+            self.hosts.get(host_index as usize).is_some_and(|host| {
+                age < TOKEN_PERIOD || host.gateways.is_newest_answer(arrival.now - age)
             })
-            .ok_or(DropReason::Unauthenticated)?;
+        })
+        .ok_or(DropReason::Unauthenticated)?;
         // A change of cluster loses every flow that has a backup, so with such flows it waits for
         // `user_timeout`.
         let min_interval = match has_backups {

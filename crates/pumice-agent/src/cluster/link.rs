@@ -9,8 +9,6 @@ use pumice_wire::{
     PLAIN_PACKET_OFFSET, PacketBuilder, Route, Signer, TcpFlags,
 };
 
-use super::nat_keepalive::AnycastCheck;
-
 /// A flow that has a segment in a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trace {
@@ -57,8 +55,8 @@ impl Target {
 pub(crate) struct Link {
     outbox: Outbox,
     signer: Option<Signer>,
+    /// Only an outside endpoint has one.
     pub anycast: Option<SocketAddr>,
-    pub anycast_check: AnycastCheck,
     /// The flushes with output since the last valid datagram arrived, up to 255.
     pub unanswered_flush_count: u8,
     /// The latest time at which any gateway, ready or not, is known to have been running.
@@ -86,7 +84,6 @@ impl Link {
             outbox: Outbox::new(pumice_wire::get_datagram_limit(config.path_mtu)),
             signer,
             anycast: config.anycast,
-            anycast_check: AnycastCheck::new(config.anycast),
             unanswered_flush_count: 0,
             heard_time: Instant::ZERO,
             flags,
@@ -161,10 +158,6 @@ impl Link {
     pub fn push_nat_keepalive(&mut self, target: Target, token: DatagramToken, holder_ids: &[u8]) {
         let mut route = self.get_route(target);
         route.header.token = token;
-        let is_anycast = self.anycast_check.address == Some(target.address);
-        route.header.flags.set(DatagramFlags::ANYCAST, is_anycast);
-        // An inside endpoint asks about its path to the anycast address, so the reply must come from there.
-        route.header.flags.remove(DatagramFlags::PRIORITY);
         let frame = Frame::NatKeepalive {
             address_hash: 0,
             lapse_counter: 0,

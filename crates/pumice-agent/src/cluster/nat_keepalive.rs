@@ -1,6 +1,5 @@
 //! Keeps one NAT mapping of an idle device open, and notices when it changes or its gateway fails.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::Instant;
@@ -185,28 +184,5 @@ impl NatKeepalive {
     /// Makes the next reply count as a change of address.
     pub fn forget_mapping(&mut self) {
         self.address_hash = None;
-    }
-}
-
-/// What an inside endpoint knows about its path to the anycast address.
-#[derive(Debug)]
-pub(crate) struct AnycastCheck {
-    /// The configured address, even while the endpoint does not use it.
-    pub address: Option<SocketAddr>,
-    pub next_check_time: Instant,
-    /// The hash of the source that gateways last saw on that path.
-    pub source_hash: Option<u32>,
-    /// Until then, the endpoint chooses gateways itself.
-    pub suspension_end: Instant,
-}
-
-impl AnycastCheck {
-    pub fn new(address: Option<SocketAddr>) -> Self {
-        Self {
-            address,
-            next_check_time: Instant::ZERO,
-            source_hash: None,
-            suspension_end: Instant::ZERO,
-        }
     }
 }

@@ -220,14 +220,6 @@ impl Registration {
             .filter(|lease| lease.observed_address.is_some() && lease.unechoed_count <= 1)
     }
 
-    /// Whether no heartbeat's answer from the gateway `key` is overdue.
-    pub fn is_gateway_responsive(&self, now: Instant, key: GatewayKey) -> bool {
-        (self.leases.get(&key)).is_some_and(|lease| {
-            let is_in_flight = now - lease.last_sent < lease.get_min_interval() * 2;
-            lease.unechoed_count <= u8::from(is_in_flight)
-        })
-    }
-
     pub fn count_answering_gateways(&self) -> u8 {
         let count = self.iter_answering_leases().count();
         count.try_into().unwrap_or(u8::MAX)
@@ -251,7 +243,7 @@ impl Registration {
         self.leases.values().any(|lease| lease.lacks_cluster_time)
     }
 
-    /// The round trip of heartbeats to the gateway at `address`. For any other address, such as the anycast one,
+    /// The round trip of heartbeats to the gateway at `address`. For any other address,
     /// it is the longest to an answering gateway.
     pub fn estimate_round_trip(&self, address: SocketAddr) -> Duration {
         match self.leases.get(&GatewayKey::from_address(address)) {

@@ -432,7 +432,6 @@ impl DatagramTable {
         let gateways = &uplink.cluster.hosts[LOCAL_HOST as usize].gateways;
         self.outbound_protocols.contains(&flow.protocol)
             && uplink.claims.get_address_for(source_ip) == Some(source_ip)
-            && uplink.cluster.link.anycast != Some(destination)
             && gateways.get_address(GatewayKey::from_address(destination)) != Some(destination)
     }
 
@@ -769,13 +768,6 @@ impl DatagramTable {
         preferred_gateway: GatewayKey,
     ) -> Option<Target> {
         let host = &cluster.hosts[LOCAL_HOST as usize];
-        if let Some(address) = cluster.link.anycast {
-            return Some(Target::for_flow(
-                address,
-                host.anycast_lane_count,
-                flow_hash,
-            ));
-        }
         let mut key = match host.gateways.is_usable(preferred_gateway) {
             true => preferred_gateway,
             false => host.gateways.select_best(flow_hash),

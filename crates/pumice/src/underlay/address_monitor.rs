@@ -71,13 +71,9 @@ impl AddressMonitor {
         agent: &Agent,
     ) -> Option<SocketAddr> {
         let config = agent.get_config();
-        // An inside endpoint needs only its source for the anycast address, and has a turn at each heartbeat.
+        // Gateways tell an inside endpoint its address.
         if config.credential.is_some() {
-            let anycast = agent
-                .get_anycast_address()
-                .filter(|_| self.next_check_time <= now)?;
-            self.next_check_time = now + CHECK_INTERVAL;
-            return socket.find_routed_source(anycast).ok();
+            return None;
         }
         self.is_check_deferred = now < self.next_check_time;
         if self.is_check_deferred {

@@ -103,8 +103,6 @@ pub struct Cluster {
     /// Who chooses a packet's gateway.
     #[serde(deserialize_with = "deserialize_ignoring_case")]
     pub steering: Steering,
-    /// Whether inside endpoints also leave the choice of a gateway to the emulated routers.
-    pub inside_anycast: bool,
     /// How long emulated routers keep using a failed gateway.
     pub detection_delay: ConfigDuration,
     /// The time from the start of a later gateway process until routers and DNS name it.
@@ -152,7 +150,6 @@ impl Default for Cluster {
             workers: 1,
             gateway_cores: None,
             steering: Steering::Endpoint,
-            inside_anycast: false,
             detection_delay: Duration::from_secs(1).into(),
             announcement_delay: Duration::from_millis(500).into(),
             zones: 1,

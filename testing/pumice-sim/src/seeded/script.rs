@@ -171,9 +171,7 @@ impl Script {
         }
         if let Some(seed) = seed.checked_sub(ZONE_OFFSET) {
             let mut script = Self::generate(seed % ZONE_OFFSET);
-            let cluster = &mut script.scenario.cluster;
-            cluster.zones = 2 + seed as u32 % 2;
-            cluster.inside_anycast = seed / 4 % 2 == 0;
+            script.scenario.cluster.zones = 2 + seed as u32 % 2;
             return script;
         }
         if let Some(seed) = seed.checked_sub(OFFLOAD_OFFSET) {
@@ -379,7 +377,6 @@ fn draw_cluster(generator: &mut Generator, user_timeout: Micros) -> Cluster {
             Steering::Ecmp,
             Steering::EcmpModulo,
         ]),
-        inside_anycast: true,
         detection_delay: to_duration(generator.draw_scale(10 * MILLISECOND..=SECOND)),
         backends,
         services: generator.draw_count(1..=backends.min(2)),

@@ -28,7 +28,6 @@ pub fn add_storm(script: &mut Script, generator: &mut Generator) {
         clients: 2,
         servers: 1,
         steering: generator.draw_item(&[Steering::Endpoint, Steering::Ecmp]),
-        inside_anycast: true,
         detection_delay: to_duration(generator.draw_scale(10 * MILLISECOND..=200 * MILLISECOND)),
         cache_idle_timeout: Some(to_duration(20 * SECOND)),
         user_timeout: Some(to_duration(12 * SECOND)),

@@ -148,7 +148,7 @@ fn anycast_backend_leaves_a_gateway_that_cannot_send_to_its_peers() {
 }
 
 #[test]
-fn anycast_backend_returns_to_the_routers_choice_after_their_slow_withdrawal_of_a_gateway() {
+fn anycast_backend_follows_its_peers_after_their_slow_withdrawal_of_a_gateway() {
     let mut site = Site::new();
     let [third] = site.cluster.add_gateways();
     site.cluster.agent_config.anycast = Some(ANYCAST);
@@ -166,16 +166,17 @@ fn anycast_backend_returns_to_the_routers_choice_after_their_slow_withdrawal_of_
         site.cluster.exchange(acceptor, opener);
     }
     let source = site.cluster.get_address(backend);
-    let [routed_count, direct_count] = [true, false].map(|is_routed| {
+    let third = site.cluster.get_address(third);
+    let [followed_count, other_count] = [true, false].map(|is_followed| {
         crate::fixtures::count_frames(&site.cluster, |datagram, frame| {
             datagram.source == source
                 && frame.get_packet().is_some()
-                && (datagram.destination == ANYCAST) == is_routed
+                && (datagram.destination == third) == is_followed
         })
     });
     assert!(
-        routed_count > 0 && direct_count == 0,
-        "{routed_count} {direct_count}"
+        followed_count > 0 && other_count == 0,
+        "{followed_count} {other_count}"
     );
 }
 
@@ -246,8 +247,7 @@ fn kill_gateway_of_acks<const N: usize>() -> (TestCluster, Router, [ProcessId; N
 }
 
 #[test]
-#[should_panic(expected = "P4: pushes are unacknowledged after 2 s")]
-fn known_issue_resend_is_prompt_if_its_detour_is_a_gateway_that_has_just_died() {
+fn resend_is_prompt_if_another_gateway_has_just_died() {
     let (mut cluster, router, [live, _, dying], flows) = kill_gateway_of_acks();
     let [backend_address, dying_address] =
         [flows[0].acceptor.process, dying].map(|id| cluster.get_address(id));
@@ -272,7 +272,7 @@ fn known_issue_resend_is_prompt_if_its_detour_is_a_gateway_that_has_just_died() 
 }
 
 #[test]
-fn detour_skips_a_gateway_that_has_missed_a_heartbeat() {
+fn resends_for_lost_acks_soon_avoid_the_dead_gateway() {
     let (mut cluster, _router, [live, dead], flows) = kill_gateway_of_acks();
     let [live_address, dead_address, backend_address] =
         [live, dead, flows[0].acceptor.process].map(|id| cluster.get_address(id));
@@ -286,7 +286,8 @@ fn detour_skips_a_gateway_that_has_missed_a_heartbeat() {
                 && frame.get_packet().is_some()
         })
     });
-    assert_eq!(dead_count, 0);
+    // Each flow tries it about once, which makes the backend suspect it.
+    assert!(dead_count <= flows.len() + 1, "dead_count = {dead_count}");
     assert!(live_count >= flows.len(), "live_count = {live_count}");
 }
 

@@ -89,7 +89,6 @@ impl Agent {
         if (self.cluster.registration.as_ref()).is_some_and(Registration::has_outdated_gateway) {
             return false;
         }
-        // With `anycast`, another gateway may still take an earlier backend for the holder.
         let Some(target) = (reply_target.as_deref().copied())
             .or_else(|| self.route_segment(now, id.index, false))
             .filter(|_| !self.plain.spent_cookies.is_full())

@@ -38,7 +38,7 @@ fn build_arrival(now: Instant, index: u8) -> Arrival {
             flags: DatagramFlags::empty(),
             lane: 0,
             lane_count: 1,
-            token: DatagramToken(INCARNATION.0),
+            token: pumice_wire::DatagramToken(INCARNATION.0),
         },
     }
 }
@@ -58,13 +58,9 @@ fn build_credential() -> Credential {
 }
 
 /// A client whose only seed is gateway 1.
-fn start_client(
-    credential: Option<Credential>,
-    anycast: Option<SocketAddr>,
-) -> (ClusterClient, ChaCha8Rng) {
+fn start_client(credential: Option<Credential>) -> (ClusterClient, ChaCha8Rng) {
     let config = AgentConfig {
         credential,
-        anycast,
         seeds: vec![get_address(1)],
         ..AgentConfig::default()
     };
@@ -165,7 +161,7 @@ fn build_ack(verdict: Verdict) -> HeartbeatAck {
 
 #[test]
 fn outside_endpoint_fetches_the_list_and_then_waits_for_the_idle_interval() {
-    let (mut client, mut rng) = start_client(None, None);
+    let (mut client, mut rng) = start_client(None);
     assert_eq!(list_gateways(&client), [get_address(1)]);
     fetch_list(&mut client, &mut rng);
     assert_eq!(list_gateways(&client), [get_address(1), get_address(2)]);
@@ -179,7 +175,7 @@ fn outside_endpoint_fetches_the_list_and_then_waits_for_the_idle_interval() {
 
 #[test]
 fn probe_reply_needs_the_token_that_went_to_its_sender() {
-    let (mut client, mut rng) = start_client(None, None);
+    let (mut client, mut rng) = start_client(None);
     client.send_probe(START, LOCAL_HOST, get_address(1));
     let token = take_request_token(&mut client, 1);
     for (index, token, is_valid) in [(2, token, false), (1, token ^ 1, false), (1, token, true)] {
@@ -191,7 +187,7 @@ fn probe_reply_needs_the_token_that_went_to_its_sender() {
 
 #[test]
 fn only_a_new_seed_is_probed() {
-    let (mut client, _) = start_client(None, None);
+    let (mut client, _) = start_client(None);
     assert!(!client.set_seeds(START, &[get_address(1)]));
     assert!(client.set_seeds(START, &[get_address(1), get_address(3)]));
     take_request_token(&mut client, 3);
@@ -199,7 +195,7 @@ fn only_a_new_seed_is_probed() {
 
 #[test]
 fn inside_endpoint_sends_heartbeats_to_fetched_gateways_and_lists_those_that_accept() {
-    let (mut client, mut rng) = start_client(Some(build_credential()), None);
+    let (mut client, mut rng) = start_client(Some(build_credential()));
     fetch_list(&mut client, &mut rng);
     client.send_heartbeats(START, client.build_heartbeat(START).unwrap());
     let mut heartbeats = take_frames(&mut client, |frame| {
@@ -223,7 +219,7 @@ fn inside_endpoint_sends_heartbeats_to_fetched_gateways_and_lists_those_that_acc
 
 #[test]
 fn revocation_is_reported_once_and_is_final() {
-    let (mut client, mut rng) = start_client(Some(build_credential()), None);
+    let (mut client, mut rng) = start_client(Some(build_credential()));
     let arrival = build_arrival(START, 1);
     let effects = client.handle_heartbeat_ack(&arrival, &build_ack(Verdict::Revoked), &mut rng);
     assert_eq!(effects.unwrap().final_state, Some(AgentState::Revoked));
@@ -234,7 +230,7 @@ fn revocation_is_reported_once_and_is_final() {
 
 #[test]
 fn gateway_restart_is_reported_once() {
-    let (mut client, mut rng) = start_client(Some(build_credential()), None);
+    let (mut client, mut rng) = start_client(Some(build_credential()));
     let mut ack = build_ack(Verdict::Accepted);
     let failures = [
         GatewayState::Ready,
@@ -250,40 +246,9 @@ fn gateway_restart_is_reported_once() {
 }
 
 #[test]
-fn anycast_is_suspended_while_that_path_has_another_source() {
-    let anycast = Some(get_address(9));
-    let (mut client, _) = start_client(Some(build_credential()), anycast);
-    let (ack, source_hash) = (
-        build_ack(Verdict::Accepted),
-        hash_underlay_address(get_address(101)),
-    );
-    client.local_address_hash = Some(source_hash);
-    assert!(
-        client
-            .handle_anycast_reply(&build_arrival(START, 1), source_hash)
-            .is_err()
-    );
-    client.check_anycast_source(START, &ack);
-    assert_eq!(client.link.anycast, anycast);
-
-    client
-        .handle_anycast_reply(&build_arrival(START, 9), source_hash)
-        .unwrap();
-    client.check_anycast_source(START, &ack);
-    assert_eq!(client.link.anycast, None);
-
-    client.local_address_hash = Some(hash_underlay_address(ack.observed_address));
-    client.check_anycast_source(
-        START + SUSPENSION_PERIOD_COUNT * Duration::from_secs(1),
-        &ack,
-    );
-    assert_eq!(client.link.anycast, anycast);
-}
-
-#[test]
 fn config_offer_starts_a_download_from_its_gateway() {
     let credential = build_credential();
-    let (mut client, _) = start_client(Some(credential.clone()), None);
+    let (mut client, _) = start_client(Some(credential.clone()));
     let offer = Frame::ConfigOffer {
         gateway: get_address(2),
         replaced_version: ConfigVersion::default(),
@@ -313,7 +278,7 @@ fn config_offer_starts_a_download_from_its_gateway() {
 fn nat_keepalive_runs_only_if_the_gateway_sees_another_address() {
     let interval = AgentConfig::default().nat_keepalive_interval;
     for (seen_hash, expected_deadline) in [(1, Instant::MAX), (2, START + interval)] {
-        let (mut client, mut rng) = start_client(None, None);
+        let (mut client, mut rng) = start_client(None);
         client.local_address_hash = Some(1);
         client.record_handshake_address(
             &build_arrival(START, 1),
@@ -332,7 +297,7 @@ fn nat_keepalive_runs_only_if_the_gateway_sees_another_address() {
 
 #[test]
 fn nat_keepalive_reply_starts_a_pass_over_the_flows_only_if_the_mapping_has_changed() {
-    let (mut client, mut rng) = start_client(None, None);
+    let (mut client, mut rng) = start_client(None);
     let arrival = build_arrival(START, 1);
     client.local_address_hash = Some(1);
     client.record_handshake_address(&arrival, LOCAL_HOST, 2, 1, &mut rng);

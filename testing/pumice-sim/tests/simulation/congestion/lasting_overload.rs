@@ -129,23 +129,8 @@ fn shedding_gateways_keep_p4_with_either_steering() {
 }
 
 #[test]
-fn shedding_gateways_keep_p4_if_only_devices_use_anycast() {
-    let storm = Storm {
-        are_backends_steering: true,
-        ..create_shedding_storm(true)
-    };
-    let outcome = storm.run_to_end();
-    assert_eq!(outcome.broken_count, 0);
-    assert!(
-        outcome.max_stall < 2 * SECOND,
-        "recovery was late: {outcome:?}"
-    );
-}
-
-#[test]
 fn probes_of_new_devices_displace_no_refusals_at_shedding_gateways_behind_routers() {
     let storm = Storm {
-        are_backends_steering: true,
         are_control_datagrams_spread: true,
         ..create_shedding_storm(true)
     };

@@ -31,7 +31,6 @@ const SINGLE_LOSS: Storm = Storm {
     max_queue_delay: 10 * SECOND,
     duration: 20 * SECOND,
     is_routed: false,
-    are_backends_steering: false,
     are_control_datagrams_spread: false,
     has_shared_hosts: false,
     shedding_divisor: 1,

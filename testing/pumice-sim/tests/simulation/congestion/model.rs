@@ -74,10 +74,8 @@ pub struct Storm {
     pub max_queue_delay: Micros,
     /// From the kill until the last short connection starts.
     pub duration: Micros,
-    /// Whether routers choose the gateways. They drop the victims at the kill.
+    /// Whether routers choose the gateways of devices. They drop the victims at the kill.
     pub is_routed: bool,
-    /// Whether backends choose gateways themselves even so.
-    pub are_backends_steering: bool,
     /// Whether routers spread the datagrams without a segment. Otherwise one gateway gets them all.
     pub are_control_datagrams_spread: bool,
     /// Whether the flows of each of the four outside hosts share its knowledge of gateways.
@@ -151,15 +149,12 @@ impl Model {
         let router = storm
             .is_routed
             .then(|| Router::install(&mut cluster, gateways[0]));
-        let anycast = cluster.agent_config.anycast;
-        cluster.agent_config.anycast = anycast.filter(|_| !storm.are_backends_steering);
         let backends: Vec<_> = (1..=BACKEND_COUNT)
             .map(|endpoint_id| cluster.add_backend(endpoint_id))
             .collect();
         for &backend in &backends {
             cluster.update_endpoint(backend, |endpoint, _| endpoint.is_echoing = true);
         }
-        cluster.agent_config.anycast = anycast;
         let devices = std::array::from_fn(|_| cluster.add_device());
         let model = Self {
             cluster,

@@ -49,7 +49,12 @@ fn both_directions_and_a_duplicated_backup_make_one_cache_entry() {
     let router = Router::install(&mut cluster, first);
     let Connection { opener, acceptor } = open_inbound_flow(&mut cluster);
     cluster.kill(first);
-    router.route_all(cluster.get_address(survivor));
+    let [first, survivor] = [first, survivor].map(|id| cluster.get_address(id));
+    router.route_all(survivor);
+    // Both directions miss at once only if the backend's first segment reaches the survivor too.
+    (cluster.network).add_filter(FilterAction::Redirect(survivor), move |datagram| {
+        datagram.destination == first && datagram.iter_packets().next().is_some()
+    });
     cluster
         .network
         .add_filter(FilterAction::Duplicate, |datagram| {
@@ -144,12 +149,15 @@ fn rehashing_from_three_gateways_to_four_and_back_resets_nothing() {
 fn asymmetric_flow_works_and_frees_both_cache_entries() {
     let mut cluster = TestCluster::new();
     let gateways = cluster.add_gateways::<2>();
-    let router = Router::install(&mut cluster, gateways[0]);
+    Router::install(&mut cluster, gateways[0]);
     let (backend, device) = (cluster.add_backend(1), cluster.add_device());
     let addresses = gateways.map(|gateway| cluster.get_address(gateway));
     let backend = cluster.get_address(backend);
-    router.set_routing(move |datagram| addresses[usize::from(datagram.source == backend)]);
     cluster.wait_until_ready();
+    // Routers do this to a backend of version 0.3 with `anycast`.
+    (cluster.network).add_filter(FilterAction::Redirect(addresses[1]), move |datagram| {
+        datagram.source == backend && datagram.iter_packets().next().is_some()
+    });
     let connection = cluster.connect(device, SERVICE);
     exchange_all(&mut cluster, &[connection]);
     assert_eq!(count_cached_flows(&cluster), 2);

@@ -14,15 +14,10 @@ fn anycast_backend_works_behind_every_kind_of_nat() {
         let device = cluster.add_device();
         cluster.wait_until_ready();
         let connections = open_flows(&mut cluster, device, SERVICE, 5);
-        let is_routed = |cluster: &TestCluster| {
-            let stack = &cluster.get_endpoint(backend).unwrap().stack;
-            stack.get_agent().get_config().anycast.is_some()
-        };
         assert!(
             exchange_all(&mut cluster, &connections) <= ROUND_TRIP,
             "{kind:?}"
         );
-        assert_eq!(is_routed(&cluster), kind != NatKind::Symmetric);
 
         cluster.nats.clear();
         cluster.run_for(20 * SECOND);
@@ -30,6 +25,5 @@ fn anycast_backend_works_behind_every_kind_of_nat() {
             exchange_all(&mut cluster, &connections) <= ROUND_TRIP,
             "{kind:?}"
         );
-        assert!(is_routed(&cluster), "{kind:?}");
     }
 }
