@@ -54,6 +54,6 @@ Two runs of earlier variants were worse: one completed 38 of the forty, and one 
 ## Cost and remainder
 
 - A TUN agent can now take a second outage of over 2 s for a slow path without SACK too. If a loss probe drew that evidence, the payload follows at once and ends the slow path.
-- Forty simulated downloads of 15 kB that start together still have 2 timeouts behind a queue of 300 packets and 5 behind one of 500, against 8 and 17 before. With SACK, 5 senders time out behind 500 as well. Linux completes all forty behind both queues, in 96 and 119 s, so this stays a known issue: `known_issue_forty_short_downloads_complete_behind_a_queue_that_just_overflows`. Neither the backoff's restart nor the two dropped rules changed the 5. The likely cause, not traced: the first resends overflow a queue of 80 s, and one lost segment then needs a second pass through it. Thirty complete behind every queue from 20 to 1,000 packets.
+- Forty simulated downloads of 15 kB that start together still have 2 timeouts behind a queue of 300 packets and 5 behind one of 500, against 8 and 17 before. With SACK, 5 senders time out behind 500 as well. Linux completes all forty behind both queues, in 96 and 119 s, so this stayed a known issue, until [the fix](bugs/lost-segment-needs-two-passes-through-a-queue.md). Neither the backoff's restart nor the two dropped rules changed the 5. The likely cause, not traced: the first resends overflow a queue of 80 s, and one lost segment then needs a second pass through it. Thirty complete behind every queue from 20 to 1,000 packets.
 
 **Tests.** The module `congestion::slow_link_without_sack`, `duplicate_ack_without_sack_ends_the_loss_probes_of_a_late_flight` and `agent_repeats_little_on_a_slow_link_without_sack`.

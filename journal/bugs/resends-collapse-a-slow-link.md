@@ -90,4 +90,4 @@ The third and the last row each have one more timeout since the corrections for 
 
 Tests: `forty_transfers_complete_on_a_slow_link_whose_queue_overflows`, `transfer_regains_its_window_once_its_overflowing_link_is_fast_again`, the TCP's `timely_delivery_of_an_original_ends_a_slow_path_and_its_flight_limit` and `timely_deliveries_of_64_retransmissions_end_a_slow_path`, and `forty_downloads_behind_a_queue_of_over_two_minutes_need_a_longer_user_timeout`.
 
-The case of a queue that is longer than `user_timeout` is now a documented limit, and [a shorter one](../loss-probes-without-sack.md#cost-and-remainder) is a known issue. Linux with CUBIC behind an nftables masquerade, with a `TCP_USER_TIMEOUT` of 120 s, completed 18, 20 and 14 of the forty downloads of 50 kB, and 29 of forty of 15 kB without SACK. The simulated ones of 50 kB all complete with a `user_timeout` of 300 s.
+The case of a queue that is longer than `user_timeout` is now a documented limit, and a shorter one [is fixed](lost-segment-needs-two-passes-through-a-queue.md), which moved that limit from forty downloads to sixty. Linux with CUBIC behind an nftables masquerade, with a `TCP_USER_TIMEOUT` of 120 s, completed 18, 20 and 14 of the forty downloads of 50 kB, and 29 of forty of 15 kB without SACK. The simulated ones of 50 kB all complete with a `user_timeout` of 300 s.

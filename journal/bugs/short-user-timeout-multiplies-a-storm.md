@@ -24,5 +24,18 @@ In that seed, 1030088718, a lost flow was reset 1.7 s after its deadline. Anothe
 
 ## Status
 
-Open. Three more attempts were coded, which exempt SYNs from the longer bound. With a bound of 1.5 s, 0 flows broke behind routers and 82 with steering endpoints; with the horizon, 0 and 40; with 1.5 s and [a move at every third timeout](overload-delays-recoveries.md#status), 0 and 1.
+It stayed open at first. Three more attempts were coded, which exempt SYNs from the longer bound. With a bound of 1.5 s, 0 flows broke behind routers and 82 with steering endpoints; with the horizon, 0 and 40; with 1.5 s and [a move at every third timeout](overload-delays-recoveries.md#status), 0 and 1.
 The first failed no other simulator test, and the same 4 of 40,000 fresh seeds as without it. It was not kept, since it still breaks flows in the default mode, its routed burst ends only 0.9 s before `user_timeout`, and it exceeds the guaranteed twelfth of `user_timeout` between resends.
+
+**Fixed** later. [Reading a storm first](../one-scheduler.md#a-burst-beyond-capacity) had raised the broken flows to 734, and [backends that choose gateways](../inside-steering.md) lowered them to 47.
+Counts of each frame then showed that gateways read about 3,000 duplicates a second and answered most with `Queued`, which the bound of a twelfth overrode. So that bound now yields to `Queued`, and no flow without such a report is later.
+
+| the bound is at least 10 s | of the time that remains, at most | broken | longest stall, s | packets a flow |
+|---|---|---|---|---|
+| never | a quarter | 47 | 9.9 | 12.9 |
+| after `Queued` | a quarter | 0 | 8.6 | 9.5 |
+| always | a quarter | 0 | 7.1 | 8.9 |
+| after `Queued`, and for the next wait | a third | 0 | 6.8 | 8.2 |
+| **the same** | **half** | 0 | 5.7 | 7.7 |
+
+The next wait counts because a gateway that reads a storm sends no second notice. The test is now `burst_that_needs_a_quarter_of_a_short_user_timeout_breaks_no_flow`.

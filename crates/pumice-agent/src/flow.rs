@@ -420,7 +420,8 @@ impl Flow {
     /// When the unanswered flow fails, which is not before `grace_end`, or the ended one expires.
     #[inline]
     pub fn get_final_deadline(&self, user_timeout: Duration, grace_end: Instant) -> Instant {
-        let wait_end = grace_end.max(self.resend_timer.wait_start + user_timeout);
+        let receive_time = self.sequences.last_receive_time;
+        let wait_end = grace_end.max(self.resend_timer.get_wait_end(receive_time, user_timeout));
         match self.phase {
             Phase::Ended { deadline, .. } if self.can_resend() => deadline.max(wait_end),
             Phase::Ended { deadline, .. } => deadline,

@@ -20,6 +20,8 @@ const MAX_TIMELY_RTT: Duration = Duration::from_secs(2);
 /// One timely delivery of an original ends a slow path, or this many consecutive ones of retransmissions.
 /// Fewer may be the ACKs of an earlier flight.
 const MIN_TIMELY_DELIVERY_COUNT: u8 = 64;
+/// Older deliveries say nothing about the path: the first flight into an empty queue is timely too.
+const MAX_TIMELY_DELIVERY_AGE: Duration = Duration::from_secs(10);
 /// An ACK is prompt if it follows the latest transmission by the minimum RTT, to within this time.
 const PROMPT_ACK_TOLERANCE: Duration = Duration::from_millis(50);
 
@@ -132,10 +134,13 @@ impl Sender {
         self.slow_timeout_millis > 0
     }
 
-    /// Records that an ACK has arrived `delay` after the latest transmission.
+    /// Records that an ACK has arrived at `now`, `delay` after the latest transmission.
     #[inline]
-    pub fn record_ack_delay(&mut self, path: &Path, delay: Duration) {
+    pub fn record_ack_delay(&mut self, path: &Path, now: Instant, delay: Duration) {
         self.is_ack_prompt = delay.abs_diff(path.rtt.get_min()) <= PROMPT_ACK_TOLERANCE;
+        if !self.is_ack_prompt && now - self.last_progress_time > MAX_TIMELY_DELIVERY_AGE {
+            self.timely_delivery_count = 0;
+        }
     }
 
     /// Processes the cumulative and selective acknowledgment of one segment. Returns whether it

@@ -185,15 +185,21 @@ impl Agent {
             is_payload_due |= flow.handle_redundant_ack(arrival.now, self.config.user_timeout);
         } else if observation.has_gap {
             flow.resend_timer.handle_gap();
-            if self.is_flight_repeated && flow.sequences.is_content_awaited() {
-                (flow.resend_timer).handle_unfilled_gap(
-                    arrival.now,
-                    observation.idle_time,
-                    self.config.user_timeout,
-                );
-            }
         }
         let flow = &mut self.flows[index];
+        let may_have_gap = observation.has_gap
+            || observation.is_redundant_ack && !flow.sequences.is_sack_permitted();
+        if may_have_gap
+            && !observation.has_progress
+            && self.is_flight_repeated
+            && flow.sequences.is_content_awaited()
+        {
+            (flow.resend_timer).handle_unfilled_gap(
+                arrival.now,
+                observation.idle_time,
+                self.config.user_timeout,
+            );
+        }
         let timer = &mut flow.resend_timer;
         if !observation.has_progress {
             timer.handle_peer_segment(arrival.now, observation.idle_time);

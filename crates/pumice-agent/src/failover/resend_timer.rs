@@ -26,8 +26,10 @@ const SYN_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const BACKOFF_FACTOR: u32 = 2;
 /// Beyond the horizon, an interval is the silence divided by this.
 const OUTAGE_DIVISOR: u32 = 5;
-/// No interval exceeds `user_timeout` divided by this.
+/// No interval exceeds `user_timeout` divided by this, unless a gateway has reported a queue.
 const MIN_RESEND_COUNT: u32 = 12;
+/// After such a report, that bound is at least this, as with the default `user_timeout`.
+const MAX_QUEUED_INTERVAL: Duration = Duration::from_secs(10);
 /// The first timeout of a wait from which each repeats a payload on a slow path.
 const FIRST_SLOW_PAYLOAD_TIMEOUT: u8 = 4;
 /// While gateways answer `Unreachable`, a flow tries each of them this often within `user_timeout`.
@@ -276,13 +278,30 @@ impl ResendTimer {
         self.wait(now, WaitReason::Budget, interval, input);
     }
 
-    /// Waits for `interval` less a jitter of up to a third, but so that several more resends precede `user_timeout`.
+    /// When the wait fails, if the peer's last segment arrived at `receive_time`. On a slow path, a lost segment
+    /// takes one pass through the queue to detect and one to repair. So the wait may last twice as long there,
+    /// while the peer answers.
+    #[inline]
+    pub fn get_wait_end(&self, receive_time: Instant, user_timeout: Duration) -> Instant {
+        let end = self.wait_start + user_timeout;
+        match self.is_path_slow() {
+            true => receive_time.clamp(self.wait_start, end) + user_timeout,
+            false => end,
+        }
+    }
+
+    /// Waits for `interval` less a jitter of up to a third, but so that more resends precede the wait's end.
+    /// A gateway that holds the segment needs few, and each would lengthen its queue.
     fn wait(&mut self, now: Instant, reason: WaitReason, interval: Duration, input: BackoffInput) {
-        let remaining_time = input.user_timeout.saturating_sub(now - self.wait_start);
-        let max_interval = (input.user_timeout / MIN_RESEND_COUNT).min(remaining_time / 4);
+        let remaining_time = self.get_wait_end(now - input.idle_time, input.user_timeout) - now;
+        let max_interval = input.user_timeout / MIN_RESEND_COUNT;
+        let max_interval = match [reason, self.reason].contains(&WaitReason::Queued) {
+            true => (max_interval.max(MAX_QUEUED_INTERVAL)).min(remaining_time / 2),
+            false => max_interval.min(remaining_time / 4),
+        };
         let interval = interval.max(input.queue_timeout).min(max_interval);
         let min_interval = match self.is_path_slow() {
-            true => (self.get_base_timeout().min(remaining_time / 2)).max(MIN_RESEND_INTERVAL),
+            true => (self.get_base_timeout().min(remaining_time / 4)).max(MIN_RESEND_INTERVAL),
             false => (self.get_base_timeout()).clamp(MIN_RESEND_INTERVAL, SYN_INTERVAL),
         };
         let interval = (interval.mul_f32(1.0 - input.jitter / 3.0))
@@ -402,7 +421,7 @@ impl ResendTimer {
         self.samples.remove(Samples::LAST_AMBIGUOUS);
     }
 
-    /// Takes an ACK that reports a gap and nothing new before it, for a transport that fills a gap at once.
+    /// Takes an ACK that reports a gap, or may without SACK, and nothing new, for a transport that fills a gap at once.
     /// The first one after [`RECOVERY_BOUND`] may end an outage. If the peer still sends them after as long
     /// again, or the last answer took that long too, the path is slow and its queue overflows. An ACK that ends
     /// a long `idle_time` is no such evidence: only some gateways may deliver the peer's ACKs.

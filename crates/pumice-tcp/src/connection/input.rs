@@ -189,7 +189,7 @@ impl Connection {
             return Events::empty();
         };
 
-        sender.record_ack_delay(&self.path, now - self.last_send_time);
+        sender.record_ack_delay(&self.path, now, now - self.last_send_time);
         // This also drops D-SACK blocks below the acknowledgment (RFC 2883).
         let outstanding_count = self.send_next - acknowledgment;
         let sack_blocks = header.sack_blocks.iter().copied().filter(|block| {

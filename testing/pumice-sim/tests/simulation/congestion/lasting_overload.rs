@@ -80,17 +80,18 @@ fn burst_beyond_the_gateways_capacity_takes_less_than_twice_its_cpu_time() {
 }
 
 #[test]
-#[should_panic(expected = "flows have timed out")]
-fn known_issue_burst_that_needs_a_quarter_of_a_short_user_timeout_breaks_no_flow() {
-    let storm = Storm {
-        user_timeout: 10 * SECOND,
-        ..create_burst(true, 0)
-    };
-    let outcome = storm.run_to_end();
-    assert!(
-        outcome.broken_count == 0,
-        "flows have timed out: {outcome:?}"
-    );
+fn burst_that_needs_a_quarter_of_a_short_user_timeout_breaks_no_flow() {
+    for is_routed in [true, false] {
+        let storm = Storm {
+            user_timeout: 10 * SECOND,
+            ..create_burst(is_routed, 0)
+        };
+        let outcome = storm.run_to_end();
+        assert!(
+            outcome.broken_count == 0,
+            "flows have timed out: {outcome:?}"
+        );
+    }
 }
 
 /// The dead gateway's flows send within 10 s, so the overload is the only cause of a queue.

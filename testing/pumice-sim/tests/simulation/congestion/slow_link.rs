@@ -236,11 +236,42 @@ fn forty_transfers_complete_on_a_slow_link_whose_queue_overflows() {
 }
 
 #[test]
-fn forty_downloads_behind_a_queue_of_over_two_minutes_need_a_longer_user_timeout() {
+fn forty_downloads_complete_behind_a_queue_of_over_a_minute() {
+    let slowdown = FORTY_DOWNLOADS.measure_slowdown();
+    assert!(slowdown < 2.0, "slowdown = {slowdown:.2}");
+}
+
+#[test]
+fn slow_path_ends_its_flow_a_user_timeout_after_the_last_answer_or_two_without_progress() {
+    for (max_length, is_answering) in [(0, false), (1000, true)] {
+        let mut cluster = TestCluster::new();
+        cluster.network.is_recording = false;
+        cluster.add_gateways::<2>();
+        let flow = open_inbound_flow(&mut cluster);
+        let ip = cluster.get_address(flow.opener.process).ip();
+        (cluster.network).limit_byte_rate(ip, 1000, QUEUE_BYTE_COUNT * 1000);
+        cluster.send(flow.acceptor, &[7; 200_000]);
+        cluster.run_for(40 * SECOND);
+        (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.destination.ip() == ip && datagram.bytes.len() > max_length
+        });
+        // The queue drains within a minute.
+        cluster.run_for(SECOND * if is_answering { 300 } else { 180 });
+        let error = cluster.get_flow(flow.acceptor).error;
+        assert_eq!(error, Some(FlowError::TimedOut), "{is_answering}");
+    }
+}
+
+#[test]
+fn sixty_downloads_behind_a_queue_of_over_two_minutes_need_a_longer_user_timeout() {
     let run_downloads = |user_timeout_seconds| {
         let mut cluster = TestCluster::new();
         cluster.agent_config.user_timeout = Duration::from_secs(user_timeout_seconds);
-        FORTY_DOWNLOADS.run_transfers(cluster, QUEUE_BYTE_COUNT, 0.0)
+        let transfer = Transfer {
+            flow_count: 60,
+            ..FORTY_DOWNLOADS
+        };
+        transfer.run_transfers(cluster, QUEUE_BYTE_COUNT, 0.0)
     };
     assert_eq!(run_downloads(120), Err(FlowError::TimedOut));
     let slowdown = run_downloads(300).unwrap();

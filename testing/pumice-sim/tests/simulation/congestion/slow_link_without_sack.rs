@@ -95,9 +95,10 @@ fn downloads_without_sack_complete_on_a_slow_link_whose_queue_overflows() {
 }
 
 #[test]
-#[should_panic(expected = "downloads are incomplete")]
-fn known_issue_forty_short_downloads_complete_behind_a_queue_that_just_overflows() {
-    assert_downloads_complete(40, 15_000, 500 * 1300 * BYTE_TIME);
+fn forty_short_downloads_complete_behind_a_queue_that_just_overflows() {
+    for queue_length in [300, 400, 450, 500, 550, 600] {
+        assert_downloads_complete(40, 15_000, queue_length * 1300 * BYTE_TIME);
+    }
 }
 
 /// The first resend after an outage is often a loss probe, whose answer reports no gap. After a second
