@@ -410,6 +410,8 @@ local frames = {
     } },
     [171] = { "FormerGateways", { define_repetition(define_address("former gateway")) } },
     [170] = { "Binding", { read_session_id, define_fixed("key_commitment", 16, "bytes"), read_network } },
+    [172] = { "PortProof", { define_hex("port_tag", 8) } },
+    [173] = { "PortChange", { define_integer("expected_sequence", 4), read_backup } },
     [33] = { "NatRefresh", {} },
     [34] = { "NatKeepalive", {
         read_address_hash, define_integer("lapse_counter", 2), define_repetition(read_endpoint_id),

@@ -61,6 +61,8 @@ bitflags::bitflags! {
         /// A peer without SACK has repeated an ACK of the current flight, which may therefore have a gap.
         /// Loss probes would delay each retransmission that fills it, so `FLIGHT_LATE` stays unset.
         const GAP_POSSIBLE = 1 << 21;
+        /// A device has sent a `PortProof` for the oldest unacknowledged segment.
+        const PORT_PROOF_SENT = 1 << 22;
         /// A device has received a full segment, and has not yet checked the flow for a stall.
         const DOWNLOADING = 1 << 24;
     }
@@ -299,6 +301,27 @@ impl SequenceTracker {
 
     pub fn is_sack_permitted(&self) -> bool {
         self.flags.contains(Flags::SACK_PERMITTED)
+    }
+
+    /// Whether `sequence` is the first that the local end has not acknowledged.
+    pub fn is_expected(&self, sequence: SequenceNumber) -> bool {
+        sequence == self.last_acknowledgment && !self.flags.contains(Flags::SEQUENCES_PROVISIONAL)
+    }
+
+    /// Records a `PortProof` for the segment with `sequence`, and returns true, if that is the oldest
+    /// unacknowledged one.
+    pub fn try_record_port_proof(&mut self, sequence: SequenceNumber) -> bool {
+        let is_oldest = sequence == self.send_unacknowledged;
+        if is_oldest {
+            self.flags.insert(Flags::PORT_PROOF_SENT);
+        }
+        is_oldest
+    }
+
+    /// Whether the peer may have taken a `PortProof`. Its ACK of that segment would show it.
+    #[inline]
+    pub fn has_port_proof(&self) -> bool {
+        self.flags.contains(Flags::PORT_PROOF_SENT)
     }
 
     pub fn is_downloading(&self) -> bool {
@@ -593,6 +616,9 @@ impl SequenceTracker {
             (self.flags).set(Flags::WINDOW_SHRUNK, has_progress && is_blocked);
         }
         if has_progress {
+            if acknowledged_count > 0 {
+                self.flags.remove(Flags::PORT_PROOF_SENT);
+            }
             self.send_unacknowledged = header.acknowledgment;
             if self.flags.contains(Flags::PROBING) {
                 self.flags

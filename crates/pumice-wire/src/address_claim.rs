@@ -104,4 +104,17 @@ impl Nonce {
         claim.write(&mut buffer.as_mut_slice());
         siphasher::sip::SipHasher24::new_with_key(&key).hash(&buffer[..claim.get_length()])
     }
+
+    /// The tag of a [`Frame::PortProof`](crate::Frame::PortProof), for a segment with `counter` and `sequence`.
+    pub fn compute_port_tag(
+        self,
+        session_id: SessionId,
+        counter: AddressCounter,
+        sequence: crate::SequenceNumber,
+    ) -> u64 {
+        let (mut key, mut message) = ([0; 16], [0; 14]);
+        (self, *b"newport.").write(&mut key.as_mut_slice());
+        (session_id, (counter, sequence.0)).write(&mut message.as_mut_slice());
+        siphasher::sip::SipHasher24::new_with_key(&key).hash(&message)
+    }
 }

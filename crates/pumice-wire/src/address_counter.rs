@@ -31,14 +31,16 @@ impl AddressCounter {
         self.0.wrapping_sub(other.0).cast_signed() > 0
     }
 
+    /// The counter after `self`.
+    #[must_use]
+    pub const fn get_next(self) -> Self {
+        Self(self.0.wrapping_add(1))
+    }
+
     /// The first counter that is after both `self` and `other`.
     #[must_use]
     pub const fn get_next_after(self, other: Self) -> Self {
-        Self(
-            if other.is_after(self) { other } else { self }
-                .0
-                .wrapping_add(1),
-        )
+        if other.is_after(self) { other } else { self }.get_next()
     }
 
     /// The counter of the inner `packet`, which has at least its IP header.

@@ -264,6 +264,11 @@ frames! {
         /// An [`AddressClaimSignature`](crate::AddressClaimSignature), or empty.
         signature: &'a [u8],
     }
+    /// Device to gateway, ahead of a resent [`Frame::Packet`]: lets the flow move to that datagram's source port
+    /// without a challenge. See [`Nonce::compute_port_tag`].
+    PortProof = 172 { tag: u64 }
+    /// Gateway to holder: a [`Frame::Repair`] for that proof. It counts only while the holder expects `sequence`.
+    PortChange = 173 { sequence: u32, backup: Backup<'a> }
     /// Gateway to inside acceptor, ahead of the [`Frame::Syn`] of a device that has committed to a key.
     Binding = 170 { session_id: SessionId, binding: crate::DeviceBinding }
     /// Device to gateway: keeps a NAT mapping open, and has no reply.
@@ -471,7 +476,9 @@ impl<'a> Frame<'a> {
             | Self::Redirect { session_id, .. }
             | Self::Unreachable { session_id } => Some(session_id),
             Self::AddressProof { claim, .. } => Some(claim.session_id),
-            Self::Backup { backup } | Self::Repair { backup, .. } => backup.peek_session_id(),
+            Self::Backup { backup }
+            | Self::Repair { backup, .. }
+            | Self::PortChange { backup, .. } => backup.peek_session_id(),
             _ => {
                 let packet = Packet::parse(self.get_packet()?).ok()?;
                 Some(packet.get_session_option().ok()?.session_id)

@@ -183,6 +183,9 @@ impl Agent {
             Frame::Cookie { nonce, cookie } => self.handle_cookie(arrival, nonce, cookie),
             Frame::Query { session_id } => self.handle_query(arrival, session_id),
             Frame::Repair { backup, evidence } => self.handle_repair(arrival, backup, evidence),
+            Frame::PortChange { sequence, backup } if self.endpoint_id.is_inside() => {
+                self.handle_port_change(arrival, pumice_wire::SequenceNumber(sequence), backup)
+            }
             Frame::ConfigOffer { .. }
             | Frame::ConfigRequest { .. }
             | Frame::ConfigPage { .. }
@@ -329,6 +332,9 @@ impl Agent {
         origin: Option<Option<&Origin>>,
         deliver: &mut Deliver<'_>,
     ) {
+        if self.flows[index].sequences.has_port_proof() {
+            self.adopt_address_counter(arrival, index, segment.packet.as_bytes());
+        }
         let flow = &mut self.flows[index];
         let payload = segment.packet.payload;
         let counts = self.statistics.get_service_mut(flow.get_service_address());

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::codec::encode;
-use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SegmentHeader, SessionId};
+use pumice_wire::{
+    AddressClaim, AddressCounter, Backup, Frame, Instant, SegmentHeader, SequenceNumber, SessionId,
+};
 
 use super::steering::MIN_LOST_ANSWER_COUNT;
 use super::{Agent, Arrival, SavedFlow};
@@ -16,6 +18,8 @@ use crate::flow::{CoarseTime, Phase, ReturnPath};
 
 /// A gateway holds a challenged segment for 1.5 s, so a proof after this long may come too late for it.
 const MAX_PROOF_DELAY: Duration = Duration::from_secs(1);
+/// A longer payload may leave its datagram no room for a `PortProof`.
+const MAX_PROVEN_PAYLOAD_LENGTH: usize = 1024;
 /// An unknown return path is searched at this timeout, and at each double of it. The first resend gets
 /// round a dead gateway, so a storm starts few searches.
 const FIRST_SEARCH_TIMEOUT_COUNT: u8 = 2;
@@ -66,7 +70,12 @@ impl Agent {
             return Ok(());
         }
         flow.proof_time = Some(CoarseTime::new(now));
-        flow.address_counter = segment_counter.get_next_after(record_counter);
+        // The next counter may already name the source of a `PortProof`.
+        flow.address_counter = match flow.sequences.has_port_proof() {
+            true => segment_counter.get_next(),
+            false => segment_counter,
+        }
+        .get_next_after(record_counter);
         let claim = AddressClaim {
             session_id,
             holder_id: flow.peer_id,
@@ -105,6 +114,59 @@ impl Agent {
             self.repeat_segment(now, index);
         }
         Ok(())
+    }
+
+    /// The proof for a segment of the flow at `index`, if that is a device's resend of its oldest one, and its NAT
+    /// may give the new gateway another port.
+    #[inline]
+    pub(super) fn build_port_proof(
+        &mut self,
+        index: u32,
+        header: &SegmentHeader,
+        length: usize,
+    ) -> Option<Frame<'static>> {
+        let is_due = self.flows[index].resend_timer.timeout_count > 0
+            && (1..=MAX_PROVEN_PAYLOAD_LENGTH).contains(&length)
+            && self.config.anycast.is_none()
+            && self.may_have_nat(index);
+        let flow = &mut self.flows[index];
+        let nonce = flow.return_path.get_nonce().filter(|_| is_due)?;
+        (flow.sequences.try_record_port_proof(header.sequence)).then(|| Frame::PortProof {
+            tag: nonce.compute_port_tag(flow.session_id, flow.address_counter, header.sequence),
+        })
+    }
+
+    /// Takes the holder's counter from its `packet`, if it has used the `PortProof` of the flow at `index`.
+    #[cold]
+    pub(super) fn adopt_address_counter(&mut self, arrival: &Arrival, index: u32, packet: &[u8]) {
+        let flow = &mut self.flows[index];
+        let counter = AddressCounter::read_from_packet(packet, flow.tuple.source.ip.is_ipv4());
+        if counter == flow.address_counter.get_next() {
+            flow.address_counter = counter;
+            self.counters.migration_count += 1;
+            (self.cluster).record_address_change(arrival.now, flow.host_index);
+            self.follow_migration(arrival, index);
+        }
+    }
+
+    /// Stores `backup` only while the segment of its proof is unacknowledged, and only once. The device then still
+    /// awaits an ACK, so it learns of the move or corrects it. Otherwise the answer is the current backup.
+    pub(super) fn handle_port_change(
+        &mut self,
+        arrival: &Arrival,
+        sequence: SequenceNumber,
+        backup: Backup<'_>,
+    ) -> Result<(), DropReason> {
+        let contents = backup.parse()?;
+        let is_current = (self.flows.find_by_session(contents.session_id)).is_some_and(|index| {
+            let flow = &self.flows[index];
+            flow.sequences.is_expected(sequence)
+                && contents.address_counter == flow.address_counter.get_next()
+        });
+        match is_current {
+            true => self.handle_repair(arrival, backup, &[]),
+            false => self.handle_query(arrival, contents.session_id),
+        }
     }
 
     /// Handles the holder's new backup of the flow at `index`, and repeats what was lost on the old path.

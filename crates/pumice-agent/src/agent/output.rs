@@ -183,6 +183,7 @@ impl Agent {
         payload: [&[u8]; 2],
         is_attached: bool,
     ) {
+        let proof = self.build_port_proof(index, header, payload[0].len() + payload[1].len());
         let (flow, may_have_nat) = (&self.flows[index], self.may_have_nat(index));
         let packet = PacketBuilder {
             tuple: flow.tuple,
@@ -195,8 +196,8 @@ impl Agent {
         };
         let backup = is_attached.then(|| flow.backup.get_intact(flow.session_id));
         let (link, length) = (&mut self.cluster.link, packet.get_length());
-        let bytes = match backup.flatten() {
-            Some(backup) => link.allocate_packet_with_backup(target, length, backup),
+        let bytes = match (backup.flatten().map(|backup| Frame::Backup { backup })).or(proof) {
+            Some(frame) => link.allocate_packet_after(target, &frame, length),
             None => link.allocate_packet(target, length),
         };
         packet.write(bytes);

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Backup, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH, Frame, FrameParts,
-    Instant, IpFields, LinkToken, MacKey, Outbox, PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE,
-    PLAIN_PACKET_OFFSET, PacketBuilder, Route, Signer, TcpFlags,
+    DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH, Frame, FrameParts, Instant,
+    IpFields, LinkToken, MacKey, Outbox, PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET,
+    PacketBuilder, Route, Signer, TcpFlags,
 };
 
 /// A flow that has a segment in a datagram.
@@ -255,12 +255,12 @@ impl Link {
         packet.write_with_fields(fields, body);
     }
 
-    /// Sends `backup` ahead of the packet, in the same datagram if both fit.
-    pub fn allocate_packet_with_backup(
+    /// Sends `frame` ahead of the packet, in the same datagram if both fit.
+    pub fn allocate_packet_after(
         &mut self,
         target: Target,
+        frame: &Frame<'_>,
         length: usize,
-        backup: Backup<'_>,
     ) -> &mut [u8] {
         let mut route = Route {
             signer: self.signer.as_ref(),
@@ -268,8 +268,7 @@ impl Link {
         };
         // An open bundle would leave ahead of the flow's earlier single packets.
         route.is_bundled &= !self.is_unbundled_requested || self.is_bundling_forced;
-        let frame = Frame::Backup { backup };
-        self.outbox.allocate_packet_after(&route, &frame, length)
+        self.outbox.allocate_packet_after(&route, frame, length)
     }
 
     /// Attributes the latest frame to a flow.

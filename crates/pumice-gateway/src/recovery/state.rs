@@ -1,6 +1,7 @@
 //! What one recovery knows. The decisions are in `worker::outcomes`.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 
 use pumice_wire::{
     AddressCounter, DatagramFlags, DatagramHeader, EndpointId, Incarnation, Instant, ResetCause,
@@ -26,6 +27,8 @@ pub(crate) struct Source {
     pub is_relayable: bool,
     /// Whether the sender says that it is inside, and so ignores a `Reset` without a tag.
     pub requires_tag: bool,
+    /// That of a `PortProof` ahead of the packet, until it is checked.
+    pub port_tag: Option<NonZeroU64>,
 }
 
 impl Source {
@@ -47,6 +50,7 @@ impl Source {
             is_relayed,
             is_relayable: is_anycast && !is_relayed,
             requires_tag,
+            port_tag: None,
         }
     }
 }
@@ -109,6 +113,8 @@ pub(crate) enum Phase {
     /// This holder's answer.
     AskingHolder(EndpointId),
     AskingSender,
+    /// The holder's answer to a `PortChange`, whose record followed the one with this counter.
+    ChangingPort(AddressCounter),
     /// The holder's backup with the source's address, which follows the device's proof. The value
     /// is the counter of the record that the gateway has.
     AwaitingProof {

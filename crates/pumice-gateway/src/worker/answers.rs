@@ -378,7 +378,8 @@ impl<'a> Turn<'a> {
                     return self.abandon_recovery(id, DropReason::RecordMismatch);
                 }
                 // An outdated record changes nothing, so only the recovery's timer repeats the query.
-                if !self.try_wait_for_proof(id, recovery, &record.session)
+                if !self.try_change_port(id, recovery, record)
+                    && !self.try_wait_for_proof(id, recovery, &record.session)
                     && !record.session.is_outdated_by(&key)
                 {
                     self.advance_recovery(id);

@@ -182,6 +182,10 @@ impl<'a> Turn<'a> {
                 backup,
                 signature,
             } => self.handle_address_proof(input, (claim, tag, signature), address, backup),
+            Frame::PortProof { tag } => {
+                input.source.port_tag = std::num::NonZeroU64::new(tag);
+                Ok(())
+            }
             Frame::PathFailure { gateway, backup } => {
                 self.handle_path_failure(input, gateway, backup)
             }

@@ -3,6 +3,7 @@
 //! A segment from that address waits in a recovery while the device is challenged. The proof needs no
 //! state: it becomes a `Repair`, and the holder's `Backup` in answer releases the segment like any miss.
 //! Only the holder knows the flow's current network, so it checks the signature that a move to another one needs.
+//! A resend may bring a proof for another port, which saves the challenge. `journal/early-address-proof.md` has why it cannot be replayed.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use super::Turn;
 use super::input::{Input, Sender};
 use crate::record::{Record, Side};
 use crate::recovery::{Phase, Purpose, Recovery, RecoveryId};
+use crate::scheduler::QUEUED_NOTICE_DELAY;
 use crate::{DropReason, Event, FlowEventKind, Locator, Session, WakeDatagram};
 
 /// Above the round trip of a geostationary link. A later proof still counts, and the device resends.
@@ -34,6 +36,53 @@ impl<'a> Turn<'a> {
         let name = ("drop", DropReason::RecordMismatch.get_name());
         self.record_result(name, session.get_sent_tuple(sender), address);
         DropReason::RecordMismatch
+    }
+
+    /// Asks the holder of `record` to move the flow to the source of a recovery, if that is another port of the
+    /// device and has sent a valid `PortProof`. Returns whether it did. A challenge follows any answer but a
+    /// backup with that port, and also a timeout, since a holder of version 0.3 gives none.
+    pub(super) fn try_change_port(
+        &mut self,
+        id: RecoveryId,
+        recovery: &Recovery,
+        record: &Record,
+    ) -> bool {
+        let (session, source) = (&record.session, &recovery.source);
+        let (Some(tag), Some((sequence, _)), Purpose::Forward(key), Locator::Outside(old_address)) = (
+            source.port_tag,
+            recovery.last_segment,
+            recovery.purpose,
+            session.opener,
+        ) else {
+            return false;
+        };
+        let counter = session.address_counter;
+        let is_proven = old_address != source.address
+            && old_address.ip() == source.address.ip()
+            && !(source.flags | session.flags).contains(SessionFlags::ANYCAST)
+            && session.find_sender(&key) == Some(Side::Opener)
+            && session.is_device(Side::Opener)
+            && tag.get() == (record.nonce).compute_port_tag(key.session_id, counter, sequence);
+        if !is_proven {
+            return false;
+        }
+        let (mut record, mut buffer) = (*record, [0; MAX_BACKUP_LENGTH]);
+        record.session.opener = Locator::Outside(source.address);
+        record.session.address_counter = counter.get_next();
+        let (Some(route), Some(backup), Some(recovery)) = (
+            self.find_route(session, Side::Acceptor),
+            (self.snapshot).seal_backup(&record, Side::Acceptor, &mut buffer),
+            self.state.recoveries.get_mut(id),
+        ) else {
+            return false;
+        };
+        recovery.source.port_tag = None;
+        recovery.set_phase(self.now, Phase::ChangingPort(counter));
+        (self.state.recoveries).set_timer(id, self.now + QUEUED_NOTICE_DELAY);
+        let sequence = sequence.0;
+        self.send_frame(&route, &Frame::PortChange { sequence, backup });
+        self.count_event(Event::SessionMigrated);
+        true
     }
 
     /// Challenges the source of a recovery, which `session` does not name, unless that has been done.
@@ -271,7 +320,7 @@ impl<'a> Turn<'a> {
             && sender == session.acceptor
             && recoveries.find(session.session_id).into_iter().any(|id| {
                 recoveries.get_mut(id).is_some_and(|recovery| {
-                    matches!(recovery.phase, Phase::AwaitingProof { record_counter, .. }
+                    matches!(recovery.phase, Phase::AwaitingProof { record_counter, .. } | Phase::ChangingPort(record_counter)
                         if session.address_counter.is_after(record_counter))
                 })
             });

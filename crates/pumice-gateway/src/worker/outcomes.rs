@@ -12,7 +12,7 @@ use super::Turn;
 use super::forwarding::{Translation, TranslationError, get_usage};
 use crate::directory::{Endpoint, IncarnationOrder};
 use crate::record::{PacketKey, Side};
-use crate::recovery::{HolderAnswer, Purpose, Recovery, RecoveryId, SenderCopy, Source};
+use crate::recovery::{HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy, Source};
 use crate::session_cache::Usage;
 use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
@@ -89,7 +89,10 @@ impl<'a> Turn<'a> {
                 Ok(translation) => self.release_packets(id, &key, (&session, sender), &translation),
                 Err(TranslationError::WrongSource) if session.is_device(sender) => {
                     // No proof can move a record of another incarnation, so the holder's answer decides.
-                    match cached_receiver.is_some_and(|receiver| self.is_stale(receiver)) {
+                    // Only that answer has the nonce for a `PortProof`.
+                    match cached_receiver.is_some_and(|receiver| self.is_stale(receiver))
+                        || recovery.source.port_tag.is_some() && recovery.phase == Phase::New
+                    {
                         true => self.wait_for_holder(id, &recovery, holder),
                         false => self.wait_for_proof(id, &recovery, &session),
                     }

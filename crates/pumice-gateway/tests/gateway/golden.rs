@@ -291,6 +291,8 @@ fn every_frame_type_has_its_bytes() {
         Frame::ConfigRequest { token, gateway: address, first_index: 16 },
         Frame::ConfigPage { header: PageHeader { token, copy_id: 9, index: 16, page_count: 17 }, bytes: &[1, 2, 3] },
         Frame::Binding { session_id, binding },
+        Frame::PortProof { tag: nonce.compute_port_tag(session_id, address_counter, SequenceNumber(0x0102_0304)) },
+        Frame::PortChange { sequence: 0x0102_0304, backup },
         Frame::AddressChallenge { session_id, segment_counter: AddressCounter(1), record_counter: address_counter, cookie: token, needs_signature: pumice_wire::codec::Suffix(true) },
         Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: None, backup, signature: &encode_body(signature) },
         Frame::Repair { backup, evidence: &encode_body((binding.network, (claim, signature))) },

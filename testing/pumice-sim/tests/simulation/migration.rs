@@ -4,6 +4,7 @@ mod access;
 mod anycast;
 mod denials;
 mod downloads;
+mod port_proofs;
 mod probes;
 mod restarts;
 mod return_path;
