@@ -141,11 +141,11 @@ impl<'a> DatagramPacket<'a> {
         let parts = [&[reply_type, 0, 0, 0], &self.ip.get_payload()[4..]];
         let addresses = (self.ip.destination, self.ip.source);
         let mut packet = build_packet(addresses, self.ip.protocol, &parts);
-        if self.ip.is_ipv4() {
-            // The request's identification keeps the fragments of concurrent replies apart.
-            packet[4..6].copy_from_slice(&self.ip.bytes[4..6]);
-            finish_header(&mut packet);
-        }
+        // The request's identification keeps the fragments of concurrent replies apart.
+        set_identification(
+            &mut packet,
+            u16::from_be_bytes([self.ip.bytes[4], self.ip.bytes[5]]),
+        );
         write_checksum(&mut packet, PacketKind::EchoReply);
         packet
     }
@@ -201,6 +201,14 @@ pub fn build_datagram_packet(flow: &FlowKey, payload: &[u8]) -> Vec<u8> {
     let mut packet = build_packet((source.ip, destination.ip), protocol, &parts);
     write_checksum(&mut packet, kind);
     packet
+}
+
+/// Sets the identification of `packet` if it is IPv4, so that its fragments differ from those of other packets.
+pub fn set_identification(packet: &mut [u8], identification: u16) {
+    if let [0x45, _, _, _, high, low, ..] = packet {
+        [*high, *low] = identification.to_be_bytes();
+        finish_header(packet);
+    }
 }
 
 /// Also checks that the payload has a whole UDP or ICMP header.

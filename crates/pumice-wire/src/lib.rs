@@ -92,7 +92,9 @@ pub use datagram_flow::{
     Protocol, RecordState, get_threshold_grace,
 };
 #[cfg(feature = "std")]
-pub use datagram_packet::{DatagramPacket, PacketKind, Unreachable, build_datagram_packet};
+pub use datagram_packet::{
+    DatagramPacket, PacketKind, Unreachable, build_datagram_packet, set_identification,
+};
 #[cfg(feature = "std")]
 pub use device_key::DeviceKey;
 pub use egress_use::{EgressUse, MAX_EGRESS_USES};

@@ -14,7 +14,9 @@ use tokio::sync::watch;
 use crate::driver::Driver;
 use crate::state::{SharedState, State};
 use crate::underlay::{DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6, Underlay, read_wall_clock_millis};
-use crate::{EndpointBuilder, EndpointConfig, Listener, StartError, Stream, get_flow_error};
+use crate::{
+    DatagramSocket, EndpointBuilder, EndpointConfig, Listener, StartError, Stream, get_flow_error,
+};
 
 /// Service listeners take inner ports from here up. Gateways translate to them.
 const FIRST_SERVICE_PORT: u16 = 1;
@@ -205,23 +207,56 @@ impl Endpoint {
     /// Makes this inside endpoint a backend of the service `name`, which its credential must
     /// name. `weight` is its share of new connections.
     pub fn listen_service(&self, name: &str, weight: u16) -> io::Result<Listener> {
+        let mut state = self.shared.state.lock();
+        let (service, port) = self.select_service_port(&state, name)?;
+        let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
+        Listener::register(&self.shared, &mut state, address, Some(service), weight)
+    }
+
+    /// Like [`listen_service`](Self::listen_service), for a service with `protocol = "udp"`.
+    pub fn bind_udp_service(&self, name: &str, weight: u16) -> io::Result<DatagramSocket> {
+        let mut state = self.shared.state.lock();
+        let (service, port) = self.select_service_port(&state, name)?;
+        DatagramSocket::bind(
+            &self.shared,
+            &mut state,
+            self.get_claims()?,
+            Some((service, port, weight)),
+        )
+    }
+
+    /// Opens a socket from which this inside endpoint reaches UDP services, and outside servers under an egress rule
+    /// that lists `udp`. Its datagrams are lost until [`wait_ready`](Self::wait_ready) would return.
+    pub fn bind_udp(&self) -> io::Result<DatagramSocket> {
+        DatagramSocket::bind(
+            &self.shared,
+            &mut self.shared.state.lock(),
+            self.get_claims()?,
+            None,
+        )
+    }
+
+    /// Whether a client of a UDP service still has a flow here. To drain, set the weight to 0 and wait until none has.
+    pub fn has_udp_clients(&self) -> bool {
+        (self.shared.state.lock().stack.get_agent()).is_serving_datagrams(read_clock())
+    }
+
+    fn get_claims(&self) -> io::Result<Arc<Claims>> {
+        let cause = "the endpoint has no credential; only an inside endpoint carries UDP";
+        (self.claims.clone()).ok_or_else(|| io::Error::new(ErrorKind::PermissionDenied, cause))
+    }
+
+    /// The service `name`, which the credential must have, and its inner port.
+    fn select_service_port(&self, state: &State, name: &str) -> io::Result<(ServiceId, u16)> {
         let service = ServiceId::from_name(name);
-        if !self
-            .claims
-            .as_ref()
-            .is_some_and(|claims| claims.allows_service(service))
-        {
+        if !(self.claims.as_ref()).is_some_and(|claims| claims.allows_service(service)) {
             let cause = format!("the endpoint has no credential that names the service {name:?}");
             return Err(io::Error::new(ErrorKind::PermissionDenied, cause));
         }
-        let mut state = self.shared.state.lock();
         let is_usable =
             |port: &u16| (state.port_services.get(port)).is_none_or(|own| *own == Some(service));
-        let port = (FIRST_SERVICE_PORT..=u16::MAX)
-            .find(is_usable)
-            .ok_or(ErrorKind::AddrInUse)?;
-        let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
-        Listener::register(&self.shared, &mut state, address, Some(service), weight)
+        let port = (FIRST_SERVICE_PORT..=u16::MAX).find(is_usable);
+        Ok((service, port.ok_or(ErrorKind::AddrInUse)?))
     }
 
     /// Whether gateways have accepted this endpoint, and none of them has an address for the service `name`.

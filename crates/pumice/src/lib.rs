@@ -43,10 +43,14 @@
 //! # }
 //! ```
 //!
+//! An inside endpoint also carries UDP, with a [`DatagramSocket`].
+//!
 //! The [`proxy`] module carries the connections of unmodified TCP programs over these streams.
 
 mod config;
 mod credential;
+mod datagram_ports;
+mod datagram_socket;
 mod driver;
 mod endpoint;
 mod error;
@@ -61,6 +65,7 @@ pub mod underlay;
 mod uplink;
 
 pub use config::{EndpointBuilder, EndpointConfig};
+pub use datagram_socket::DatagramSocket;
 pub use endpoint::Endpoint;
 pub use error::{StartError, get_flow_error};
 pub use listener::{DEFAULT_WEIGHT, Listener};

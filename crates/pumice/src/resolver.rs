@@ -30,7 +30,7 @@ pub struct HostAddress(String);
 
 impl HostAddress {
     /// The address, unless this is a name.
-    pub(crate) fn parse_literal(&self) -> Option<SocketAddr> {
+    pub fn parse_literal(&self) -> Option<SocketAddr> {
         self.0.parse().ok()
     }
 

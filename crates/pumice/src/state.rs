@@ -16,6 +16,7 @@ use pumice_io::read_clock;
 use pumice_wire::{InnerAddress, Instant, Origin, ServiceId};
 use slab::Slab;
 
+use crate::datagram_ports::DatagramPorts;
 use crate::error::convert_flow_error;
 
 pub(crate) struct State {
@@ -23,6 +24,7 @@ pub(crate) struct State {
     /// A flow's token is its index here.
     pub flows: Slab<FlowSlot>,
     pub listeners: Slab<ListenerSlot>,
+    pub datagram_ports: DatagramPorts,
     /// The service of each port that has had a listener. It never changes, since a handshake may
     /// outlive its listener and is matched to a later one by its port.
     pub port_services: BTreeMap<u16, Option<ServiceId>>,
@@ -81,6 +83,7 @@ impl State {
             stack,
             flows: Slab::new(),
             listeners: Slab::new(),
+            datagram_ports: DatagramPorts::default(),
             port_services: BTreeMap::new(),
             driver_waker: None,
             close_deadline: None,
@@ -144,6 +147,7 @@ impl State {
     }
 
     fn stop_listeners(&mut self) {
+        (self.datagram_ports).stop_sockets(read_clock(), self.stack.get_agent_mut());
         let indices: Vec<_> = self.listeners.iter().map(|(index, _)| index).collect();
         indices
             .into_iter()
@@ -167,6 +171,7 @@ impl State {
 
     /// Applies the stack's events, and appends the tasks that they concern to `wakers`.
     pub fn dispatch_events(&mut self, now: Instant, wakers: &mut Vec<Waker>) {
+        (self.datagram_ports).dispatch_notices(now, self.stack.get_agent_mut(), wakers);
         while let Some(Event { flow, token, kind }) = self.stack.poll_event() {
             if let EventKind::Accepted(origin) = kind {
                 if self.enqueue_accepted(now, flow, origin, wakers).is_none() {

@@ -1,6 +1,6 @@
 //! The calls of a transport that carries UDP and ping. Only an inside endpoint has them.
 
-use pumice_wire::{Frame, HeartbeatAck, InnerAddress, Instant, ParseError, Protocol};
+use pumice_wire::{Frame, HeartbeatAck, InnerAddress, Instant, ParseError, Protocol, Tuple};
 
 use super::{Agent, Arrival};
 use crate::cluster::DropReason;
@@ -63,6 +63,29 @@ impl Agent {
     pub fn send_ip_packet(&mut self, now: Instant, bytes: &[u8]) -> Result<(), ParseError> {
         let (table, mut uplink) = self.open_uplink(now).ok_or(ParseError::UnsupportedPacket)?;
         table.handle_host_packet(&mut uplink, bytes)
+    }
+
+    /// Sends a UDP datagram for a transport without a kernel. `tuple` has one IP version, and `payload` fits a packet.
+    pub fn send_udp_payload(
+        &mut self,
+        now: Instant,
+        tuple: Tuple,
+        payload: &[u8],
+    ) -> Result<(), ParseError> {
+        let (table, mut uplink) = self.open_uplink(now).ok_or(ParseError::UnsupportedPacket)?;
+        table.send_payload(&mut uplink, tuple, payload)
+    }
+
+    /// Delivers each packet whole from now on, for such a transport.
+    pub fn disable_fragmentation(&mut self) {
+        if let Some(table) = &mut self.datagrams {
+            table.delivers_whole_packets = true;
+        }
+    }
+
+    /// Whether the flow to which a server replies with `tuple` has not ended.
+    pub fn has_udp_client(&self, now: Instant, tuple: &Tuple) -> bool {
+        (self.datagrams.as_ref()).is_some_and(|table| table.has_client(now, tuple))
     }
 
     /// The next notice about UDP and ping.

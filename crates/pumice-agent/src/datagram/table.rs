@@ -7,7 +7,8 @@ use pumice_wire::{
     Claims, ConnectionId, ConnectionOffer, DatagramPacket, DirectOffer, FlowKey, FragmentKey,
     Frame, FrameParts, HeartbeatAck, InnerAddress, Instant, IpPacket, LinkToken, PacketInfo,
     PacketKind, ParseError, PortGrant, Protocol, REASSEMBLY_TIMEOUT, Reassembler, RecordState,
-    ServiceId, ServiceOffer, Tuple, Unreachable, Verdict, hash_tuple, join_fragments,
+    ServiceId, ServiceOffer, Tuple, Unreachable, Verdict, build_datagram_packet, hash_tuple,
+    join_fragments, set_identification,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,6 +34,8 @@ const DRAIN_DELAY: Duration = Duration::from_secs(2);
 /// A new connection id on a tuple that its client has used this recently belongs to that client. No NAT gives a port
 /// to another client so soon.
 const TUPLE_REUSE_DELAY: Duration = Duration::from_secs(10);
+/// A longer packet of [`DatagramTable::send_payload`] leaves as fragments.
+const ETHERNET_MTU: u16 = 1500;
 /// A packet goes through its first choice if this many gateways are all silent.
 const MAX_CANDIDATE_COUNT: usize = 64;
 
@@ -49,6 +52,10 @@ pub(crate) struct DatagramTable {
     /// Those of which the host may open flows.
     pub outbound_protocols: Vec<Protocol>,
     pub listeners: Listeners,
+    /// Whether a packet that has arrived in fragments is delivered whole.
+    pub delivers_whole_packets: bool,
+    /// That of the latest packet that [`Self::send_payload`] has built.
+    identification: u16,
     notices: VecDeque<DatagramNotice>,
     parts: FrameParts,
     counters: DatagramCounters,
@@ -73,6 +80,8 @@ impl DatagramTable {
         Self {
             outbound_protocols: Vec::new(),
             listeners: Listeners::default(),
+            delivers_whole_packets: false,
+            identification: 0,
             notices: VecDeque::new(),
             parts: FrameParts::new(rng.random()),
             counters: DatagramCounters::default(),
@@ -207,6 +216,30 @@ impl DatagramTable {
             }
             None => Ok(()),
         }
+    }
+
+    /// Sends `payload` as a host's socket with `tuple` would.
+    pub fn send_payload(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        tuple: Tuple,
+        payload: &[u8],
+    ) -> Result<(), ParseError> {
+        let flow = FlowKey {
+            protocol: Protocol::Udp,
+            tuple,
+        };
+        let mut packet = build_datagram_packet(&flow, payload);
+        self.identification = self.identification.wrapping_add(1);
+        set_identification(&mut packet, self.identification);
+        let is_long = packet.len() > ETHERNET_MTU.into();
+        self.handle_whole_packet(uplink, &packet, if is_long { ETHERNET_MTU } else { 0 })
+    }
+
+    /// Whether a server's reply with `tuple` would be translated.
+    pub fn has_client(&self, now: Instant, tuple: &Tuple) -> bool {
+        self.affinity.records.find_tuple(&tuple.reverse()).is_some()
+            || self.replies.has_record(now, &tuple.reverse())
     }
 
     fn handle_whole_packet(
@@ -634,7 +667,7 @@ impl DatagramTable {
     ) -> Result<(), ParseError> {
         self.counters.delivered_count += 1;
         let bytes = packet.translate(tuple);
-        if fragment_length == 0 {
+        if fragment_length == 0 || self.delivers_whole_packets {
             self.notices.push_back(DatagramNotice::Deliver(bytes));
         } else {
             // A host that forwards the packet, as to a container, does not fragment IPv6.

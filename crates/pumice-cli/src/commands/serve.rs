@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use pumice::HostAddress;
 use pumice::offer::warn_of_unknown_service;
-use pumice::proxy::{ProxySource, ServeProxy, encode_local_header};
+use pumice::proxy::{ProxySource, ServeProxy, UdpServeProxy, encode_local_header};
 use pumice_config::ConfigDuration;
 
 use super::endpoint_arguments::EndpointArguments;
@@ -22,6 +22,8 @@ SIGTERM or Ctrl-C stops new connections and lets open ones finish. A second sign
 Examples:
   pumice serve --gateway 127.0.0.1:7400 --credential backend-1.toml \\
       --service web --to 127.0.0.1:8000 --health-check /health
+  pumice serve --gateway 127.0.0.1:7400 --credential backend-1.toml \\
+      --service dns --protocol udp --to 127.0.0.1:53
   pumice serve --gateway 127.0.0.1:7400 --bind 127.0.0.1:7500 \\
       --address 198.51.100.1:5432 --to 127.0.0.1:5432")]
 pub struct Arguments {
@@ -31,7 +33,15 @@ pub struct Arguments {
     /// Be the outside server at this inner address, which the gateways must route to --bind
     #[arg(long, value_name = "IP:PORT", conflicts_with = "service")]
     address: Option<SocketAddr>,
-    /// The local TCP server
+    /// The protocol of the service and of the local server
+    #[arg(
+        long,
+        value_name = "PROTOCOL",
+        ignore_case = true,
+        default_value = "tcp"
+    )]
+    protocol: ServerProtocol,
+    /// The local server
     #[arg(long, short, value_name = "HOST:PORT")]
     to: HostAddress,
     /// Start each connection with a PROXY protocol v2 header
@@ -48,6 +58,12 @@ pub struct Arguments {
     offer: OfferArguments,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum ServerProtocol {
+    Tcp,
+    Udp,
+}
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum HeaderSource {
     /// An inside client's own address, and the underlay address of any other (default)
@@ -58,7 +74,27 @@ enum HeaderSource {
     Underlay,
 }
 
+/// The server of `--protocol udp`. It exits if another option needs TCP.
+fn get_udp_server(arguments: &Arguments) -> SocketAddr {
+    let message = match arguments.to.parse_literal() {
+        _ if arguments.address.is_some() => "--protocol udp needs --service, and no --address\n",
+        _ if arguments.proxy_protocol.is_some() => "--proxy-protocol needs --protocol tcp\n",
+        None => "--protocol udp needs an IP address in --to, not a name\n",
+        Some(address) => return address,
+    };
+    clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message).exit()
+}
+
+fn describe_listen_error(error: std::io::Error) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::PermissionDenied => ArgumentError::from_cause(error).into(),
+        _ => anyhow::Error::new(error),
+    }
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let udp_server =
+        (arguments.protocol == ServerProtocol::Udp).then(|| get_udp_server(&arguments));
     let config = arguments.endpoint.load_config()?;
     let proxy_protocol = arguments.proxy_protocol.map(|source| match source {
         HeaderSource::Verified => ProxySource::Verified,
@@ -79,12 +115,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 let (name, observed) = (arguments.service.unwrap_or_default(), endpoint.clone());
                 let is_unknown = move |name: &str| observed.is_service_unknown(name);
                 tokio::spawn(warn_of_unknown_service(name.clone(), is_unknown));
-                endpoint
-                    .listen_service(&name, 0)
-                    .map_err(|error| match error.kind() {
-                        ErrorKind::PermissionDenied => ArgumentError::from_cause(error).into(),
-                        _ => anyhow::Error::new(error),
-                    })?
+                if let Some(server) = udp_server {
+                    let proxy = UdpServeProxy {
+                        socket: (endpoint.bind_udp_service(&name, 0))
+                            .map_err(describe_listen_error)?,
+                        endpoint,
+                        server,
+                        offer: offer.spawn(),
+                        drain_timeout: arguments.drain_timeout.0,
+                    };
+                    notify_ready();
+                    return Ok(proxy.run(wait_for_signals(stop_count, 1)).await?);
+                }
+                (endpoint.listen_service(&name, 0)).map_err(describe_listen_error)?
             }
         };
         let proxy = ServeProxy {

@@ -29,6 +29,7 @@ mod streams;
 mod udp;
 mod udp_affinity;
 mod udp_fixture;
+mod udp_library;
 mod udp_programs;
 mod udp_routing;
 mod zones;

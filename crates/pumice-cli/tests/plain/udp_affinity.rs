@@ -150,10 +150,6 @@ fn run_libcoap(edit_config: fn(String) -> String, suffix: &str, has_connection_i
     );
 }
 
-fn set_affinity(config: String, keys: &str) -> String {
-    add_udp_entries(config).replace(", affinity = 'none'", keys)
-}
-
 const DTLS_KEYS: &str = ", affinity = 'dtls', connection_id_length = 4";
 
 #[test]

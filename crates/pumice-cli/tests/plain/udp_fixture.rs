@@ -32,6 +32,11 @@ pub fn add_udp_entries(config: String) -> String {
     )
 }
 
+/// The same, with `keys` instead of the key `affinity` of the public entries.
+pub fn set_affinity(config: String, keys: &str) -> String {
+    add_udp_entries(config).replace(", affinity = 'none'", keys)
+}
+
 pub fn start_site(programs: &[&str]) -> Option<Site> {
     Site::start_edited(programs, "", add_udp_entries)
 }

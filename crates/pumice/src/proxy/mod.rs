@@ -9,7 +9,9 @@ mod connections;
 mod protocol_header;
 mod relay;
 mod serve;
+mod serve_udp;
 
 pub use connect::ConnectProxy;
 pub use protocol_header::{ProxySource, encode_local_header};
 pub use serve::ServeProxy;
+pub use serve_udp::UdpServeProxy;

@@ -172,12 +172,7 @@ impl DatagramSite {
     /// The fragments in which a kernel sends `packet` on Ethernet.
     pub fn split_packet(&mut self, mut packet: Vec<u8>) -> Vec<Vec<u8>> {
         self.identification = self.identification.wrapping_add(1);
-        if packet[0] == 0x45 {
-            packet[4..6].copy_from_slice(&self.identification.to_be_bytes());
-            packet[10..12].fill(0);
-            let sum = pumice_wire::checksum::sum_bytes(&packet[..20]);
-            packet[10..12].copy_from_slice(&pumice_wire::checksum::finish_checksum(sum));
-        }
+        pumice_wire::set_identification(&mut packet, self.identification);
         let mut fragments = Vec::new();
         (IpPacket::parse(&packet).unwrap()).split_packet(
             MTU,
