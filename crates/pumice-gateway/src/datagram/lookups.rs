@@ -20,6 +20,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_TICK_COUNT: u8 = 20;
 /// A silent endpoint gets at most one repeated query in this time. Its answer shows which others were lost.
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// An endpoint's hit score changes its sign after at most this many answers.
+const MAX_HIT_SCORE: i8 = 8;
 /// The memory of a lookup beside its own size: its key, its timer, its candidates and its entry in the scheduler.
 const LOOKUP_OVERHEAD: usize = 256;
 
@@ -44,6 +46,8 @@ pub(crate) struct HeldPacket {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Wait,
+    /// The guess has failed.
+    AskTarget,
     /// List the candidates, and ask them.
     StartRound,
     /// Ask this many more of them.
@@ -72,6 +76,9 @@ pub(crate) struct FlowLookup {
     /// How many of the last candidates have no threshold for the tuple, until the search has paid for those.
     pub unlikely_count: usize,
     pub target: Option<(EndpointId, FlowOffer)>,
+    /// A likelier holder than the target, which is asked before that.
+    pub guessed_id: Option<EndpointId>,
+    pub has_asked_target: bool,
     /// The target's latest answer.
     pub target_state: Option<RecordState>,
     /// The number of its reservation, or 0.
@@ -101,7 +108,17 @@ impl FlowLookup {
 
     pub fn set_target(&mut self, target: Option<(EndpointId, FlowOffer)>) {
         (self.target, self.target_state) = (target, None);
-        (self.reservation, self.round_id) = (0, None);
+        (self.reservation, self.round_id, self.has_asked_target) = (0, None, true);
+    }
+
+    /// Whether an answer is to the lookup's first query, and the first.
+    pub fn is_first_answer(&self, sender_id: EndpointId, query_id: u64) -> bool {
+        let first_id = match self.guessed_id {
+            Some(id) => (!self.has_asked_target).then_some(id),
+            None => (self.get_target_id())
+                .filter(|_| self.target_state.is_none() && self.rejection_count == 0),
+        };
+        (first_id, self.id) == (Some(sender_id), query_id)
     }
 
     /// `candidate_ids` has the most likely holder last. A busy worker saves queries, and any other round trips.
@@ -138,10 +155,13 @@ impl FlowLookup {
     ) -> Step {
         let is_target = query_id == self.id && self.get_target_id() == Some(sender_id);
         let is_pending = self.round_id == Some(query_id) && self.pending_ids.contains(&sender_id);
-        if !is_target && !is_pending {
-            return Step::Wait;
-        } else if state == RecordState::Confirmed {
+        let is_guess = query_id == self.id && self.guessed_id == Some(sender_id);
+        if state == RecordState::Confirmed && (is_target || is_pending || is_guess) {
             return Step::UseConfirmed(sender_id);
+        } else if is_guess && !self.has_asked_target {
+            return Step::AskTarget;
+        } else if !is_target && !is_pending {
+            return Step::Wait;
         } else if is_pending {
             self.pending_ids.retain(|&id| id != sender_id);
             if state == RecordState::Provisional {
@@ -198,6 +218,8 @@ struct AnswerProgress {
     latest_id: Option<u64>,
     answered_at: Instant,
     probed_at: Instant,
+    /// Positive if it has held most of the recent tuples for which it was asked first.
+    hit_score: i8,
 }
 
 /// What a timeout means for an unanswered query. Repeating one that is only late would lengthen its queue.
@@ -253,6 +275,15 @@ impl FlowLookups {
     pub fn record_answer(&mut self, now: Instant, endpoint_id: EndpointId, query_id: u64) {
         let progress = self.progress.entry(endpoint_id).or_default();
         (progress.latest_id, progress.answered_at) = (Some(query_id), now);
+    }
+
+    pub fn record_first_answer(&mut self, endpoint_id: EndpointId, is_holder: bool) {
+        let score = &mut self.progress.entry(endpoint_id).or_default().hit_score;
+        *score = (*score + if is_holder { 1 } else { -1 }).clamp(-MAX_HIT_SCORE, MAX_HIT_SCORE);
+    }
+
+    pub fn get_hit_score(&self, endpoint_id: EndpointId) -> i8 {
+        (self.progress.get(&endpoint_id)).map_or(0, |own| own.hit_score)
     }
 
     /// Judges a query to `endpoint_id` that was sent before any with an id above `sent_after_id`.

@@ -187,12 +187,13 @@ impl<'a> Turn<'a> {
         let Some(lookup) = self.state.datagrams.lookups.get_mut(&tuple) else {
             return;
         };
-        if let Some((holder_id, sent_at)) = lookup.slot
-            && (holder_id, query_id, None) == (sender_id, lookup.id, lookup.target_state)
-        {
-            (self.state.scheduler).record_answer(self.now, holder_id, sent_at);
-        }
+        let (is_first, slot) = (lookup.is_first_answer(sender_id, query_id), lookup.slot);
         let step = lookup.handle_answer(sender_id, query_id, state, reservation);
+        if let Some((holder_id, sent_at)) = slot.filter(|_| is_first) {
+            (self.state.scheduler).record_answer(self.now, holder_id, sent_at);
+            (self.state.datagrams.lookups)
+                .record_first_answer(sender_id, state == RecordState::Confirmed);
+        }
         self.take_flow_step(&tuple, step);
     }
 
@@ -255,7 +256,55 @@ impl<'a> Turn<'a> {
             lookup.slot = Some((target_id, now));
             state.scheduler.acquire_slot(now, target_id);
         }
-        self.ask_target(tuple, target);
+        match (
+            target.and_then(|(id, _)| self.guess_holder(tuple, id)),
+            self.get_flow_lookup(tuple),
+        ) {
+            (Some(guessed_id), Some(lookup)) => {
+                (lookup.target, lookup.guessed_id) = (target, Some(guessed_id));
+                let lookup_id = lookup.id;
+                self.send_flow_query(guessed_id, lookup_id, tuple, None);
+            }
+            _ => self.ask_target(tuple, target),
+        }
+    }
+
+    fn is_busy_with_lookups(&self) -> bool {
+        self.state.admission.has_unread_input()
+            || self.state.datagrams.lookups.len() >= BUSY_LOOKUP_COUNT
+    }
+
+    /// The candidate that a busy worker asks first if `target_id` has denied most recent tuples, as a backend does
+    /// that is younger than the flows of a storm.
+    fn guess_holder(&self, tuple: &Tuple, target_id: EndpointId) -> Option<EndpointId> {
+        let lookups = &self.state.datagrams.lookups;
+        if !self.is_busy_with_lookups() || lookups.get_hit_score(target_id) >= 0 {
+            return None;
+        }
+        let candidates =
+            self.iter_tuple_candidates(self.find_affine_service(tuple)?.common.service_id, tuple);
+        let (_, id) = candidates
+            .filter(|&(_, id)| lookups.get_hit_score(id) > 0)
+            .min()?;
+        Some(id)
+    }
+
+    /// The backends whose thresholds in the index cover `tuple`, with their scores. The lowest is the likeliest holder.
+    fn iter_tuple_candidates(
+        &self,
+        service_id: ServiceId,
+        tuple: &Tuple,
+    ) -> impl Iterator<Item = (u64, EndpointId)> + use<'a> {
+        let key = BalancerKey {
+            service_id,
+            is_ipv4: tuple.source.ip.is_ipv4(),
+        };
+        let balancer = self.snapshot.balancers.get(&key).map(Arc::as_ref);
+        (self.snapshot.plain.holders).iter_candidates(
+            service_id,
+            self.compute_flow_hashes(tuple),
+            balancer,
+        )
     }
 
     fn ask_target(&mut self, tuple: &Tuple, target: Option<(EndpointId, FlowOffer)>) {
@@ -314,13 +363,7 @@ impl<'a> Turn<'a> {
         };
         let (now, snapshot, hashes) = (self.now, self.snapshot, self.compute_flow_hashes(tuple));
         let holders = &snapshot.datagram_holders;
-        let key = BalancerKey {
-            service_id,
-            is_ipv4: tuple.source.ip.is_ipv4(),
-        };
-        let balancer = snapshot.balancers.get(&key).map(Arc::as_ref);
-        let mut candidates =
-            Vec::from_iter((snapshot.plain.holders).iter_candidates(service_id, hashes, balancer));
+        let mut candidates = Vec::from_iter(self.iter_tuple_candidates(service_id, tuple));
         candidates.sort_unstable();
         let raised_ids = (holders.raised_thresholds.iter())
             .filter(|(id, own)| {
@@ -357,9 +400,7 @@ impl<'a> Turn<'a> {
             is_blocked |= !holders.can_skip_backend(now, service_id, id, lease_end);
             false
         });
-        let is_busy = is_search
-            || self.state.admission.has_unread_input()
-            || self.state.datagrams.lookups.len() >= BUSY_LOOKUP_COUNT;
+        let is_busy = is_search || self.is_busy_with_lookups();
         let round_id = self.state.datagrams.lookups.allocate_id();
         let Some(lookup) = self.get_flow_lookup(tuple) else {
             return;
@@ -424,6 +465,10 @@ impl<'a> Turn<'a> {
             .filter(|_| lookup.target_state == Some(RecordState::Provisional) && reservation != 0);
         match step {
             Step::Wait => {}
+            Step::AskTarget => {
+                let target = lookup.target;
+                self.ask_target(&tuple, target);
+            }
             Step::StartRound => self.start_flow_round(&tuple),
             Step::Widen(count) => {
                 let round_id = lookup.round_id.unwrap_or_default();
@@ -468,6 +513,13 @@ impl<'a> Turn<'a> {
             return;
         };
         let (round_id, sent_after_id) = (lookup.round_id, lookup.sent_after_id);
+        if let Some(id) = lookup.guessed_id.filter(|_| !lookup.has_asked_target) {
+            let verdict = (self.state.datagrams.lookups).judge_timeout(self.now, id, sent_after_id);
+            if verdict.should_repeat || verdict.is_silent {
+                self.take_flow_step(tuple, Step::AskTarget);
+            }
+            return;
+        }
         // A target that waits for a dead gateway's lease to end sends no second answer.
         let is_waiting = lookup.target_state.is_some();
         let target = (lookup.target)

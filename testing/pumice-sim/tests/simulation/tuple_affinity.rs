@@ -507,7 +507,7 @@ fn storm_moves_no_flow_and_takes_one_query_for_each() {
 fn storm_after_a_doubling_repeats_no_late_query() {
     let (duration, query_count) = measure_storm(100_000, 30, 30);
     assert!(
-        duration < 2 * SECOND && query_count < 5.0,
+        duration < SECOND && query_count < 1.5,
         "{duration} µs, {query_count} queries"
     );
 }
