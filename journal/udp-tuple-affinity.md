@@ -100,8 +100,12 @@ Only a reply cleared a record's first refusal, so two closures of 0.3 s, 4 s apa
 | Only lost queries and probes are repeated, and only a silent endpoint frees the slot | 1.45 s | 3.91 s, 5.1 queries for each flow |
 | A worker with 256 lookups also asks one candidate, and two more for each denial | 1.45 s | 3.77 s, 4.7 queries |
 | So does one with unread input | 1.45 s | 2.41 s, 2.4 queries |
+| A busy worker asks a likelier candidate before a target that has denied most recent tuples | 1.45 s | 1.45 s, 1.002 queries |
 
 The first collapsed, with 13 million queries: answers took over 100 ms, and each timeout repeated their queries. Asking in stages only for lookups that had waited in the scheduler did not help, because the backlog was in the socket.
+
+A flow costs 2.5 µs to read and forward, and each query 2.5 µs, which accounts for every row. Staging alone cannot get below two queries, since that is the holder's expected rank once the backends have doubled. What the rank ignores is that a young backend holds few flows. So each worker keeps a score from -8 to 8 for each backend, of the tuples for which it was asked first. If the target's is negative, the best candidate with a positive one gets a query before the target, which takes no part in the reservation. In a flood of new tuples every score is negative, so it costs nothing. Ordering by the heartbeats' flow counts would not have shown which flows are sending. Sending the packet instead of the first query would halve the cost of a hit, but bypasses the scheduler, and lets a provisional record end a lookup; it was not built.
+The added backends have 100 flows each here, and the old ones 3,000. Once a young backend holds half of the tuples for which it is the target, no order helps. That case was not measured.
 
 A new flow's first datagram waits 2 round trips at the median with 3,000 backends, and 3 if its backend must raise its threshold. The maximum over versions was 4.7 at a round trip of 0.5 ms and 3.8 at 2 ms, since two heartbeats are at least 2 ms apart. A busy worker should add about log2 of the candidates, which was not measured.
 

@@ -59,3 +59,8 @@ A backend without affinity saves a flow at its second reply. Saving at the first
 
 An ICMP error must quote two headers, so the answer to an empty datagram is 56 bytes for 28 over IPv4. Errors are cut to the length of their cause where that is possible, the backend kernel's too, and a worker sends 1,000 a second.
 A packet with a forged source of another service would make two servers answer each other inside the cluster for ever, so gateways drop outside packets from the cluster's own ports.
+
+## `serve` and the library
+
+The library runs the TUN agent's tables unchanged, and takes the kernel's part: it builds and parses the IP packets, queues them by port, and answers for a closed one. A second path for payloads would have needed its own mappings, records and errors.
+`serve` must close a client's socket at some time, and a server knows a DTLS client by that socket's port. A timeout of its own would have to equal the service's `idle_timeout`, so it asks the agent whether the flow still exists.

@@ -17,8 +17,9 @@ const LOCAL_SERVER: &str = "127.0.0.1:5300";
 const LENGTHS: [usize; 4] = [1, 1452, 5000, 65_000];
 
 fn add_proxy(site: &Site, id: usize) -> InsideHost {
-    let command =
-        format!("serve --service udp --protocol UDP --to {LOCAL_SERVER} --drain-timeout 100s");
+    let command = format!(
+        "serve --service udp --protocol UDP --to {LOCAL_SERVER} --drain-timeout 100s --metrics 127.0.0.1:9100"
+    );
     site.add_inside_host(id, &command)
 }
 
@@ -31,7 +32,7 @@ fn add_echo_proxy(site: &Site, id: usize) -> (InsideHost, EchoServer) {
 #[test]
 fn serve_keeps_one_socket_for_each_flow_through_new_gateways_new_backends_and_its_drain() {
     let edit_config = |config| set_affinity(config, ", idle_timeout = '15s'");
-    let Some(mut site) = Site::start_edited(&[], "", edit_config) else {
+    let Some(mut site) = Site::start_edited(&["curl"], "", edit_config) else {
         return;
     };
     let (mut host, server) = add_echo_proxy(&site, 1);
@@ -43,6 +44,11 @@ fn serve_keeps_one_socket_for_each_flow_through_new_gateways_new_backends_and_it
     check_flows();
     site.replace_gateways();
     check_flows();
+    let metrics = (host.namespace).run("curl --silent http://127.0.0.1:9100/metrics");
+    assert!(
+        metrics.contains("\npumice_agent_udp_opens_total 4.0\n"),
+        "{metrics}"
+    );
     host.process.send_signal(Signal::TERM);
     host.process.wait_for_output("draining UDP flows");
     check_flows();
@@ -57,7 +63,7 @@ fn serve_keeps_one_socket_for_each_flow_through_new_gateways_new_backends_and_it
 
 #[test]
 fn serve_passes_on_a_refusal_and_closes_the_sockets_of_ended_flows() {
-    let Some(site) = start_site(&[]) else {
+    let Some(site) = start_site(&["ss"]) else {
         return;
     };
     let (host, server) = add_echo_proxy(&site, 1);
@@ -92,7 +98,7 @@ fn serve_refuses_options_that_need_tcp() {
             "needs --service",
         ),
     ] {
-        let arguments = ["serve", "--protocol", "udp"]
+        let arguments = ["serve", "--protocol", "udp", "--gateway", "127.0.0.1:7400"]
             .into_iter()
             .chain(options.split(' '));
         let output = std::process::Command::new(PROGRAM)

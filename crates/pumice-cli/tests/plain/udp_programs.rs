@@ -1,4 +1,4 @@
-//! Unmodified programs that use UDP and ping, while every gateway is killed and replaced.
+//! Unmodified programs that use UDP and ping, while every gateway is killed and replaced, and the backends double.
 
 use pumice_testbed::{Namespace, Process, wait_until};
 
@@ -17,10 +17,11 @@ fn start_resolver(
         (0..15).map(|index| format!("local-data: 'big.example. TXT {index:0200}'\n")),
     );
     let config = format!(
-        "server:\ninterface: {}\ninterface: {}\nport: {port}\nusername: ''\nchroot: ''\ndirectory: ''\npidfile: ''\n\
+        "server:\ninterface: {0}\ninterface: {1}\nport: {port}\nusername: ''\nchroot: ''\ndirectory: ''\npidfile: ''\n\
          use-syslog: no\nverbosity: 1\nmodule-config: iterator\nmax-udp-size: 4096\ndo-tcp: no\n\
          access-control: 0.0.0.0/0 refuse_non_local\naccess-control: ::/0 refuse_non_local\n\
-         local-zone: example. static\nlocal-data: 'small.example. A 192.0.2.77'\n{texts}",
+         local-zone: example. static\nlocal-data: 'small.example. A 192.0.2.77'\n\
+         local-data: 'backend.example. A {0}'\n{texts}",
         ips[0], ips[1]
     );
     std::fs::write(site.get_path(name), config).unwrap();
@@ -45,6 +46,7 @@ fn dig_queries_unbound_through_a_service_and_through_an_egress_rule() {
         ),
         start_resolver(&site, &site.peer, "outside.conf", PEER_IPS, 53),
     ];
+    let mut added_backend = None;
     for round in 0..2 {
         for (client, server) in [
             (&site.peer, "@192.0.2.1 -p 80"),
@@ -68,9 +70,19 @@ fn dig_queries_unbound_through_a_service_and_through_an_egress_rule() {
         }
         assert!(site.sum_counter("event.packet_reassembled") >= 2);
         if round == 0 {
+            let host = add_udp_backend(&site, 2, "");
+            let ips = ["10.0.0.2", "fd00::2"];
+            let resolver = start_resolver(&site, &host.namespace, "added.conf", ips, UDP_PORT);
+            added_backend = Some((host, resolver));
             site.replace_gateways();
         }
     }
+    // Each query has another port, so both backends answer.
+    wait_until("the added backend answers", || {
+        (site.peer).run("dig @192.0.2.1 -p 80 +short +notcp +timeout=1 +tries=20 backend.example")
+            == "10.0.0.2\n"
+    });
+    drop(added_backend);
 }
 
 #[test]
@@ -112,6 +124,14 @@ fn chrony_measures_through_a_service_and_through_an_egress_rule() {
             build_server_lines(123),
         ),
     ];
+    let added_host = add_udp_backend(&site, 2, "");
+    let _added_server = start_chrony(
+        &site,
+        &added_host.namespace,
+        "added.conf",
+        "-x",
+        build_server_lines(UDP_PORT),
+    );
     site.replace_gateways();
     let clients = [
         (&site.peer, "192.0.2.1 port 80"),
@@ -137,10 +157,16 @@ fn chrony_measures_through_a_service_and_through_an_egress_rule() {
 
 #[test]
 fn iperf3_streams_resume_after_every_gateway_is_killed() {
-    let Some(mut site) = start_site(&["iperf3"]) else {
+    let Some(mut site) = Site::start_edited(&["iperf3"], "", |config| set_affinity(config, ""))
+    else {
         return;
     };
     let host = add_udp_backend(&site, 1, &format!("{ALL_ROUTES} --service web={UDP_PORT}"));
+    // A new cluster opens no flow at first, and iperf3 never repeats its first datagram.
+    for indexes in [&[0][..], &[1], &[0, 1]] {
+        site.route_through(indexes);
+        read_refusal(&site.peer, UDP_SERVICES[0]);
+    }
     let mut processes = Vec::new();
     for (server_host, options, client_host, address) in [
         (
@@ -171,8 +197,11 @@ fn iperf3_streams_resume_after_every_gateway_is_killed() {
             .filter(|line| line.contains("%)") && !line.contains("0.00 Bytes")))
         .count()
     };
+    let mut added_hosts = Vec::new();
     for round in 0..3 {
         if round > 0 {
+            // These have no server, so a stream that moved would end.
+            added_hosts.extend((round + 1..=2 * round).map(|id| add_udp_backend(&site, id, "")));
             site.replace_gateways();
         }
         let old_counts = Vec::from_iter(processes.iter().map(count_busy_intervals));
@@ -190,22 +219,32 @@ fn ping_and_tracepath_cross_the_cluster() {
         return;
     };
     let host = add_agent(&site, 1, ALL_ROUTES);
-    for ip in [
-        "192.0.2.1",
-        "2001:db8:2::1",
-        "198.51.100.1",
-        "2001:db8:3::5",
-    ] {
-        site.peer.run(&format!("ping -c 1 -w 20 -s 3000 {ip}"));
-    }
-    for (ip, router_ip) in PEER_IPS.into_iter().zip(["10.9.1", "fd09:1"]) {
-        let route = host.namespace.run(&format!("tracepath -n -m 6 {ip}"));
-        let hops = Vec::from_iter(route.lines().filter(|line| line.contains(router_ip)));
-        assert!(
-            hops.len() >= 3 && route.contains("reached") && route.contains("pmtu 1500"),
-            "{route}"
-        );
-    }
+    let _backend = add_echo_backend(&site, 2, "");
+    let check_paths = |site: &Site| {
+        for ip in [
+            "192.0.2.1",
+            "2001:db8:2::1",
+            "198.51.100.1",
+            "2001:db8:3::5",
+        ] {
+            site.peer.run(&format!("ping -c 1 -w 20 -s 3000 {ip}"));
+        }
+        for (ip, router_ip) in PEER_IPS.into_iter().zip(["10.9.1", "fd09:1"]) {
+            let route = host.namespace.run(&format!("tracepath -n -m 6 {ip}"));
+            let hops = Vec::from_iter(route.lines().filter(|line| line.contains(router_ip)));
+            assert!(
+                hops.len() >= 3 && route.contains("reached") && route.contains("pmtu 1500"),
+                "{route}"
+            );
+        }
+        for ip in ["192.0.2.1", "2001:db8:2::1"] {
+            let route = site.peer.run(&format!("tracepath -n -m 6 {ip}"));
+            assert!(
+                (route.lines()).any(|line| line.contains(ip) && line.contains("reached")),
+                "{route}"
+            );
+        }
+    };
     let pings = PEER_IPS.map(|ip| host.namespace.start(&format!("ping -i 0.1 -w 120 {ip}")));
     for round in 0..2 {
         if round > 0 {
@@ -218,6 +257,7 @@ fn ping_and_tracepath_cross_the_cluster() {
             );
             assert!(!ping.read_output().contains("DUP"));
         }
+        check_paths(&site);
         assert!(site.sum_counter("event.connectionless_forwarded") >= 12);
     }
 }

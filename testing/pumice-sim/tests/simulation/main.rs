@@ -13,6 +13,7 @@ mod configuration;
 mod congestion;
 mod connection_ids;
 mod cookie_handover;
+mod datagram_balancing;
 mod datagram_idle_hosts;
 mod datagram_restarts;
 mod datagram_seeds;
