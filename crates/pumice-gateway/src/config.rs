@@ -18,7 +18,7 @@ mod underlay;
 pub use self::entries::decode_config_entry;
 pub(crate) use entries::{iter_addresses, list_changes};
 pub(crate) use holders::Holder;
-pub(crate) use release::{Completeness, Evidence, PeerLosses};
+pub(crate) use release::{Completeness, Evidence};
 pub(crate) use reservation::{AddressSet, get_address_range};
 pub(crate) use retired::{Owner, RetiredIndex};
 pub(crate) use signature::CopyError;

@@ -3,51 +3,59 @@
 mod configuration;
 mod context;
 mod endpoint_directory;
+mod endpoint_outbox;
 mod eviction;
 #[cfg(test)]
 mod fixture;
+mod inspector;
 mod key_coordinator;
 mod membership;
 mod placement;
+mod snapshot_builder;
 mod status;
 mod timers;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    BackupKey, ConfigVersion, Credential, Datagram, DatagramFlags, DatagramHeader, EndpointId,
-    Frame, GatewayInfo, GatewayState, Heartbeat, Horizon, Instant, KeyReport, Outbox, Route,
-    ServiceId, Signer, Verdict, get_datagram_limit, is_heartbeat_datagram,
+    ConfigVersion, Credential, Datagram, DatagramFlags, EndpointId, Eviction, EvictionHeader,
+    EvictionTarget, Frame, GatewayInfo, GatewayState, Heartbeat, Instant, KeyReport, Outbox,
+    Signer, Verdict, get_datagram_limit, is_heartbeat_datagram,
 };
 
-use self::context::{Context, LeaseSummary, borrow_context, encode_pages, send_to_peer};
+use self::configuration::ConfigCoordinator;
+use self::context::{
+    Context, LeaseSummary, borrow_context, borrow_view, encode_pages, send_to_peer,
+};
 pub use self::endpoint_directory::{DirectoryEvent, DirectoryEventKind, compute_min_lease};
 use self::endpoint_directory::{
-    EndpointDirectory, FIRST_ID, Receiver, Verification, apply_suspicion, push_ack,
-    send_directory_pages,
+    EndpointDirectory, FIRST_ID, Receiver, Verification, apply_suspicion, send_directory_pages,
 };
-use self::eviction::EvictionExchange;
+use self::endpoint_outbox::EndpointOutbox;
 pub use self::eviction::{EvictedEndpoint, EvictedGateway, EvictionPreview};
-use self::key_coordinator::{KeyCoordinator, check_keys_in_use};
+use self::eviction::{Evictor, create_eviction, decode_file, iter_evictions};
+pub use self::inspector::Inspector;
+use self::key_coordinator::KeyCoordinator;
 use self::membership::{Membership, StatusChange, send_secret_mismatch};
 pub use self::membership::{PeerSummaries, UnreadyCause};
 pub(crate) use self::membership::{RedirectTargets, RelayGroups};
 use self::placement::Placement;
+use self::snapshot_builder::build_snapshot;
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::timers::{Timer, Timers};
-use crate::config::{Completeness, ConfigStore, ConfigSync, PeerLosses};
+use crate::config::ConfigStore;
 use crate::keys::KeyedHasher;
 use crate::plain::{HolderCache, ProgramTable};
 use crate::policy::Policy;
 use crate::recovery_rate::{RateMeter, RecoveryRate};
-use crate::snapshot::{Publisher, Snapshot, Subscriber};
+use crate::snapshot::{Publisher, Subscriber};
 use crate::{
-    ClusterKeyReports, ClusterKeys, Counters, DropReason, Event, GatewayConfig, KeyInUse, Lease,
-    Secret, Settings, SettingsError, Worker,
+    ConfigUpdate, Counters, DropReason, Event, GatewayConfig, Lease, Secret, Settings,
+    SettingsError, Worker,
 };
 
 pub(crate) const LEASE_PERIOD_COUNT: u32 = 3;
@@ -71,26 +79,8 @@ pub struct Controller {
     policy: Arc<Policy>,
     directory: EndpointDirectory,
     membership: Membership,
-    config_store: ConfigStore,
-    config_sync: ConfigSync,
-    /// The version that the peers were last told, and whether it was provisional.
-    announced_config: (ConfigVersion, bool),
-    /// See [`Snapshot::config_current_since`].
-    config_current_since: Instant,
-    /// The endpoints whose heartbeats a fetch has left unanswered. They are challenged when it ends.
-    deferred_senders: BTreeMap<SocketAddr, Receiver>,
-    copy_refusal: Option<SettingsError>,
-    /// Whether the directory has every endpoint that may hold flows, if only as a lapsed one.
-    knows_all_holders: bool,
-    /// Whether this process has made generation 1, and no older endpoint has arrived with a copy.
-    is_first_gateway: bool,
-    peer_losses: PeerLosses,
-    completeness: Completeness,
-    /// Present until an endpoint has shown its copy, one has been fetched, or [`GatewayConfig::discovery_timeout`] has passed.
-    discovery_deadline: Option<Instant>,
-    started_at: Instant,
-    eviction_exchange: EvictionExchange,
-    is_evicted: bool,
+    configuration: ConfigCoordinator,
+    evictor: Evictor,
     key_coordinator: KeyCoordinator,
     placement: Placement,
     holder_cache: HolderCache,
@@ -100,13 +90,12 @@ pub struct Controller {
     published_flags: DatagramFlags,
     lapse_counter: u16,
     leases: LeaseSummary,
-    horizon: Horizon,
     recovery_rate: Arc<RecoveryRate>,
     timers: Timers,
     seed_hasher: KeyedHasher,
     gossip: VecDeque<(SocketAddr, Vec<u8>)>,
     outbox: Outbox,
-    ack_outbox: Outbox,
+    endpoint_outbox: EndpointOutbox,
     counters: Counters,
 }
 
@@ -135,42 +124,22 @@ impl Controller {
         let nonce_hasher = Secret(random_seed).derive_hasher("pumice v1 lease nonce");
         let directory = EndpointDirectory::new(&context, nonce_hasher);
         let placement = Placement::new(&context, process_id);
+        let token_hasher = Secret(random_seed).derive_hasher("pumice v3 page token");
+        let configuration = ConfigCoordinator::new(&context, config_store, token_hasher);
+        let key_coordinator = KeyCoordinator::new(now, process_id);
+        let components = (
+            &directory,
+            &membership,
+            &placement,
+            &configuration,
+            &key_coordinator,
+        );
+        let snapshot = build_snapshot(&policy, components, DatagramFlags::empty(), lapse_counter);
         let mut controller = Self {
-            publisher: Arc::new(Publisher::new(Snapshot {
-                directory: Default::default(),
-                balancers: Arc::default(),
-                remote_services: BTreeSet::new(),
-                policy: Arc::clone(&policy),
-                plain: Arc::default(),
-                datagram_holders: Arc::default(),
-                has_peer_with_old_key: false,
-                gateway_list: Arc::default(),
-                datagram_flags: DatagramFlags::empty(),
-                state: membership.get_info().state,
-                first_lease_end: membership.get_visibility().first_lease_end,
-                has_partial_directory: false,
-                late_backends: Arc::default(),
-                config_current_since: Instant::ZERO,
-                knows_all_holders: false,
-                relay_groups: RelayGroups::default(),
-                redirect_targets: RedirectTargets::default(),
-                lapse_counter,
-            })),
-            announced_config: (config_store.get_version(), true),
-            config_store,
-            config_sync: ConfigSync::new(Secret(random_seed).derive_hasher("pumice v3 page token")),
-            config_current_since: Instant::ZERO,
-            deferred_senders: BTreeMap::new(),
-            copy_refusal: None,
-            knows_all_holders: false,
-            is_first_gateway: false,
-            peer_losses: PeerLosses::default(),
-            completeness: Completeness::Partial,
-            discovery_deadline: Some(now + config.discovery_timeout),
-            started_at: now,
-            eviction_exchange: EvictionExchange::new(process_id),
-            is_evicted: false,
-            key_coordinator: KeyCoordinator::new(now, process_id),
+            publisher: Arc::new(Publisher::new(snapshot)),
+            configuration,
+            evictor: Evictor::new(now, process_id),
+            key_coordinator,
             policy,
             directory,
             membership,
@@ -185,13 +154,12 @@ impl Controller {
             published_flags: DatagramFlags::empty(),
             lapse_counter,
             leases,
-            horizon: config.min_horizon,
             recovery_rate: Arc::default(),
             timers: Timers::new(now, config.heartbeat_period),
             seed_hasher,
             gossip: VecDeque::new(),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
-            ack_outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
+            endpoint_outbox: EndpointOutbox::new(&config),
             counters: Counters::default(),
             config,
         };
@@ -295,7 +263,7 @@ impl Controller {
                 advertised_address,
                 unserved_services,
             } => {
-                self.eviction_exchange.record_status(now, gateway);
+                self.evictor.exchange.record_status(now, gateway);
                 if gateway.state == GatewayState::Draining {
                     self.placement.record_drain(source);
                 }
@@ -403,7 +371,8 @@ impl Controller {
             interval,
         );
         // 3. What may be concluded from that silence.
-        self.release_retired_entries(now);
+        self.configuration
+            .release_retired_entries(borrow_view!(self, now));
         let context = borrow_context!(self, now);
         self.is_snapshot_stale |= self.placement.update_plain_snapshot(
             context,
@@ -424,7 +393,7 @@ impl Controller {
         );
         // 4. Whether this gateway takes new flows, and which backends get them.
         self.update_state(now);
-        let zones = (self.eviction_exchange).iter_ready_zones(self.membership.get_peers());
+        let zones = (self.evictor.exchange).iter_ready_zones(self.membership.get_peers());
         let (context, registry) = (borrow_context!(self, now), &mut self.directory.registry);
         (self.placement).advance_weights(context, registry, zones, interval);
     }
@@ -435,7 +404,7 @@ impl Controller {
         // `flush` does the work of the other two: it rebuilds balancers, and repeats requests for a configuration.
         (self.timers.get_deadline(is_catching_up))
             .min(self.placement.get_deadline(&self.directory.registry))
-            .min(self.config_sync.get_deadline())
+            .min(self.configuration.get_deadline())
     }
 
     /// Publishes this turn's changes, so that workers know an endpoint before it learns that it
@@ -450,6 +419,7 @@ impl Controller {
             | self.directory.registry.take_snapshot_change()
             | (std::mem::replace(&mut self.published_flags, flags) != flags)
             | self.membership.take_snapshot_change()
+            | self.configuration.take_snapshot_change()
             | std::mem::take(&mut self.placement.has_raised_threshold)
             | std::mem::take(&mut self.is_snapshot_stale)
         {
@@ -464,30 +434,19 @@ impl Controller {
             (self.placement).report_digest_change(context, peers, &mut self.outbox);
             self.placement
                 .publish_connection_counts(context, &self.directory.registry);
-            let (visibility, relay_hints) = (
-                self.membership.get_visibility(),
-                self.membership.get_relay_hints(),
+            let components = (
+                &self.directory,
+                &self.membership,
+                &self.placement,
+                &self.configuration,
+                &self.key_coordinator,
             );
-            self.publisher.publish(Snapshot {
-                directory: self.directory.registry.directory.clone(),
-                balancers: Arc::clone(self.placement.get_balancers()),
-                remote_services: peers.remote_services.clone(),
-                policy: Arc::clone(&self.policy),
-                plain: Arc::clone(&self.placement.plain_snapshot),
-                datagram_holders: Arc::clone(&self.placement.datagram_holders),
-                has_peer_with_old_key: self.key_coordinator.has_peer_with_old_key,
-                gateway_list: Arc::clone(self.membership.get_gateway_list()),
-                datagram_flags: flags,
-                state: self.get_state(),
-                first_lease_end: visibility.first_lease_end,
-                has_partial_directory: visibility.has_partial_directory,
-                late_backends: Arc::clone(&visibility.late_backends),
-                config_current_since: self.config_current_since,
-                knows_all_holders: self.completeness > Completeness::Partial,
-                relay_groups: Arc::clone(&relay_hints.groups),
-                redirect_targets: Arc::clone(&relay_hints.redirect_targets),
-                lapse_counter: self.lapse_counter,
-            });
+            (self.publisher).publish(build_snapshot(
+                &self.policy,
+                components,
+                flags,
+                self.lapse_counter,
+            ));
         }
         if let Some(table) = &mut self.program_table {
             let (holders, balancers) = (
@@ -516,7 +475,7 @@ impl Controller {
 
     /// The answers to heartbeats. The caller sends them after [`Self::flush`], and clears the outbox.
     pub fn get_ack_outbox(&mut self) -> &mut Outbox {
-        &mut self.ack_outbox
+        &mut self.endpoint_outbox.outbox
     }
 
     /// The leases that changed since the last [`Self::flush`], for a copy of the directory. `None`
@@ -527,13 +486,8 @@ impl Controller {
 
     /// The flags of the datagrams that workers send after the next [`Self::flush`].
     pub fn get_datagram_flags(&self) -> DatagramFlags {
-        let mut flags = DatagramFlags::empty();
-        flags.set(
-            DatagramFlags::NOT_READY,
-            self.get_state() != GatewayState::Ready,
-        );
-        flags.set(DatagramFlags::UNBUNDLED, self.config.requests_unbundled);
-        flags | self.horizon.to_flags()
+        self.endpoint_outbox
+            .get_flags(&self.config, self.get_state())
     }
 
     /// The tokens that admit a datagram to the priority queues. They differ during a rotation.
@@ -591,11 +545,6 @@ impl Controller {
         self.leases.leased_count
     }
 
-    /// The payload that the backends of each service have received and sent, as they report it.
-    pub fn get_service_bytes(&self) -> &BTreeMap<ServiceId, [u64; 2]> {
-        self.directory.get_service_bytes()
-    }
-
     /// The totals since the controller was created.
     pub fn get_counters(&self) -> &Counters {
         &self.counters
@@ -607,41 +556,10 @@ impl Controller {
         Some(&directory.get(endpoint_id)?.credential)
     }
 
-    /// The reports of this gateway and of the other members.
-    pub fn get_key_reports(&self, now: Instant) -> ClusterKeyReports {
-        let peer_addresses = self
-            .membership
-            .get_peers()
-            .iter()
-            .map(|peer| peer.data_address);
-        self.key_coordinator
-            .collect_reports(now, self.build_key_report(now), peer_addresses)
-    }
-
-    /// The keys that open backups, first that of the cluster secret.
-    pub fn list_backup_keys(&self) -> Vec<BackupKey> {
-        self.policy.sealer.iter_key_names().collect()
-    }
-
-    /// Checks that `new_keys` keeps each key and secret that flows need. A stale or hand-edited file
-    /// does not. Whatever replaces a wrong file passes.
-    pub fn check_keys_in_use(&self, now: Instant, new_keys: &ClusterKeys) -> Result<(), KeyInUse> {
-        match self.has_wrong_key_file() {
-            true => Ok(()),
-            false => check_keys_in_use(
-                borrow_context!(self, now),
-                &self.directory.registry,
-                new_keys,
-            ),
-        }
-    }
-
     /// Counts `catch_up_timeout` from `now`. Call it before the first turn if that follows the creation by
     /// a long time, as after an XDP attach. The gateway would otherwise be ready with an empty directory.
     pub fn restart_catch_up_timeout(&mut self, now: Instant) {
-        if let Some(deadline) = &mut self.discovery_deadline {
-            *deadline = now + self.config.discovery_timeout;
-        }
+        (self.configuration).set_discovery_deadline(now + self.config.discovery_timeout);
         self.membership.restart_catch_up_timeout(now, &self.config);
     }
 
@@ -666,11 +584,6 @@ impl Controller {
     /// belong to a cluster with another secret.
     pub fn set_configured_peers(&mut self, addresses: &[SocketAddr]) {
         self.membership.set_configured_peers(addresses);
-    }
-
-    /// The control addresses of the configured peers that have another cluster secret.
-    pub fn iter_foreign_peers(&self) -> impl Iterator<Item = SocketAddr> {
-        self.membership.get_peers().configured.iter_rejecters()
     }
 
     /// Why the gateway takes no flows, apart from a drain.
@@ -730,32 +643,189 @@ impl Controller {
         self.membership.take_summaries()
     }
 
-    /// The current state. It takes time linear in the directory's size.
-    pub fn get_status(&self, now: Instant) -> ControllerStatus {
-        self.directory.get_status(
-            borrow_context!(self, now),
-            self.get_state(),
-            self.get_gateways().len(),
-        )
+    /// The view for reports, previews and dry runs.
+    pub fn inspect(&self) -> Inspector<'_> {
+        Inspector(self)
     }
 
-    /// The backups under each key, as last reported by every endpoint that has not departed.
-    #[cfg(feature = "fault-injection")]
-    pub fn get_key_usage(&self) -> BTreeMap<pumice_wire::KeyId, u64> {
-        self.directory.get_key_usage()
+    /// Continues from the bytes of an earlier process's [`Self::poll_config_to_save`]. Call it before the
+    /// first turn. An error changes nothing.
+    pub fn restore_config(&mut self, now: Instant, bytes: &[u8]) -> Result<(), SettingsError> {
+        self.configuration.store.restore_copy(bytes)?;
+        self.advance_config(now);
+        Ok(())
     }
 
-    /// Whether a current or a retired entry covers the `tuple` of a plain peer's segments.
-    #[cfg(feature = "fault-injection")]
-    pub fn has_plain_owner(&self, tuple: pumice_wire::Tuple) -> bool {
-        (self.policy.iter_owners(tuple.destination, tuple.source))
-            .next()
-            .is_some()
+    /// What to save for [`Self::restore_config`], if it has changed since the last call.
+    pub fn poll_config_to_save(&mut self) -> Option<Vec<u8>> {
+        self.configuration.store.poll_copy_to_save()
     }
 
-    /// The directory, in identifier order.
-    pub fn iter_endpoints(&self, now: Instant) -> impl Iterator<Item = EndpointStatus> {
-        self.directory.iter_endpoints(now, &self.policy)
+    /// Records that `bytes` of [`Self::poll_config_to_save`] are on the disk.
+    pub fn record_saved_config(&mut self, bytes: &[u8]) {
+        self.configuration.store.record_saved_copy(bytes);
+    }
+
+    /// Takes the keys of `settings`, and the difference of its shared keys from those of the previous call
+    /// or of the start. Workers have them after the next [`Self::flush`]. An error changes nothing.
+    pub fn replace_settings(
+        &mut self,
+        now: Instant,
+        settings: Settings,
+    ) -> Result<(), SettingsError> {
+        let is_same_cluster = self.policy.settings.keys.is_same_cluster(&settings.keys);
+        if !is_same_cluster && !self.has_wrong_key_file() {
+            return Err(SettingsError::ChangedClusterSecret);
+        }
+        let is_starting = self.get_unready_cause().is_some();
+        (self.configuration).change_store(borrow_view!(self, now), |store, context| {
+            store.reload_files(settings, is_starting, context)
+        })?;
+        self.publish_config(now);
+        Ok(())
+    }
+
+    /// Makes a new generation, unless `update` would change nothing. Returns the version that is then in force.
+    pub fn update_config(
+        &mut self,
+        now: Instant,
+        update: &ConfigUpdate,
+    ) -> Result<ConfigVersion, SettingsError> {
+        (self.configuration).change_store(borrow_view!(self, now), |store, context| {
+            store.apply_update(update, context)
+        })?;
+        self.publish_config(now);
+        Ok(self.get_config_version())
+    }
+
+    /// The version in force.
+    pub fn get_config_version(&self) -> ConfigVersion {
+        self.configuration.store.get_version()
+    }
+
+    /// Takes the cause for which the latest unusable copy of a peer or an endpoint was refused.
+    pub fn poll_copy_refusal(&mut self) -> Option<SettingsError> {
+        self.configuration.copy_refusal.take()
+    }
+
+    /// Rises whenever [`Self::get_settings`] or [`Inspector::iter_plain_prefixes`] may have changed.
+    pub fn get_settings_revision(&self) -> u64 {
+        self.policy.revision
+    }
+
+    /// Declares the present processes of `target` dead, here and at every other gateway. Returns the argument
+    /// for [`Inspector::list_peers_without_eviction`].
+    pub fn evict(&mut self, now: Instant, target: EvictionTarget) -> u64 {
+        self.add_eviction(now, create_eviction(now, &self.directory, target));
+        self.broadcast_status(now);
+        self.directory.evictions.get_last_sequence()
+    }
+
+    /// Whether an eviction covers this process. It then drains, and must exit.
+    pub fn is_evicted(&self) -> bool {
+        self.evictor.is_evicted
+    }
+
+    /// Rises whenever the result of [`Inspector::encode_evictions`] changes. It is 0 while there are none.
+    pub fn get_eviction_revision(&self) -> u64 {
+        self.directory.evictions.get_last_sequence()
+    }
+
+    /// Continues from the bytes of an earlier process's [`Inspector::encode_evictions`]. Call it before the first
+    /// turn. An error changes nothing.
+    pub fn restore_evictions(&mut self, now: Instant, bytes: &[u8]) -> Result<(), SettingsError> {
+        for eviction in decode_file(bytes, &self.policy.settings.keys.hash_secret)? {
+            // A new incarnation must get an epoch that no eviction covers.
+            (self.directory).advance_cluster_time(now, eviction.ordered_at_millis);
+            self.directory.evictions.insert(eviction);
+        }
+        Ok(())
+    }
+
+    /// Sends due requests, settles the file of the start, and publishes any change.
+    fn advance_config(&mut self, now: Instant) {
+        let outboxes = (&mut self.outbox, &mut self.endpoint_outbox);
+        for sender in (self.configuration).send_requests(borrow_view!(self, now), outboxes) {
+            self.send_ack(now, &sender, Verdict::Challenge, None);
+        }
+        self.configuration
+            .settle_start_file(borrow_view!(self, now));
+        self.publish_config(now);
+    }
+
+    /// Gives the workers the settings of the store, and the peers their version.
+    fn publish_config(&mut self, now: Instant) {
+        let outboxes = (&mut self.outbox, &mut self.endpoint_outbox);
+        (self.configuration).announce_change(borrow_view!(self, now), outboxes);
+        if self.policy.revision != self.configuration.store.get_revision() {
+            self.replace_policy(now, Policy::new(&self.configuration.store));
+        }
+    }
+
+    fn replace_policy(&mut self, now: Instant, policy: Policy) {
+        (self.key_coordinator).record_reload(
+            now,
+            &self.policy.settings.keys,
+            &policy.settings.keys,
+        );
+        let has_other_keys = policy.settings.keys != self.policy.settings.keys;
+        self.policy = Arc::new(policy);
+        self.directory.update_service_ids(&self.policy.settings);
+        if has_other_keys {
+            self.configuration.clear_rejections();
+            self.membership.clear_rejections();
+            self.key_coordinator.compare_peer_keys(&self.policy);
+            self.update_state(now);
+            self.membership
+                .rebuild_gateway_list(borrow_context!(self, now));
+        }
+        self.timers.expire(Timer::Status, now);
+        self.placement.invalidate_balancers();
+        self.directory
+            .registry
+            .remove_invalid_credentials(&self.policy);
+        self.is_snapshot_stale = true;
+    }
+
+    fn handle_config_frame(
+        &mut self,
+        now: Instant,
+        frame: &Frame<'_>,
+        endpoint: Option<(SocketAddr, Signer)>,
+    ) -> Result<(), DropReason> {
+        let outboxes = (&mut self.outbox, &mut self.endpoint_outbox);
+        if (self.configuration).handle_frame(borrow_view!(self, now), outboxes, frame, endpoint)? {
+            self.publish_config(now);
+        }
+        Ok(())
+    }
+
+    fn handle_evictions(&mut self, now: Instant, header: EvictionHeader, entries: &[u8]) {
+        (self.directory).advance_cluster_time(now, header.cluster_time_millis);
+        iter_evictions(entries).for_each(|eviction| self.add_eviction(now, eviction));
+        if (self.evictor.exchange).handle_header(&self.directory.evictions, &header) {
+            let context = borrow_context!(self, now);
+            (self.evictor).send_page(context, &self.directory, &mut self.outbox, header.sender);
+        }
+    }
+
+    fn add_eviction(&mut self, now: Instant, eviction: Eviction) {
+        let components = (
+            &mut self.directory,
+            &mut self.membership,
+            &mut self.placement,
+        );
+        let Some(effects) = (self.evictor).apply(borrow_context!(self, now), components, eviction)
+        else {
+            return;
+        };
+        self.is_snapshot_stale = true;
+        if effects.is_own {
+            self.start_drain(now);
+        }
+        if effects.has_ended_waits {
+            self.timers.expire(Timer::LeaseCheck, now);
+        }
     }
 
     fn handle_heartbeat(
@@ -790,13 +860,21 @@ impl Controller {
             }
             Verification::Valid(terms) => {
                 self.membership.record_round_trip(now, terms.issued_at);
-                if !self.check_endpoint_config(now, &heartbeat, receiver) {
+                if !(self.configuration).admit_endpoint(
+                    borrow_view!(self, now),
+                    &heartbeat,
+                    receiver,
+                ) {
                     return Ok(());
                 }
                 if let Err(sequence) = self.directory.load_service_table(now, &mut sender) {
                     let gateway = self.config.data_address;
                     let request = Frame::ServiceRequest { gateway, sequence };
-                    self.send_to_endpoint((source, receiver.signer), [request]);
+                    (self.endpoint_outbox).push_frames(
+                        borrow_view!(self, now),
+                        (source, receiver.signer),
+                        [request],
+                    );
                     return Ok(());
                 }
                 let context = borrow_context!(self, now);
@@ -835,26 +913,11 @@ impl Controller {
         else {
             return;
         };
-        let route = self.get_ack_route(receiver.address, &receiver.signer);
+        let (view, outbox) = (borrow_view!(self, now), &mut self.endpoint_outbox);
         self.counters
-            .count_event(push_ack(&mut self.ack_outbox, route, &ack));
+            .count_event(outbox.push_ack(view, receiver, &ack));
         if verdict == Verdict::Accepted && heartbeat.is_some() {
-            self.offer_config(receiver.signer.endpoint_id);
-        }
-    }
-
-    fn get_ack_route<'a>(&self, address: SocketAddr, signer: &'a Signer) -> Route<'a> {
-        Route {
-            address,
-            // An answer comes from the data address, so it has the header that a worker would send.
-            header: DatagramHeader {
-                flags: self.get_datagram_flags(),
-                lane: 0,
-                lane_count: self.config.worker_count,
-                token: self.policy.priority_tokens[0],
-            },
-            is_bundled: false,
-            signer: Some(signer),
+            (self.configuration).offer_copy(view, outbox, receiver.signer.endpoint_id);
         }
     }
 
@@ -877,15 +940,10 @@ impl Controller {
         }
         let gateways = self.get_gateways().iter();
         let worker_count = gateways.map(|gateway| u64::from(gateway.lane_count)).sum();
-        self.horizon = (self
+        self.endpoint_outbox.horizon = (self
             .recovery_rate
             .update_horizon(check.flow_count, worker_count))
         .max(self.config.min_horizon);
-    }
-
-    /// Whether the gateway has never had an endpoint. Nothing then shows that it reaches the inside network.
-    fn has_empty_directory(&self) -> bool {
-        self.directory.registry.entries.is_empty()
     }
 
     /// Endpoints that have only the next secret do not show that the cluster still accepts this gateway's.
@@ -948,9 +1006,9 @@ impl Controller {
         let body = &self.key_coordinator.encoded_report;
         let frame = Frame::KeyReport { body };
         send_to_peer(&mut self.outbox, &self.policy, address, &frame);
-        self.send_config_summary(address);
-        self.send_evictions(now, address);
         let (context, own_entry) = (borrow_context!(self, now), self.get_info());
+        (self.configuration).send_summary(context, &mut self.outbox, address);
+        (self.evictor).send_page(context, &self.directory, &mut self.outbox, address);
         self.membership
             .get_peers()
             .send_status(context, &mut self.outbox, own_entry, address);
@@ -989,7 +1047,7 @@ impl Controller {
         self.membership.advance_catch_up(
             borrow_context!(self, now),
             &mut self.outbox,
-            self.config_sync.is_fetching(),
+            self.configuration.is_fetching(),
             self.key_coordinator.get_longest_peer_uptime(),
         );
         self.send_catch_up_challenges(now);
@@ -1009,17 +1067,13 @@ impl Controller {
         requester: SocketAddr,
         first_id: EndpointId,
     ) {
+        let context = borrow_context!(self, now);
         // The requester must not become ready before it has the configuration.
         if first_id == FIRST_ID {
-            self.send_config_summary(requester);
-            self.directory.send_silent_sockets(
-                borrow_context!(self, now),
-                &mut self.outbox,
-                token,
-                requester,
-            );
+            (self.configuration).send_summary(context, &mut self.outbox, requester);
+            self.directory
+                .send_silent_sockets(context, &mut self.outbox, token, requester);
         }
-        let context = borrow_context!(self, now);
         send_directory_pages(
             context,
             &self.directory.registry,
@@ -1046,7 +1100,7 @@ impl Controller {
     }
 
     fn build_key_report(&self, now: Instant) -> KeyReport {
-        let saved_fingerprint = self.config_store.get_saved_fingerprint();
+        let saved_fingerprint = self.configuration.store.get_saved_fingerprint();
         self.key_coordinator.build_report(
             borrow_context!(self, now),
             &self.directory.registry,

@@ -52,7 +52,7 @@ fn find_retry_delay(controller: &Controller, error: &SettingsError) -> Option<Du
     match error {
         SettingsError::CatchingUp => Some(CATCH_UP_POLL_INTERVAL),
         SettingsError::SharedTuples { retired, .. } => {
-            let entries = controller.get_config_status(read_clock()).retired;
+            let entries = controller.inspect().get_config_status(read_clock()).retired;
             (entries.iter())
                 .any(|entry| entry.description == *retired && entry.flow_count == 0)
                 .then_some(RELEASE_POLL_INTERVAL)

@@ -185,7 +185,8 @@ async fn apply_files(
         config.set_shared_keys(running.get_shared_keys());
         *running = Arc::new(config);
     });
-    let status = (node.control).call(|control| control.controller.get_config_status(read_clock()));
+    let status =
+        (node.control).call(|control| control.controller.inspect().get_config_status(read_clock()));
     outcome.is_file_outdated = status.await?.is_file_outdated;
     outcome.save_failure = commit_change(node).await?;
     Ok(outcome)
@@ -230,6 +231,6 @@ fn check_key_change(
     if uses_xdp && keys.hash_secret != controller.get_settings().keys.hash_secret {
         return Err("the XDP program changes to another cluster's secret only at a restart".into());
     }
-    (controller.check_keys_in_use(read_clock(), keys))
+    (controller.inspect().check_keys_in_use(read_clock(), keys))
         .map_err(|error| format!("{error}; only a restart drops a key in use"))
 }

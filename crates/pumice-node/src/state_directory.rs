@@ -107,7 +107,7 @@ impl StateDirectory {
             let evictions = node.control.call(move |control| {
                 let revision = control.controller.get_eviction_revision();
                 (revision > saved_revision)
-                    .then(|| (revision, control.controller.encode_evictions()))
+                    .then(|| (revision, control.controller.inspect().encode_evictions()))
             });
             if let Some((revision, bytes)) = evictions.await? {
                 match self

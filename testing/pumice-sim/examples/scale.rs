@@ -15,7 +15,10 @@ const POLL_INTERVAL: Micros = SECOND / 20;
 
 fn is_complete(gateway: &Gateway, endpoint_count: usize) -> bool {
     // At time 0 no lease has lapsed, so this counts every endpoint that was ever accepted.
-    let status = gateway.controller.get_status(pumice_wire::Instant::ZERO);
+    let status = gateway
+        .controller
+        .inspect()
+        .get_status(pumice_wire::Instant::ZERO);
     status.endpoint_count == endpoint_count && status.state == GatewayState::Ready
 }
 
@@ -85,7 +88,9 @@ fn main() {
     print_traffic("endpoints start", seconds + START_SPAN as f64 / 1e6);
 
     let get_status = |cluster: &TestCluster, id| {
-        (cluster.get_gateway(id).expect("it runs").controller).get_status(cluster.read_clock(id))
+        (cluster.get_gateway(id).expect("it runs").controller)
+            .inspect()
+            .get_status(cluster.read_clock(id))
     };
     let period = get_status(&cluster, gateways[0]).heartbeat_period;
     for phase in ["first period", "second period"] {

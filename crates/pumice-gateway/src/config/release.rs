@@ -25,34 +25,6 @@ pub(crate) enum Completeness {
     Observed,
 }
 
-/// A lost peer may run behind a partition, with endpoints that have started since.
-#[derive(Default)]
-pub(crate) struct PeerLosses {
-    count: usize,
-    /// When `count` last rose, and when it last was not 0.
-    times: Option<(Instant, Instant)>,
-}
-
-impl PeerLosses {
-    pub fn record_count(&mut self, now: Instant, count: usize) {
-        let has_risen = count > std::mem::replace(&mut self.count, count);
-        match &mut self.times {
-            _ if has_risen => self.times = Some((now, now)),
-            Some((_, missing_at)) if count > 0 => *missing_at = now,
-            _ => {}
-        }
-    }
-
-    pub fn was_missing_within(&self, now: Instant, timeout: Duration) -> bool {
-        (self.times).is_some_and(|(_, missing_at)| now - missing_at < timeout)
-    }
-
-    /// Whether a loss has followed the reset order of `ordered_at`, or any loss if there was none.
-    pub fn has_loss_after(&self, ordered_at: Option<Instant>) -> bool {
-        self.times.map(|(lost_at, _)| lost_at) > ordered_at
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Evidence<'a> {
     pub holders: Vec<Holder<'a>>,

@@ -7,6 +7,8 @@ use pumice_wire::codec::{Field, encode};
 use pumice_wire::{DatagramHeader, Frame, Instant, Outbox, Route};
 
 use super::LEASE_PERIOD_COUNT;
+use super::endpoint_directory::Registry;
+use super::membership::Membership;
 use crate::GatewayConfig;
 use crate::policy::Policy;
 
@@ -58,6 +60,25 @@ macro_rules! borrow_context {
     };
 }
 pub(super) use borrow_context;
+
+/// A [`Context`] with the two components that most others read.
+pub(super) struct ClusterView<'a> {
+    pub context: &'a Context<'a>,
+    pub registry: &'a Registry,
+    pub membership: &'a Membership,
+}
+
+/// Creates a [`ClusterView`], as [`borrow_context`] does.
+macro_rules! borrow_view {
+    ($owner:expr, $now:expr) => {
+        &$crate::controller::context::ClusterView {
+            context: $crate::controller::context::borrow_context!($owner, $now),
+            registry: &$owner.directory.registry,
+            membership: &$owner.membership,
+        }
+    };
+}
+pub(super) use borrow_view;
 
 /// Queues `frame` for the gateway with the control address `address`.
 pub(super) fn send_to_peer(

@@ -8,18 +8,16 @@ mod log;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{
-    EndpointId, Eviction, EvictionHeader, EvictionTarget, Frame, GatewayState, Instant, ZoneId,
-};
+use pumice_wire::{EndpointId, Eviction, EvictionTarget, Frame, Instant, Outbox, ZoneId};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::exchange::EvictionExchange;
-pub(super) use self::log::EvictionLog;
-use self::log::{START_MARGIN, compute_min_epoch, decode_file, iter_evictions};
-use super::Controller;
-use super::endpoint_directory::{Entry, Registry};
-use super::timers::Timer;
-use crate::SettingsError;
+use self::exchange::EvictionExchange;
+pub(super) use self::log::{EvictionLog, decode_file, iter_evictions};
+use self::log::{START_MARGIN, compute_min_epoch};
+use super::context::{ClusterView, Context, send_to_peer};
+use super::endpoint_directory::{EndpointDirectory, Entry, Registry};
+use super::membership::Membership;
+use super::placement::Placement;
 
 /// An incarnation may have fixed its epoch this far above the one in its first accepted heartbeat.
 const EPOCH_SLACK_MILLIS: u64 = 100;
@@ -58,27 +56,54 @@ pub struct EvictedGateway {
     pub is_heard: bool,
 }
 
-impl Controller {
-    /// What [`Self::evict`] would end.
-    pub fn preview_eviction(&self, now: Instant, target: EvictionTarget) -> EvictionPreview {
+/// What [`Evictor::apply`] leaves to its caller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct EvictionEffects {
+    /// The eviction covers this process, which must drain.
+    pub is_own: bool,
+    /// A wait for a lost gateway may have ended, which the next lease check finds.
+    pub has_ended_waits: bool,
+}
+
+/// Orders evictions, and applies those of all gateways.
+pub(super) struct Evictor {
+    pub exchange: EvictionExchange,
+    /// Whether an eviction has covered this process.
+    pub is_evicted: bool,
+    started_at: Instant,
+}
+
+impl Evictor {
+    pub fn new(now: Instant, process_id: u64) -> Self {
+        Self {
+            exchange: EvictionExchange::new(process_id),
+            is_evicted: false,
+            started_at: now,
+        }
+    }
+
+    /// What an eviction of `target` would end.
+    pub fn preview(&self, view: &ClusterView<'_>, target: EvictionTarget) -> EvictionPreview {
+        let context = view.context;
         let describe_endpoint = |entry: &Entry| EvictedEndpoint {
             id: entry.endpoint.get_id().0,
             address: entry.endpoint.address,
-            is_heard: entry.endpoint.is_leased(now),
+            is_heard: entry.endpoint.is_leased(context.now),
             flow_count: (entry.report.flow_count)
-                .saturating_add(entry.report.count_udp_flows(&self.policy)),
+                .saturating_add(entry.report.count_udp_flows(context.policy)),
         };
-        let peers = self.list_peers(target).into_iter();
-        let peers = peers.map(|(address, control_address, _)| EvictedGateway {
-            address,
-            is_heard: self.membership.get_peers().is_heard(control_address),
-        });
-        let own_entry = self.is_target(target).then_some(EvictedGateway {
-            address: self.config.data_address,
+        let peers = self
+            .iter_peers(target)
+            .map(|(address, control_address, _)| EvictedGateway {
+                address,
+                is_heard: view.membership.get_peers().is_heard(control_address),
+            });
+        let own_entry = is_own_target(context, target).then_some(EvictedGateway {
+            address: context.config.data_address,
             is_heard: true,
         });
         EvictionPreview {
-            endpoints: (iter_entries(&self.directory.registry, target))
+            endpoints: (iter_entries(view.registry, target))
                 .filter(|entry| !entry.endpoint.is_departed)
                 .map(describe_endpoint)
                 .collect(),
@@ -86,99 +111,46 @@ impl Controller {
         }
     }
 
-    /// Declares the present processes of `target` dead, here and at every other gateway. Returns the argument
-    /// for [`Self::list_peers_without_eviction`].
-    pub fn evict(&mut self, now: Instant, target: EvictionTarget) -> u64 {
-        let ordered_at_millis = self.directory.read_cluster_time(now);
-        let known_bound = iter_entries(&self.directory.registry, target)
-            .flat_map(|entry| entry.silent_successors.iter().chain([entry]))
-            .map(|entry| entry.endpoint.epoch)
-            .map(|epoch| {
-                (epoch + EPOCH_SLACK_MILLIS)
-                    .min(ordered_at_millis)
-                    .max(epoch + 1)
-            })
-            .max();
-        let eviction = Eviction {
-            target,
-            ordered_at_millis,
-            min_epoch: known_bound.unwrap_or(0),
-        };
-        self.add_eviction(now, eviction);
-        self.broadcast_status(now);
-        self.directory.evictions.get_last_sequence()
-    }
-
-    /// The data addresses of the peers that report, and have not acknowledged the eviction with `sequence`.
-    pub fn list_peers_without_eviction(&self, sequence: u64) -> Vec<SocketAddr> {
-        let peers = (self.membership.get_peers().iter_reports()).map(|report| report.gateway);
-        peers
-            .filter(|peer| {
-                !(self.eviction_exchange).is_acknowledged(peer.control_address, sequence)
-            })
-            .map(|peer| peer.data_address)
-            .collect()
-    }
-
-    /// Whether an eviction covers this process. It then drains, and must exit.
-    pub fn is_evicted(&self) -> bool {
-        self.is_evicted
-    }
-
-    /// Rises whenever the result of [`Self::encode_evictions`] changes. It is 0 while there are none.
-    pub fn get_eviction_revision(&self) -> u64 {
-        self.directory.evictions.get_last_sequence()
-    }
-
-    /// What to save for [`Self::restore_evictions`].
-    pub fn encode_evictions(&self) -> Vec<u8> {
-        (self.directory.evictions).encode_file(&self.policy.settings.keys.hash_secret)
-    }
-
-    /// Continues from the bytes of an earlier process's [`Self::encode_evictions`]. Call it before the first
-    /// turn. An error changes nothing.
-    pub fn restore_evictions(&mut self, now: Instant, bytes: &[u8]) -> Result<(), SettingsError> {
-        for eviction in decode_file(bytes, &self.policy.settings.keys.hash_secret)? {
-            // A new incarnation must get an epoch that no eviction covers.
-            (self.directory).advance_cluster_time(now, eviction.ordered_at_millis);
-            self.directory.evictions.insert(eviction);
-        }
-        Ok(())
-    }
-
-    pub(super) fn send_evictions(&mut self, now: Instant, address: SocketAddr) {
-        let (header, entries) = self.eviction_exchange.build_page(
-            &self.directory.evictions,
-            (self.config.control_address, self.config.zone),
-            self.directory.read_cluster_time(now),
+    /// Sends the peer at `address` the evictions that it lacks, and the cluster time.
+    pub fn send_page(
+        &self,
+        context: &Context<'_>,
+        directory: &EndpointDirectory,
+        outbox: &mut Outbox,
+        address: SocketAddr,
+    ) {
+        let (header, entries) = self.exchange.build_page(
+            &directory.evictions,
+            (context.config.control_address, context.config.zone),
+            directory.read_cluster_time(context.now),
             address,
         );
         let entries = &entries;
-        self.send_to_peer(address, &Frame::Evictions { header, entries });
+        send_to_peer(
+            outbox,
+            context.policy,
+            address,
+            &Frame::Evictions { header, entries },
+        );
     }
 
-    pub(super) fn handle_evictions(
+    /// Ends the endpoints and the peers that `eviction` covers. It is `None` if `directory` already has it.
+    pub fn apply(
         &mut self,
-        now: Instant,
-        header: EvictionHeader,
-        entries: &[u8],
-    ) {
-        (self.directory).advance_cluster_time(now, header.cluster_time_millis);
-        for eviction in iter_evictions(entries) {
-            self.add_eviction(now, eviction);
+        context: &Context<'_>,
+        (directory, membership, placement): (
+            &mut EndpointDirectory,
+            &mut Membership,
+            &mut Placement,
+        ),
+        eviction: Eviction,
+    ) -> Option<EvictionEffects> {
+        if !directory.evictions.insert(eviction) {
+            return None;
         }
-        if (self.eviction_exchange).handle_header(&self.directory.evictions, &header) {
-            self.send_evictions(now, header.sender);
-        }
-    }
-
-    fn add_eviction(&mut self, now: Instant, eviction: Eviction) {
-        if !self.directory.evictions.insert(eviction) {
-            return;
-        }
-        let Eviction { target, .. } = eviction;
-        let ids = iter_entries(&self.directory.registry, target).map(|own| own.endpoint.get_id());
-        let cluster_time_millis = self.directory.read_cluster_time(now);
+        let (now, target) = (context.now, eviction.target);
+        let ids = iter_entries(&directory.registry, target).map(|own| own.endpoint.get_id());
+        let cluster_time_millis = directory.read_cluster_time(now);
         let is_evicted = |entry: &Entry| {
             let age =
                 now - entry.report.arrived_at + Duration::from_millis(entry.report.uptime_millis);
@@ -187,51 +159,81 @@ impl Controller {
                 < compute_min_epoch(&eviction, start_millis, entry.report.zone_changed_at_millis)
         };
         for endpoint_id in Vec::from_iter(ids) {
-            (self.directory.registry).evict_incarnations(endpoint_id, is_evicted);
+            directory
+                .registry
+                .evict_incarnations(endpoint_id, is_evicted);
         }
-        self.directory.registry.directory.evicted_at = Some(now);
-        self.is_snapshot_stale = true;
+        directory.registry.directory.evicted_at = Some(now);
         let age =
             Duration::from_millis(cluster_time_millis.saturating_sub(eviction.ordered_at_millis));
         // An order from before this process's start concerns neither it nor any peer that it has heard.
         let uptime = now - self.started_at;
         if age >= uptime {
-            return;
+            return Some(EvictionEffects::default());
         }
         let heard_before = now - age + CLOCK_MARGIN;
-        for (data_address, control_address, heard_at) in self.list_peers(target) {
-            self.placement.forget_peers(control_address, heard_before);
+        for (data_address, control_address, heard_at) in self.iter_peers(target) {
+            placement.forget_peers(control_address, heard_before);
             if heard_at < heard_before {
-                let context = super::borrow_context!(self, now);
-                self.membership.evict_peer(context, data_address);
+                membership.evict_peer(context, data_address);
             }
         }
-        if self.is_target(target) && age + START_MARGIN < uptime {
-            self.is_evicted = true;
-            self.set_state(now, GatewayState::Draining);
-        }
-        if !matches!(target, EvictionTarget::Endpoint(_)) {
-            self.timers.expire(Timer::LeaseCheck, now);
-        }
-    }
-
-    fn is_target(&self, target: EvictionTarget) -> bool {
-        let addresses = [self.config.data_address, self.config.control_address];
-        is_gateway_named(target, addresses, self.config.zone)
+        let is_own = is_own_target(context, target) && age + START_MARGIN < uptime;
+        self.is_evicted |= is_own;
+        Some(EvictionEffects {
+            is_own,
+            has_ended_waits: !matches!(target, EvictionTarget::Endpoint(_)),
+        })
     }
 
     /// The data address, the control address and the latest report's time of each peer that `target` names.
-    fn list_peers(&self, target: EvictionTarget) -> Vec<(SocketAddr, SocketAddr, Instant)> {
-        let peers = self.eviction_exchange.iter_peers();
-        Vec::from_iter(peers.filter_map(|(control_address, peer)| {
-            let data_address = peer.data_address?;
-            is_gateway_named(target, [data_address, control_address], peer.zone).then_some((
-                data_address,
-                control_address,
-                peer.heard_at,
-            ))
-        }))
+    fn iter_peers(
+        &self,
+        target: EvictionTarget,
+    ) -> impl Iterator<Item = (SocketAddr, SocketAddr, Instant)> {
+        self.exchange
+            .iter_peers()
+            .filter_map(move |(control_address, peer)| {
+                let data_address = peer.data_address?;
+                is_gateway_named(target, [data_address, control_address], peer.zone).then_some((
+                    data_address,
+                    control_address,
+                    peer.heard_at,
+                ))
+            })
     }
+}
+
+/// An order that covers the present processes of `target`.
+pub(super) fn create_eviction(
+    now: Instant,
+    directory: &EndpointDirectory,
+    target: EvictionTarget,
+) -> Eviction {
+    let ordered_at_millis = directory.read_cluster_time(now);
+    let known_bound = iter_entries(&directory.registry, target)
+        .flat_map(|entry| entry.silent_successors.iter().chain([entry]))
+        .map(|entry| entry.endpoint.epoch)
+        .map(|epoch| {
+            (epoch + EPOCH_SLACK_MILLIS)
+                .min(ordered_at_millis)
+                .max(epoch + 1)
+        })
+        .max();
+    Eviction {
+        target,
+        ordered_at_millis,
+        min_epoch: known_bound.unwrap_or(0),
+    }
+}
+
+fn is_own_target(context: &Context<'_>, target: EvictionTarget) -> bool {
+    let config = context.config;
+    is_gateway_named(
+        target,
+        [config.data_address, config.control_address],
+        config.zone,
+    )
 }
 
 fn is_gateway_named(target: EvictionTarget, addresses: [SocketAddr; 2], zone: ZoneId) -> bool {
@@ -253,4 +255,50 @@ fn iter_entries(registry: &Registry, target: EvictionTarget) -> impl Iterator<It
         (registry.entries.values()).filter(move |entry| entry.endpoint.zone == zone)
     });
     (registry.entries.get(&endpoint_id).into_iter()).chain(zone_entries)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controller::fixture::Fixture;
+
+    #[test]
+    fn order_covers_this_gateway_only_if_it_has_started_well_before() {
+        let (fixture, start_millis) = (Fixture::new(1), 10_000);
+        let (start, hasher) = (
+            fixture.create_context(start_millis),
+            fixture.policy.cookie_hasher,
+        );
+        for (ordered_at_millis, is_own, has_ended_waits) in [
+            (9000, false, false),
+            (10_500, false, true),
+            (12_000, true, true),
+        ] {
+            let mut evictor = Evictor::new(start.now, 1);
+            let mut directory = EndpointDirectory::new(&start, hasher);
+            let (mut membership, mut placement) =
+                (Membership::new(&start, hasher), Placement::new(&start, 1));
+            let target = EvictionTarget::Gateway(fixture.config.data_address);
+            let eviction = create_eviction(
+                fixture.create_context(ordered_at_millis).now,
+                &directory,
+                target,
+            );
+            let results = [(); 2].map(|()| {
+                let components = (&mut directory, &mut membership, &mut placement);
+                evictor.apply(&fixture.create_context(20_000), components, eviction)
+            });
+            assert_eq!(
+                results,
+                [
+                    Some(EvictionEffects {
+                        is_own,
+                        has_ended_waits
+                    }),
+                    None
+                ]
+            );
+            assert_eq!(evictor.is_evicted, is_own);
+        }
+    }
 }

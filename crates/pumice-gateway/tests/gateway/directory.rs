@@ -8,6 +8,7 @@ use crate::fixture::*;
 fn get_states(gateway: &Gateway) -> Vec<EndpointState> {
     gateway
         .controller
+        .inspect()
         .iter_endpoints(gateway.now)
         .map(|endpoint| endpoint.state)
         .collect()
@@ -71,7 +72,10 @@ fn lease_ends_three_periods_after_the_nonce_despite_replays() {
         (gateway.lookup(&peer), get_states(&gateway)),
         (None, vec![EndpointState::Lapsed])
     );
-    assert_eq!(gateway.controller.get_key_usage(), [(KeyId(1), 3)].into());
+    assert_eq!(
+        gateway.controller.inspect().get_key_usage(),
+        [(KeyId(1), 3)].into()
+    );
 
     let mut peer = Peer {
         nonce: challenges[0].nonce,
@@ -219,7 +223,7 @@ fn goodbye_takes_effect_at_once_and_for_good() {
         (None, 1)
     );
     assert_eq!(gateway.register(&mut peer), Verdict::Fenced);
-    assert!(gateway.controller.get_key_usage().is_empty());
+    assert!(gateway.controller.inspect().get_key_usage().is_empty());
     assert_eq!(
         gateway.register(&mut peer.create_successor(gateway.now, 101)),
         Verdict::Accepted

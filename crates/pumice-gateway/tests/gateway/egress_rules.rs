@@ -96,7 +96,11 @@ fn rule_retires_exactly_the_destinations_that_it_loses() {
         gateway.replace_settings(|settings| {
             settings.egress_rules = vec![create_rule("198.51.100.2/32", Some(destinations))];
         });
-        let retired = gateway.controller.get_config_status(gateway.now).retired;
+        let retired = gateway
+            .controller
+            .inspect()
+            .get_config_status(gateway.now)
+            .retired;
         let ranges = (retired.iter()).map(|own| own.description.rsplit_once(' ').unwrap().1);
         assert_eq!(Vec::from_iter(ranges), expected_ranges, "{destinations:?}");
     }
@@ -114,7 +118,11 @@ fn rule_without_destinations_equals_one_with_the_default_route() {
         gateway.replace_settings(|settings| {
             settings.egress_rules = vec![create_rule("198.51.100.2/32", destinations)];
         });
-        let retired = gateway.controller.get_config_status(gateway.now).retired;
+        let retired = gateway
+            .controller
+            .inspect()
+            .get_config_status(gateway.now)
+            .retired;
         assert_eq!(!retired.is_empty(), has_retired_entry, "{destinations:?}");
     }
 }
@@ -150,7 +158,11 @@ fn reload_finds_the_one_change_among_300_000_prefixes() {
     });
     // The route has always taken that prefix, so no flow of the rule can go there.
     assert_eq!(
-        gateway.controller.get_config_status(gateway.now).retired,
+        gateway
+            .controller
+            .inspect()
+            .get_config_status(gateway.now)
+            .retired,
         []
     );
 }

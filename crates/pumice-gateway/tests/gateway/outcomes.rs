@@ -490,7 +490,7 @@ fn flows_outlive_their_service_and_are_resealed_under_a_new_key() {
     };
     assert_eq!(
         backup.parse().unwrap().get_key(),
-        gateway.controller.list_backup_keys()[0]
+        gateway.controller.inspect().list_backup_keys()[0]
     );
 
     gateway.replace_settings(|settings| settings.keys.retire_outdated_keys());

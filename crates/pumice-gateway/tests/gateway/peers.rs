@@ -70,7 +70,10 @@ impl Cluster {
 
     /// The second gateway's state and its number of endpoints in lease.
     fn get_progress(&self) -> (GatewayState, usize) {
-        let status = self.gateways[1].controller.get_status(self.gateways[1].now);
+        let status = self.gateways[1]
+            .controller
+            .inspect()
+            .get_status(self.gateways[1].now);
         (status.state, status.leased_endpoint_count)
     }
 }

@@ -18,7 +18,7 @@ fn renew_credential(peer: &mut Peer, secret_byte: u8) {
 }
 
 fn find_blockers(gateway: &Gateway) -> Vec<RotationBlocker> {
-    let reports = gateway.controller.get_key_reports(gateway.now);
+    let reports = gateway.controller.inspect().get_key_reports(gateway.now);
     let keys = &gateway.controller.get_settings().keys;
     reports.find_retirement_blockers(keys, 1, EndpointCoverage::Count(0))
 }
@@ -83,7 +83,7 @@ fn member_with_no_report_or_other_keys_blocks() {
 #[test]
 fn gateway_of_version_0_3_blocks_an_activation() {
     let gateway = Gateway::new(10, |_| {});
-    let mut cluster = gateway.controller.get_key_reports(gateway.now);
+    let mut cluster = gateway.controller.inspect().get_key_reports(gateway.now);
     let secret = &gateway.controller.get_settings().keys.cluster_secret;
     assert_eq!(cluster.find_activation_blockers(secret, 1), []);
     cluster.reports[0].is_confirmed = true;
@@ -95,7 +95,7 @@ fn gateway_of_version_0_3_blocks_an_activation() {
 fn every_gateway_must_have_the_reports_of_the_stated_endpoints() {
     let mut gateway = Gateway::new(10, |_| {});
     gateway.advance(SECOND * 10);
-    let mut cluster = gateway.controller.get_key_reports(gateway.now);
+    let mut cluster = gateway.controller.inspect().get_key_reports(gateway.now);
     cluster.reports.push(cluster.reports[0].clone());
     (
         cluster.reports[0].reported_count,
@@ -128,7 +128,7 @@ fn crashed_backend_blocks_only_until_it_is_shown_to_be_dead() {
     activate_secret(&mut gateway, 2);
     gateway.advance(SECOND * 60);
     let (reports, key) = (
-        gateway.controller.get_key_reports(gateway.now),
+        gateway.controller.inspect().get_key_reports(gateway.now),
         &gateway.controller.get_settings().keys,
     );
     for (coverage, is_safe) in [
@@ -145,12 +145,16 @@ fn crashed_backend_blocks_only_until_it_is_shown_to_be_dead() {
     assert!(
         gateway
             .controller
+            .inspect()
             .check_keys_in_use(gateway.now, &keys)
             .is_err()
     );
     keys.dead_endpoint_silence = reports.find_dead_endpoint_silence();
     assert_eq!(
-        gateway.controller.check_keys_in_use(gateway.now, &keys),
+        gateway
+            .controller
+            .inspect()
+            .check_keys_in_use(gateway.now, &keys),
         Ok(())
     );
 }
@@ -165,11 +169,11 @@ fn crashed_backend_in_lease_is_not_counted_for_an_unknown_endpoint() {
         &gateway.controller.get_settings().keys.clone(),
         EndpointCoverage::Count(1),
     );
-    let reports = gateway.controller.get_key_reports(gateway.now);
+    let reports = gateway.controller.inspect().get_key_reports(gateway.now);
     assert_eq!(reports.find_retirement_blockers(key, 1, coverage), []);
 
     gateway.advance(reports.compute_min_count_age());
-    let reports = gateway.controller.get_key_reports(gateway.now);
+    let reports = gateway.controller.inspect().get_key_reports(gateway.now);
     let expected = RotationBlocker::MissingEndpoints {
         expected_count: 1,
         found_count: 0,

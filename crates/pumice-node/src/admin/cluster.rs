@@ -28,14 +28,14 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
             controller.get_info().data_address,
             controller.get_gateways().to_vec(),
             control.reports.clone(),
-            controller.get_key_reports(read_clock()).reports,
+            controller.inspect().get_key_reports(read_clock()).reports,
             (
                 KeyNames::new(&controller.get_settings().keys),
-                controller.list_backup_keys(),
+                controller.inspect().list_backup_keys(),
             ),
-            Vec::from_iter(controller.iter_endpoints(read_clock())),
-            controller.get_config_status(read_clock()),
-            controller.list_egress_statuses(read_clock()),
+            Vec::from_iter(controller.inspect().iter_endpoints(read_clock())),
+            controller.inspect().get_config_status(read_clock()),
+            controller.inspect().list_egress_statuses(read_clock()),
         )
     });
     let (

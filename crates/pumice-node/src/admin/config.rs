@@ -116,7 +116,11 @@ pub(super) async fn get_config(
 ) -> Result<Tagged<SharedKeys>, ApiError> {
     let read_config = |controller: &mut Controller| {
         // A gateway that is behind would invite an edit of outdated keys.
-        if controller.get_config_status(read_clock()).is_catching_up {
+        if controller
+            .inspect()
+            .get_config_status(read_clock())
+            .is_catching_up
+        {
             return Err(SettingsError::CatchingUp);
         }
         let shared = controller.get_settings().shared.clone();
@@ -129,7 +133,7 @@ pub(super) async fn get_config(
 pub(super) async fn get_history(
     State(node): State<Arc<Node>>,
 ) -> Result<Json<Vec<GenerationSummary>>, ApiError> {
-    let history = (node.control).call(|control| control.controller.list_config_history());
+    let history = (node.control).call(|control| control.controller.inspect().list_config_history());
     Ok(Json(history.await?))
 }
 
@@ -138,7 +142,7 @@ pub(super) async fn get_config_status(
 ) -> Result<Json<ConfigStatus>, ApiError> {
     let status = node.control.call(|control| {
         let now = read_clock();
-        let mut status = control.controller.get_config_status(now);
+        let mut status = control.controller.inspect().get_config_status(now);
         // A dead gateway stays a member for longer than it is worth waiting.
         status.lagging_peers.retain(|address| {
             (control.reports.summaries.get(address))
@@ -216,7 +220,7 @@ async fn run_update(
     };
     let apply_update = move |controller: &mut Controller| {
         let now = read_clock();
-        let effects = controller.preview_config_update(now, &update)?;
+        let effects = controller.inspect().preview_config_update(now, &update)?;
         let version = match options.dry_run {
             true => controller.get_config_version(),
             false => controller.update_config(now, &update)?,

@@ -79,7 +79,7 @@ pub(super) async fn post_eviction(
     };
     let evict = move |ControlLoop { controller, .. }: &mut ControlLoop| {
         let now = read_clock();
-        let processes = controller.preview_eviction(now, target);
+        let processes = controller.inspect().preview_eviction(now, target);
         (processes, (!dry_run).then(|| controller.evict(now, target)))
     };
     let (processes, sequence) = node.control.call(evict).await?;
@@ -106,7 +106,10 @@ async fn wait_for_peers(node: &Node, sequence: u64) -> Result<Vec<SocketAddr>, R
     let deadline = Instant::now() + DELIVERY_TIMEOUT;
     loop {
         let list_peers = move |control: &mut ControlLoop| {
-            control.controller.list_peers_without_eviction(sequence)
+            control
+                .controller
+                .inspect()
+                .list_peers_without_eviction(sequence)
         };
         let peers = node.control.call(list_peers).await?;
         if peers.is_empty() || Instant::now() >= deadline {

@@ -43,7 +43,7 @@ pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Scrape,
     scrape.add_cluster(&cluster);
     scrape.add_keys(&cluster);
     let service_bytes = (node.control)
-        .call(|control| control.controller.get_service_bytes().clone())
+        .call(|control| control.controller.inspect().get_service_bytes().clone())
         .await?;
     for service in &cluster.services {
         let totals = service_bytes.get(&ServiceId::from_name(&service.name));

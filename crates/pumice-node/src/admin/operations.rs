@@ -27,6 +27,7 @@ pub(super) async fn post_reload(
 pub(super) async fn get_keys(
     State(node): State<Arc<Node>>,
 ) -> Result<Json<ClusterKeyReports>, ApiError> {
-    let reports = (node.control).call(|control| control.controller.get_key_reports(read_clock()));
+    let reports =
+        (node.control).call(|control| control.controller.inspect().get_key_reports(read_clock()));
     Ok(Json(reports.await?))
 }

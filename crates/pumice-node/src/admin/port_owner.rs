@@ -41,8 +41,9 @@ pub(super) async fn get_port_owner(
     Query(query): Query<OwnerQuery>,
 ) -> Result<Json<Option<PortOwner>>, ApiError> {
     // Retired rules still have flows.
-    let get_ranges =
-        |control: &mut ControlLoop| Vec::from_iter(control.controller.iter_block_ranges().cloned());
+    let get_ranges = |control: &mut ControlLoop| {
+        Vec::from_iter(control.controller.inspect().iter_block_ranges().cloned())
+    };
     let (cluster, ranges) = (
         collect_cluster(&node).await?,
         node.control.call(get_ranges).await?,

@@ -248,6 +248,7 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
 fn list_plain_prefixes(config: &NodeConfig, controller: &Controller) -> Vec<IpNet> {
     Vec::from_iter(
         controller
+            .inspect()
             .iter_plain_prefixes()
             .filter(|_| config.plain.is_some()),
     )

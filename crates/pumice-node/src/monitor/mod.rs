@@ -86,7 +86,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
 
 /// The problems of this gateway's file, disk and host.
 async fn find_own_problems(node: &Node, status: &Status) -> Result<Vec<Problem>, RequestError> {
-    let refusal = (node.control).call(|control| control.controller.get_start_refusal());
+    let refusal = (node.control).call(|control| control.controller.inspect().get_start_refusal());
     let refusal =
         (refusal.await?).map(|error| format!("it runs without its file's change: {error}"));
     let save_failure = (node.state_directory.as_ref()).and_then(StateDirectory::get_failure);

@@ -124,8 +124,8 @@ pub(crate) async fn collect_status(node: &Node) -> Result<Status, RequestError> 
 }
 
 fn sample_control(control: &ControlLoop) -> Samples {
-    let status = control.controller.get_status(read_clock());
-    let config = control.controller.get_config_status(read_clock());
+    let status = control.controller.inspect().get_status(read_clock());
+    let config = control.controller.inspect().get_config_status(read_clock());
     let sockets = control.get_socket_counters();
     let lapsed_count =
         status.endpoint_count - status.leased_endpoint_count - status.departed_endpoint_count;
@@ -172,8 +172,9 @@ fn sample_control(control: &ControlLoop) -> Samples {
             (
                 "config",
                 "reload_failed",
-                (reloads.has_last_failed || control.controller.get_start_refusal().is_some())
-                    .into(),
+                (reloads.has_last_failed
+                    || control.controller.inspect().get_start_refusal().is_some())
+                .into(),
             ),
             ("config", "generation", config.version.generation),
             ("config", "conflict", config.conflict.is_some().into()),

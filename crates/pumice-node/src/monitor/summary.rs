@@ -49,7 +49,7 @@ fn find_key_problems(control: &mut ControlLoop) -> Vec<Problem> {
             cause,
         )],
         // Such a peer cannot report for itself.
-        None => (controller.iter_foreign_peers())
+        None => (controller.inspect().iter_foreign_peers())
             .map(|address| {
                 Problem::new(
                     kind,

@@ -30,7 +30,7 @@ impl EventLogger {
         if let Some(error) = controller.poll_copy_refusal() {
             tracing::warn!(%error, "refused a copy of the cluster configuration");
         }
-        let refusal = controller.get_start_refusal();
+        let refusal = controller.inspect().get_start_refusal();
         if std::mem::replace(&mut self.start_refusal, refusal.clone()) != refusal
             && let Some(refusal) = refusal
         {

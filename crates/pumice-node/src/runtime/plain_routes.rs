@@ -63,8 +63,8 @@ impl PlainRoutes {
 /// The prefixes of the configuration that `controller` has in force.
 pub(crate) fn list_transit_prefixes(controller: &pumice_gateway::Controller) -> TransitPrefixes {
     TransitPrefixes {
-        all: controller.iter_plain_prefixes().collect(),
-        with_udp: controller.iter_udp_prefixes().collect(),
+        all: controller.inspect().iter_plain_prefixes().collect(),
+        with_udp: controller.inspect().iter_udp_prefixes().collect(),
     }
 }
 

@@ -187,7 +187,7 @@ impl XdpPath {
             self.keys = Some(keys.clone());
         }
         if let Some(table) = &mut self.plain_prefixes {
-            table.set_prefixes(controller.iter_plain_prefixes())?;
+            table.set_prefixes(controller.inspect().iter_plain_prefixes())?;
         }
         for (endpoint_id, lease) in controller.iter_lease_changes() {
             let lease = lease.filter(|lease| self.is_supported(lease.address));

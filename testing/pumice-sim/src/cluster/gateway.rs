@@ -90,11 +90,15 @@ impl Gateway {
     fn is_hidden(&self, now: Instant, source: SocketAddr) -> bool {
         let mut addresses = self.superseded_addresses.iter();
         (addresses.find(|(address, _)| *address == source)).is_some_and(|&(_, incarnation)| {
-            !self.controller.iter_endpoints(now).any(|endpoint| {
-                endpoint.state == EndpointState::Leased
-                    && endpoint.incarnation == incarnation
-                    && endpoint.address != source
-            })
+            !self
+                .controller
+                .inspect()
+                .iter_endpoints(now)
+                .any(|endpoint| {
+                    endpoint.state == EndpointState::Leased
+                        && endpoint.incarnation == incarnation
+                        && endpoint.address != source
+                })
         })
     }
 

@@ -100,7 +100,9 @@ impl PlainRun {
         target: EvictionTarget,
     ) -> pumice_gateway::EvictionPreview {
         let gateway = self.cluster.get_gateway(id).expect("the gateway runs");
-        (gateway.controller).preview_eviction(self.cluster.read_clock(id), target)
+        (gateway.controller)
+            .inspect()
+            .preview_eviction(self.cluster.read_clock(id), target)
     }
 
     fn record_targets(&mut self, gateway: ProcessId, target: EvictionTarget) {

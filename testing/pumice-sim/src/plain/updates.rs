@@ -170,7 +170,8 @@ impl PlainRun {
                 resolves_conflict: operator.random.random(),
                 ..action.into()
             };
-            let changes = (controller.preview_config_update(now, &update)).map(|own| own.changes);
+            let changes =
+                (controller.inspect().preview_config_update(now, &update)).map(|own| own.changes);
             (label, changes, controller.update_config(now, &update))
         });
         let Some((label, changes, result)) = result else {
@@ -199,10 +200,10 @@ impl PlainRun {
         self.cluster.iter_gateways().any(|gateway| {
             let controller = &gateway.controller;
             match (self.operator.original.services.iter()).any(|own| own.address == address) {
-                true => !(controller.iter_plain_prefixes()).any(|own| own.contains(&address.ip)),
-                false => {
-                    !(controller.iter_block_ranges()).any(|own| own.find_owner(address).is_some())
-                }
+                true => !(controller.inspect().iter_plain_prefixes())
+                    .any(|own| own.contains(&address.ip)),
+                false => !(controller.inspect().iter_block_ranges())
+                    .any(|own| own.find_owner(address).is_some()),
             }
         })
     }
@@ -224,7 +225,7 @@ impl PlainRun {
                     .egress_rules
                     .iter()
                     .any(is_excluding)
-                    && !controller.has_plain_owner(tuple)
+                    && !controller.inspect().has_plain_owner(tuple)
             })
     }
 

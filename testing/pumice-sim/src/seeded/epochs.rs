@@ -83,7 +83,9 @@ impl Run<'_> {
             .chain(self.iter_superseded_hosts().map(|(_, id)| id))
             .any(|id| self.has_fixed_epoch(id));
         let has_directory = self.iter_gateways().any(|(_, id, gateway)| {
-            let mut endpoints = (gateway.controller).iter_endpoints(self.cluster.read_clock(id));
+            let mut endpoints = (gateway.controller)
+                .inspect()
+                .iter_endpoints(self.cluster.read_clock(id));
             endpoints.next().is_some()
         });
         if !has_registered_endpoint && !has_directory {

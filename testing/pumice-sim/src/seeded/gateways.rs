@@ -271,7 +271,9 @@ impl Run<'_> {
             .any(|lifetime| lifetime.endpoint_id.is_inside() && lifetime.end <= self.cluster.now());
         let gateway_count = self.iter_gateways().count();
         if self.iter_gateways().any(|(_, id, gateway)| {
-            let reports = (gateway.controller).get_key_reports(self.cluster.read_clock(id));
+            let reports = (gateway.controller)
+                .inspect()
+                .get_key_reports(self.cluster.read_clock(id));
             (reports.find_retirement_blockers(&self.settings.keys, gateway_count, coverage))
                 .is_empty()
                 && (!has_departure || count_age >= reports.compute_min_count_age())

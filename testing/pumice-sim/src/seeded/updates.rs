@@ -115,7 +115,8 @@ impl Operator {
             resolves_conflict: self.generator.draw_flag(0.5),
             ..action.into()
         };
-        let changes = (controller.preview_config_update(now, &update)).map(|own| own.changes);
+        let changes =
+            (controller.inspect().preview_config_update(now, &update)).map(|own| own.changes);
         let result = controller.update_config(now, &update);
         let mark = match &result {
             Ok(_) => label,
@@ -189,7 +190,9 @@ impl Run<'_> {
         };
         let (mut versions, mut failures) = (BTreeSet::new(), Vec::new());
         for (index, id, gateway) in self.iter_gateways() {
-            let status = (gateway.controller).get_config_status(self.cluster.read_clock(id));
+            let status = (gateway.controller)
+                .inspect()
+                .get_config_status(self.cluster.read_clock(id));
             versions.insert(status.version.to_string());
             failures.extend(
                 (status.conflict).map(|_| format!("divergence: gateway:{index} has a conflict")),

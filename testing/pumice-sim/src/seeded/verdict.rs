@@ -184,7 +184,7 @@ impl Run<'_> {
             expected.is_empty() && is_peer_gone && !self.have_endpoints_outlived_faults();
         let may_be_last_resort = expected.is_empty() || is_peer_gone && gateway_count == 1;
         let divergences = self.iter_gateways().filter_map(|(index, id, Gateway { controller, .. })| {
-            let mut actual: Vec<_> = (controller.iter_endpoints(self.cluster.read_clock(id)))
+            let mut actual: Vec<_> = (controller.inspect().iter_endpoints(self.cluster.read_clock(id)))
                 .filter(|endpoint| endpoint.state == EndpointState::Leased)
                 .map(|endpoint| (endpoint.endpoint_id, endpoint.address, !endpoint.offers.is_empty()))
                 .collect();

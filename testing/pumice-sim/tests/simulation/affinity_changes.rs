@@ -112,11 +112,12 @@ fn eviction_preview_and_status_count_flows_with_affinity() {
     let controller = &site.site.cluster.get_gateway(gateway).unwrap().controller;
     let target = pumice_wire::EvictionTarget::Endpoint(pumice_wire::EndpointId(1));
     assert_eq!(
-        controller.preview_eviction(now, target).endpoints[0].flow_count,
+        controller.inspect().preview_eviction(now, target).endpoints[0].flow_count,
         FLOW_COUNT
     );
     assert_eq!(
         controller
+            .inspect()
             .iter_endpoints(now)
             .next()
             .unwrap()

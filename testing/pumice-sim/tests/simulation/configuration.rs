@@ -123,7 +123,9 @@ impl Site {
     }
 
     fn get_status(&mut self, index: usize) -> ConfigStatus {
-        self.call_gateway(index, |controller, now| controller.get_config_status(now))
+        self.call_gateway(index, |controller, now| {
+            controller.inspect().get_config_status(now)
+        })
     }
 
     fn count_retired(&mut self) -> [usize; 2] {
@@ -132,7 +134,7 @@ impl Site {
 
     fn count_refusals(&self) -> usize {
         let gateways = self.cluster.iter_gateways();
-        (gateways.filter_map(|gateway| gateway.controller.get_start_refusal())).count()
+        (gateways.filter_map(|gateway| gateway.controller.inspect().get_start_refusal())).count()
     }
 
     /// The gateway has no saved state.

@@ -54,8 +54,9 @@ fn retired_rule_keeps_its_mappings_until_the_operator_resets_them() {
     assert_eq!(site.find_public_address(host, 5000), Some(old_public));
     let new_ip = site.find_public_address(host, 5002).unwrap().ip;
     assert_eq!(new_ip.to_string(), "192.0.2.130");
-    let status =
-        (site.cluster).update_gateway(gateway, |own, now| own.controller.get_config_status(now));
+    let status = (site.cluster).update_gateway(gateway, |own, now| {
+        own.controller.inspect().get_config_status(now)
+    });
     assert_eq!(
         Vec::from_iter(status.unwrap().retired.iter().map(|own| own.flow_count)),
         [1]

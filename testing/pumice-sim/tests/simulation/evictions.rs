@@ -17,7 +17,9 @@ fn get_state(cluster: &TestCluster, endpoint: ProcessId) -> AgentState {
 
 fn preview(cluster: &TestCluster, gateway: ProcessId, target: EvictionTarget) -> EvictionPreview {
     let controller = &cluster.get_gateway(gateway).unwrap().controller;
-    controller.preview_eviction(cluster.read_clock(gateway), target)
+    controller
+        .inspect()
+        .preview_eviction(cluster.read_clock(gateway), target)
 }
 
 fn is_evicted(cluster: &TestCluster, gateway: ProcessId) -> bool {

@@ -51,7 +51,7 @@ fn gateway_that_restarts_with_another_egress_rule_sends_no_segment_to_its_owner(
         site.cluster.send(acceptor, b"early");
         site.cluster.run_for(5 * SECOND);
         let controller = &site.cluster.get_gateway(gateway).unwrap().controller;
-        assert!(controller.get_start_refusal().is_some());
+        assert!(controller.inspect().get_start_refusal().is_some());
         site.cluster.exchange(acceptor, opener);
         let other_address = site.cluster.get_address(other_host);
         let segment_count = count_frames(&site.cluster, |datagram, frame| {

@@ -303,7 +303,7 @@ fn unused_address_can_be_removed_beside_a_thousand_used_ones() {
     result.unwrap().unwrap();
     site.cluster.run_for(7 * SECOND);
     let status = (site.cluster).update_gateway(site.gateways[1], |gateway, now| {
-        gateway.controller.get_config_status(now)
+        gateway.controller.inspect().get_config_status(now)
     });
     assert_eq!(
         status.map(|own| (own.version.generation, own.retired)),

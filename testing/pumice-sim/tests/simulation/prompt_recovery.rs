@@ -149,7 +149,11 @@ fn flow_does_not_back_off_while_its_holder_registers_at_the_only_gateway() {
         cluster.network.remove_rule(outage);
         cluster.wait_until(|cluster| {
             let controller = &cluster.iter_gateways().next().unwrap().controller;
-            (controller.iter_endpoints(cluster.read_clock(gateway))).count() == 1
+            (controller
+                .inspect()
+                .iter_endpoints(cluster.read_clock(gateway)))
+            .count()
+                == 1
         });
         let delay = cluster.wait_until(|cluster| {
             (cluster.get_flow(connection.acceptor).received).ends_with(b"request")

@@ -141,7 +141,7 @@ impl SplitIdentity {
             (AgentState::Fenced, AgentState::Ready)
         );
         let served = cluster.update_gateway(self.old_gateway, |gateway, now| {
-            let endpoints = gateway.controller.iter_endpoints(now);
+            let endpoints = gateway.controller.inspect().iter_endpoints(now);
             Vec::from_iter(endpoints.map(|endpoint| (endpoint.state, endpoint.address)))
         });
         let expected = (EndpointState::Leased, cluster.get_address(self.successor));
@@ -838,7 +838,9 @@ fn gateway_with_an_unset_clock_registers_a_young_survivor_at_once() {
     let gateway = cluster.restart_gateway(gateway);
     cluster.run_for(SECOND);
     let states = cluster.update_gateway(gateway, |gateway, now| {
-        Vec::from_iter((gateway.controller.iter_endpoints(now)).map(|endpoint| endpoint.state))
+        Vec::from_iter(
+            (gateway.controller.inspect().iter_endpoints(now)).map(|endpoint| endpoint.state),
+        )
     });
     assert_eq!(states, Some(vec![EndpointState::Leased]));
 }

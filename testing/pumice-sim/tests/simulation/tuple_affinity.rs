@@ -229,7 +229,7 @@ fn backend_reports_its_bytes_and_drains_until_its_flow_ends() {
     }
     let controller = &site.site.cluster.get_gateway(gateway).unwrap().controller;
     assert_eq!(
-        controller.get_service_bytes()[&pumice_wire::ServiceId::from_name("udp")],
+        controller.inspect().get_service_bytes()[&pumice_wire::ServiceId::from_name("udp")],
         [8192; 2]
     );
 }

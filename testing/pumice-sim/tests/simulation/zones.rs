@@ -288,8 +288,9 @@ fn eviction_of_a_dead_zone_resets_its_flows_and_no_other() {
         EvictionTarget::Zone(get_zone_id(0)),
         site.cluster.read_clock(survivor),
     );
-    let preview =
-        (site.cluster.get_gateway(survivor).unwrap().controller).preview_eviction(now, target);
+    let preview = (site.cluster.get_gateway(survivor).unwrap().controller)
+        .inspect()
+        .preview_eviction(now, target);
     let flow_count: u32 = preview.endpoints.iter().map(|own| own.flow_count).sum();
     assert_eq!((preview.gateways.len(), preview.endpoints.len()), (2, 5));
     assert_eq!(flow_count as usize, FLOW_COUNT);

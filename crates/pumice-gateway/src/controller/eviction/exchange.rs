@@ -57,7 +57,7 @@ impl EvictionExchange {
     }
 
     /// Whether the peer at `control_address` has the log up to `sequence`.
-    pub(super) fn is_acknowledged(&self, control_address: SocketAddr, sequence: u64) -> bool {
+    pub(crate) fn is_acknowledged(&self, control_address: SocketAddr, sequence: u64) -> bool {
         (self.peers.get(&control_address))
             .is_some_and(|peer| peer.acknowledged_sequence >= sequence)
     }
@@ -80,7 +80,7 @@ impl EvictionExchange {
     }
 
     /// Handles a frame whose entries `log` already has. Returns whether its sender needs an answer.
-    pub(super) fn handle_header(&mut self, log: &EvictionLog, header: &EvictionHeader) -> bool {
+    pub(crate) fn handle_header(&mut self, log: &EvictionLog, header: &EvictionHeader) -> bool {
         let (process_id, last_sequence) = (self.process_id, log.get_last_sequence());
         let peer = self.get_or_insert_peer(header.sender);
         if peer.received.process_id != header.log_end.process_id {

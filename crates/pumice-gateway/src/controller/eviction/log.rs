@@ -136,7 +136,7 @@ pub(super) fn compute_min_epoch(
 }
 
 /// The evictions in the result of [`EvictionLog::encode_file`].
-pub(super) fn decode_file(
+pub(crate) fn decode_file(
     bytes: &[u8],
     hash_secret: &Secret,
 ) -> Result<Vec<Eviction>, SettingsError> {
@@ -147,7 +147,7 @@ pub(super) fn decode_file(
 }
 
 /// Decodes consecutive evictions.
-pub(super) fn iter_evictions(mut bytes: &[u8]) -> impl Iterator<Item = Eviction> {
+pub(crate) fn iter_evictions(mut bytes: &[u8]) -> impl Iterator<Item = Eviction> {
     std::iter::from_fn(move || Eviction::read(&mut bytes).ok())
 }
 

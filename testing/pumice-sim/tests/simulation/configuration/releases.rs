@@ -358,7 +358,7 @@ fn preview_names_the_changes_the_refusals_and_the_flows_and_changes_nothing() {
     shared.routes[0].underlay.set_port(1);
     let update = ConfigAction::Apply(shared).into();
     let preview = site.call_gateway(0, |own, now| {
-        own.preview_config_update(now, &update).unwrap()
+        own.inspect().preview_config_update(now, &update).unwrap()
     });
     let keys = Vec::from_iter(preview.changes.iter().map(|change| change.key.as_str()));
     assert_eq!(keys, ["routes[198.51.100.1/32]", "services[192.0.2.1:80]"]);

@@ -108,7 +108,7 @@ fn retirement_of_a_secret_waits_for_every_copy_that_it_has_signed() {
     };
     let list_blockers = |site: &mut Site| {
         site.cluster.run_for(10 * SECOND);
-        let reports = site.call_gateway(0, |own, now| own.get_key_reports(now));
+        let reports = site.call_gateway(0, |own, now| own.inspect().get_key_reports(now));
         reports.find_retirement_blockers(&site.cluster.settings.keys, 2, EndpointCoverage::Count(1))
     };
     site.call_gateway(1, save_config);
@@ -142,6 +142,7 @@ fn endpoint_sends_few_heartbeats_during_a_fetch_and_registers_at_its_end() {
     let is_registered = |cluster: &TestCluster| {
         let controller = &cluster.get_gateway(gateway).unwrap().controller;
         controller
+            .inspect()
             .iter_endpoints(cluster.read_clock(gateway))
             .next()
             .is_some()

@@ -12,7 +12,9 @@ fn find_blockers(
     endpoint_count: u32,
 ) -> Vec<RotationBlocker> {
     let controller = &cluster.get_gateway(gateway).unwrap().controller;
-    let reports = controller.get_key_reports(cluster.read_clock(gateway));
+    let reports = controller
+        .inspect()
+        .get_key_reports(cluster.read_clock(gateway));
     reports.find_retirement_blockers(
         &cluster.settings.keys,
         1,
@@ -114,7 +116,9 @@ fn backup_under_the_previous_secret_blocks_its_retirement_after_the_renewal() {
     retired_keys.retire_outdated_keys();
     let check_reload = |cluster: &TestCluster| {
         let controller = &cluster.get_gateway(gateway).unwrap().controller;
-        controller.check_keys_in_use(cluster.read_clock(gateway), &retired_keys)
+        controller
+            .inspect()
+            .check_keys_in_use(cluster.read_clock(gateway), &retired_keys)
     };
     assert_eq!(
         find_blockers(&cluster, gateway, 1),

@@ -14,7 +14,9 @@ use crate::fixtures::*;
 
 fn get_backend_state(cluster: &TestCluster, gateway: ProcessId) -> EndpointState {
     let controller = &cluster.get_gateway(gateway).unwrap().controller;
-    let mut endpoints = controller.iter_endpoints(cluster.read_clock(gateway));
+    let mut endpoints = controller
+        .inspect()
+        .iter_endpoints(cluster.read_clock(gateway));
     endpoints.next().unwrap().state
 }
 

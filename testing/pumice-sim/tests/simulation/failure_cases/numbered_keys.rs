@@ -88,7 +88,9 @@ fn reload_neither_replaces_nor_drops_a_numbered_key_in_use() {
     open_numbered_flow(&mut cluster, gateway);
     let controller = &cluster.get_gateway(gateway).unwrap().controller;
     for wrong_keys in list_wrong_files(&cluster.settings.keys) {
-        let result = controller.check_keys_in_use(cluster.read_clock(gateway), &wrong_keys);
+        let result = controller
+            .inspect()
+            .check_keys_in_use(cluster.read_clock(gateway), &wrong_keys);
         assert!(matches!(result, Err(KeyInUse::Backups(_))), "{result:?}");
     }
 }

@@ -91,8 +91,9 @@ fn flows_move_between_gateways_with_a_stale_key_file_and_a_current_one() {
 
         cluster.kill(stale[0]);
         let controller = &cluster.get_gateway(stale[1]).unwrap().controller;
-        let result =
-            controller.check_keys_in_use(cluster.read_clock(stale[1]), &cluster.settings.keys);
+        let result = controller
+            .inspect()
+            .check_keys_in_use(cluster.read_clock(stale[1]), &cluster.settings.keys);
         assert_eq!(result, Ok(()));
         cluster.reload_gateway(stale[1]);
         for gateway in [current, stale[1]] {
@@ -243,7 +244,9 @@ fn uptime_permits_no_retirement_after_the_death_of_a_peer_that_knew_more_endpoin
         {
             cluster.run_for(duration * SECOND);
             let controller = &cluster.get_gateway(survivor).unwrap().controller;
-            let reports = controller.get_key_reports(cluster.read_clock(survivor));
+            let reports = controller
+                .inspect()
+                .get_key_reports(cluster.read_clock(survivor));
             let blockers = reports.find_retirement_blockers(&cluster.settings.keys, 1, coverage);
             assert_eq!(!blockers.is_empty(), is_blocked, "{blockers:?}");
         }

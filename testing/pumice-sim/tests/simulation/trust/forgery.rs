@@ -263,6 +263,7 @@ fn endpoint_with_a_credential_of_another_cluster_is_never_registered() {
     let controller = &cluster.get_gateway(gateway).unwrap().controller;
     assert_eq!(
         controller
+            .inspect()
             .get_status(cluster.read_clock(gateway))
             .endpoint_count,
         1

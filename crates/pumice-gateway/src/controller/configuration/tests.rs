@@ -1,0 +1,139 @@
+use pumice_wire::Datagram;
+
+use super::*;
+use crate::ConfigAction;
+use crate::controller::endpoint_directory::Registry;
+use crate::controller::fixture::{Fixture, create_claims, create_outbox, take_datagrams};
+use crate::controller::membership::Membership;
+
+/// A gateway that waits 2 s for an endpoint's copy. Endpoint 7 is registered.
+struct Gateway {
+    fixture: Fixture,
+    registry: Registry,
+    membership: Membership,
+    coordinator: ConfigCoordinator,
+    outboxes: (Outbox, EndpointOutbox),
+}
+
+impl Gateway {
+    fn new(index: u8) -> Self {
+        let mut fixture = Fixture::new(index);
+        (
+            fixture.config.discovery_timeout,
+            fixture.config.expects_peers,
+        ) = (Duration::from_secs(2), false);
+        let (context, hasher) = (fixture.create_context(0), fixture.policy.cookie_hasher);
+        let store = ConfigStore::new(fixture.policy.settings.clone(), 0).unwrap();
+        Self {
+            registry: fixture.create_registry(&[7], 0),
+            membership: Membership::new(&context, hasher),
+            coordinator: ConfigCoordinator::new(&context, store, hasher),
+            outboxes: (create_outbox(), EndpointOutbox::new(&fixture.config)),
+            fixture,
+        }
+    }
+
+    fn call<T>(
+        &mut self,
+        millis: u64,
+        call: impl FnOnce(&mut ConfigCoordinator, &ClusterView<'_>, Outboxes<'_>) -> T,
+    ) -> T {
+        let view = ClusterView {
+            context: &self.fixture.create_context(millis),
+            registry: &self.registry,
+            membership: &self.membership,
+        };
+        call(
+            &mut self.coordinator,
+            &view,
+            (&mut self.outboxes.0, &mut self.outboxes.1),
+        )
+    }
+
+    /// Whether endpoint 7 may have a lease, if it has no copy and no flow.
+    fn admit_new_endpoint(&mut self, millis: u64) -> bool {
+        let receiver =
+            Receiver::for_endpoint(&self.registry.entries.get(&EndpointId(7)).unwrap().endpoint);
+        let heartbeat = Heartbeat::new(create_claims(7), 1, 1);
+        self.call(millis, |own, view, _| {
+            own.admit_endpoint(view, &heartbeat, receiver)
+        })
+    }
+
+    fn count_challenges(&mut self, millis: u64) -> usize {
+        self.call(millis, |own, view, outboxes| {
+            own.send_requests(view, outboxes).len()
+        })
+    }
+
+    fn revoke_endpoint(&mut self, millis: u64) -> Result<(), SettingsError> {
+        let mut shared = self.fixture.policy.settings.shared.clone();
+        shared.revoked_endpoints.insert(EndpointId(9));
+        let update = ConfigAction::Apply(shared).into();
+        self.call(millis, |own, view, _| {
+            own.change_store(view, |store, context| store.apply_update(&update, context))
+        })
+    }
+
+    fn deliver_to(&mut self, receiver: &mut Self) {
+        for datagram in take_datagrams(&mut self.outboxes.0) {
+            for frame in Datagram::parse(&datagram).unwrap().iter_frames() {
+                let frame = &frame.unwrap();
+                (receiver.call(100, |own, view, outboxes| {
+                    own.handle_frame(view, outboxes, frame, None)
+                }))
+                .unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn endpoints_without_a_copy_and_updates_wait_for_the_discovery_timeout() {
+    let mut gateway = Gateway::new(1);
+    assert!(!gateway.admit_new_endpoint(100));
+    assert_eq!(gateway.count_challenges(1999), 0);
+    assert!(matches!(
+        gateway.revoke_endpoint(1999),
+        Err(SettingsError::CatchingUp)
+    ));
+    assert_eq!(
+        [2000, 2001].map(|millis| gateway.count_challenges(millis)),
+        [1, 0]
+    );
+    assert!(gateway.admit_new_endpoint(2001));
+    gateway.revoke_endpoint(2001).unwrap();
+}
+
+#[test]
+fn copy_of_a_peer_ends_the_discovery_and_stops_resets_while_it_is_fetched() {
+    let [mut gateway, mut peer] = [1, 2].map(Gateway::new);
+    peer.count_challenges(2000);
+    peer.revoke_endpoint(2000).unwrap();
+    let address = gateway.fixture.config.control_address;
+    peer.call(2000, |own, view, (outbox, _)| {
+        own.send_summary(view.context, outbox, address)
+    });
+    peer.deliver_to(&mut gateway);
+    assert!(!gateway.admit_new_endpoint(100));
+    assert_eq!(gateway.count_challenges(100), 0);
+    gateway.call(100, |own, view, outboxes| {
+        own.announce_change(view, outboxes)
+    });
+    assert_eq!(gateway.coordinator.current_since, Instant::MAX);
+
+    gateway.deliver_to(&mut peer);
+    peer.deliver_to(&mut gateway);
+    gateway.call(200, |own, view, outboxes| {
+        own.announce_change(view, outboxes)
+    });
+    assert_eq!(
+        gateway.coordinator.store.get_version(),
+        peer.coordinator.store.get_version()
+    );
+    assert_eq!(
+        gateway.coordinator.current_since,
+        Instant::from_micros(200_000)
+    );
+    assert_eq!(gateway.count_challenges(200), 1);
+}
