@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsFd;
+use std::os::unix::process::parent_id;
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -23,6 +24,10 @@ use crate::config::AnnounceConfig;
 /// FRR 8.4 forgets a prefix when any of its routes is deleted, so a change of the rank must end with an
 /// addition. That is a second route, whose metric is higher by this.
 const SECOND_METRIC_OFFSET: u32 = 100;
+
+/// The most threads that a killed process has while it frees its memory: the main one, and the one that does so.
+/// A running gateway has at least six.
+const MAX_EXITING_THREAD_COUNT: usize = 2;
 
 /// The argument with which the gateway's program must call [`run_watchdog`].
 pub const WATCHDOG_COMMAND: &str = "announce-watchdog";
@@ -83,7 +88,7 @@ pub fn run_watchdog() -> io::Result<()> {
 }
 
 fn serve_gateway(channel: &mut Channel) -> io::Result<std::convert::Infallible> {
-    let mut routes = RouteSet::create()?;
+    let (mut routes, gateway_id) = (RouteSet::create()?, parent_id());
     let mut settings = WatchdogSettings::new(&AnnounceConfig::default(), Vec::new());
     let (mut rank, mut silence) = (Rank::Withdrawn, SilenceCounter::default());
     loop {
@@ -100,6 +105,9 @@ fn serve_gateway(channel: &mut Channel) -> io::Result<std::convert::Infallible> 
             rank = Rank::Withdrawn;
             tracing::warn!(timeout = ?settings.timeout, "the gateway is silent, so its routes are withdrawn");
         }
+        if !is_readable && is_gateway_exiting(gateway_id) {
+            return Err(io::Error::other("the gateway has been killed"));
+        }
         if has_new_settings || rank != previous_rank {
             let metrics = rank.get_metric().into_iter();
             let metrics =
@@ -114,5 +122,38 @@ fn serve_gateway(channel: &mut Channel) -> io::Result<std::convert::Infallible> 
             channel.queue_message(&routes.get_failure());
             channel.flush_output()?;
         }
+    }
+}
+
+/// A killed gateway's XDP program forwards until its memory is freed, so a withdrawal in that time loses no packet.
+fn is_gateway_exiting(process_id: u32) -> bool {
+    std::fs::read_dir(format!("/proc/{process_id}/task")).is_ok_and(|threads| {
+        threads.take(MAX_EXITING_THREAD_COUNT + 1).count() <= MAX_EXITING_THREAD_COUNT
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn only_a_process_that_has_lost_its_threads_is_exiting() {
+        let mut child = std::process::Command::new("true").spawn().unwrap();
+        assert!(is_gateway_exiting(child.id()));
+        child.wait().unwrap();
+        // `timeout` decides for a process that `/proc` hides.
+        assert!(!is_gateway_exiting(u32::MAX));
+        let barrier = Barrier::new(MAX_EXITING_THREAD_COUNT + 1);
+        let is_exiting = std::thread::scope(|scope| {
+            for _ in 0..MAX_EXITING_THREAD_COUNT {
+                scope.spawn(|| barrier.wait());
+            }
+            let is_exiting = is_gateway_exiting(std::process::id());
+            barrier.wait();
+            is_exiting
+        });
+        assert!(!is_exiting);
     }
 }
