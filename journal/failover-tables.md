@@ -161,3 +161,25 @@ The documented `ip import-table` had never run. With FRR 8.4.4 on the gateway an
 | SIGKILL | Linux reports no IPv4 route that ends with its device, and FRR still announced it 8 s later. | The watchdog deletes its routes before it exits. |
 
 With both changes and `packaging/frr/gateway.conf`, the router saw all four ranks, and left the gateway 150 to 230 ms after SIGSTOP, SIGKILL or a cut link, on a loaded machine. No test runs FRR.
+
+## A drain that yielded to nobody
+
+A second independent test restarted one gateway of a pair while the other had a fault that clients had not noticed. SIGKILL would have stalled them for 2 s.
+
+| fault | stall | cause |
+|---|---|---|
+| The peer's BIRD was stopped, or its BGP segments were dropped. | 27 to 55 s | `[announce]` withdrew a draining gateway while the membership had a ready peer, and that says nothing of the peer's routes. |
+| The peer dropped forwarded packets. | 29 to 57 s | Draining ranked below the last resort. |
+| A rolling restart included BIRD, and waited for `/ready`. | 1.7 to 3.5 s | the same as the first |
+| The router gave its zone's gateway a higher local preference, and that host stopped forwarding. | unlimited | BGP compares the local preference before the AS path, which alone had the rank. |
+
+| option for the drain | verdict |
+|---|---|
+| Gateways tell each other their rank and their session's state. | The gateway would have to ask BIRD or FRR, and an established session does not show that the router accepts the route. |
+| Withdraw, and announce again if backends' resends continue. | Each drain beside such a peer would still stall every flow once. |
+| **Never withdraw, and rank a drain above the last resort.** | Only the router knows its routes, so it decides. The test for a ready peer is gone. |
+
+A draining gateway with a fault has a fifth rank, so that a drain still moves the traffic when all gateways have that fault. There are two prices. A router that ignores the length of the AS path now loses some packets at the end of a drain; it already defeated the last resort.
+And a drain beside peers with only a partial fault lasts for `drain_timeout`.
+
+A gateway cannot outrank a router's own policy. So every rank but the first now has the community of RFC 8326, which is the standard request for the lowest local preference, and the packaged router file has the preference for a zone together with that exception.

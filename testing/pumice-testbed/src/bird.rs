@@ -16,6 +16,7 @@ const ROUTER_SYSCTL_FILE: &str = include_str!("../../../packaging/bird/router-sy
 pub struct Bird {
     /// Its process.
     pub process: Process,
+    config_path: PathBuf,
     socket_path: PathBuf,
 }
 
@@ -39,6 +40,15 @@ impl Bird {
         Process::spawn_without_fork(&mut birdc).wait_for_success()
     }
 
+    /// Replaces `old` with `new` in its file, and reloads that.
+    pub fn edit_config(&self, old: &str, new: &str) {
+        let text = std::fs::read_to_string(&self.config_path).unwrap();
+        assert!(text.contains(old), "the file lacks {old:?}");
+        std::fs::write(&self.config_path, text.replace(old, new)).unwrap();
+        let output = self.run_command("configure");
+        assert!(output.contains("Reconfigur"), "{output}");
+    }
+
     /// The number of BFD sessions that are up.
     pub fn count_bfd_sessions(&self) -> usize {
         self.run_command("show bfd sessions")
@@ -52,7 +62,7 @@ impl Bird {
         std::fs::write(&path, text).unwrap();
         let _ = std::fs::remove_file(&socket_path);
         let mut command = Command::new("bird");
-        let process = host.spawn(command.arg("-fc").arg(path).arg("-s").arg(&socket_path));
+        let process = host.spawn(command.arg("-fc").arg(&path).arg("-s").arg(&socket_path));
         let task_directory = format!("/proc/{}/task", process.get_id());
         let list_threads = || Vec::from_iter(std::fs::read_dir(&task_directory).unwrap().flatten());
         wait_until("BIRD has its BFD thread", || list_threads().len() > 1);
@@ -62,6 +72,7 @@ impl Bird {
         }
         Self {
             process,
+            config_path: path,
             socket_path,
         }
     }

@@ -256,7 +256,8 @@ impl FailoverSite {
         owners
     }
 
-    fn start_bird(&mut self, index: usize) {
+    /// Starts the BIRD of gateway `index`, if the site has any.
+    pub fn start_bird(&mut self, index: usize) {
         if self.settings.has_bird {
             let (host, [ip, _]) = (&self.gateway_hosts[index], get_host_ips(index + 2));
             let bird = Bird::start_gateway(host, self.get_directory(), [&ip, ROUTER_IP]);

@@ -9,7 +9,7 @@ use pumice_testbed::{
     repeat_after_pause, wait_for_value, wait_until,
 };
 
-use crate::failover_fixture::{ALL_GATEWAYS, FailoverTest};
+use crate::failover_fixture::{ALL_GATEWAYS, FailoverTest, format_drop_policy};
 use crate::fixture::{PROGRAM, assert_echoes};
 
 /// Returns once the client has connections through all gateways.
@@ -141,9 +141,9 @@ fn last_route_notification_is_an_addition_after_a_demotion_and_a_deletion_after_
         });
     };
     test.site.gateway_hosts[0].set_sysctl("net/ipv4/conf/eth0/forwarding", "0");
-    wait_for_notification("192.0.2.1", "metric 103");
+    wait_for_notification("192.0.2.1", "metric 104");
     test.signal_gateway(0, Signal::KILL);
-    wait_for_notification("Deleted", "metric 103");
+    wait_for_notification("Deleted", "metric 104");
 }
 
 #[test]
@@ -151,6 +151,47 @@ fn router_prefers_each_rank_to_the_next() {
     if let Some(mut test) = start_test("") {
         test.run_rank_order();
     }
+}
+
+#[test]
+fn draining_gateway_keeps_its_flows_while_no_peer_forwards() {
+    if let Some(mut test) = start_test("") {
+        test.run_drain_beside_failed_peers();
+    }
+}
+
+/// A rolling restart that includes BIRD has this state, since `/ready` does not show the BGP session.
+#[test]
+fn draining_gateway_keeps_its_flows_until_a_ready_peer_has_a_bgp_session() {
+    let Some(mut test) = start_test("") else {
+        return;
+    };
+    test.enable_long_drains();
+    test.site.gateway_birds.retain(|&index, _| index == 0);
+    test.expect_gateways(&[0]);
+    assert!(test.fetch_page(1, "/ready").starts_with("HTTP/1.1 200"));
+    test.start_drain(0);
+    test.expect_gateways(&[0]);
+    assert_echoes(&test.open_connections(&test.client));
+    test.site.start_bird(1);
+    test.expect_gateways(&[1]);
+}
+
+#[test]
+fn router_prefers_a_gateway_of_its_zone_only_while_that_has_the_first_rank() {
+    let Some(mut test) = start_test("") else {
+        return;
+    };
+    test.enable_long_drains();
+    let bird = test.site.router_bird.as_ref().unwrap();
+    bird.edit_config("ZONE_GATEWAYS = 10.1.0.0/16", "ZONE_GATEWAYS = 10.1.1.2/32");
+    test.expect_gateways(&[0]);
+    test.site.gateway_hosts[0].run(&format_drop_policy("ip6"));
+    test.expect_gateways(&[1, 2]);
+    test.site.gateway_hosts[0].run("nft flush ruleset");
+    test.expect_gateways(&[0]);
+    test.start_drain(0);
+    test.expect_gateways(&[1, 2]);
 }
 
 /// The gateways of a sample of flows before a failure of gateway `index`, during it, and after its return.

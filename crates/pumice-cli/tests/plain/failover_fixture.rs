@@ -155,7 +155,7 @@ impl FailoverTest {
         self.expect_gateways(&[1, 2]);
     }
 
-    /// Gives gateway 0 the rank 2, gateway 1 the rank 3 and gateway 2 the rank 4, and removes them in that order.
+    /// Gives gateway 0 the rank 2, gateway 2 the rank 3 and gateway 1 the rank 4, and removes them in that order.
     pub fn run_rank_order(&mut self) {
         // Both faults affect only IPv6.
         (self.connections).retain(|connection| connection.observed_source.is_ipv4());
@@ -164,16 +164,45 @@ impl FailoverTest {
         self.site.start_gateway(0);
         self.site.gateway_hosts[1].run(&format_drop_policy("ip6"));
         self.signal_gateway(2, Signal::TERM);
-        for (index, rank) in [(0, 2), (1, 3)] {
+        for (index, rank) in [(0, 2), (2, 3), (1, 4)] {
             wait_until("the gateway has its rank", || {
                 (self.fetch_page(index, "/metrics")).contains(&format!("failover_rank {rank}.0"))
             });
         }
-        for index in [0, 1] {
+        for index in [0, 2] {
             self.expect_gateways(&[index]);
             self.site.cut_power(index);
         }
-        self.expect_gateways(&[2]);
+        self.expect_gateways(&[1]);
+    }
+
+    /// Drains a gateway while both peers drop forwarded packets, and then gives it their fault.
+    pub fn run_drain_beside_failed_peers(&mut self) {
+        self.enable_long_drains();
+        for index in [1, 2] {
+            self.site.gateway_hosts[index].run(&format_drop_policy("ip6"));
+        }
+        self.expect_gateways(&[0]);
+        self.start_drain(0);
+        self.expect_gateways(&[0]);
+        assert_echoes(&self.open_connections(&self.client));
+
+        // The fault affects only IPv6.
+        (self.connections).retain(|connection| connection.observed_source.is_ipv4());
+        self.site.gateway_hosts[0].run(&format_drop_policy("ip6"));
+        self.expect_gateways(&[1, 2]);
+        for index in [1, 2] {
+            self.site.cut_power(index);
+        }
+        self.expect_gateways(&[0]);
+    }
+
+    /// Sends SIGTERM to gateway `index`, and waits until it has published another rank than the first.
+    pub fn start_drain(&mut self, index: usize) {
+        self.signal_gateway(index, Signal::TERM);
+        wait_until("the gateway has a worse rank", || {
+            !(self.fetch_page(index, "/metrics")).contains("failover_rank 1.0")
+        });
     }
 
     /// Makes the switch drop the frames that match the nftables expression `condition`.
@@ -183,7 +212,7 @@ impl FailoverTest {
         ));
     }
 
-    fn enable_long_drains(&mut self) {
+    pub fn enable_long_drains(&mut self) {
         self.reload_gateways(
             "cache.capacity",
             "drain_timeout = '1h'\ndrain_quiet_period = '1h'\ncache.capacity",
@@ -326,7 +355,7 @@ impl FailoverTest {
     }
 }
 
-fn format_drop_policy(family: &str) -> String {
+pub fn format_drop_policy(family: &str) -> String {
     format!(
         "nft add table {family} host ; add chain {family} host forward {{ type filter hook forward priority 0 ; policy drop ; }}"
     )

@@ -272,3 +272,10 @@ fn gateway_is_not_ready_before_it_can_claim_an_address() {
         response.contains("starting\nthe gateway is listening for its peers on eth0")
     });
 }
+
+#[test]
+fn draining_gateway_keeps_its_addresses_while_no_peer_forwards() {
+    if let Some(mut test) = start_with_next_hops() {
+        test.run_drain_beside_failed_peers();
+    }
+}

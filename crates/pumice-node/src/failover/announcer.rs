@@ -29,8 +29,6 @@ pub(super) struct Announcer {
     settings: WatchdogSettings,
     watchdog: Option<WatchdogProcess>,
     next_start_time: Instant,
-    rank: Rank,
-    has_ready_peer: bool,
     failure: Option<String>,
 }
 
@@ -48,13 +46,11 @@ impl Announcer {
             settings,
             watchdog: Some(watchdog),
             next_start_time: Instant::ZERO,
-            rank: Rank::Withdrawn,
-            has_ready_peer: false,
             failure: None,
         })
     }
 
-    fn exchange_messages(&mut self) -> io::Result<()> {
+    fn exchange_messages(&mut self, rank: Rank) -> io::Result<()> {
         if self.watchdog.is_none() && read_clock() >= self.next_start_time {
             self.next_start_time = read_clock() + RESTART_INTERVAL;
             self.watchdog = Some(WatchdogProcess::spawn(&self.settings)?);
@@ -70,7 +66,7 @@ impl Announcer {
         if watchdog.silence > REPLY_TIMEOUT {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        watchdog.channel.queue_message(&Request::Rank(self.rank));
+        watchdog.channel.queue_message(&Request::Rank(rank));
         watchdog.channel.flush_output()
     }
 }
@@ -80,7 +76,6 @@ impl Publisher for Announcer {
         let Some(config) = &inputs.config.announce else {
             return;
         };
-        self.has_ready_peer = inputs.has_ready_peer;
         let anycast = (inputs.config.anycast).map(|address| IpNet::from(address.ip()));
         let prefixes = match &config.prefixes {
             Some(prefixes) => Vec::from_iter(prefixes.iter().map(|prefix| prefix.to_canonical())),
@@ -96,12 +91,7 @@ impl Publisher for Announcer {
     }
 
     fn run_turn(&mut self, rank: Rank) -> Duration {
-        self.rank = match rank {
-            // A drain must also empty a gateway whose router ignores the length of the AS path.
-            Rank::Draining if self.has_ready_peer => Rank::Withdrawn,
-            _ => rank,
-        };
-        if let Err(error) = self.exchange_messages() {
+        if let Err(error) = self.exchange_messages(rank) {
             tracing::error!(%error, "the watchdog has failed, and is restarted");
             self.watchdog = None;
             (self.failure).get_or_insert_with(|| format!("the watchdog has failed: {error}"));
@@ -113,7 +103,6 @@ impl Publisher for Announcer {
         PublisherStatus {
             failure: (self.failure.as_ref())
                 .map(|cause| format!("cannot announce routes: {cause}")),
-            rank: Some(self.rank).filter(|&rank| rank == Rank::Withdrawn && self.has_ready_peer),
             ..PublisherStatus::default()
         }
     }

@@ -57,8 +57,6 @@ const STARTING_UPDATE_INTERVAL: Duration = Duration::from_millis(10);
 /// What a [`Publisher`] derives its output from.
 struct Inputs {
     rank: Rank,
-    /// Whether another member of the cluster is ready.
-    has_ready_peer: bool,
     config: Arc<NodeConfig>,
     /// The service and egress addresses in force, if the gateway serves plain peers.
     plain_prefixes: Vec<IpNet>,
@@ -191,6 +189,7 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
         return Ok(());
     };
     let (mut probe_sources, mut was_failing) = (Vec::new(), false);
+    let mut state_before_drain = GatewayState::Starting;
     loop {
         let (config, has_failure) = (node.get_config(), node.find_routing_failure().is_some());
         let links = failover.health.links.lock().clone();
@@ -204,17 +203,17 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
             let plain_prefixes = list_plain_prefixes(&config, controller);
             // A site may have no default route at all, so its lack is no failure.
             let ips = plain_prefixes.iter().map(IpNet::addr);
-            let is_last_resort = controller.is_last_resort()
-                || state == GatewayState::Ready
-                    && !ips
-                        .chain([config.listen.ip()])
-                        .all(|ip| links.has_default_route(ip));
-            let own_address = controller.get_info().data_address;
+            let mut ips = ips.chain([config.listen.ip()]);
+            let is_last_resort = match state {
+                GatewayState::Starting => controller.is_last_resort(),
+                GatewayState::Ready => {
+                    controller.is_last_resort() || !ips.all(|ip| links.has_default_route(ip))
+                }
+                // A drain must not improve the rank of a gateway that is isolated or has not started.
+                GatewayState::Draining => state_before_drain != GatewayState::Ready,
+            };
             let inputs = Inputs {
                 rank: Rank::from_state(state, is_last_resort).demote_if(has_failure),
-                has_ready_peer: controller.get_gateways().iter().any(|gateway| {
-                    gateway.state == GatewayState::Ready && gateway.data_address != own_address
-                }),
                 plain_prefixes,
                 heartbeat_keys: HeartbeatKeys::derive(&controller.get_settings().keys),
                 config,
@@ -223,6 +222,9 @@ pub(crate) async fn run_failover(node: Arc<Node>) -> Result<(), RequestError> {
             (state, inputs)
         };
         let (state, inputs) = node.control.call(read_inputs).await?;
+        if state != GatewayState::Draining {
+            state_before_drain = state;
+        }
         let sources = select_probe_sources(&inputs.plain_prefixes);
         if sources != probe_sources {
             probe_sources = sources.clone();

@@ -10,10 +10,12 @@ pub(crate) enum Rank {
     Ready,
     /// Ready, but without a default route, or possibly on the small side of a partition.
     ReadyLastResort,
+    /// It carries all traffic until it exits, so it yields only to a gateway that can do the same.
+    Draining,
     /// Isolated, or on a host that fails some of its traffic.
     LastResort,
-    /// It forwards until it exits, so it is better than no gateway.
-    Draining,
+    /// Draining too, so that a drain moves the traffic if all gateways have the fault.
+    DrainingLastResort,
     /// Starting or hung. It gets no traffic.
     #[default]
     Withdrawn,
@@ -26,28 +28,24 @@ impl Rank {
             (GatewayState::Ready, false) => Self::Ready,
             (GatewayState::Ready, true) => Self::ReadyLastResort,
             (GatewayState::Starting, true) => Self::LastResort,
-            (GatewayState::Draining, _) => Self::Draining,
+            (GatewayState::Draining, false) => Self::Draining,
+            (GatewayState::Draining, true) => Self::DrainingLastResort,
             (GatewayState::Starting, false) => Self::Withdrawn,
         }
     }
 
     /// A failure never withdraws a gateway, since every other one may have it too.
     pub(super) fn demote_if(self, has_failure: bool) -> Self {
-        match has_failure {
-            true => self.max(Self::LastResort),
-            false => self,
+        match (has_failure, self) {
+            (true, Self::Draining) => Self::DrainingLastResort,
+            (true, _) => self.max(Self::LastResort),
+            (false, _) => self,
         }
     }
 
     /// The metric of the announced routes, from which the routing daemon derives its preference.
     pub(super) fn get_metric(self) -> Option<u32> {
-        match self {
-            Self::Ready => Some(1),
-            Self::ReadyLastResort => Some(2),
-            Self::LastResort => Some(3),
-            Self::Draining => Some(4),
-            Self::Withdrawn => None,
-        }
+        (self != Self::Withdrawn).then_some(self as u32 + 1)
     }
 }
 
@@ -58,11 +56,12 @@ mod tests {
     #[test]
     fn metric_follows_the_state_and_the_failure() {
         for (state, is_last_resort, expected) in [
-            (GatewayState::Ready, false, [Some(1), Some(3)]),
-            (GatewayState::Ready, true, [Some(2), Some(3)]),
-            (GatewayState::Starting, true, [Some(3), Some(3)]),
+            (GatewayState::Ready, false, [Some(1), Some(4)]),
+            (GatewayState::Ready, true, [Some(2), Some(4)]),
+            (GatewayState::Starting, true, [Some(4), Some(4)]),
             (GatewayState::Starting, false, [None, None]),
-            (GatewayState::Draining, false, [Some(4), Some(4)]),
+            (GatewayState::Draining, false, [Some(3), Some(5)]),
+            (GatewayState::Draining, true, [Some(5), Some(5)]),
         ] {
             let rank = Rank::from_state(state, is_last_resort);
             let metrics = [false, true].map(|has_failure| rank.demote_if(has_failure).get_metric());

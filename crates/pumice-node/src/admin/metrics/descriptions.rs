@@ -62,7 +62,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "events" => "Steps of forwarding, handshakes, recoveries and the directory.",
         "failover_floating_addresses" => "Floating addresses that this gateway owns.",
         "failover_rank" => {
-            "1 if the gateway is preferred, 2 to 4 for a last resort, 5 if withdrawn."
+            "1 if the gateway is preferred, 2 to 5 if it drains or has a fault, 6 if withdrawn."
         }
         "flow_log_blocked_workers" => {
             "Workers that cannot write the flow log, and so open no flow."

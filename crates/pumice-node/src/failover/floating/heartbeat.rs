@@ -112,7 +112,7 @@ mod tests {
     fn create_heartbeat() -> Heartbeat {
         Heartbeat {
             sender: GatewayId::from_listen_address("10.1.1.2:7400".parse().unwrap()),
-            rank: Rank::LastResort,
+            rank: Rank::Draining,
             phase: FailbackPhase::Active,
             timeout_millis: 60_000,
             is_urgent: true,
