@@ -31,6 +31,8 @@ The final rule has both. The epoch bound covers what the ordering gateway knows.
 A TUN agent keeps its incarnation when it restarts with another `--zone`. When one was moved into a zone that had been evicted earlier, that eviction reset its flows. The state file and the heartbeat now have the uptime of the change, which also works at a gateway that has never heard the former zone.
 
 The answer to an evicted process carries the bound. Without it, the process ran on for four periods, as it must when a dead predecessor may be the cause, and a restarted TUN agent could not tell that its state file was the problem.
+That bound was at first the highest number, and an agent started a new incarnation only if no gateway had accepted its process. One that restarted behind a partition was accepted there, and exited for good when the partition ended.
+The bound is now the time of the order, which the agent compares with the time at which it resumed the state file. The flows that it has accepted meanwhile belong to the evicted incarnation, and are still reset.
 
 ## Gateways
 

@@ -405,7 +405,8 @@ wire_message! {
         pub host_failure_count: u16 = 15,
         /// The gateway's zone.
         pub zone: crate::ZoneId = 10,
-        /// With [`Verdict::Fenced`]: the receiver is evicted if its epoch is lower.
+        /// With [`Verdict::Fenced`]: the receiver is evicted if its epoch is lower. A process that has resumed
+        /// its incarnation at this cluster time or later may start a new one.
         pub min_epoch: u64 = 11,
     }
 }

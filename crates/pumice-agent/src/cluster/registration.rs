@@ -85,7 +85,9 @@ pub(crate) struct Registration {
     /// Whether a gateway has restarted, or has reported a failure of its host. The caller clears it.
     pub has_new_failure: bool,
     is_leaving: bool,
-    is_evicted: bool,
+    /// Whether the incarnation is evicted, and the order does not concern this process.
+    is_evicted_from_start: bool,
+    resumed_at: Option<Instant>,
     contested_until: Instant,
     first_accepted_at: Option<Instant>,
     /// Whether it was first accepted at least a lease ago, or has been resumed.
@@ -115,7 +117,8 @@ impl Registration {
             is_list_stale: false,
             has_new_failure: false,
             is_leaving: false,
-            is_evicted: false,
+            is_evicted_from_start: false,
+            resumed_at: None,
             contested_until: Instant::ZERO,
             first_accepted_at: None,
             is_settled: false,
@@ -127,6 +130,7 @@ impl Registration {
     /// Records that an earlier process ran as this incarnation. If that one still runs, this one is a clone.
     pub fn mark_resumed(&mut self, now: Instant) {
         self.is_settled = self.epoch.get_fixed_millis().is_some();
+        self.resumed_at = Some(now);
         (self.moved_at_millis, self.takeover) = (self.get_uptime_millis(now), Takeover::Pending);
         (self.zone_changed_at_millis).get_or_insert(self.moved_at_millis);
     }
@@ -205,9 +209,9 @@ impl Registration {
         now < self.contested_until
     }
 
-    /// Whether the incarnation is evicted, and no gateway has accepted this process.
+    /// Whether the incarnation is evicted, and this process has resumed it after the order or was never accepted.
     pub fn is_evicted_from_start(&self) -> bool {
-        self.is_evicted && self.first_accepted_at.is_none()
+        self.is_evicted_from_start
     }
 
     pub fn get_gateway_count(&self) -> usize {
@@ -472,7 +476,10 @@ impl Registration {
                 }
             }
             Verdict::Fenced if self.epoch.get_millis() < ack.min_epoch => {
-                self.is_evicted = true;
+                // Gateways behind a partition lack the eviction, and may have accepted a later process.
+                self.is_evicted_from_start = self.first_accepted_at.is_none()
+                    || (self.resumed_at)
+                        .is_some_and(|time| self.get_cluster_time_millis(time) >= ack.min_epoch);
                 return Some(AgentState::Fenced);
             }
             Verdict::Fenced => {

@@ -3,6 +3,8 @@
 use std::io::Write;
 use std::time::{Duration, Instant};
 
+use pumice_testbed::wait_until;
+
 use crate::fixture::*;
 use crate::streams::assert_reset;
 
@@ -108,4 +110,26 @@ fn eviction_of_a_zone_resets_its_waiting_clients() {
     assert_echoes(&connections);
     set_cut(&site, "delete");
     assert_eq!(second.process.wait_for_exit().code(), Some(3));
+}
+
+#[test]
+fn agent_that_restarts_behind_the_cut_after_its_eviction_starts_a_new_incarnation() {
+    let Some((site, [_first, mut second], _connections)) = start_zones() else {
+        return;
+    };
+    set_cut(&site, "add");
+    second.process.kill();
+    // The command returns without waiting for a gateway that no longer reports.
+    std::thread::sleep(Duration::from_secs(5));
+    site.run_pumice("evict --endpoint 2 --admin unix:0.sock");
+    site.restart_endpoint(&mut second);
+    second.process.wait_for_output("the agent is ready");
+    site.route_through(&[1]);
+    assert_echoes(&open_connections(&site, 2));
+    set_cut(&site, "delete");
+    second.process.wait_for_output("starting a new one");
+    second.process.wait_for_nth_line("the agent is ready", 2);
+    wait_until("the backend takes flows again", || {
+        site.connect(SERVICES[0]).server_id == 2
+    });
 }

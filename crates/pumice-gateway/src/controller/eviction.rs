@@ -155,8 +155,9 @@ impl Evictor {
             let age =
                 now - entry.report.arrived_at + Duration::from_millis(entry.report.uptime_millis);
             let start_millis = cluster_time_millis.saturating_sub(age.as_millis() as u64);
-            entry.endpoint.epoch
-                < compute_min_epoch(&eviction, start_millis, entry.report.zone_changed_at_millis)
+            let (epoch, changed_at_millis) =
+                (entry.endpoint.epoch, entry.report.zone_changed_at_millis);
+            epoch < compute_min_epoch(&eviction, (epoch, start_millis), changed_at_millis)
         };
         for endpoint_id in Vec::from_iter(ids) {
             directory

@@ -55,7 +55,7 @@ impl EvictionLog {
         evictions.fold(0, |epoch, eviction| {
             epoch.max(compute_min_epoch(
                 eviction,
-                start_millis,
+                (heartbeat.epoch, start_millis),
                 heartbeat.zone_changed_at_millis,
             ))
         })
@@ -117,9 +117,10 @@ impl EvictionLog {
 /// The lowest epoch that `eviction` leaves to a process whose uptime began at `start_millis`. That is read on
 /// the clock of a gateway that has the eviction, whereas the epoch may be from one that was behind.
 /// An incarnation that has changed its zone has kept its epoch, so only the time of the change counts for a zone.
+/// The time of the order tells a restarted TUN agent whether only its state file is evicted.
 pub(super) fn compute_min_epoch(
     eviction: &Eviction,
-    start_millis: u64,
+    (epoch, start_millis): (u64, u64),
     zone_changed_at_millis: u64,
 ) -> u64 {
     let (start_millis, min_epoch) = match eviction.target {
@@ -130,7 +131,7 @@ pub(super) fn compute_min_epoch(
     };
     let age_millis = eviction.ordered_at_millis.saturating_sub(start_millis);
     match Duration::from_millis(age_millis) > START_MARGIN {
-        true => u64::MAX,
+        true => eviction.ordered_at_millis.max(epoch.saturating_add(1)),
         false => min_epoch,
     }
 }
@@ -205,9 +206,13 @@ pub(super) mod tests {
 
     #[test]
     fn process_that_started_over_a_second_before_the_order_is_evicted_with_any_epoch() {
-        let log = create_log([create_eviction(7, 90_000)]);
-        let epochs = [11_000, 11_001].map(|uptime| get_min_epoch(&log, 7, ZoneId::NONE, uptime));
-        assert_eq!(epochs, [90_000, u64::MAX]);
+        let eviction = Eviction {
+            min_epoch: 80_000,
+            ..create_eviction(7, 90_000)
+        };
+        let epochs = [(95_000, 89_000), (95_000, 88_999), (85_000, 88_999)]
+            .map(|process| compute_min_epoch(&eviction, process, 0));
+        assert_eq!(epochs, [80_000, 95_001, 90_000]);
     }
 
     fn create_zone_eviction(millis: u64) -> Eviction {
@@ -228,7 +233,7 @@ pub(super) mod tests {
             heartbeat.zone_changed_at_millis = changed_at_millis;
             log.get_min_epoch(&heartbeat, 100_000)
         });
-        assert_eq!(epochs, [u64::MAX, u64::MAX, 0, u64::MAX]);
+        assert_eq!(epochs, [50_000, 50_000, 0, 50_000]);
     }
 
     #[test]
