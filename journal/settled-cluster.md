@@ -31,3 +31,16 @@ The checker of the plain seeds is unchanged, and 3,000 of them pass.
 
 A longer partition still resets live flows, and a cluster of new gateways still waits. In both cases the gateway has the inputs of a dead holder, so `docs/guarantees.md` states them as limits.
 The expected-failure test of the second had been vacuous: its backend started before the gateway, got no seed, and never registered. Asserting that the RST does come showed that.
+
+## A peer that returns
+
+An independent test isolated a gateway for 5 s while another zone died. That zone's eviction then reset its flows after 39 s instead of 1.8 s, with a `holder_timeout` of 40 s: no agreement ended the wait after a loss.
+
+| option | verdict |
+|---|---|
+| Any agreement at the lost address ends the wait. | A successor does not know what only its predecessor had heard. The model resets a live flow without the rule `OnlySameProcessReturns`. |
+| The same process ends it, with the same endpoints and contacts. | It may have met a new gateway behind the partition, and lost it. That one's backends are in no list. |
+| Adopt the returned peer's own wait. | Each side then waits for the other's loss of itself. |
+| **The same process ends it, if it has also lost the same other processes.** | Chosen. `History` has a second sum, of 8 bytes. |
+
+So the wait after a crash and a restart remains, as a limit. The successor has the same inputs as when its predecessor alone had heard a backend that is now paused. An eviction of the crashed process, before its restart, ends it.

@@ -496,6 +496,7 @@ local frames = {
     [122] = { "History", {
         define_hex("process_id", 8), define_hex("digest", 8), define_integer("history_wait_millis", 4),
         define_hex("process_id_sum", 8),
+        define_hex("lost_id_sum", 8),
     } },
     [135] = { "SuspectedEndpoints", {
         define_repetition(define_group("suspicion", {

@@ -360,8 +360,9 @@ frames! {
     /// that the sender has recently seen them accept.
     ServiceDigests = 121 { process_id: u64, services: &'a [u8] }
     /// Behind a [`Frame::DirectoryDigest`]: the list with `digest` is complete after `wait_millis`, unless one of
-    /// the sender's peers, whose process identifiers sum to `process_id_sum`, is lost.
-    History = 122 { process_id: u64, digest: u64, wait_millis: u32, process_id_sum: u64 }
+    /// the sender's peers, whose process identifiers sum to `process_id_sum`, is lost. Those that it has lost
+    /// and still waits for sum to `lost_id_sum`.
+    History = 122 { process_id: u64, digest: u64, wait_millis: u32, process_id_sum: u64, lost_id_sum: u64 }
     /// Between control addresses: a watcher's [`Suspicion`](crate::Suspicion)s.
     SuspectedEndpoints = 135 { suspicions: &'a [u8] }
     /// Between control addresses: the sender's [`ConfigSummary`](crate::ConfigSummary).

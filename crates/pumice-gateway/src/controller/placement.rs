@@ -4,6 +4,7 @@ mod backend_pools;
 mod directory_digest;
 mod holder_list;
 mod peer_agreement;
+mod peer_losses;
 mod recent_draws;
 mod underload;
 mod zone_weights;
@@ -286,6 +287,7 @@ impl Placement {
             wait_millis,
             process_id_sum: (digest.iter_contact_ids(context.config.heartbeat_period))
                 .fold(0, u64::wrapping_add),
+            lost_id_sum: digest.sum_lost_ids(context.config.heartbeat_period),
         };
         for peer in peers.iter() {
             for frame in [&digest_frame, &history_frame].into_iter().chain(frames) {
@@ -321,11 +323,12 @@ impl Placement {
                 digest,
                 wait_millis,
                 process_id_sum,
+                lost_id_sum,
             } => own_digest.handle_history(
                 config.heartbeat_period,
                 (self.process_id, process_id),
                 (digest, now + Duration::from_millis(wait_millis.into())),
-                process_id_sum,
+                (process_id_sum, lost_id_sum),
             ),
             Frame::SilentBackends {
                 process_id,

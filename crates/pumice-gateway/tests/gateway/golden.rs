@@ -316,7 +316,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::DatagramYield { tuple, reservation: 7 },
         Frame::DatagramRecheck { tuple, offer: flow_offer },
         Frame::DatagramHeld { token: udp_token, return_count: 1, service_id: flow_offer.threshold.service_id, info: Default::default(), packet: &udp_packet },
-        Frame::History { process_id: 9, digest: token, wait_millis: 60_000, process_id_sum: 7 },
+        Frame::History { process_id: 9, digest: token, wait_millis: 60_000, process_id_sum: 7, lost_id_sum: 6 },
         Frame::ServiceRequest { gateway: address, sequence: 3 },
         Frame::ServicePage { range: (3, 5), rows: &encode_body((service_row, ServiceRow { service_id: ServiceId(2), ..Default::default() })) },
         Frame::DatagramIdentified { token: udp_token, return_count: 1, offer: pumice_wire::ConnectionOffer { service_id: flow_offer.threshold.service_id, idle_seconds: 300, id: Some([7; 16]), is_unclaimed: true }, info: Default::default(), packet: &udp_packet },

@@ -38,6 +38,8 @@ enum Rule {
     WaitRestartsEvidence,
     /// The eviction of a peer restores only the history that its loss has interrupted.
     EvictionKeepsColdStart,
+    /// The agreement of a crashed peer's successor does not settle the cluster.
+    OnlySameProcessReturns,
 }
 
 /// One of two successive connections on the tuple. The earlier one's holder is another, ended backend.
@@ -110,6 +112,8 @@ struct State {
     does_peer_cover_flow: bool,
     has_peer_full_history: bool,
     is_peer_dead: bool,
+    /// The peer runs behind a partition, for less than `holder_timeout`.
+    is_peer_cut_off: bool,
     /// The backend's state when the RST was sent.
     reset_state: Option<Backend>,
 }
@@ -131,6 +135,8 @@ enum Action {
     ReceiveSuspicion,
     DrainPeer,
     KillPeer,
+    CutOffPeer,
+    ReconnectPeer,
     EvictPeer,
     RestartGateway,
     ForwardReply(Connection),
@@ -157,6 +163,7 @@ struct PlainResets {
 impl PlainResets {
     fn may_reset(&self, state: &State) -> bool {
         let (own, lease) = (&state.own, state.leases[OWN]);
+        let is_peer_lost = state.is_peer_dead || state.is_peer_cut_off;
         let is_met = |rules: &[(Rule, bool)]| {
             (rules.iter()).all(|&(rule, holds)| holds || Some(rule) == self.omitted_rule)
         };
@@ -165,7 +172,7 @@ impl PlainResets {
             && is_met(&[
                 (
                     Rule::RecentBoundIsNewer,
-                    state.is_peer_dead || own.has_later_peer_draws,
+                    is_peer_lost || own.has_later_peer_draws,
                 ),
                 (
                     Rule::WindowsCoverReport,
@@ -188,14 +195,11 @@ impl PlainResets {
                 Rule::ThresholdsAreNewer,
                 lease != Lease::Valid || own.has_later_heartbeat || uses_recent_draws,
             ),
-            (
-                Rule::PeersAgree,
-                state.is_peer_dead || own.has_later_agreement,
-            ),
+            (Rule::PeersAgree, is_peer_lost || own.has_later_agreement),
             (Rule::GatewayHasFullHistory, own.has_full_history),
             (
                 Rule::PeerBoundIsNewer,
-                !is_silent || state.is_peer_dead || own.has_later_bound,
+                !is_silent || is_peer_lost || own.has_later_bound,
             ),
             (
                 Rule::NoPeerLostSinceReport,
@@ -203,7 +207,7 @@ impl PlainResets {
             ),
             (
                 Rule::DisagreementOutlivesPeer,
-                !state.is_peer_dead || !own.is_peer_disagreeing,
+                !is_peer_lost || !own.is_peer_disagreeing,
             ),
         ];
         let has_holder_ended = match own.cached_connection {
@@ -253,12 +257,22 @@ impl Model for PlainResets {
             add_action(Action::LapseLease(gateway), leases[gateway] == Lease::Valid);
             add_action(
                 Action::CompleteHistory(gateway),
-                is_noticed || backend != Backend::HoldsFlow,
+                !state.is_peer_cut_off && (is_noticed || backend != Backend::HoldsFlow),
             );
         }
-        add_action(Action::ReceiveDigest, !state.is_peer_dead);
-        add_action(Action::ReceiveBound, leases[PEER] == Lease::Lapsed);
-        add_action(Action::ReceiveRecentDraws, !state.is_peer_dead);
+        let is_peer_heard = !state.is_peer_dead && !state.is_peer_cut_off;
+        add_action(Action::ReceiveDigest, is_peer_heard);
+        add_action(
+            Action::ReceiveBound,
+            is_peer_heard && leases[PEER] == Lease::Lapsed,
+        );
+        add_action(Action::ReceiveRecentDraws, is_peer_heard);
+        add_action(Action::CutOffPeer, is_peer_heard);
+        add_action(
+            Action::ReconnectPeer,
+            state.is_peer_cut_off
+                || state.is_peer_dead && self.omitted_rule == Some(Rule::OnlySameProcessReturns),
+        );
         add_action(Action::ToggleOtherServices, true);
         add_action(Action::ReceiveSuspicion, leases == [Lease::Valid; 2]);
         add_action(Action::KillPeer, !state.is_peer_dead);
@@ -272,7 +286,10 @@ impl Model for PlainResets {
         );
         add_action(
             Action::DrainPeer,
-            leases[OWN] == leases[PEER] || own.is_peer_disagreeing || !own.has_full_history,
+            !state.is_peer_cut_off
+                && (leases[OWN] == leases[PEER]
+                    || own.is_peer_disagreeing
+                    || !own.has_full_history),
         );
         add_action(Action::RestartGateway, true);
         // The earlier connection's holder may outlive its client's end of it.
@@ -333,7 +350,10 @@ impl Model for PlainResets {
             Action::ReceiveDigest => {
                 let is_service_equal = state.leases[OWN] == state.leases[PEER];
                 own.is_peer_disagreeing = !is_service_equal || state.do_other_services_differ;
-                own.has_full_history |= !own.is_peer_disagreeing && state.has_peer_full_history;
+                if !own.is_peer_disagreeing {
+                    own.has_full_history |=
+                        std::mem::take(&mut own.is_unsettled) || state.has_peer_full_history;
+                }
                 let is_agreed = match self.omitted_rule {
                     Some(Rule::DigestIsOfOwnService) => !state.do_other_services_differ,
                     _ => is_service_equal,
@@ -360,8 +380,14 @@ impl Model for PlainResets {
                 own.is_candidate_at_peer = state.does_peer_cover_flow;
                 own.has_later_bound = own.has_segment;
             }
+            Action::CutOffPeer => {
+                own.is_unsettled |= std::mem::take(&mut own.has_full_history);
+                (state.is_peer_cut_off, own.has_report_since_peer_loss) = (true, false);
+            }
+            Action::ReconnectPeer => (state.is_peer_cut_off, state.is_peer_dead) = (false, false),
             Action::DrainPeer | Action::KillPeer => {
-                own.is_unsettled = own.has_full_history;
+                own.is_unsettled |= own.has_full_history;
+                state.is_peer_cut_off = false;
                 own.has_full_history &= action == Action::DrainPeer
                     || self.omitted_rule == Some(Rule::ClusterIsSettled);
                 (own.peer_draws, state.recent_draws[PEER]) = Default::default();
@@ -439,6 +465,7 @@ fn each_rule_for_a_plain_reset_is_needed() {
         SequenceTagMatches,
         WaitRestartsEvidence,
         EvictionKeepsColdStart,
+        OnlySameProcessReturns,
     ] {
         assert_counterexample(
             PlainResets {

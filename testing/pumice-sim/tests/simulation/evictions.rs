@@ -2,7 +2,7 @@
 
 use pumice_agent::{AgentState, FlowError};
 use pumice_gateway::{Event, EvictionPreview};
-use pumice_sim::{Connection, End, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_sim::{Connection, End, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{EndpointId, EvictionTarget, GatewayState};
 
 use crate::fixtures::{assert_no_reset, clear_caches};
@@ -227,6 +227,79 @@ fn eviction_of_a_crashed_gateway_ends_the_wait_for_a_plain_reset() {
             "{delay} s"
         );
     }
+}
+
+/// Cuts the links between `process` and `others` in both directions.
+fn cut_links(cluster: &mut TestCluster, process: ProcessId, others: &[ProcessId]) -> Vec<RuleId> {
+    let links = (others.iter()).flat_map(|&other| [(process, other), (other, process)]);
+    Vec::from_iter(links.map(|(sender, receiver)| cluster.cut_link(sender, receiver)))
+}
+
+#[test]
+fn gateway_that_has_returned_from_a_partition_delays_no_reset() {
+    for gateway_index in [0, 1] {
+        let (mut site, connection) = create_plain_flow(Site::new());
+        let [first, second] = site.gateways;
+        let rules = cut_links(&mut site.cluster, second, &[first]);
+        site.cluster.run_for(5 * SECOND);
+        (rules.into_iter()).for_each(|rule| site.cluster.network.remove_rule(rule));
+        site.cluster.run_for(5 * SECOND);
+        site.cluster.kill(connection.acceptor.process);
+        site.cluster.evict(first, BACKEND);
+        clear_caches(&mut site.cluster, site.gateways[gateway_index]);
+        site.route_through(gateway_index);
+        let error = send_request(&mut site.cluster, connection.opener);
+        assert_eq!(error, Some(FlowError::ResetByPeer), "{gateway_index}");
+    }
+}
+
+#[test]
+fn gateway_that_has_returned_from_a_pause_delays_no_reset() {
+    let (mut site, connection) = create_plain_flow(Site::new());
+    let [first, second] = site.gateways;
+    site.cluster.set_paused(second, true);
+    site.cluster.kill(connection.acceptor.process);
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.evict(first, BACKEND);
+    site.cluster.set_paused(second, false);
+    site.route_through(1);
+    site.cluster.run_for(5 * SECOND);
+    let error = send_request(&mut site.cluster, connection.opener);
+    assert_eq!(error, Some(FlowError::ResetByPeer));
+}
+
+/// The crashed process may have been the only one to hear a backend that is now paused.
+#[test]
+fn successor_of_a_crashed_gateway_does_not_end_the_wait_for_a_reset() {
+    let (mut site, connection) = create_plain_flow(Site::new());
+    let [first, second] = site.gateways;
+    site.cluster.restart_gateway(first);
+    site.cluster.run_for(10 * SECOND);
+    site.cluster.kill(connection.acceptor.process);
+    site.cluster.evict(second, BACKEND);
+    site.route_through(1);
+    assert_eq!(send_request(&mut site.cluster, connection.opener), None);
+    site.cluster.run_for(55 * SECOND);
+    let error = site.cluster.get_flow(connection.opener).error;
+    assert_eq!(error, Some(FlowError::ResetByPeer));
+}
+
+#[test]
+fn returned_gateway_does_not_end_the_wait_if_it_has_lost_one_that_started_behind_the_partition() {
+    let (mut site, connection) = create_plain_flow(Site::new());
+    let [first, second] = site.gateways;
+    let rules = cut_links(&mut site.cluster, first, &[second]);
+    let [third] = site.cluster.add_gateways();
+    cut_links(&mut site.cluster, first, &[third]);
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.kill(third);
+    site.cluster.run_for(5 * SECOND);
+    (rules.into_iter()).for_each(|rule| site.cluster.network.remove_rule(rule));
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.kill(connection.acceptor.process);
+    site.cluster.evict(first, BACKEND);
+    clear_caches(&mut site.cluster, first);
+    assert_eq!(send_request(&mut site.cluster, connection.opener), None);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! That needs a complete list of the endpoints that may offer the flow's service. Gateways compare digests
 //! of their lists, and one that has just started must first listen for `holder_timeout`, or have the list
-//! and the contacts of a peer that has. After the loss of a peer, the cluster is **unsettled** for that long too: a partition may hide new
+//! and the contacts of a peer that has. After the loss of a peer, the cluster is **unsettled** for that long too, or until that process returns: a partition may hide new
 //! endpoints. A list is also complete where a peer's differs only by lacking endpoints or leases.
 //!
 //! It also needs thresholds that cover the flow. Those come from later heartbeats or, where heartbeats
@@ -17,6 +17,7 @@ use pumice_wire::{EndpointId, Instant, ServiceId};
 
 use super::holder_list::{HolderList, Member};
 use super::peer_agreement::{PeerAgreement, ServiceReport};
+use super::peer_losses::{MAX_LOSS_AGE, PeerLoss, PeerLosses};
 use super::recent_draws::RecentDraws;
 use crate::SharedConfig;
 use crate::controller::CONTACT_PERIOD_COUNT;
@@ -27,9 +28,6 @@ use crate::plain::{DrawBound, HolderIndex};
 
 /// A bound of recent draws is not used if it would make more of a service's backends candidates.
 const MAX_ADDED_CANDIDATE_COUNT: u64 = 256;
-
-/// Exceeds the longest `holder_timeout` that a service may have.
-const MAX_LOSS_AGE: Duration = Duration::from_hours(25);
 
 /// The backends of one service, during [`DirectoryDigest::build_index`].
 struct ServiceEvidence {
@@ -63,9 +61,7 @@ pub(crate) struct DirectoryDigest {
     pub(super) recent_draws: RecentDraws,
     holder_timeout: Duration,
     full_history_at: Instant,
-    /// For each control address, when the latest peer that was lost without a drain or an eviction was last
-    /// heard, and `holder_timeout` after that loss. No agreement ends such a wait.
-    losses: BTreeMap<Option<SocketAddr>, (Instant, Instant)>,
+    losses: PeerLosses,
     updated_at: Instant,
     /// A gateway that is out of contact is taken to forward no SYN-ACK after this time.
     contact_complete_at: Instant,
@@ -82,7 +78,7 @@ impl DirectoryDigest {
             recent_draws: RecentDraws::default(),
             holder_timeout,
             full_history_at: now + holder_timeout,
-            losses: BTreeMap::new(),
+            losses: PeerLosses::default(),
             updated_at: now,
             contact_complete_at: now + holder_timeout,
             unheard_at: now,
@@ -127,7 +123,7 @@ impl DirectoryDigest {
 
     /// From then on, the history is full and the cluster settled.
     fn get_settled_history_time(&self) -> Instant {
-        let settled_times = self.losses.values().map(|&(_, settled_at)| settled_at);
+        let settled_times = self.losses.iter().map(|loss| loss.settled_at);
         settled_times.fold(self.full_history_at, Instant::max)
     }
 
@@ -137,7 +133,7 @@ impl DirectoryDigest {
         let is_kept =
             |address, heard_at| address != Some(control_address) || heard_at >= heard_before;
         (self.peers).retain(|_, peer| is_kept(peer.control_address, peer.heard_at));
-        (self.losses).retain(|&address, &mut (heard_at, _)| is_kept(address, heard_at));
+        (self.losses).retain(|loss| is_kept(loss.control_address, loss.heard_at));
         self.contact_complete_at =
             (self.contact_complete_at).max(heard_before + self.holder_timeout);
     }
@@ -151,24 +147,37 @@ impl DirectoryDigest {
         contacts.map(|(&process_id, _)| process_id)
     }
 
+    /// The sum of the identifiers of the lost processes that still unsettle the cluster, and are not heard again.
+    pub fn sum_lost_ids(&self, period: Duration) -> u64 {
+        let losses = (self.losses.iter()).filter(|loss| self.updated_at < loss.settled_at);
+        (losses.map(|loss| loss.process_id))
+            .filter(|&lost_id| self.iter_contact_ids(period).all(|id| id != lost_id))
+            .fold(0, u64::wrapping_add)
+    }
+
     /// Adopts the history of the peer `process_id` once this gateway has the list with `digest`.
     ///
     /// That history holds only while the processes of `process_id_sum` run, since each may know an endpoint that
     /// it has not reported yet. So they must be the ones whose loss this gateway, `own_id`, would count.
+    ///
+    /// If the peer was lost, and has itself lost only the same processes, its partition has hidden nothing.
     pub fn handle_history(
         &mut self,
         period: Duration,
         (own_id, process_id): (u64, u64),
         (digest, complete_at): (u64, Instant),
-        process_id_sum: u64,
+        (process_id_sum, lost_id_sum): (u64, u64),
     ) {
         let other_ids = self.iter_contact_ids(period).filter(|&id| id != process_id);
         let unknown_sum = other_ids.fold(process_id_sum, u64::wrapping_sub);
+        let has_same_losses = lost_id_sum == self.sum_lost_ids(period);
         if let Some(peer) = self.peers.get_mut(&process_id) {
             // The peer may not have heard this gateway yet.
-            peer.history = [0, own_id]
-                .contains(&unknown_sum)
-                .then_some((digest, complete_at));
+            peer.history = [0, own_id].contains(&unknown_sum).then_some((
+                digest,
+                complete_at,
+                has_same_losses,
+            ));
             self.match_digests();
         }
     }
@@ -273,13 +282,16 @@ impl DirectoryDigest {
     /// Call it after `holders` have changed.
     pub fn match_digests(&mut self) {
         let service_ids = self.holders.take_changed_services();
-        for peer in self.peers.values_mut() {
+        for (&process_id, peer) in &mut self.peers {
             let own = self.holders.get_listing(None);
             peer.agreement.match_digest(own);
-            if let Some((_, complete_at)) =
-                peer.history.take_if(|(digest, _)| *digest == own.digest)
+            if let Some((_, complete_at, has_same_losses)) =
+                peer.history.take_if(|(digest, ..)| *digest == own.digest)
             {
                 self.full_history_at = self.full_history_at.min(complete_at);
+                if has_same_losses {
+                    self.losses.record_return(process_id, peer.heard_at);
+                }
             }
             for &service_id in &service_ids {
                 if let Some(service) = peer.services.get_mut(&service_id) {
@@ -295,14 +307,18 @@ impl DirectoryDigest {
         if was_paused || is_isolated {
             self.full_history_at = now + self.holder_timeout;
         }
-        for peer in self.peers.values().filter(|peer| !peer.is_draining) {
+        for (&process_id, peer) in self.peers.iter().filter(|(_, peer)| !peer.is_draining) {
             let lost_at = peer.heard_at + contact_timeout;
             if lost_at <= now {
-                let loss = self.losses.entry(peer.control_address).or_default();
-                *loss = (peer.heard_at, lost_at + self.holder_timeout).max(*loss);
+                self.losses.insert(PeerLoss {
+                    control_address: peer.control_address,
+                    process_id,
+                    heard_at: peer.heard_at,
+                    settled_at: lost_at + self.holder_timeout,
+                });
             }
         }
-        (self.losses).retain(|_, &mut (heard_at, _)| now - heard_at < MAX_LOSS_AGE);
+        (self.losses).retain(|loss| now - loss.heard_at < MAX_LOSS_AGE);
         let peer_count = self.peers.len();
         // A peer that left in disagreement may have been the only one to hear some endpoint.
         self.peers
@@ -432,8 +448,8 @@ impl DirectoryDigest {
         }
         // Peers that fall silent together with backends may show that this gateway is the one that is cut off.
         let recent_losses =
-            (self.losses.values()).filter(|loss| now < loss.0 + contact_timeout * 2);
-        if let Some(heard_at) = recent_losses.map(|&(heard_at, _)| heard_at).min() {
+            (self.losses.iter()).filter(|loss| now < loss.heard_at + contact_timeout * 2);
+        if let Some(heard_at) = recent_losses.map(|loss| loss.heard_at).min() {
             let members = silent_members
                 .iter()
                 .filter(|own| heard_at < own.lease_end + contact_timeout);

@@ -72,8 +72,8 @@ pub(super) struct PeerAgreement {
     pub control_address: Option<SocketAddr>,
     pub is_draining: bool,
     /// The digest of the peer's list and the time from which that is complete, until this gateway has had the
-    /// same list.
-    pub history: Option<(u64, Instant)>,
+    /// same list. The flag says whether both have lost the same other processes.
+    pub history: Option<(u64, Instant, bool)>,
     /// On all endpoints.
     pub agreement: Agreement,
     pub services: HashMap<ServiceId, PeerService>,
