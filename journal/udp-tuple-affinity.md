@@ -77,11 +77,12 @@ Seeds 0 to 1399 then passed, each with six of ten kinds of fault.
 
 ### A backend that was given up
 
-After `holder_timeout`, gateways confirm records without a silent backend. If that one returned, a tuple had two confirmed records, and no lookup ever asked both. Making a record provisional is always safe, so the backend now does that for all its records whenever it may have been given up: at a restart, and when a gateway answers that has not done so for 20 s. A starting gateway is exempt if another has answered meanwhile, so that adding gateways costs no lookups. The rule for each gateway covers a partition in which both sides kept one.
+After `holder_timeout`, gateways confirm records without a silent backend. If that one returned, a tuple had two confirmed records, and no lookup ever asked both. Making a record provisional is always safe, so the backend now does that for all its records whenever it may have been given up: at a restart, and when a gateway answers that has not done so for 20 s. The rule for each gateway covers a partition in which both sides kept one. The model lets a backend revoke at any step, and its properties hold in 2,915,270 states.
+A gateway that has run for less than 20 s is exempt if another has answered meanwhile, so that adding gateways costs no lookups. The first version exempted those in the state *starting*. But if all gateways are replaced at once, the new ones are ready before any backend finds them, so every record became provisional just before the storm. The answer now has a flag, which fits the padding because it never accompanies `min_epoch`.
 
 | how the backend knows the timeout | why not |
 |---|---|
-| In each heartbeat's answer | Every heartbeat of every site is padded to the longest answer |
+| In each heartbeat's answer | Every heartbeat of every site is padded to the longest answer, and each service may have its own timeout |
 | In the opening | It is stale after an edit during the absence |
 | Revoking as soon as a gateway may skip it, after 4.5 s | Any brief outage of all gateways would end in a storm of provisional records, each of which asks all candidates |
 | **A constant, which gateways also wait for** | Chosen. A `holder_timeout` below it only keeps records provisional for longer |

@@ -38,7 +38,7 @@ Keeping the groups would have given equal bytes, at the price of a third kind of
 | Watchers | 11 | | 135 to 139 | A heartbeat promises the next one within a shorter period, and a watcher broadcasts a suspicion. |
 | Over 255 gateways | 12 | | | Reserved for `answering_gateway_count` as 16 bits, and not built. The positional byte saturates, also at every endpoint of version 0.3, so a gateway takes 255 for a partition. |
 | Any number of services | 13 | 13 | 140 to 144 | The digest of a [table of offers and thresholds](service-tables.md), whose changes precede the heartbeat in pages. The positional lists are then empty. The answer tag is unused. |
-| UDP and ping | 14 and 15 | 14 | 150 to 169 | The tags are unused: the thresholds for UDP share the list of TCP's, and any accepted heartbeat acknowledges them. Frames for parts of a datagram, direct delivery, reservation, opening and grants. A sealed record marks the protocol with a flag. |
+| UDP and ping | 14 and 15 | 14 | 150 to 169 | The heartbeat's tags are unused, and the answer's says that the gateway may have confirmed records without its receiver. The thresholds for UDP share the list of TCP's, and any accepted heartbeat acknowledges them. Frames for parts of a datagram, direct delivery, reservation, opening and grants. A sealed record marks the protocol with a flag. |
 | Use of egress rules | 16 | | | A host's flows and refusals on its five fullest blocks. |
 | Paths and NATs | | 15 | 170 to 179 | The answer counts the failures of the gateway's host. 170 binds a flow to its device's key, and 171 lists former gateways for waking a device. 172 and 173 are the proof in a resend. |
 

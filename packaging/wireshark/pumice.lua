@@ -369,6 +369,7 @@ local frames = {
         define_suffix(2, { define_integer("is_order_unknown", 1), define_integer("is_original", 1) }),
         define_suffix(4, { define_integer("leased_count", 4) }),
         define_extensions({
+            [14] = define_integer("may_have_confirmed_records", 1),
             [15] = define_integer("host_failure_count", 2), [1] = read_cluster_time, [10] = read_zone,
             [11] = read_min_epoch,
         }),

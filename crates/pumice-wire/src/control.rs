@@ -401,6 +401,9 @@ wire_message! {
     extensions {
         /// The gateway's reading of the cluster time. It is 0 if the gateway or the receiver is of version 0.3.
         pub cluster_time_millis: u64 = 1,
+        /// Whether the gateway has a UDP service with affinity, and has run for
+        /// [`MIN_ABSENCE_TIMEOUT`](crate::MIN_ABSENCE_TIMEOUT). It is never set beside `min_epoch`, so it lengthens no padding.
+        pub may_have_confirmed_records: bool = 14,
         /// How often the gateway's host has begun to fail, and so may have lost plain peers' segments.
         pub host_failure_count: u16 = 15,
         /// The gateway's zone.

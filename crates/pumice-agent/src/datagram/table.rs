@@ -182,7 +182,8 @@ impl DatagramTable {
 
     pub fn handle_heartbeat_ack(&mut self, uplink: &mut Uplink<'_>, ack: &HeartbeatAck) {
         let period = Duration::from_millis(ack.period_millis.into());
-        if self.absence.record_answer(uplink.now, &ack.gateway, period) {
+        let (address, is_young) = (ack.gateway.data_address, !ack.may_have_confirmed_records);
+        if (self.absence).record_answer(uplink.now, address, period, is_young) {
             self.affinity.records.revoke_confirmations();
         }
         if ack.verdict == Verdict::Accepted {

@@ -62,6 +62,7 @@ pub(super) struct EndpointDirectory {
     silent_sockets: SilentSockets,
     nonces: NonceIssuer,
     host_failure_count: u16,
+    started_at: Instant,
     /// See [`Controller::set_heartbeat_backlog`](super::Controller::set_heartbeat_backlog).
     pub backlog_start: Option<Instant>,
 }
@@ -86,6 +87,7 @@ impl EndpointDirectory {
                 wall_clock_offset_micros: config.wall_clock_offset_micros,
             },
             host_failure_count: 0,
+            started_at: context.now,
             backlog_start: None,
         }
     }
@@ -236,6 +238,10 @@ impl EndpointDirectory {
         let ack = HeartbeatAck {
             cluster_time_millis: u64::from(has_extensions)
                 * self.read_time_for_receiver(now, receiver, heartbeat).max(1),
+            may_have_confirmed_records: has_extensions
+                && verdict != Verdict::Fenced
+                && !context.policy.datagrams.affine_service_ids.is_empty()
+                && now - self.started_at >= pumice_wire::MIN_ABSENCE_TIMEOUT,
             host_failure_count: u16::from(has_extensions) * self.host_failure_count,
             zone: match has_extensions {
                 true => context.config.zone,

@@ -128,6 +128,7 @@ fn every_frame_type_has_its_bytes() {
         }),
         encode_body(HeartbeatAck {
             host_failure_count: 0,
+            may_have_confirmed_records: false,
             zone: Default::default(),
             min_epoch: 0,
             is_order_unknown: false,

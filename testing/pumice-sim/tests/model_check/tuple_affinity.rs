@@ -99,6 +99,8 @@ enum Action {
     RaiseThreshold(usize),
     ExpireReservation(usize),
     ExpireRecord(usize),
+    /// As a backend does after a restart or an absence.
+    RevokeConfirmation(usize),
     /// These four name the gateway and the backend.
     SendHeartbeat(usize, usize),
     ReceiveHeartbeat(usize, usize),
@@ -270,6 +272,7 @@ impl Model for TupleAffinity {
                 RaiseThreshold,
                 ExpireReservation,
                 ExpireRecord,
+                RevokeConfirmation,
                 RestartGateway,
                 BecomeWarm,
                 GainEvidence,
@@ -308,6 +311,10 @@ impl Model for TupleAffinity {
             Action::RaiseThreshold(index) => state.backends[index].has_threshold = true,
             Action::ExpireReservation(index) => state.backends[index].is_reserved = false,
             Action::ExpireRecord(index) => state.backends[index].record = Record::Absent,
+            Action::RevokeConfirmation(index) => {
+                require(old.backends[index].record == Record::Confirmed)?;
+                state.backends[index].record = Record::Provisional;
+            }
             Action::SendHeartbeat(gateway, backend) => {
                 require(!is_leased(gateway, backend))?;
                 (state.gateways[gateway].heartbeats[backend])

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use pumice_gateway::{Affinity, DropReason, Event, IdLayout, ServerIdField};
-use pumice_sim::{ProcessId, SECOND, SERVICE};
+use pumice_sim::{FilterAction, ProcessId, SECOND, SERVICE};
 use pumice_wire::{DatagramPacket, FlowKey, Unreachable, build_datagram_packet};
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use crate::affinity_site::{AffinitySite, HOLDER_TIMEOUT, create_flow};
-use crate::datagram_site::DatagramSite;
+use crate::datagram_site::{DatagramSite, get_seed_range};
 
 const LONG_HEADER: &[u8] = b"\xc0handshake";
 const CLIENT_COUNT: u32 = 40;
@@ -276,4 +279,86 @@ fn flood_of_forged_ids_opens_nothing_and_has_a_budget_of_queries() {
         drop_counts[1] > 0 && query_count < 6 * u64::from(FLOOD_COUNT) + 400_000 * worker_count,
         "{query_count}"
     );
+}
+
+/// Clients send through random gateways and from ever new addresses, while one fault at a time lasts up to 8 s.
+fn run_seed(seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut site = QuicSite::start(LAYOUTS[seed as usize % 2], 3);
+    let mut clients = Vec::from_iter(
+        site.open_connections()
+            .into_iter()
+            .map(|own| (own, own.number)),
+    );
+    let mut next_address_index = CLIENT_COUNT;
+    for _ in 0..6 {
+        let (gateway_index, backend_index) = (rng.random_range(0..2), rng.random_range(0..3));
+        let (gateway, backend) = (site.gateways[gateway_index], site.backends[backend_index]);
+        let (cluster, mut rules, mut paused_id) = (&mut site.site.cluster, Vec::new(), None);
+        let fault_index = rng.random_range(0..7);
+        println!(
+            "fault {fault_index} at {} µs, gateway {gateway_index}, backend {backend_index}",
+            cluster.now()
+        );
+        match fault_index {
+            0 => site.gateways[gateway_index] = cluster.restart_gateway(gateway),
+            1 => site.gateways = site.gateways.map(|id| cluster.restart_gateway(id)),
+            2 => rules.extend([
+                cluster.cut_link(gateway, backend),
+                cluster.cut_link(backend, gateway),
+            ]),
+            3 => paused_id = Some([gateway, backend][rng.random_range(0..2)]),
+            4 => site
+                .backends
+                .push(site.site.add_host(site.backends.len() as u32 + 1)),
+            5 => {
+                site.backends[backend_index] =
+                    site.site.restart_host(backend, backend_index as u32 + 1)
+            }
+            _ => {
+                let mut rng = ChaCha8Rng::from_rng(&mut rng);
+                rules.push(
+                    cluster
+                        .network
+                        .add_rule(move |_| match rng.random_bool(0.2) {
+                            true => FilterAction::Drop,
+                            false => FilterAction::Pass,
+                        }),
+                );
+            }
+        }
+        paused_id.inspect(|&id| site.site.cluster.set_paused(id, true));
+        for _ in 0..rng.random_range(100..800) {
+            let (connection, address_index) =
+                &mut clients[rng.random_range(0..CLIENT_COUNT) as usize];
+            if rng.random_bool(0.3) {
+                (*address_index, next_address_index) = (next_address_index, next_address_index + 1);
+            }
+            let packet =
+                build_datagram_packet(&create_flow(*address_index), &connection.build_payload());
+            site.send_packet(rng.random_range(0..2), &packet);
+            site.site.cluster.run_for(SECOND / 100);
+        }
+        paused_id.inspect(|&id| site.site.cluster.set_paused(id, false));
+        (rules.into_iter()).for_each(|rule| site.site.cluster.network.remove_rule(rule));
+        site.site.cluster.run_for(2 * SECOND);
+        for (index, &backend) in site.backends.iter().enumerate() {
+            for bytes in site.site.receive_packets(Some(backend)) {
+                let server_id = DatagramPacket::parse(&bytes).unwrap().get_payload()[3];
+                assert_eq!(usize::from(server_id), index + 1, "seed {seed}");
+            }
+        }
+        site.site.receive_packets(None);
+        for &(connection, address_index) in &clients {
+            site.assert_delivery(rng.random_range(0..2), address_index, connection);
+        }
+    }
+}
+
+#[test]
+fn no_seed_delivers_a_connection_to_another_backend_and_each_resumes_within_2_s() {
+    for seed in get_seed_range(0..12) {
+        println!("seed {seed}");
+        run_seed(seed);
+    }
 }

@@ -157,6 +157,7 @@ impl DatagramSite {
         self.cluster.update_stack(successor, |stack, now| {
             for entry in entries {
                 assert!(stack.get_agent_mut().restore_entry(now, entry));
+                (self.state_changes).push((successor, DatagramNotice::Save(entry)));
             }
         });
         successor

@@ -192,6 +192,24 @@ fn flow_has_one_holder_after_a_partition_of_over_holder_timeout() {
 }
 
 #[test]
+fn added_and_restarted_gateways_revoke_no_confirmation() {
+    let (mut site, gateways) = AffinitySite::new(0).start::<2>(30);
+    site.exchange(gateways[0], 0..300);
+    site.site.cluster.add_gateways::<2>();
+    gateways
+        .iter()
+        .for_each(|&id| _ = site.site.cluster.restart_gateway(id));
+    site.run_for(5 * SECOND);
+    assert_eq!(
+        site.records
+            .values()
+            .filter(|&&is_confirmed| is_confirmed)
+            .count(),
+        300
+    );
+}
+
+#[test]
 fn crash_moves_only_the_flows_of_its_backend() {
     let (mut site, [first, second]) = AffinitySite::new(0).start(3);
     let mut holders = site.exchange(first, 0..100);

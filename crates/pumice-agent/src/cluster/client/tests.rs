@@ -154,6 +154,7 @@ fn build_ack(verdict: Verdict) -> HeartbeatAck {
         leased_count: 1,
         cluster_time_millis: 0,
         host_failure_count: 0,
+        may_have_confirmed_records: false,
         zone: Default::default(),
         min_epoch: 0,
     }
