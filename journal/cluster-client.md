@@ -35,13 +35,28 @@ None of these was built.
   methods do not. They are visible in the crate, so the packet path has the same calls as before and no new indirection.
   Its speed was not measured.
 
+## A second split
+
+`client.rs` had 1,200 lines. Discovery, health and the NAT keepalive called each other in a cycle, through the refresh timer and the list watch.
+Nearly every method of two of them touched one host, the link and the timer queue, and nothing else. So `Refresher` and `Keepalive` now borrow exactly those, as `Prober` already did, and neither can reach the other.
+The cycle became four short sequences in the client: a handshake, a keepalive's reply, a watch's answer and the end of a refresh.
+
+Five files of `impl Agent` became types or functions that get the flow table as an argument, and return the flows to probe or the segment to send:
+
+| mechanism | now |
+|---|---|
+| keepalives of idle flows | `KeepaliveScan` |
+| probes after all gateways were replaced | `ReplacementScan` |
+| resealing | `Resealer` |
+| refresh ACKs | `RefreshAcks` |
+| the deadline of first bytes | two functions in `plain/first_bytes.rs` |
+
+A scan now collects its batch before the agent probes it, where it had probed each flow in the loop. The digest shows that the order of datagrams is the same.
+
 ## What remains
 
-`client.rs` has about 1,200 lines. Discovery, health and the NAT keepalive call each other in a cycle, through the refresh
-timer and the list watch, so a further split needs more than moving code. Seven of its fields are visible in the crate,
-and the agent still writes some of them directly. `GatewayTable` and the other parts of a host stay in `failover/`, because
-they share constants with the resend timer. `ConfigCopy` and `NatKeepalive` name flows by `FlowId`, which flows of another
-protocol must share or generalize.
+`client.rs` has about 770 lines, and the agent still writes some of its fields directly. `impl Agent` is in 26 files. Most of them are handshakes, resends and migration, which all end in `send_packet` and so need nearly the whole agent.
+`Resealer` and `RefreshAcks` have no unit tests of their own. `ConfigCopy` and `NatKeepalive` name flows by `FlowId`, which flows of another protocol must share or generalize.
 
 ## Evidence
 
@@ -55,6 +70,7 @@ protocol must share or generalize.
 | move the client's parts into `cluster/` | 2,493 | 0 |
 | the names of claims in `pumice-wire` | 2,493 | 0 |
 | the last two together, after a rebase onto the split of the gateway's controller | 2,557 | 0 |
+| the second split | 2,843 | 0 |
 
 ## Names
 

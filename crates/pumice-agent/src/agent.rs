@@ -7,9 +7,7 @@ mod cluster;
 mod config_exchange;
 mod datagrams;
 mod discovery;
-mod first_bytes;
 mod flows;
-mod gateway_set_replacement;
 mod input;
 mod migration;
 mod nat;
@@ -18,13 +16,11 @@ mod output;
 mod plain_handshake;
 mod plain_segments;
 mod prefetch;
-mod refresh_acks;
 mod resends;
 mod restore;
 mod saved_cookies;
 mod steering;
 mod timers;
-mod window_probes;
 
 use std::collections::VecDeque;
 
@@ -44,7 +40,8 @@ use crate::failover::{DestinationDelays, ResendBudget};
 use crate::flow_table::FlowTable;
 use crate::former_sessions::FormerSessions;
 use crate::listeners::Listeners;
-use crate::plain::PlainTable;
+use crate::plain::{PlainTable, RefreshAcks};
+use crate::scans::{KeepaliveScan, ReplacementScan, Resealer};
 use crate::source_quotas::SourceQuotas;
 use crate::statistics::Statistics;
 use crate::timer_queue::TimerQueue;
@@ -128,11 +125,11 @@ pub struct Agent {
     former_sessions: FormerSessions,
     has_accepted_flow: bool,
     key_usages: KeyUsages,
-    reseal: backups::Reseal,
+    resealer: Resealer,
     timers: TimerQueue,
     /// No flow times out earlier, because this process was paused.
     grace_end: Instant,
-    keepalive: timers::Scan,
+    keepalive_scan: KeepaliveScan,
     pub(crate) notices: VecDeque<Notice>,
 
     cluster: ClusterClient,
@@ -148,7 +145,8 @@ pub struct Agent {
     device_bindings: crate::device_bindings::DeviceBindings,
     /// Present at an outside endpoint.
     device_key: Option<Box<pumice_wire::DeviceKey>>,
-    replacement_scan: timers::Scan,
+    replacement_scan: ReplacementScan,
+    refresh_acks: RefreshAcks,
 }
 
 impl Agent {
@@ -203,10 +201,10 @@ impl Agent {
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
             has_accepted_flow: false,
-            reseal: backups::Reseal::default(),
+            resealer: Resealer::default(),
             timers: TimerQueue::default(),
             grace_end: now,
-            keepalive: timers::Scan::default(),
+            keepalive_scan: KeepaliveScan::new(config.keepalive_interval),
             notices: VecDeque::new(),
             resend_budget: ResendBudget::new(),
             destination_delays: DestinationDelays::default(),
@@ -214,7 +212,8 @@ impl Agent {
             device_bindings: crate::device_bindings::DeviceBindings::new(key_rng.random()),
             device_key: (credential.is_none() && !config.is_plain_peer)
                 .then(|| Box::new(pumice_wire::DeviceKey::from_seed(key_rng.random()))),
-            replacement_scan: timers::Scan::default(),
+            replacement_scan: ReplacementScan::new(config.keepalive_interval),
+            refresh_acks: RefreshAcks::new(!config.is_plain_peer),
             cluster: ClusterClient::new(now, &config, &identity, rng.random()),
             handshake_packet: Vec::new(),
             datagrams: credential.map(|_| Box::new(DatagramTable::new(key_rng.random()))),

@@ -19,6 +19,7 @@ mod listeners;
 mod plain;
 mod port_finder;
 mod response_sampler;
+mod scans;
 mod sequence_tracker;
 mod source_quotas;
 mod stack;

@@ -1,32 +1,11 @@
-//! Answering queries, and replacing backups after a repair or a key rotation.
+//! Answering queries, and replacing backups after a repair.
 
-use std::net::SocketAddr;
-use std::time::Duration;
+use pumice_wire::{Backup, BackupKey, DERIVED_KEY_ID, DenyReason, EndpointId, Frame, SessionId};
 
-use pumice_wire::{
-    Backup, BackupKey, DERIVED_KEY_ID, DenyReason, EndpointId, Frame, GatewayState, HeartbeatAck,
-    Instant, KeySummary, SessionId,
-};
-
-use super::timers::Scan;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
 use crate::cluster::DropReason;
-use crate::cluster::link::Target;
 use crate::failover::Evidence;
-
-/// With the interval below, an endpoint reseals 25,600 backups a second.
-const RESEAL_BATCH_LENGTH: u32 = 256;
-const RESEAL_INTERVAL: Duration = Duration::from_millis(10);
-
-/// One pass over all flows that sends old backups to one gateway. The next heartbeat answer starts
-/// another pass if any remain, which covers lost frames and a dead gateway.
-#[derive(Debug, Default)]
-pub(super) struct Reseal {
-    pub scan: Scan,
-    /// The latest summary under the current credential, and the gateway that sent it.
-    pub sealer: Option<(KeySummary, SocketAddr)>,
-}
 
 impl Agent {
     /// The stored bytes of a flow's backup, which are empty if it has none.
@@ -145,8 +124,7 @@ impl Agent {
         let key = Some(contents.get_key()).filter(|_| !contents.sealed_record.is_empty());
         let is_resealed = |own: BackupKey| {
             own.key_id != contents.key_id
-                || own.key_id == DERIVED_KEY_ID
-                    && (self.reseal.sealer).is_some_and(|(summary, _)| !summary.is_outdated(own))
+                || own.key_id == DERIVED_KEY_ID && self.resealer.is_current(own)
         };
         if key.is_none() && stored.get_key().is_some_and(is_resealed)
             || flow.address_counter.is_after(contents.address_counter)
@@ -163,47 +141,5 @@ impl Agent {
         }
         self.notify(index, NoticeKind::BackupReplaced);
         Ok(())
-    }
-
-    pub(super) fn start_reseal(&mut self, now: Instant, ack: &HeartbeatAck) {
-        let is_replaceable = self.reseal.sealer.is_none()
-            || ack.gateway.state == GatewayState::Ready && self.reseal.scan.deadline.is_none();
-        if ack.keys.has_derived_key() && is_replaceable {
-            self.reseal.sealer = Some((ack.keys, ack.gateway.data_address));
-            if self.key_usages.has_outdated_key(&ack.keys) {
-                self.reseal.scan.deadline = Some(now);
-            }
-        }
-    }
-
-    pub(super) fn reseal_backups(&mut self, now: Instant) {
-        let Some((summary, gateway)) = self.reseal.sealer else {
-            return;
-        };
-        let (indexes, is_last) = self
-            .reseal
-            .scan
-            .take_batch(RESEAL_BATCH_LENGTH, self.flows.index_limit);
-        self.reseal.scan.deadline = (!is_last).then(|| now + RESEAL_INTERVAL);
-        let target = Target {
-            address: gateway,
-            lane: (indexes.start / RESEAL_BATCH_LENGTH) as u8,
-        };
-        for index in indexes {
-            let Some(flow) = self.flows.get_mut(index) else {
-                continue;
-            };
-            if !(flow.backup.get_key()).is_some_and(|key| summary.is_outdated(key)) {
-                continue;
-            }
-            match flow.backup.get_intact(flow.session_id) {
-                Some(backup) => self
-                    .cluster
-                    .link
-                    .push_frame(target, &Frame::Reseal { backup }),
-                // A damaged copy needs no key, so it must not block the key's retirement.
-                None => self.key_usages.delete(&mut flow.backup),
-            }
-        }
     }
 }

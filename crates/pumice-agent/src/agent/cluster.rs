@@ -50,7 +50,7 @@ impl Agent {
             && own.claims == credential.claims
         {
             if own != credential {
-                self.reseal = Default::default();
+                self.resealer = Default::default();
             }
             *own = credential.clone();
             self.cluster.link.set_signing_key(credential.endpoint_key);
@@ -144,7 +144,7 @@ impl Agent {
         if let Some(state) = effects.final_state {
             self.stop_agent(state);
         } else if effects.is_accepted {
-            self.start_reseal(now, &ack);
+            self.resealer.handle_ack(now, &ack, &self.key_usages);
         }
         self.pass_ack_to_datagrams(now, &ack);
         self.update_inside_list(now);
@@ -209,7 +209,7 @@ impl Agent {
     pub(super) fn update_inside_list(&mut self, now: Instant) {
         let has_flows = self.flows.active_count > 0;
         if let Some(age) = (self.cluster).update_inside_list(now, has_flows, &mut self.rng) {
-            self.handle_gateway_set_replacement(now, age);
+            self.replacement_scan.start(now, age);
         }
     }
 }

@@ -139,7 +139,7 @@ impl Agent {
                 self.flows.record_unvalidated_syn(now);
             }
         }
-        self.start_keepalive_scan(now);
+        self.keepalive_scan.start(now, self.flows.index_limit);
         self.statistics
             .get_service_mut(flow.get_service_address())
             .connection_count += 1;

@@ -369,7 +369,9 @@ impl Agent {
             is_new: origin.is_some(),
             origin: origin.flatten(),
         });
-        if payload.len() >= MIN_FULL_SEGMENT_LENGTH && self.cluster.local_address_hash.is_some() {
+        if payload.len() >= MIN_FULL_SEGMENT_LENGTH
+            && self.cluster.nat_monitor.local_address_hash.is_some()
+        {
             self.watch_download(arrival.now, index);
         }
         if let Some(registration) = &mut self.cluster.registration

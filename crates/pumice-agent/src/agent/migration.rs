@@ -105,7 +105,9 @@ impl Agent {
         let may_be_lost =
             self.config.anycast.is_some() || now - flow.resend_timer.wait_start > MAX_PROOF_DELAY;
         self.record_gateway_heard(arrival, index, Evidence::AliveSince(now));
-        self.cluster.record_address_change(now, host_index);
+        self.cluster
+            .open_keepalive(now, host_index)
+            .record_address_change();
         // The gateway holds the segment. If that needs no answer, only a probe reveals a lost proof.
         if !self.follow_migration(arrival, index) {
             self.probe_path(now, self.flows[index].get_id(index));
@@ -144,7 +146,9 @@ impl Agent {
         if counter == flow.address_counter.get_next() {
             flow.address_counter = counter;
             self.counters.migration_count += 1;
-            (self.cluster).record_address_change(arrival.now, flow.host_index);
+            (self.cluster)
+                .open_keepalive(arrival.now, flow.host_index)
+                .record_address_change();
             self.follow_migration(arrival, index);
         }
     }

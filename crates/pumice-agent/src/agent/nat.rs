@@ -37,14 +37,14 @@ impl Agent {
     pub fn set_local_address(&mut self, now: Instant, address: SocketAddr) {
         let (hash, is_first) = (
             hash_underlay_address(address),
-            self.cluster.local_address_hash.is_none(),
+            self.cluster.nat_monitor.local_address_hash.is_none(),
         );
-        let has_changed =
-            (self.cluster.local_address_hash.replace(hash)).is_some_and(|old| old != hash);
+        let has_changed = (self.cluster.nat_monitor.local_address_hash.replace(hash))
+            .is_some_and(|old| old != hash);
         if has_changed && !self.endpoint_id.is_inside() {
             self.handle_local_move(now, LOCAL_HOST);
         } else if is_first {
-            self.cluster.start_nat_timer(now, LOCAL_HOST);
+            self.cluster.open_keepalive(now, LOCAL_HOST).start_timer();
         }
     }
 
@@ -62,7 +62,7 @@ impl Agent {
                 .search
                 .unanswered_since
                 != Instant::MAX)
-            && self.cluster.can_detect_nat()
+            && self.cluster.nat_monitor.can_detect_nat()
             && self.cluster.hosts[LOCAL_HOST as usize].nat.presence != NatPresence::Absent
             && !self.has_accepted_flow
             && self.listeners.is_empty()
@@ -86,7 +86,7 @@ impl Agent {
         let nat = &self.cluster.hosts[flow.host_index as usize].nat;
         // The timer of restored flows runs before the runtime has reported the host's address.
         flow.is_opener
-            && (self.cluster.can_detect_nat() || nat.deadline != Instant::MAX)
+            && (self.cluster.nat_monitor.can_detect_nat() || nat.deadline != Instant::MAX)
             && nat.presence != NatPresence::Absent
     }
 
@@ -96,33 +96,47 @@ impl Agent {
             return self.probe_batch(now, host_index, cursor);
         }
         if nat.presence == NatPresence::Absent {
-            return self.cluster.restart_nat_timer(now, host_index);
+            return self.cluster.open_keepalive(now, host_index).restart_timer();
         }
         if nat.presence != NatPresence::Moved {
             let is_awaiting_reply = nat.is_awaiting_reply();
             self.check_downloads(now, host_index);
             if !is_awaiting_reply && !self.select_keepalive_gateway(now, host_index) {
                 self.renew_watch_of_busy_host(now, host_index);
-                return self.cluster.schedule_download_check(now, host_index);
+                return self
+                    .cluster
+                    .open_keepalive(now, host_index)
+                    .schedule_download_check();
             }
         }
         let selector = self.rng.random();
-        if let Some(target) = self.cluster.get_keepalive_target(host_index, selector)
+        if let Some(target) = self
+            .cluster
+            .open_keepalive(now, host_index)
+            .get_target(selector)
             && target.address.ip().to_canonical().is_ipv6()
             && self.cluster.hosts[host_index as usize].nat.try_skip_reply()
         {
             self.cluster.link.push_frame(target, &Frame::NatRefresh {});
-            self.cluster.restart_nat_timer(now, host_index);
-            return self.cluster.schedule_download_check(now, host_index);
+            self.cluster.open_keepalive(now, host_index).restart_timer();
+            return self
+                .cluster
+                .open_keepalive(now, host_index)
+                .schedule_download_check();
         }
         self.send_nat_keepalive(now, host_index, selector);
     }
 
     fn send_nat_keepalive(&mut self, now: Instant, host_index: u32, selector: u32) {
         self.cluster
-            .start_keepalive_attempt(now, host_index, selector);
+            .open_keepalive(now, host_index)
+            .start_attempt(selector);
         let first_flow_index = self.cluster.hosts[host_index as usize].flow_indexes.start;
-        if let Some(target) = self.cluster.get_keepalive_target(host_index, selector) {
+        if let Some(target) = self
+            .cluster
+            .open_keepalive(now, host_index)
+            .get_target(selector)
+        {
             // An outside endpoint's incarnation is random, and is sent nowhere else.
             let token = DatagramToken(self.incarnation.0 ^ host_index);
             let holder_ids = self.encode_unchecked_holders(host_index);
@@ -157,7 +171,9 @@ impl Agent {
             nat.gateway = gateway;
             nat.forget_mapping();
         }
-        (self.cluster).renew_watch(now, host_index, self.flows.active_count > 0);
+        (self.cluster)
+            .open_keepalive(now, host_index)
+            .renew_watch(self.flows.active_count > 0);
     }
 
     /// The holders of the host's flows, if the gateway must be asked for their leases. Behind routers
@@ -189,8 +205,11 @@ impl Agent {
 
     /// Returns whether any flow is idle. Otherwise it sets the timer to when one will be.
     fn select_keepalive_gateway(&mut self, now: Instant, host_index: u32) -> bool {
-        let min_idle_time = self.cluster.get_min_idle_time(host_index);
-        let interval = self.cluster.get_keepalive_interval(host_index);
+        let min_idle_time = self
+            .cluster
+            .open_keepalive(now, host_index)
+            .get_min_idle_time();
+        let interval = self.cluster.open_keepalive(now, host_index).get_interval();
         let host = &mut self.cluster.hosts[host_index as usize];
         let (mut max_idle_time, mut other_gateway, mut is_gateway_used) = (None, None, false);
         host.nat.mapping_expiry = Instant::MAX;
@@ -224,9 +243,10 @@ impl Agent {
         }
         match max_idle_time {
             None => host.nat.deadline = Instant::MAX,
-            Some(idle_time) if idle_time < min_idle_time => {
-                self.cluster.restart_nat_timer(now - idle_time, host_index)
-            }
+            Some(idle_time) if idle_time < min_idle_time => self
+                .cluster
+                .open_keepalive(now - idle_time, host_index)
+                .restart_timer(),
             Some(_) => return true,
         }
         false
@@ -248,7 +268,10 @@ impl Agent {
         let index_limit =
             (self.cluster.hosts[host_index as usize].flow_indexes.end).min(self.flows.index_limit);
         let end_index = index_limit.min(first_index.saturating_add(PROBE_BATCH_LENGTH));
-        let min_idle_time = self.cluster.get_min_idle_time(host_index);
+        let min_idle_time = self
+            .cluster
+            .open_keepalive(now, host_index)
+            .get_min_idle_time();
         for index in first_index..end_index {
             let host = &self.cluster.hosts[host_index as usize];
             if let Some(flow) = self.flows.get_mut(index)
@@ -271,8 +294,10 @@ impl Agent {
         match nat.probe_cursor {
             Some(_) => self.cluster.schedule_host(host_index),
             None => {
-                self.cluster.restart_nat_timer(now, host_index);
-                self.cluster.schedule_download_check(now, host_index);
+                self.cluster.open_keepalive(now, host_index).restart_timer();
+                self.cluster
+                    .open_keepalive(now, host_index)
+                    .schedule_download_check();
             }
         }
     }

@@ -44,7 +44,9 @@ impl Agent {
         match result {
             Ok(id) => {
                 self.cluster.hosts[host_index as usize].flow_indexes = id.index..id.index + 1;
-                self.cluster.start_discovery(now, host_index);
+                self.cluster
+                    .open_refresher(now, host_index)
+                    .start_discovery();
             }
             Err(_) => self.cluster.remove_device_host(host_index),
         }
@@ -222,7 +224,8 @@ impl Agent {
         let duration = self.record_handshake_duration(arrival.now, index);
         if is_first {
             self.cluster
-                .schedule_first_refresh(arrival.now, host_index, duration);
+                .open_refresher(arrival.now, host_index)
+                .schedule_first(duration);
         }
         self.key_usages
             .store(&mut self.flows[index].backup, backup, Some(key));

@@ -12,7 +12,7 @@ use super::Agent;
 use crate::FlowId;
 use crate::cluster::link::Target;
 use crate::flow::Phase;
-use crate::plain::Direction;
+use crate::plain::{Direction, find_copy_deadline};
 
 /// After this long without a received segment, a flow's gateway may have changed or evicted it.
 const ATTACHMENT_IDLE_TIME: Duration = Duration::from_secs(1);
@@ -103,9 +103,12 @@ impl Agent {
     ) {
         let length = payload[0].len() + payload[1].len();
         if length > 0
-            && self
-                .find_copy_deadline(now, index, header.sequence)
-                .is_some()
+            && find_copy_deadline(
+                now,
+                (&self.flows[index], &self.plain, index),
+                header.sequence,
+            )
+            .is_some()
         {
             return;
         }
@@ -142,7 +145,8 @@ impl Agent {
         if self.plain.get(index).is_some() {
             for target in alternative.into_iter().chain([target]) {
                 self.push_plain_segment(now, index, target, header, payload);
-                self.count_duplicate_acks(now, index, Direction::Sent, header, length);
+                let flow = (&mut self.plain, self.flows[index].get_id(index));
+                (self.refresh_acks).record_segment(now, flow, Direction::Sent, (header, length));
             }
             return self
                 .cluster

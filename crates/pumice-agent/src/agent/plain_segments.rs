@@ -11,7 +11,7 @@ use super::{Agent, Arrival, Delivery};
 use crate::cluster::DropReason;
 use crate::cluster::link::Target;
 use crate::flow::Phase;
-use crate::plain::{CookieMatch, Direction, Match, PlainFlow};
+use crate::plain::{CookieMatch, Direction, Match, PlainFlow, start_expiring_copy};
 use crate::{Ending, FlowError, FlowId};
 
 /// ICMP errors cannot lower the path MTU below this (RFC 5927, 7.2). IPv6 packets never exceed
@@ -105,12 +105,12 @@ impl Agent {
                 {
                     let (header, length) = (&segment.header, segment.packet.payload.len());
                     plain.handle_received(header, length);
-                    self.count_duplicate_acks(
+                    let flow = (&mut self.plain, self.flows[index].get_id(index));
+                    (self.refresh_acks).record_segment(
                         arrival.now,
-                        index,
+                        flow,
                         Direction::Received,
-                        header,
-                        length,
+                        (header, length),
                     );
                 }
                 self.deliver_plain_segment(arrival, index, segment, None, deliver);
@@ -351,9 +351,12 @@ impl Agent {
         let cached_mtu =
             (self.plain.path_mtus).get_mtu(now, self.flows[index].tuple.destination.ip);
         let length = payload[0].len() + payload[1].len();
-        let deadline_millis = (length > 0)
-            .then(|| self.start_expiring_copy(now, index, target, header.sequence))
-            .flatten();
+        let deadline_millis = (self.cluster.registration.as_ref())
+            .filter(|_| length > 0)
+            .and_then(|registration| {
+                let flow = (&self.flows[index], &mut self.plain, index);
+                start_expiring_copy(now, flow, (registration, target), header.sequence)
+            });
         let (Some(token), Some(flow)) = (self.plain.token, self.plain.get_mut(index)) else {
             return;
         };

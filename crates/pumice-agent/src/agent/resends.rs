@@ -15,13 +15,14 @@ use crate::failover::{
     BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, ReturnRoute, Silence,
     TimeoutAction, WaitReason,
 };
+use crate::plain::find_copy_deadline;
 
 impl Agent {
     /// Handles the expired resend timer of the flow at `index`.
     pub(super) fn handle_resend_timeout(&mut self, now: Instant, index: u32) {
         if let Some(deadline) = (self.plain.get(index)).and_then(|plain| {
             let sequence = plain.window.send_unacknowledged - plain.get_sequence_offset();
-            self.find_copy_deadline(now, index, sequence)
+            find_copy_deadline(now, (&self.flows[index], &self.plain, index), sequence)
         }) {
             // The timer rounds down to milliseconds.
             return (self.flows[index].resend_timer)
@@ -62,7 +63,9 @@ impl Agent {
         let is_answered = matches!(reason, WaitReason::Queued | WaitReason::Sweep);
         let horizon = self.cluster.hosts[host_index as usize].get_horizon();
         if is_steered && reason != WaitReason::Queued && now - wait_start >= horizon {
-            self.cluster.probe_fallback(now, host_index);
+            self.cluster
+                .open_refresher(now, host_index)
+                .probe_fallback();
         }
         if is_steered && !is_first && !is_answered && self.try_search(now, index) {
             self.back_off(now, index);

@@ -178,7 +178,8 @@ impl Agent {
                 }
                 flow.gateway_epoch = gateways.epoch;
                 self.cluster
-                    .expedite_refresh(arrival.now, host_index, &mut self.rng);
+                    .open_refresher(arrival.now, host_index)
+                    .expedite(&mut self.rng);
             }
             self.resume_deferred_flows(arrival.now);
         } else if observation.is_redundant_ack && !self.config.is_plain_peer {

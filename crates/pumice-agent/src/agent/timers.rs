@@ -1,41 +1,19 @@
 //! Deadlines: resends, `user_timeout`, the linger and keepalives.
 
-use std::cmp::Reverse;
-use std::ops::Range;
 use std::time::Duration;
 
 use pumice_wire::Instant;
 
 use super::{Agent, NoticeKind};
+use crate::cluster::host::LOCAL_HOST;
 use crate::flow::Phase;
 use crate::source_quotas::MIN_PROBED_IDLE_TIME;
 use crate::{Ending, FlowError, FlowId};
-
-/// Idle flows have no timers. A scan visits each one this often in a keepalive interval.
-const KEEPALIVE_PASS_COUNT: u32 = 8;
-const KEEPALIVE_BATCH_LENGTH: u32 = 256;
 
 /// Timers that run this late show that the process was paused, which is no silence of its peers.
 const MIN_PAUSE_DURATION: Duration = Duration::from_secs(1);
 /// After a pause, flows have this long to read their answers or resend before they time out.
 const PAUSE_GRACE_PERIOD: Duration = Duration::from_secs(5);
-
-/// A pass over all flow indexes, in batches.
-#[derive(Debug, Default)]
-pub(super) struct Scan {
-    pub deadline: Option<Instant>,
-    cursor: u32,
-}
-
-impl Scan {
-    /// The next `length` indexes below `index_limit`, and whether they end the pass.
-    pub fn take_batch(&mut self, length: u32, index_limit: u32) -> (Range<u32>, bool) {
-        let indexes = self.cursor..self.cursor.saturating_add(length).min(index_limit);
-        let is_last = indexes.end == index_limit;
-        self.cursor = if is_last { 0 } else { indexes.end };
-        (indexes, is_last)
-    }
-}
 
 impl Agent {
     /// When [`handle_timeout`](Self::handle_timeout) is due.
@@ -44,13 +22,13 @@ impl Agent {
             Some(self.cluster.get_deadline()),
             self.resend_budget.get_deadline(),
             self.plain.failover_scan.get_deadline(),
-            self.reseal.scan.deadline,
-            self.keepalive.deadline,
-            self.replacement_scan.deadline,
+            self.resealer.get_deadline(),
+            self.keepalive_scan.get_deadline(),
+            self.replacement_scan.get_deadline(),
             self.quotas.get_deadline(),
             self.plain.get_deadline(),
             (self.datagrams.as_ref()).and_then(|table| table.get_deadline()),
-            (self.plain.refresh_times.peek()).map(|&Reverse((deadline, _))| deadline),
+            self.refresh_acks.get_deadline(),
         ];
         cluster_deadlines
             .into_iter()
@@ -111,18 +89,34 @@ impl Agent {
             }
         }
         self.resume_deferred_flows(now);
-        if is_due(self.reseal.scan.deadline) {
-            self.reseal_backups(now);
+        if is_due(self.resealer.get_deadline()) {
+            (self.resealer).send_batch(
+                now,
+                &mut self.flows,
+                &mut self.key_usages,
+                &mut self.cluster.link,
+            );
         }
         self.probe_full_sources(now);
         self.resend_plain_syn_acks(now);
-        self.send_refresh_acks(now);
-        self.handle_datagram_timeouts(now);
-        if is_due(self.keepalive.deadline) {
-            self.send_keepalives(now);
+        while let Some((index, outer_tuple, ack)) =
+            (self.refresh_acks).poll_ack(now, &self.flows, &mut self.plain)
+        {
+            if let Some(target) = self.route_segment(now, index, false) {
+                self.push_plain_reply(target, outer_tuple, &ack);
+            }
         }
-        if is_due(self.replacement_scan.deadline) {
-            self.probe_after_replacement(now);
+        self.handle_datagram_timeouts(now);
+        if is_due(self.keepalive_scan.get_deadline()) {
+            for id in (self.keepalive_scan).poll_batch(now, &mut self.flows, &self.cluster.hosts) {
+                self.probe_flow(now, id);
+            }
+        }
+        if is_due(self.replacement_scan.get_deadline()) {
+            let host = &self.cluster.hosts[LOCAL_HOST as usize];
+            for id in (self.replacement_scan).poll_batch(now, &self.flows, &self.plain, host) {
+                self.probe_path(now, id);
+            }
         }
         self.probe_zero_windows(now, is_heartbeat_due);
     }
@@ -138,7 +132,9 @@ impl Agent {
             self.handle_nat_timeout(now, host_index);
         }
         if is_refresh_due {
-            self.cluster.start_refresh(now, host_index, &mut self.rng);
+            self.cluster
+                .open_refresher(now, host_index)
+                .start_attempt(&mut self.rng);
         }
         self.cluster.schedule_host(host_index);
     }
@@ -148,7 +144,8 @@ impl Agent {
         let final_deadline = flow.get_final_deadline(self.config.user_timeout, self.grace_end);
         if final_deadline <= now && self.flows[index].sequences.try_cancel_optional_probe() {
             self.cluster
-                .record_address_change(now, self.flows[index].host_index);
+                .open_keepalive(now, self.flows[index].host_index)
+                .record_address_change();
         } else if final_deadline <= now && !self.flows[index].try_cancel_window_update() {
             let flow = &self.flows[index];
             let Phase::Ended { ending, .. } = flow.phase else {
@@ -173,21 +170,6 @@ impl Agent {
         self.schedule_flow(index);
     }
 
-    pub(super) fn start_keepalive_scan(&mut self, now: Instant) {
-        let batch_count = self
-            .flows
-            .index_limit
-            .div_ceil(KEEPALIVE_BATCH_LENGTH)
-            .max(1);
-        let deadline = now + self.config.keepalive_interval / (KEEPALIVE_PASS_COUNT * batch_count);
-        let deadline = deadline.max(Instant::from_micros(now.as_micros() + 1));
-        self.keepalive.deadline = Some(
-            self.keepalive
-                .deadline
-                .map_or(deadline, |other| other.min(deadline)),
-        );
-    }
-
     /// Sends a keepalive probe on an established flow, which the peer must answer or deny.
     pub fn probe_flow(&mut self, now: Instant, id: FlowId) {
         if let Some(flow) = self.flows.get_by_id(id)
@@ -195,6 +177,28 @@ impl Agent {
         {
             let probe = flow.sequences.build_probe();
             self.send_packet(now, id.index, &probe, [&[], &[]]);
+        }
+    }
+
+    /// Probes the plain peers that have closed their windows, after a failover. A TCP never repeats a window
+    /// update, so the flow would wait for the transport's next probe, whose interval grows to two minutes.
+    ///
+    /// `has_sent_heartbeats` says that the number of answering gateways may have changed.
+    fn probe_zero_windows(&mut self, now: Instant, has_sent_heartbeats: bool) {
+        let scan = &mut self.plain.failover_scan;
+        if !has_sent_heartbeats && scan.get_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        if let Some(registration) = &self.cluster.registration {
+            scan.record_answering_count(now, registration.count_answering_gateways().into());
+        }
+        let indexes = self.plain.poll_zero_windows(now, |index| {
+            let flow = &self.flows[index];
+            matches!(flow.phase, Phase::Established) && !flow.sequences.is_waiting()
+        });
+        // The resend timer repeats a probe whose answer routers still send to the failed gateway.
+        for index in indexes {
+            self.probe_path(now, self.flows[index].get_id(index));
         }
     }
 
@@ -209,33 +213,6 @@ impl Agent {
                     self.probe_path(now, flow.get_id(index));
                 }
             }
-        }
-    }
-
-    fn send_keepalives(&mut self, now: Instant) {
-        let (indexes, _) = self
-            .keepalive
-            .take_batch(KEEPALIVE_BATCH_LENGTH, self.flows.index_limit);
-        for index in indexes {
-            if let Some(flow) = self.flows.get_mut(index)
-                // The peer of a device behind a NAT waits one more pass, so that the device does not pay
-                // for a keepalive from each end.
-                && let pass_count = KEEPALIVE_PASS_COUNT + u32::from(flow.return_path.get_peer_gateway().is_some())
-                && flow.sequences.get_idle_time(now) >= self.config.keepalive_interval / KEEPALIVE_PASS_COUNT * pass_count
-                && (flow.sequences.try_cancel_optional_probe() || !flow.sequences.is_waiting())
-            {
-                // Rebalancing would take the flow off the one NAT mapping that is kept open.
-                let host = &self.cluster.hosts[flow.host_index as usize];
-                if flow.gateway == host.nat.gateway && host.gateways.is_usable(flow.gateway) {
-                    flow.gateway_epoch = host.gateways.epoch;
-                }
-                let id = flow.get_id(index);
-                self.probe_flow(now, id);
-            }
-        }
-        self.keepalive.deadline = None;
-        if self.flows.active_count > 0 {
-            self.start_keepalive_scan(now);
         }
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Credential, DatagramFlags, EndpointId, Frame, Heartbeat, HeartbeatAck, Horizon, Incarnation,
-    Instant, ServiceId, Signer, Verdict, iter_config_pages,
+    Credential, DatagramFlags, Frame, Heartbeat, HeartbeatAck, Horizon, Instant, ServiceId, Signer,
+    Verdict, iter_config_pages,
 };
 use rand::Rng;
 use slab::Slab;
@@ -15,11 +15,13 @@ use slab::Slab;
 use super::config_copy::ConfigCopy;
 use super::discovery::{
     Gateway, GatewayKey, GatewayList, GatewaySetReplacement, ListPage, Prober, ProberConfig,
-    RefreshTimer, RequestKind, TOKEN_PERIOD, TokenCodec,
+    RefreshTimer, Refresher, RequestKind, TOKEN_PERIOD, TokenCodec,
 };
 use super::host::{Host, LOCAL_HOST};
-use super::link::{Link, Target};
-use super::nat_keepalive::{NatPresence, STALL_TIMEOUT};
+use super::keepalive::Keepalive;
+use super::link::Link;
+use super::nat_keepalive::NatPresence;
+use super::nat_monitor::NatMonitor;
 use super::registration::Registration;
 use super::service_report::ServiceReport;
 use super::{Arrival, DropReason};
@@ -27,26 +29,8 @@ use crate::failover::Evidence;
 use crate::timer_queue::TimerQueue;
 use crate::{AgentConfig, AgentState, Identity};
 
-/// An inside endpoint probes the seeds that have not accepted it at intervals that double from the
-/// first of these to the second or, once a gateway is usable, to [`ACTIVE_REFRESH_INTERVAL`].
-const FIRST_JOIN_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_JOIN_INTERVAL: Duration = Duration::from_millis(400);
-/// An opener with several seeds can fail over without a list, so a process that ends within this time
-/// costs no fetch. It is also the first retry interval of an outside host's refresh.
-const FIRST_REFRESH_DELAY: Duration = Duration::from_millis(500);
-/// A host refreshes this soon after 256 frames, or after a gateway has failed or drained.
-const ACTIVE_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// An idle device then sends and receives under 4 MB a month.
-const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(180);
-/// Longer than [`IDLE_REFRESH_INTERVAL`], because NAT keepalives already detect a drained or failed
-/// gateway, and use most of an idle device's budget of 10 MB a month.
-const NAT_REFRESH_INTERVAL: Duration = Duration::from_secs(3600);
 /// A host without flows changes clusters after its own has been silent for twice this time.
 const CLUSTER_CHANGE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long no listed gateway must have answered a search before a seed counts as the alias of one.
-const MIN_ALIAS_SILENCE: Duration = Duration::from_secs(1);
-/// A watch is not acknowledged, so a lost one is missing for this long.
-const WATCH_RENEWAL_INTERVAL: Duration = Duration::from_secs(3000);
 
 /// What the owner of the flows must do after a `HeartbeatAck`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,23 +50,6 @@ pub(crate) struct FlowSummary {
     pub has_backups: bool,
 }
 
-/// The host's latest `ListWatch`, until it is answered.
-#[derive(Clone, Copy, Debug)]
-struct ListWatch {
-    gateway: GatewayKey,
-    send_time: Instant,
-}
-
-/// The fields of [`AgentConfig`] with these names, none of which ever changes.
-#[derive(Debug)]
-struct ClientConfig {
-    is_plain_peer: bool,
-    assume_nat: bool,
-    user_timeout: Duration,
-    list_refresh_interval: Option<Duration>,
-    nat_keepalive_interval: Duration,
-}
-
 /// Everything that an endpoint knows about the gateways, and its output to them.
 ///
 /// It has no access to flows. What it needs to know about them is an argument, and what they must do is a
@@ -98,13 +65,12 @@ pub(crate) struct ClusterClient {
     pub service_report: ServiceReport,
     /// Present once the endpoint is fenced, revoked or departed.
     pub final_state: Option<AgentState>,
-    /// The source of this host's datagrams before any NAT, if the runtime reports it.
-    pub local_address_hash: Option<u32>,
-    config: ClientConfig,
-    incarnation: Incarnation,
+    pub nat_monitor: NatMonitor,
+    is_plain_peer: bool,
+    user_timeout: Duration,
+    list_refresh_interval: Option<Duration>,
     probers: ProberConfig,
     last_fetched_list: Arc<GatewayList>,
-    list_watch: Option<ListWatch>,
     gateway_set_replacement: GatewaySetReplacement,
 }
 
@@ -139,24 +105,18 @@ impl ClusterClient {
             config_copy: ConfigCopy::default(),
             service_report: ServiceReport::default(),
             final_state: None,
-            local_address_hash: None,
-            config: ClientConfig {
-                is_plain_peer: config.is_plain_peer,
-                assume_nat: config.assume_nat,
-                user_timeout: config.user_timeout,
-                list_refresh_interval: config.list_refresh_interval,
-                nat_keepalive_interval: config.nat_keepalive_interval,
-            },
-            incarnation: identity.incarnation,
+            nat_monitor: NatMonitor::new(config, identity.incarnation),
+            is_plain_peer: config.is_plain_peer,
+            user_timeout: config.user_timeout,
+            list_refresh_interval: config.list_refresh_interval,
             last_fetched_list: seeds.clone(),
             probers: ProberConfig {
                 seeds,
                 codec: TokenCodec(token_key),
             },
-            list_watch: None,
             gateway_set_replacement: GatewaySetReplacement::default(),
         };
-        client.start_discovery(now, LOCAL_HOST);
+        client.open_refresher(now, LOCAL_HOST).start_discovery();
         client
     }
 
@@ -198,10 +158,31 @@ impl ClusterClient {
 
     /// Queues the timer of the host at `host_index`. Call it after any change to its deadlines.
     pub fn schedule_host(&mut self, host_index: u32) {
-        let host = &mut self.hosts[host_index as usize];
-        let deadline = host.get_deadline();
-        self.host_timers
-            .schedule(&mut host.timer, host_index, deadline);
+        self.hosts[host_index as usize].schedule(&mut self.host_timers, host_index);
+    }
+
+    /// The refresh of the list of the host at `host_index`.
+    pub fn open_refresher(&mut self, now: Instant, host_index: u32) -> Refresher<'_> {
+        Refresher {
+            now,
+            host: &mut self.hosts[host_index as usize],
+            prober: self.probers.build_prober(now, &mut self.link, host_index),
+            timers: &mut self.host_timers,
+            registration: self.registration.as_ref(),
+            configured_interval: self.list_refresh_interval,
+            is_stopped: self.final_state.is_some() || self.is_plain_peer,
+        }
+    }
+
+    /// The NAT keepalive of the host at `host_index`.
+    pub fn open_keepalive(&mut self, now: Instant, host_index: u32) -> Keepalive<'_> {
+        Keepalive {
+            now,
+            host: &mut self.hosts[host_index as usize],
+            prober: self.probers.build_prober(now, &mut self.link, host_index),
+            timers: &mut self.host_timers,
+            monitor: &mut self.nat_monitor,
+        }
     }
 
     // Registration.
@@ -317,7 +298,7 @@ impl ClusterClient {
                 &mut self.link,
                 (heartbeat, self.service_report.table.as_ref()),
                 horizon,
-                self.config.user_timeout,
+                self.user_timeout,
             );
         }
     }
@@ -340,7 +321,7 @@ impl ClusterClient {
             has_flows,
             is_known,
         );
-        self.expedite_refresh(now, LOCAL_HOST, rng);
+        self.open_refresher(now, LOCAL_HOST).expedite(rng);
         age
     }
 
@@ -451,160 +432,7 @@ impl ClusterClient {
 
     /// Asks a seed for the gateway list at once.
     pub fn refresh_gateways(&mut self, now: Instant) {
-        self.set_refresh_deadline(LOCAL_HOST, now);
-    }
-
-    /// Starts a refresh of the local host's list at the listed gateway `key`. Retries ask any gateway.
-    fn refresh_from_gateway(&mut self, now: Instant, key: GatewayKey) {
-        let max_interval = self.get_refresh_interval(LOCAL_HOST);
-        let host = &mut self.hosts[LOCAL_HOST as usize];
-        if let Some(address) = host.gateways.get_address(key) {
-            let min_interval = FIRST_REFRESH_DELAY.max(host.get_horizon() / 4);
-            (host.refresh_timer).start_attempt(now, min_interval, max_interval);
-            self.probers
-                .build_prober(now, &mut self.link, LOCAL_HOST)
-                .send_probe(address);
-        }
-        self.schedule_host(LOCAL_HOST);
-    }
-
-    pub fn start_discovery(&mut self, now: Instant, host_index: u32) {
-        self.set_refresh_deadline(
-            host_index,
-            now + FIRST_REFRESH_DELAY * u32::from(!self.is_list_urgent()),
-        );
-    }
-
-    /// Schedules the first list fetch of a host whose first handshake took `duration`.
-    pub fn schedule_first_refresh(&mut self, now: Instant, host_index: u32, duration: Duration) {
-        // In proportion to `duration`, so that under overload a short connection still ends before it.
-        let delay = (16 * duration).min(self.get_refresh_interval(host_index));
-        let is_urgent = self.registration.is_none() && self.is_list_urgent();
-        let timer = &mut self.hosts[host_index as usize].refresh_timer;
-        match is_urgent && timer.is_pending() {
-            true => self.set_refresh_deadline(host_index, now),
-            false => timer.postpone(now + delay),
-        }
-    }
-
-    /// Whether a host cannot fail over until it has a list.
-    fn is_list_urgent(&self) -> bool {
-        self.registration.is_some() || self.link.anycast.is_none() && self.probers.seeds.len() < 2
-    }
-
-    fn set_refresh_deadline(&mut self, host_index: u32, deadline: Instant) {
-        if self.final_state.is_none() && !self.config.is_plain_peer {
-            self.hosts[host_index as usize].refresh_timer = RefreshTimer::new(deadline);
-            self.schedule_host(host_index);
-        }
-    }
-
-    /// Brings a host's refresh forward, to a time when a storm that begins now is over.
-    pub fn expedite_refresh(&mut self, now: Instant, host_index: u32, rng: &mut impl Rng) {
-        let host = &mut self.hosts[host_index as usize];
-        let delay = match self.registration.is_some() && !host.gateways.has_usable_gateway() {
-            true => FIRST_JOIN_INTERVAL.max(host.get_horizon() / 4),
-            false => ACTIVE_REFRESH_INTERVAL.max(16 * host.get_horizon()),
-        };
-        (host.refresh_timer).expedite(now + delay.mul_f32(rng.random_range(0.5..1.0)));
-        self.schedule_host(host_index);
-    }
-
-    fn get_refresh_interval(&self, host_index: u32) -> Duration {
-        let default_interval = match self.hosts[host_index as usize].nat.presence {
-            NatPresence::Present => NAT_REFRESH_INTERVAL,
-            _ => IDLE_REFRESH_INTERVAL,
-        };
-        (self.config.list_refresh_interval).unwrap_or(default_interval)
-    }
-
-    /// Asks one seed for the list's version, and on a retry searches for any gateway.
-    pub fn start_refresh(&mut self, now: Instant, host_index: u32, rng: &mut impl Rng) {
-        let refresh_interval = self.get_refresh_interval(host_index);
-        let host = &mut self.hosts[host_index as usize];
-        let mut prober = self.probers.build_prober(now, &mut self.link, host_index);
-        let horizon = host.get_horizon();
-        if self.final_state.is_some() {
-            host.refresh_timer = RefreshTimer::STOPPED;
-            return;
-        }
-        if self.registration.is_some() {
-            let max_interval = match host.gateways.has_usable_gateway() {
-                true => ACTIVE_REFRESH_INTERVAL,
-                false => MAX_JOIN_INTERVAL,
-            };
-            (host.refresh_timer).start_attempt(now, FIRST_JOIN_INTERVAL, max_interval);
-            prober.probe_unlisted_seeds(host.gateways.get_list());
-            if !host.gateways.has_usable_gateway() {
-                self.probe_fallback(now, host_index);
-            }
-            return;
-        }
-        (host.refresh_timer).start_attempt(
-            now,
-            FIRST_REFRESH_DELAY.max(horizon / 4),
-            refresh_interval,
-        );
-        match prober.link.anycast {
-            // Behind routers a host needs no list. It probes only to learn that the cluster exists.
-            Some(_) if host.horizon.is_some() => host.refresh_timer = RefreshTimer::STOPPED,
-            // The answer to its SYN shows that too. In an overload, probes would displace those answers.
-            Some(_) if host.connect_limiter.is_first_handshake_pending() => {}
-            Some(address) => prober.send_probe(address),
-            // The SYNs of a new host already try one seed after another. With one seed, it first awaits
-            // their answer, since a refused host needs no list.
-            None if host.connect_limiter.is_first_handshake_pending()
-                && (prober.seeds.len() > 1 || !host.refresh_timer.is_retrying()) =>
-            {
-                prober.probe_unlisted_seeds(host.gateways.get_list())
-            }
-            None => {
-                let selector: u16 = rng.random();
-                let seed = (usize::from(selector).checked_rem(prober.seeds.len()))
-                    .map(|index| prober.seeds[index]);
-                // A seed address may no longer have a gateway, so a listed gateway substitutes for an
-                // unusable `seed`.
-                let substitute = match seed.is_some_and(|seed| host.gateways.is_usable(seed.key)) {
-                    true => None,
-                    false => host
-                        .gateways
-                        .get_list()
-                        .find(host.gateways.select_best(selector.into()))
-                        .copied(),
-                };
-                if host.refresh_timer.is_retrying() {
-                    prober.probe_unlisted_seeds(host.gateways.get_list());
-                    host.start_search(now, selector);
-                    return self.probe_fallback(now, host_index);
-                }
-                for gateway in seed.into_iter().chain(substitute) {
-                    prober.send_probe(gateway.address);
-                }
-            }
-        }
-    }
-
-    /// Probes the addresses outside the list of a host that has a stalled flow or no answer, if that is due.
-    pub fn probe_fallback(&mut self, now: Instant, host_index: u32) {
-        let host = &mut self.hosts[host_index as usize];
-        let Some(fallback) = &mut host.fallback else {
-            return;
-        };
-        let mut prober = self.probers.build_prober(now, &mut self.link, host_index);
-        let Some(former_addresses) = fallback.poll_round(now) else {
-            return;
-        };
-        for &address in former_addresses {
-            // Seeds get their own probes, and the gateways that an inside endpoint knows get heartbeats.
-            let key = GatewayKey::from_address(address);
-            let lease = (self.registration.as_ref()).and_then(|own| own.find_gateway_address(key));
-            if !prober.is_seed(key) && lease.is_none() {
-                prober.send_probe(address);
-            }
-        }
-        if let Some(address) = fallback.unlisted_sender {
-            host.try_probe_unlisted_sender(&mut prober, address);
-        }
+        self.open_refresher(now, LOCAL_HOST).set_deadline(now);
     }
 
     fn finish_refresh(
@@ -615,10 +443,8 @@ impl ClusterClient {
         rng: &mut impl Rng,
     ) {
         if self.registration.is_none() {
-            let interval =
-                (self.get_refresh_interval(host_index)).mul_f32(rng.random_range(0.9..1.0));
-            (self.hosts[host_index as usize].refresh_timer).finish_attempt(now + interval);
-            self.watch_list(now, host_index, has_flows);
+            self.open_refresher(now, host_index).finish_attempt(rng);
+            self.open_keepalive(now, host_index).watch_list(has_flows);
         }
     }
 
@@ -646,7 +472,7 @@ impl ClusterClient {
         // A change of cluster loses every flow that has a backup, so with such flows it waits for
         // `user_timeout`.
         let min_interval = match has_backups {
-            true => self.config.user_timeout / 2,
+            true => self.user_timeout / 2,
             false => CLUSTER_CHANGE_INTERVAL,
         };
         let is_ready_seed = !arrival.header.flags.contains(DatagramFlags::NOT_READY)
@@ -667,53 +493,6 @@ impl ClusterClient {
         Ok((host_index, evidence))
     }
 
-    /// Lists a former gateway of an outside host that has answered as ready. It counts as omitted, and so
-    /// gets only the flows that the others cannot carry. A seed's answer leads to a new list instead.
-    fn relist_former_gateway(&mut self, arrival: &Arrival, host_index: u32, evidence: Evidence) {
-        let (host, address) = (&mut self.hosts[host_index as usize], arrival.sender.address);
-        if (host.fallback.as_ref()).is_some_and(|fallback| fallback.is_former_gateway(address))
-            && !arrival.header.flags.contains(DatagramFlags::NOT_READY)
-            && self.probers.seeds.find(arrival.key).is_none()
-            && self.registration.is_none()
-        {
-            let gateway = Gateway {
-                omitted_since: Some(arrival.now),
-                ..Gateway::from_seed(address)
-            };
-            let list = host.gateways.get_list().iter().copied().chain([gateway]);
-            host.set_list(arrival.now, Arc::new(list.collect()));
-            (host.gateways).handle_heard(arrival.key, arrival.header, evidence);
-            self.schedule_host(host_index);
-        }
-    }
-
-    /// Lists the seed that has answered a probe, if no listed gateway answers although that seed's
-    /// `list_version` shows it to be one of them, as through NAT64.
-    fn list_gateway_alias(
-        &mut self,
-        arrival: &Arrival,
-        host_index: u32,
-        list_version: u64,
-        evidence: Evidence,
-    ) {
-        let (now, host) = (arrival.now, &mut self.hosts[host_index as usize]);
-        if self.registration.is_some()
-            || arrival.header.flags.contains(DatagramFlags::NOT_READY)
-            || self.probers.seeds.find(arrival.key).is_none()
-            || host.gateways.get_list().find(arrival.key).is_some()
-            || !host.list_fetch.is_known_version(list_version)
-            || now - host.search.unanswered_since < MIN_ALIAS_SILENCE
-        {
-            return;
-        }
-        host.gateways.suspect_all_gateways(now);
-        let alias = Gateway::from_seed(arrival.sender.address);
-        let list = host.gateways.get_list().iter().copied().chain([alias]);
-        host.set_list(now, Arc::new(list.collect()));
-        (host.gateways).handle_heard(arrival.key, arrival.header, evidence);
-        self.schedule_host(host_index);
-    }
-
     /// Verifies a probe reply, and returns the index of its host. Call [`Self::handle_list_version`] afterwards.
     pub fn accept_probe_reply(
         &mut self,
@@ -730,8 +509,9 @@ impl ClusterClient {
             has_backups,
             rng,
         )?;
-        self.relist_former_gateway(arrival, host_index, evidence);
-        self.list_gateway_alias(arrival, host_index, list_version, evidence);
+        let mut refresher = self.open_refresher(arrival.now, host_index);
+        refresher.relist_former_gateway(arrival, evidence);
+        refresher.list_gateway_alias(arrival, list_version, evidence);
         Ok((host_index, evidence))
     }
 
@@ -791,7 +571,8 @@ impl ClusterClient {
             has_backups,
             rng,
         )?;
-        let (now, refresh_interval) = (arrival.now, self.get_refresh_interval(host_index));
+        let now = arrival.now;
+        let refresh_interval = self.open_refresher(now, host_index).get_interval();
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.probers.build_prober(now, &mut self.link, host_index);
         if self.registration.is_none() && !host.is_list_source(&prober, arrival.key) {
@@ -830,7 +611,7 @@ impl ClusterClient {
         }
         // A restarted gateway without `peers` is ready before the others have found it.
         if is_newly_alone {
-            self.expedite_refresh(now, host_index, rng);
+            self.open_refresher(now, host_index).expedite(rng);
         }
         self.schedule_host(host_index);
         Ok(())
@@ -851,19 +632,11 @@ impl ClusterClient {
             registration.expedite_heartbeat(now, arrival.key);
             return registration.infer_acceptance(now, arrival.key);
         }
-        let host = &mut self.hosts[host_index as usize];
-        let mut prober = self.probers.build_prober(now, &mut self.link, host_index);
-        let is_due = host.try_probe_unlisted_seeds(&mut prober);
-        let sender = arrival.sender.address;
-        if may_ask_sender {
-            host.fallback.get_or_insert_default().unlisted_sender = Some(sender);
-        }
-        if !(may_ask_sender && host.try_probe_unlisted_sender(&mut prober, sender)) && is_due {
-            // A gateway has just delivered a segment, so overload does not explain the missing answers, and
-            // the search starts at once.
-            host.search.start(now, rng.random(), now);
-        }
-        self.schedule_host(host_index);
+        (self.open_refresher(now, host_index)).search_after_stale_list(
+            arrival.sender.address,
+            may_ask_sender,
+            rng,
+        );
     }
 
     // Gateway health.
@@ -912,7 +685,7 @@ impl ClusterClient {
                 host.list_fetch.forget_version();
             }
             match host.frame_count == 0 || has_class_changed {
-                true => self.expedite_refresh(arrival.now, host_index, rng),
+                true => self.open_refresher(arrival.now, host_index).expedite(rng),
                 false => self.schedule_host(host_index),
             }
         }
@@ -920,23 +693,10 @@ impl ClusterClient {
 
     // The NAT keepalive.
 
-    /// False until the runtime has reported the host's own address, and always for an inside endpoint.
-    #[inline]
-    pub fn can_detect_nat(&self) -> bool {
-        (self.local_address_hash.is_some() || self.config.assume_nat) && self.registration.is_none()
-    }
-
     /// Whether this host has detected a NAT, or has moved and may have one.
     pub fn is_behind_nat(&self) -> bool {
         let presence = self.hosts[LOCAL_HOST as usize].nat.presence;
         matches!(presence, NatPresence::Present | NatPresence::Moved)
-    }
-
-    /// Starts the keepalive timer of a device, unless it runs or is not needed.
-    pub fn start_nat_timer(&mut self, now: Instant, host_index: u32) {
-        if self.can_detect_nat() && self.hosts[host_index as usize].nat.deadline == Instant::MAX {
-            self.restart_nat_timer(now, host_index);
-        }
     }
 
     /// Records the address that the backup of a device's new flow names.
@@ -948,112 +708,15 @@ impl ClusterClient {
         active_flow_count: usize,
         rng: &mut impl Rng,
     ) {
-        let presence = self.detect_nat(address_hash);
-        let is_only_flow = host_index != LOCAL_HOST || active_flow_count == 1;
-        if self.can_detect_nat() {
-            let nat = &mut self.hosts[host_index as usize].nat;
-            nat.handle_handshake(presence, (arrival.key, address_hash), is_only_flow);
-            self.start_nat_timer(arrival.now, host_index);
-        }
+        let mut keepalive = self.open_keepalive(arrival.now, host_index);
+        keepalive.record_handshake(
+            (arrival.key, address_hash),
+            host_index != LOCAL_HOST || active_flow_count == 1,
+        );
         // The watch follows a refresh, so that a short connection costs none.
-        if self.is_watch_due(arrival.now, host_index, active_flow_count > 0) {
-            self.expedite_refresh(arrival.now, host_index, rng);
+        if keepalive.is_watch_due(active_flow_count > 0) {
+            self.open_refresher(arrival.now, host_index).expedite(rng);
         }
-    }
-
-    /// What follows from a gateway's hash of the host's address.
-    fn detect_nat(&self, address_hash: u32) -> NatPresence {
-        match self.local_address_hash {
-            _ if self.config.assume_nat => NatPresence::Present,
-            None => NatPresence::Unknown,
-            Some(hash) if hash == address_hash => NatPresence::Absent,
-            Some(_) => NatPresence::Present,
-        }
-    }
-
-    /// Records that a gateway has seen the host at a new address.
-    pub fn record_address_change(&mut self, now: Instant, host_index: u32) {
-        let nat = &mut self.hosts[host_index as usize].nat;
-        if nat.presence == NatPresence::Absent {
-            nat.presence = NatPresence::Unknown;
-        }
-        nat.forget_mapping();
-        self.start_nat_timer(now, host_index);
-    }
-
-    pub fn restart_nat_timer(&mut self, start_time: Instant, host_index: u32) {
-        let interval = self.get_keepalive_interval(host_index);
-        let nat = &mut self.hosts[host_index as usize].nat;
-        nat.deadline = match interval.is_zero() || nat.presence == NatPresence::Absent {
-            true => Instant::MAX,
-            false if nat.mapping_expiry > start_time => {
-                nat.mapping_expiry.min(start_time + interval)
-            }
-            false => start_time + interval,
-        };
-        self.schedule_host(host_index);
-    }
-
-    /// Brings a running NAT timer forward to the next check, if any download needs one.
-    pub fn schedule_download_check(&mut self, now: Instant, host_index: u32) {
-        let nat = &mut self.hosts[host_index as usize].nat;
-        if nat.deadline == Instant::MAX {
-            nat.download = None;
-        } else if nat.download.is_some() {
-            nat.deadline = nat.deadline.min(now + STALL_TIMEOUT);
-            self.schedule_host(host_index);
-        }
-    }
-
-    pub fn get_keepalive_target(&self, host_index: u32, selector: u32) -> Option<Target> {
-        let host = &self.hosts[host_index as usize];
-        match self.link.anycast {
-            Some(address) => Some(Target::for_flow(address, host.anycast_lane_count, selector)),
-            None => host.gateways.get_target(host.nat.gateway, selector),
-        }
-    }
-
-    /// Counts a keepalive that is about to be sent, and takes another gateway if earlier ones had no reply.
-    pub fn start_keepalive_attempt(&mut self, now: Instant, host_index: u32, selector: u32) {
-        let host = &mut self.hosts[host_index as usize];
-        let interval = self.config.nat_keepalive_interval;
-        let (is_retry, is_steered) = (host.nat.is_awaiting_reply(), self.link.anycast.is_none());
-        if (is_retry || host.nat.presence == NatPresence::Moved) && is_steered {
-            // By the next attempt, the search has found a gateway that answers.
-            host.start_search(now, selector as u16);
-            host.try_probe_unlisted_seeds(&mut self.probers.build_prober(
-                now,
-                &mut self.link,
-                host_index,
-            ));
-        }
-        let retry_limit = if interval.is_zero() {
-            self.config.user_timeout / 4
-        } else {
-            interval
-        };
-        let must_move = host.nat.start_attempt(now, retry_limit)
-            || host.gateways.get_list().find(host.nat.gateway).is_none();
-        if must_move && is_steered {
-            let answer_time = host.gateways.heard_time - Duration::from_millis(1);
-            host.nat.gateway =
-                (host.gateways).select_next(selector, host.nat.gateway, 1, answer_time);
-            host.nat.forget_mapping();
-        }
-    }
-
-    /// The interval begins at a receipt, but a NAT counts from the host's last datagram, which is up to a
-    /// round trip earlier.
-    pub fn get_keepalive_interval(&self, host_index: u32) -> Duration {
-        match self.hosts[host_index as usize].nat.is_reply_late {
-            true => self.config.nat_keepalive_interval * 3 / 4,
-            false => self.config.nat_keepalive_interval,
-        }
-    }
-
-    /// The slack bounds how often a host with many flows scans them.
-    pub fn get_min_idle_time(&self, host_index: u32) -> Duration {
-        self.get_keepalive_interval(host_index) * 3 / 4
     }
 
     pub fn handle_nat_keepalive(
@@ -1061,110 +724,23 @@ impl ClusterClient {
         arrival: &Arrival,
         address_hash: u32,
         lapse_counter: u16,
-        mut holder_ids: &[u8],
+        holder_ids: &[u8],
         has_flows: bool,
         rng: &mut impl Rng,
     ) -> Result<(), DropReason> {
-        let (host_index, presence) = (
-            self.incarnation.0 ^ arrival.header.token.0,
-            self.detect_nat(address_hash),
-        );
-        let nat = &mut (self.hosts.get_mut(host_index as usize))
-            .ok_or(DropReason::Unexpected)?
-            .nat;
-        let has_new_address = (nat.handle_reply(address_hash)).ok_or(DropReason::Unexpected)?;
-        let has_moved = std::mem::replace(&mut nat.presence, presence) == NatPresence::Moved;
-        let mut has_changed = has_new_address;
+        let (now, host_index) = (arrival.now, self.nat_monitor.token ^ arrival.header.token.0);
+        self.hosts
+            .get(host_index as usize)
+            .ok_or(DropReason::Unexpected)?;
+        let change = (self
+            .open_keepalive(now, host_index)
+            .accept_reply(address_hash))
+        .ok_or(DropReason::Unexpected)?;
         self.record_gateway_heard(arrival, host_index, Evidence::None, rng);
-        let host = &mut self.hosts[host_index as usize];
-        let (mut is_check_due, old_gateway) = (false, host.nat.gateway);
-        if self.link.anycast.is_none() {
-            // A flow on a gateway that drains chooses another when it probes.
-            let gateway = if host.gateways.is_usable(arrival.key) {
-                arrival.key
-            } else {
-                GatewayKey::NONE
-            };
-            has_changed |= std::mem::replace(&mut host.nat.gateway, gateway) != gateway;
-            has_changed |= host.nat.is_other_process(lapse_counter);
-            match EndpointId::read(&mut holder_ids) {
-                Ok(lapsed_id) => has_changed |= lapsed_id.is_inside(),
-                // The probes that follow a change test each holder themselves.
-                Err(_) => {
-                    is_check_due = !has_changed && host.nat.lapse_counter != Some(lapse_counter)
-                }
-            }
-        }
-        let old_counter = std::mem::replace(
-            &mut host.nat.lapse_counter,
-            (!is_check_due).then_some(lapse_counter),
-        );
-        if has_moved || has_new_address || presence != NatPresence::Absent && has_changed {
-            (host.nat.probe_cursor, host.nat.deadline) =
-                (Some(host.flow_indexes.start), arrival.now);
-            self.schedule_host(host_index);
-        } else if is_check_due && presence == NatPresence::Present && old_counter.is_some() {
-            host.nat.deadline = arrival.now;
-            self.schedule_host(host_index);
-        } else {
-            self.restart_nat_timer(arrival.now, host_index);
-            self.schedule_download_check(arrival.now, host_index);
-        }
-        if has_changed && host_index == LOCAL_HOST {
-            self.list_watch = None;
-        }
-        // After a failover the list has changed too, and a watch would bring its fetch into the storm.
-        if arrival.key == old_gateway {
-            self.watch_list(arrival.now, host_index, has_flows);
-        }
+        let reply = (arrival.key, lapse_counter, holder_ids);
+        self.open_keepalive(now, host_index)
+            .handle_reply(change, reply, has_flows);
         Ok(())
-    }
-
-    /// Whether the gateway of the host's idle flows lacks a recent watch. Emulated devices share an address,
-    /// and a gateway keeps one watch for each, so they send none.
-    fn is_watch_due(&self, now: Instant, host_index: u32, has_flows: bool) -> bool {
-        let nat = &self.hosts[host_index as usize].nat;
-        host_index == LOCAL_HOST
-            && self.link.anycast.is_none()
-            // After a restart, the first keepalive's reply can precede the report of the host's address.
-            && matches!(nat.presence, NatPresence::Present | NatPresence::Unknown)
-            && nat.deadline != Instant::MAX
-            && has_flows
-            && (self.list_watch).is_none_or(|watch| {
-                watch.gateway != nat.gateway || now - watch.send_time >= WATCH_RENEWAL_INTERVAL
-            })
-    }
-
-    /// Asks the gateway of the host's idle flows to report a new gateway or its own drain, if that is due.
-    /// The NAT may admit no other gateway, and this one may be gone before the next keepalive.
-    fn watch_list(&mut self, now: Instant, host_index: u32, has_flows: bool) {
-        let host = &self.hosts[host_index as usize];
-        let (gateway, token) = (host.nat.gateway, self.incarnation.0);
-        if self.is_watch_due(now, host_index, has_flows)
-            && host.gateways.is_usable(gateway)
-            && let Some(list_version) = host.list_fetch.get_known_version()
-            // With a fixed lane, a renewal replaces the former watch.
-            && let Some(target) = host.gateways.get_target(gateway, token)
-        {
-            self.list_watch = Some(ListWatch {
-                gateway,
-                send_time: now,
-            });
-            self.link.push_frame(
-                target,
-                &Frame::ListWatch {
-                    token,
-                    list_version,
-                },
-            );
-        }
-    }
-
-    /// Sends a watch, unless one went to the same gateway within about a keepalive interval.
-    pub fn renew_watch(&mut self, now: Instant, host_index: u32, has_flows: bool) {
-        let min_age = self.get_min_idle_time(host_index);
-        (self.list_watch).take_if(|watch| now - watch.send_time >= min_age);
-        self.watch_list(now, host_index, has_flows);
     }
 
     pub fn handle_list_watch(
@@ -1173,25 +749,17 @@ impl ClusterClient {
         token: u32,
         rng: &mut impl Rng,
     ) -> Result<(), DropReason> {
-        (self.list_watch)
-            .take_if(|watch| watch.gateway == arrival.key && token == self.incarnation.0)
+        let monitor = &mut self.nat_monitor;
+        (monitor.list_watch)
+            .take_if(|watch| watch.gateway == arrival.key && token == monitor.token)
             .ok_or(DropReason::Unexpected)?;
         self.record_gateway_heard(arrival, LOCAL_HOST, Evidence::None, rng);
-        let (now, host) = (arrival.now, &mut self.hosts[LOCAL_HOST as usize]);
-        let is_leaving = arrival.header.flags.contains(DatagramFlags::NOT_READY);
-        if is_leaving && host.nat.gateway == arrival.key && host.nat.deadline != Instant::MAX {
-            // The holders learn the new gateway from the flows' probes.
-            host.nat.gateway = host.gateways.select_best(rng.random());
-            host.nat.lapse_counter = None;
-            (host.nat.probe_cursor, host.nat.deadline) = (Some(host.flow_indexes.start), now);
-        }
-        // The answer is not authenticated, so the list comes from an ordinary refresh, which renews the watch.
-        let gateway = if is_leaving {
-            host.nat.gateway
-        } else {
-            arrival.key
+        let gateway = match arrival.header.flags.contains(DatagramFlags::NOT_READY) {
+            true => (self.open_keepalive(arrival.now, LOCAL_HOST)).leave_gateway(arrival.key, rng),
+            false => arrival.key,
         };
-        self.refresh_from_gateway(now, gateway);
+        // The answer is not authenticated, so the list comes from an ordinary refresh, which renews the watch.
+        (self.open_refresher(arrival.now, LOCAL_HOST)).start_at_gateway(gateway);
         Ok(())
     }
 }

@@ -10,7 +10,7 @@ use pumice_wire::{Horizon, Instant};
 use super::discovery::{Fallback, GatewayList, ListFetch, Prober, RefreshTimer};
 use super::nat_keepalive::NatKeepalive;
 use crate::failover::{ConnectLimiter, GatewayTable, MIN_RESEND_INTERVAL, QueueDelay, Search};
-use crate::timer_queue::Timer;
+use crate::timer_queue::{Timer, TimerQueue};
 
 /// The index of the host on which the agent itself runs.
 pub(crate) const LOCAL_HOST: u32 = 0;
@@ -95,6 +95,12 @@ impl Host {
                 .min(self.refresh_timer.deadline)
                 .min(self.nat.deadline),
         }
+    }
+
+    /// Queues the timer of this host, which has `index`. Call it after any change to its deadlines.
+    pub fn schedule(&mut self, timers: &mut TimerQueue, index: u32) {
+        let deadline = self.get_deadline();
+        timers.schedule(&mut self.timer, index, deadline);
     }
 
     /// Starts a search that probes every gateway once the horizon has passed.

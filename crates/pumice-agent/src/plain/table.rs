@@ -36,8 +36,6 @@ pub(crate) struct PlainTable {
     pub handshake_count: usize,
     /// The local ports on which the transport has refused the latest SYN that it answered.
     pub refusing_ports: BTreeSet<u16>,
-    /// When to check each flow that may need a [refresh ACK](super::duplicate_acks).
-    pub refresh_times: BinaryHeap<Reverse<(Instant, FlowId)>>,
     /// Parallel to the agent's flows. It is empty until the first plain flow.
     flows: Vec<Option<PlainFlow>>,
     by_tuple: HashIndex,
@@ -62,7 +60,6 @@ impl PlainTable {
             spent_cookies: Tombstones::new(MAX_COOKIE_AGE, key.compute_hash(&[0])),
             handshake_count: 0,
             refusing_ports: BTreeSet::new(),
-            refresh_times: BinaryHeap::new(),
             flows: Vec::new(),
             by_tuple: HashIndex::new(INDEX_SHARD_COUNT),
             hash_seed: key.compute_hash(&[]),

@@ -35,7 +35,9 @@ impl Agent {
             flow.sequences.set_downloading(true);
             nat.segment_count = nat.segment_count.saturating_add(1);
             if nat.download.replace(id).is_none() {
-                self.cluster.schedule_download_check(now, host_index);
+                self.cluster
+                    .open_keepalive(now, host_index)
+                    .schedule_download_check();
             }
         }
     }

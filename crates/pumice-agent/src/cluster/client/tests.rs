@@ -1,12 +1,14 @@
 use pumice_wire::codec::encode;
 use pumice_wire::{
-    Claims, ConfigVersion, Datagram, DatagramHeader, GatewayInfo, GatewayState,
-    MAX_HEARTBEAT_ACK_LENGTH, MacKey,
+    Claims, ConfigVersion, Datagram, DatagramHeader, EndpointId, GatewayInfo, GatewayState,
+    Incarnation, MAX_HEARTBEAT_ACK_LENGTH, MacKey,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::cluster::discovery::IDLE_REFRESH_INTERVAL;
+use crate::cluster::link::Target;
 
 const START: Instant = Instant::from_micros(1_000_000);
 const INCARNATION: Incarnation = Incarnation(7);
@@ -117,7 +119,7 @@ fn list_gateways(client: &ClusterClient) -> Vec<SocketAddr> {
 /// Answers the first refresh with a list of gateways 1 and 2.
 fn fetch_list(client: &mut ClusterClient, rng: &mut ChaCha8Rng) {
     let (arrival, version) = (build_arrival(START, 1), 5);
-    client.start_refresh(START, LOCAL_HOST, rng);
+    client.open_refresher(START, LOCAL_HOST).start_attempt(rng);
     let token = take_request_token(client, 1);
     let (host_index, _) = client
         .accept_probe_reply(&arrival, token, version, false, rng)
@@ -273,48 +275,4 @@ fn config_offer_starts_a_download_from_its_gateway() {
     let page = iter_config_pages(&copy, token, 0).next().unwrap();
     let result = client.handle_config_frame(START, &page, Some(&credential));
     assert_eq!(result.unwrap().as_ref(), Some(&copy));
-}
-
-#[test]
-fn nat_keepalive_runs_only_if_the_gateway_sees_another_address() {
-    let interval = AgentConfig::default().nat_keepalive_interval;
-    for (seen_hash, expected_deadline) in [(1, Instant::MAX), (2, START + interval)] {
-        let (mut client, mut rng) = start_client(None);
-        client.local_address_hash = Some(1);
-        client.record_handshake_address(
-            &build_arrival(START, 1),
-            LOCAL_HOST,
-            seen_hash,
-            1,
-            &mut rng,
-        );
-        assert_eq!(
-            client.hosts[LOCAL_HOST as usize].nat.deadline,
-            expected_deadline
-        );
-        assert_eq!(client.is_behind_nat(), seen_hash == 2);
-    }
-}
-
-#[test]
-fn nat_keepalive_reply_starts_a_pass_over_the_flows_only_if_the_mapping_has_changed() {
-    let (mut client, mut rng) = start_client(None);
-    let arrival = build_arrival(START, 1);
-    client.local_address_hash = Some(1);
-    client.record_handshake_address(&arrival, LOCAL_HOST, 2, 1, &mut rng);
-    assert!(
-        client
-            .handle_nat_keepalive(&arrival, 3, 0, &[], true, &mut rng)
-            .is_err()
-    );
-    for (seen_hash, expected_cursor) in [(2, None), (3, Some(0))] {
-        client.start_keepalive_attempt(START, LOCAL_HOST, 0);
-        client
-            .handle_nat_keepalive(&arrival, seen_hash, 0, &[], true, &mut rng)
-            .unwrap();
-        assert_eq!(
-            client.hosts[LOCAL_HOST as usize].nat.probe_cursor,
-            expected_cursor
-        );
-    }
 }
