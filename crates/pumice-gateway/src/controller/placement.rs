@@ -652,6 +652,45 @@ mod tests {
     }
 
     #[test]
+    fn loss_ends_only_when_the_same_process_returns_without_another_loss() {
+        for (process_id, lost_id_sum, expected) in [(2, 0, true), (2, 30, false), (3, 0, false)] {
+            let fixture = create_plain_fixture(1);
+            let mut placement = Placement::new(&fixture.create_context(0), 1);
+            let receive_report = |placement: &mut Placement, millis, process_id, lost_id_sum| {
+                let digest = placement.digest.as_ref().unwrap().get_digest();
+                let frames = [
+                    Frame::DirectoryDigest {
+                        process_id,
+                        digest,
+                        history_wait_millis: 0,
+                        partial_hashes: &[],
+                    },
+                    Frame::History {
+                        process_id,
+                        digest,
+                        wait_millis: 9000,
+                        process_id_sum: 1,
+                        lost_id_sum,
+                    },
+                ];
+                let source = create_gateway(2, GatewayState::Ready).control_address;
+                for frame in &frames {
+                    placement.handle_report(&fixture.create_context(millis), source, frame);
+                }
+            };
+            for millis in [3000, 6000, 9000, 11_000] {
+                check_full_history(&mut placement, &fixture, millis);
+            }
+            receive_report(&mut placement, 11_000, 2, 0);
+            assert!(check_full_history(&mut placement, &fixture, 13_000));
+            assert!(!check_full_history(&mut placement, &fixture, 15_000));
+            receive_report(&mut placement, 15_500, process_id, lost_id_sum);
+            let has_full_history = check_full_history(&mut placement, &fixture, 16_000);
+            assert_eq!(has_full_history, expected, "{process_id} {lost_id_sum}");
+        }
+    }
+
+    #[test]
     fn reports_of_more_services_than_fit_take_turns() {
         let (fixture, mut outbox) = (create_plain_fixture(1), create_outbox());
         let mut context = fixture.create_context(10_000);

@@ -285,24 +285,6 @@ fn successor_of_a_crashed_gateway_does_not_end_the_wait_for_a_reset() {
 }
 
 #[test]
-fn returned_gateway_does_not_end_the_wait_if_it_has_lost_one_that_started_behind_the_partition() {
-    let (mut site, connection) = create_plain_flow(Site::new());
-    let [first, second] = site.gateways;
-    let rules = cut_links(&mut site.cluster, first, &[second]);
-    let [third] = site.cluster.add_gateways();
-    cut_links(&mut site.cluster, first, &[third]);
-    site.cluster.run_for(5 * SECOND);
-    site.cluster.kill(third);
-    site.cluster.run_for(5 * SECOND);
-    (rules.into_iter()).for_each(|rule| site.cluster.network.remove_rule(rule));
-    site.cluster.run_for(5 * SECOND);
-    site.cluster.kill(connection.acceptor.process);
-    site.cluster.evict(first, BACKEND);
-    clear_caches(&mut site.cluster, first);
-    assert_eq!(send_request(&mut site.cluster, connection.opener), None);
-}
-
-#[test]
 fn loss_of_a_later_gateway_at_an_evicted_address_delays_resets_again() {
     let (mut site, connection) = create_plain_flow(Site::new());
     let [first, second] = site.gateways;
