@@ -13,7 +13,7 @@ With `[plain]`, each change of the directory cost two passes over it, and a repo
 | 30,000 | 26% | 110 ms | 0 of 400; SYNs reached crashed backends for 22 s |
 | 3,000, two crashes a second in other services | 7% | 11 ms | 345 of 400 |
 
-[Performance](../docs/performance.md#the-control-plane) has the present figures. Those below are single runs on that busy VM.
+[Performance](../docs/performance.md#the-control-plane) has the present figures. Those below are single runs on that busy VM, except in [the last section](#three-runs-of-each-row).
 
 ## The controller
 
@@ -118,3 +118,27 @@ The list now runs in threads of its own, one for each address family, while the 
 In three alternating restarts with 300,000 flows on the busy VM, the stall went from 3.1, 4.1 and 3.6 s to 1.6, 1.3 and 5.6 s. That misses 0.5 s, and I did not find the cause of the last run.
 
 The list is what remains, since the kernel visits each socket of the host and fills a `tcp_info` for it. Adopting each socket at its flow's first packet would hide it, but would put a second, lazy path into the code that decides which bytes were delivered. I did not build that.
+
+### The profile of a restart
+
+Four restarts at `7e3ba5df`, ahead of the other work of that VM, stalled for 1.26, 1.30, 1.20 and 1.18 s. One of them:
+
+| phase | ms | where the time goes |
+|---|---|---|
+| the killed process exits | 110 | |
+| one thread lists the sockets | 850 | 245 in the walk of the kernel's hash table, 335 in filling each socket's attributes, and about 70 in parsing |
+| meanwhile, another restores the flows | 850 | about 280 in reading the file twice, 140 in cache misses of two lookups, and the rest in insertions and page faults |
+| sockets are matched to flows | 205 | cache misses, although they are prefetched |
+| after the stall, each socket is checked by its tuple | 1,360 | the kernel's lookups |
+
+The two long phases run side by side, so a faster restore alone gains nothing. The kernel's part of the list is 2.3 µs a socket, which exceeds the target by itself.
+A filter on ports could divide the attributes among threads, but each would repeat the walk, and outbound flows share one remote port. With four threads and a restore that is twice as fast, the estimate is still 0.75 s.
+So 0.5 s needs the lazy adoption above, and is missed. Neither was built.
+
+## Three runs of each row
+
+The five scenarios ran at once on an otherwise idle VM, three times. [Performance](../docs/performance.md#the-control-plane) has the figures.
+With 10,000 backends and churn, the controller took 8.4 and 8.6% of a core. So the earlier 14% came from the busy machine, where other work shares each core and its caches. In the third round the VM waited 1,106 s for its host in 111 s, and every CPU figure doubled.
+
+The scenario with 30,000 backends reset only 144, 149 and 163 of 400 lost flows in time. It had begun 30 s after the start, within the two heartbeat periods for which a new gateway waits, and with ten crashes in the measured service.
+After 60 s, three runs without crashes reset all 200 each, and one with them 185: a silent backend is a candidate for some tuples.

@@ -71,7 +71,7 @@ Each entry is one run: the longest stall for IPv4 / IPv6, and the longest single
 | keepalived | 283/280 (257), 279/279 (252), 35/34 | 39/38, 43/44, 24/24 | 36/36, 44/45, 24/24 | all 300 unanswered, three times | 47/47, 24/24, 32/32 |
 
 SIGSTOP has one run, since the benchmark then waited 90 s for the stopped gateway's counters. keepalived's 35 ms was not traced.
-The runs of about 330 ms had no longer exchange than the others, so a flow lost its request about 50 ms later. The likely cause, not traced: the backend's agent resends a lost response through another gateway, and the client's next request still meets the dead one.
+The runs of about 330 ms had no longer exchange than the others, so a flow lost its request about 50 ms later. The likely cause, [traced later](#why-some-runs-take-330-ms): the backend's agent resends a lost response through another gateway, and the client's next request still meets the dead one.
 
 | storm | p99.9 | maximum for IPv4 / IPv6 | longest exchange | clients' retransmissions |
 |---|---|---|---|---|
@@ -92,3 +92,51 @@ The XDP gateways of both builds did not start on the VM's Linux 6.18, so XDP has
 The last two used a development build on a shared machine with a load average of about 100, where other work also ran on the gateways' cores. Their backlogs dropped 2.7 and 2.9 million frames, and those of the first two none, so the first two do not test the [remedy for loss](silence-under-a-flood.md).
 The changes were not traced. A gateway that is confined to one core has no standby thread elsewhere, and that machine pauses cores, but no pause was measured in those runs.
 A repeat of `[floating]` for 220 s, with 446,000 packets a second against a capacity of 238,000, had a real-time sampler on each gateway's core. It saw two pauses, of 50 and 83 ms, and no gateway logged a change of its addresses, so it found no cause.
+
+## With XDP, and ten minutes of overload, at `c2adf38c`
+
+These ran on an idle 32-core EPYC VM with Linux 6.18, at a round trip of 20 ms. Each entry is the longest stall over both IP versions: the median, and the range of three runs.
+
+| design | power | SIGKILL | SIGSTOP | no forwarding | restart | storm, p99.9 of each run |
+|---|---|---|---|---|---|---|
+| announce, XDP | 281 (280 to 330) | 339 (68 to 350) | 25 (25 to 25) | 26 (24 to 26) | 26 (25 to 26) | 384, 383, 499.6 |
+| floating, XDP | 281 (274 to 285) | 25 (25 to 25) | 25 (24 to 25) | 25 (24 to 25) | 28 (26 to 29) | 360, 390, 352 |
+
+No restart caused a retransmission, and no storm broke or moved another flow. The counts of moved and broken flows under light load were not recorded. A broken flow makes the stall infinite, so none broke.
+
+| overload for 600 s, without XDP | packets a second: capacity, offered, read | router changes | moved | broken |
+|---|---|---|---|---|
+| announce | 341,598, 683,189, 223,242 | 0 | 0 | 0 |
+| floating | 300,833, 601,653, 274,471 | 0 | 0 | 0 |
+
+Both ran at once, on 16 cores each. The slowest client flow stalled for the whole flood, 722 s with its backoff.
+
+## SIGKILL with `[announce]` and XDP
+
+A killed gateway's program forwards until the process has freed its memory and closed its descriptors, which took 70 to 90 ms. The routes went after the timeout of 100 ms. So a few requests were lost late, and each then waited 250 ms.
+
+| option | verdict |
+|---|---|
+| The watchdog holds the program's descriptor until the routes have gone. | It helps only with XDP, and keeps the keys in the kernel after the exit. |
+| `PR_SET_PDEATHSIG` | The signal follows the exit of one thread, which may be the one that frees the memory. |
+| A robust mutex in shared memory | The kernel releases it before the memory, but it needs unsafe code and another thread in the watchdog. |
+| **After a wait without a message, count the gateway's threads in `/proc`.** | Chosen. All but two end at once. It takes 20 to 40 ms, and the timeout remains for a stopped gateway. |
+
+Development builds took turns on a machine at a load average of 80 to 105, with three sites at once:
+
+| build | longest stalls of two series, ms |
+|---|---|
+| before | 309, 311, 319, 41, 315, 250, 315, 33, 303; 322, 387, 334, 328, 316, 331, 344, 313, 314 |
+| after | 251, 35, 37, 36, 31, 258, 2,463, 253, 90; 39, 33, 249, 32, 33, 77, 34, 34, 35 |
+
+The last three runs of the first series met the start of a compilation and of three more sites. Two of them had four and five changes at the router, and moved 100 and 98 other flows. The one of 2,463 ms had no retransmission, which suggests a pause of the machine; that was not traced.
+The runs of about 250 ms lost their requests at the kill itself, so the program does not always outlast the process. On an idle VM, the former build took 332 to 336 ms three times, 308 to 326 ms three times, and 25 to 47 ms three times. The new one has not been measured there.
+
+## Why some runs take 330 ms
+
+A temporary trace printed each exchange of over 45 ms, in twelve power losses with `[floating]` on a busy machine. In eight runs the lost requests began within 30 to 53 ms of each other, which is one cycle of a flow, and one more had a later loss of unknown cause.
+In the other three, the last lost request began 90 to 100 ms after the first. Each time its flow had an exchange of 72 to 89 ms that began within 10 ms before the first loss, and so was in the site at the fault.
+
+That exchange ended long before the client's timeout, so the backend's agent must have resent the response through another gateway. The client's next request came 20 ms later, still met the dead gateway, and took the usual 255 ms. The benchmark counts both exchanges as one stall.
+
+It stays. A failover within 70 ms would remove it, but a timeout of 50 ms [suspected live gateways](failover-tables.md#options) 2.7 times a minute under overload. Without the agent's resend the flow would wait once, for 255 ms, which improves this figure and delays the first response by 180 ms.
