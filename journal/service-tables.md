@@ -25,3 +25,12 @@ A gateway cannot know that such a host has not just begun to offer a service, so
 Without the first, `gateway_that_has_missed_a_new_service_does_not_reset_its_flow` loses its flow.
 
 Counts change with every connection. They are refreshed for 512 rows in each period, which bounds the pages on which a lease depends to 27 a second when no offer or threshold changes.
+
+## Several addresses and ports under one name
+
+| option | for | against |
+|---|---|---|
+| Ranges in the policy, and an offer of "the client's port" | One entry and one row for a range | Placement, both protocols' tables, retirement, reservations and the XDP grants would each learn ranges. One name would have two protocols and one health |
+| **One service for each port, expanded when the file is read** | No layer below changes. A port has its own health, weight and retirement | An entry for each pair, and `config show` prints them all |
+
+A credential must allow a name's ports without listing them. The port is therefore XORed into the upper 17 bits of the name's hash, and a claim is compared in the other 47. Such a host is a possible holder of every port of its name, by the rule for `*`.

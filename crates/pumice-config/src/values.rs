@@ -240,6 +240,10 @@ macro_rules! implement_serde_as_text {
 
 implement_serde_as_text!(ConfigDuration, DURATION_SYNTAX);
 implement_serde_as_text!(ConfigSize, "a size with a unit, such as \"10GiB\"");
+implement_serde_as_text!(
+    crate::ServicePorts,
+    "ports, such as 443 or \"udp/5683-5684\""
+);
 implement_serde_as_text!(PortRange, "a port range, such as \"1024-65535\"");
 
 /// For `#[serde(deserialize_with)]`: reads, in any letter case, an enum whose serialized variant

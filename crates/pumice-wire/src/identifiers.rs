@@ -83,21 +83,40 @@ impl ServiceId {
     /// The claim `*`, which allows every service.
     pub const ANY: Self = Self(u64::MAX);
 
-    /// SipHash-2-4, under the all-zero key, of `name` in ASCII lower case. That of `*` is [`Self::ANY`].
+    /// The bits above these hold the protocol and the port of a service such as `web:443`.
+    const FAMILY_BIT_COUNT: u32 = 47;
+
+    /// SipHash-2-4, under the all-zero key, of `name` in ASCII lower case. That of `*` is [`Self::ANY`]. That of
+    /// `NAME:PORT` or `NAME:udp/PORT` is in the family of `NAME`.
     #[cfg(feature = "std")]
     pub fn from_name(name: &str) -> Self {
-        match name {
-            "*" => Self::ANY,
-            _ => {
-                Self(siphasher::sip::SipHasher24::new().hash(name.to_ascii_lowercase().as_bytes()))
-            }
+        if name == "*" {
+            return Self::ANY;
         }
+        let name = name.to_ascii_lowercase();
+        let split_port = |(base, suffix): (_, &str)| {
+            let udp_port = suffix.strip_prefix("udp/");
+            let port: u16 = udp_port.unwrap_or(suffix).parse().ok()?;
+            Some((
+                base,
+                u64::from(udp_port.is_some()) << u16::BITS | u64::from(port),
+            ))
+        };
+        let (base, port_bits) = (name.split_once(':').and_then(split_port)).unwrap_or((&name, 0));
+        let hash = siphasher::sip::SipHasher24::new().hash(base.as_bytes());
+        Self(hash ^ port_bits << Self::FAMILY_BIT_COUNT)
+    }
+
+    /// What a name and the services of its ports have in common.
+    #[inline]
+    pub fn get_family(self) -> u64 {
+        self.0 & ((1 << Self::FAMILY_BIT_COUNT) - 1)
     }
 
     /// Whether a credential with this claim allows `service_id`.
     #[inline]
     pub fn covers(self, service_id: Self) -> bool {
-        self == service_id || self == Self::ANY
+        self.get_family() == service_id.get_family() || self == Self::ANY
     }
 }
 

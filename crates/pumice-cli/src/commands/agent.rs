@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use pumice::StartError;
-use pumice_config::ConfigDuration;
+use pumice_config::{ConfigDuration, ServicePorts, parse_service_name};
 use pumice_node::config::Prefix;
 use pumice_tun::{TunAgent, TunConfig, TunError, TunInstance, TunListener, remove_instance};
 use pumice_wire::{EnrollmentError, Protocol};
@@ -47,9 +47,9 @@ pub struct Arguments {
         requires = "routes"
     )]
     route_protocols: Vec<Protocol>,
-    /// Be a backend of the service NAME, with the local server on PORT or udp/PORT. Repeatable
-    #[arg(long = "service", short, value_name = "NAME=PORT", value_parser = parse_service)]
-    services: Vec<(String, Protocol, NonZeroU16)>,
+    /// Be a backend of NAME, with the local server on PORT or udp/PORT, or of the ports in NAME:443,udp/53-54. Repeatable
+    #[arg(long = "service", short, value_name = "NAME=PORT", value_parser = parse_services)]
+    services: Vec<LocalServices>,
     /// Be the outside server on this port of --inner-address, which the gateways route to --bind
     #[arg(long = "accept", value_name = "PORT", conflicts_with = "services")]
     ports: Vec<NonZeroU16>,
@@ -124,14 +124,31 @@ fn parse_batch_delay(text: &str) -> Result<ConfigDuration, &'static str> {
         .ok_or("expected a duration from 0s to 5ms")
 }
 
-fn parse_service(text: &str) -> Result<(String, Protocol, NonZeroU16), &'static str> {
-    let parse_parts = |(name, port): (&str, &str)| {
-        let (protocol, port) = port.split_once('/').unwrap_or(("tcp", port));
-        let protocol = (protocol.parse().ok()).filter(|&own| own != Protocol::Icmp)?;
-        Some((name.trim().to_owned(), protocol, port.trim().parse().ok()?))
+/// The name, the protocol and the local port of each service of one `--service`.
+#[derive(Clone)]
+struct LocalServices(Vec<(String, Protocol, u16)>);
+
+fn parse_services(text: &str) -> Result<LocalServices, String> {
+    let build_error = || {
+        "expected NAME=PORT with a port from 1 to 65535, such as db=5432 or dns=udp/53, or NAME:PORTS, such as web:80,udp/443-444".to_owned()
     };
-    (text.split_once('=').and_then(parse_parts))
-        .ok_or("expected NAME=PORT with a port from 1 to 65535, such as db=5432 or dns=udp/53")
+    if let Some((name, port)) = text.split_once('=') {
+        let name = parse_service_name(name.trim())?;
+        let ports = (port.parse::<ServicePorts>().ok()).filter(|own| own.range.0.len() == 1);
+        let ServicePorts { protocol, range } = ports.ok_or_else(build_error)?;
+        if name.contains(':') && name.contains(":udp/") == protocol.is_tcp() {
+            return Err(format!("{name} and {port} differ in their protocol"));
+        }
+        return Ok(LocalServices(vec![(name, protocol, *range.0.start())]));
+    }
+    let (name, lists) = text.split_once(':').ok_or_else(build_error)?;
+    let (name, mut services) = (pumice_config::parse_name(name.trim())?, Vec::new());
+    for list in lists.split(',') {
+        let ports: ServicePorts = list.parse().map_err(|_| build_error())?;
+        services
+            .extend((ports.iter_services(&name)).map(|(name, port)| (name, ports.protocol, port)));
+    }
+    Ok(LocalServices(services))
 }
 
 pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -220,21 +237,21 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
         drain_timeout: arguments.drain_timeout.0,
     };
     let addresses = config.get_inner_addresses()?;
-    let services =
-        (arguments.services.into_iter()).map(|(name, protocol, port)| (Some(name), protocol, port));
+    let services = (arguments.services.into_iter().flat_map(|own| own.0))
+        .map(|(name, protocol, port)| (Some(name), protocol, port));
     let ports = arguments
         .ports
         .iter()
-        .map(|&port| (None, Protocol::Tcp, port));
+        .map(|&port| (None, Protocol::Tcp, port.get()));
     for (service, protocol, port) in services.chain(ports) {
         let ip = addresses.first().ok_or_else(|| {
             ArgumentError::from_cause(
                 "--service needs --credential, and --accept needs --inner-address",
             )
         })?;
-        let server = SocketAddr::new(*ip, port.get()).into();
+        let server = SocketAddr::new(*ip, port).into();
         config.listeners.push(TunListener {
-            port: port.get(),
+            port,
             protocol,
             service,
             offer: arguments.offer.clone().build_offer(&server, Vec::new()),

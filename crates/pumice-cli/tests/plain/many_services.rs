@@ -1,4 +1,4 @@
-//! A program that embeds the TUN agent, and changes thousands of services while it runs.
+//! Hosts with many services: thousands that an embedded agent changes while it runs, and the ports of one name.
 
 use std::net::UdpSocket;
 use std::time::Duration;
@@ -117,20 +117,82 @@ fn embedded_agent_changes_single_services_among_thousands_and_keeps_their_flows(
         .count();
     assert_eq!(active_count, usize::from(last_index));
 
-    let server = host.call(|| UdpSocket::bind("10.0.0.1:53")).unwrap();
+    (services.set_service("dns", Protocol::Udp, 53, HEALTHY_OFFER)).unwrap();
+    check_udp_exchange(&site, &host, ([192, 0, 2, 3], 53).into());
+}
+
+/// Exchanges a request and an answer between a new client of `service` and a server on its port at `host`.
+fn check_udp_exchange(
+    site: &Site,
+    host: &pumice_testbed::Namespace,
+    service: std::net::SocketAddr,
+) {
+    let server = host
+        .call(|| UdpSocket::bind(("10.0.0.1", service.port())))
+        .unwrap();
     let client = site.peer.call(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
     server
         .set_read_timeout(Some(Duration::from_millis(100)))
         .unwrap();
     client.set_read_timeout(Some(TIMEOUT)).unwrap();
-    (services.set_service("dns", Protocol::Udp, 53, HEALTHY_OFFER)).unwrap();
     let (_, source) = wait_for_value("a datagram", || {
-        client.send_to(b"query", "192.0.2.3:53").unwrap();
+        client.send_to(b"query", service).unwrap();
         server.recv_from(&mut [0; 8]).ok()
     });
     server.send_to(b"answer", source).unwrap();
-    assert_eq!(
-        client.recv_from(&mut [0; 8]).unwrap(),
-        (6, "192.0.2.3:53".parse().unwrap())
+    assert_eq!(client.recv_from(&mut [0; 8]).unwrap(), (6, service));
+}
+
+const PORTS_ENTRY: &str = "{ name = 'web', addresses = ['192.0.2.4', '2001:db8:2::4'], ports = ['7990-8000', 443, 'udp/5683-5684'], access = 'public' },";
+
+#[test]
+fn each_port_of_a_name_reaches_its_own_server_and_retires_alone() {
+    let edit_config =
+        |config: String| config.replace("services = [", &format!("services = [{PORTS_ENTRY}"));
+    let Some(mut site) = Site::start_edited(&[], "", edit_config) else {
+        return;
+    };
+    let host = site.add_inside_host(
+        1,
+        "agent --state-file 1.state --service web:7990-8000,udp/5683-5684 --service web:443=8443",
     );
+    start_echo_server(&host.namespace, 1);
+    let connections = ["192.0.2.4:8000", "[2001:db8:2::4]:8000"].map(|address| {
+        wait_for_value("a connection", || {
+            EchoConnection::open(&site.peer, address).ok()
+        })
+    });
+    let connect = |site: &Site, port| {
+        site.peer
+            .call(|| std::net::TcpStream::connect(("192.0.2.4", port)))
+    };
+    for (port, local_port) in [(7990, 7990), (443, 8443)] {
+        let listener = host
+            .namespace
+            .call(|| std::net::TcpListener::bind(("::", local_port)))
+            .unwrap();
+        let client = connect(&site, port).unwrap();
+        assert_eq!(
+            listener.accept().unwrap().1.port(),
+            client.local_addr().unwrap().port()
+        );
+    }
+    for port in [5683, 5684] {
+        check_udp_exchange(&site, &host.namespace, ([192, 0, 2, 4], port).into());
+    }
+
+    let (is_reloaded, output) = site.reload_gateway(0, "7990-8000", "7990-7999");
+    assert!(is_reloaded, "{output}");
+    site.route_through(&[0]);
+    assert!(EchoConnection::open(&site.peer, "192.0.2.4:8000").is_err());
+    site.kill_gateway(1);
+    site.start_gateway(2);
+    site.kill_gateway(0);
+    assert_echoes(&connections);
+    site.run_pumice("config release --reset-flows --config 2.toml");
+    for mut connection in connections {
+        let error = std::io::Read::read(&mut connection.stream, &mut [0]).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+    check_udp_exchange(&site, &host.namespace, ([192, 0, 2, 4], 5683).into());
 }

@@ -44,7 +44,8 @@ pub(super) struct HolderSet<'a> {
     holders: &'a [Holder<'a>],
     /// For each holder, the generation up to which its copy has the entries of the configuration.
     generations: Vec<u64>,
-    backend_indexes: HashMap<ServiceId, Vec<usize>>,
+    /// By the family of each claim.
+    backend_indexes: HashMap<u64, Vec<usize>>,
 }
 
 impl<'a> HolderSet<'a> {
@@ -63,7 +64,10 @@ impl<'a> HolderSet<'a> {
             let claims =
                 (holder.claims.services.iter()).filter(|&&id| id == ServiceId::ANY || !allows_any);
             for &service_id in claims {
-                backend_indexes.entry(service_id).or_default().push(index);
+                backend_indexes
+                    .entry(service_id.get_family())
+                    .or_default()
+                    .push(index);
             }
         }
         Self {
@@ -89,7 +93,7 @@ impl<'a> HolderSet<'a> {
             Resource::Service { service_id, .. } => {
                 let claims = [*service_id, ServiceId::ANY];
                 (
-                    claims.map(|claim| self.backend_indexes.get(&claim)),
+                    claims.map(|claim| self.backend_indexes.get(&claim.get_family())),
                     0,
                     None,
                 )

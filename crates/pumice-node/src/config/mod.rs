@@ -14,6 +14,7 @@ mod tests;
 mod validate;
 mod xdp;
 
+use std::mem::take;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -182,7 +183,17 @@ pub struct ServiceConfig {
     /// The name that credentials use. Entries with one name share their backends.
     pub name: String,
     /// The inner address (VIP) and port that clients connect to.
+    #[serde(
+        default = "get_absent_address",
+        skip_serializing_if = "is_absent_address"
+    )]
     pub address: SocketAddr,
+    /// With `ports`, it replaces `address` and `protocol`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub addresses: Vec<std::net::IpAddr>,
+    /// Each is a service of its own on all of `addresses`, named `NAME:PORT` or `NAME:udp/PORT`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ports: Vec<pumice_config::ServicePorts>,
     /// TCP or UDP. One address may have a service of each, under two names.
     #[serde(
         default,
@@ -227,7 +238,43 @@ pub struct ServiceConfig {
     pub holder_timeout: Option<ConfigDuration>,
 }
 
+fn get_absent_address() -> SocketAddr {
+    (Ipv4Addr::UNSPECIFIED, 0).into()
+}
+
+fn is_absent_address(address: &SocketAddr) -> bool {
+    *address == get_absent_address()
+}
+
 impl ServiceConfig {
+    /// The tables with one `address` each that this one stands for.
+    pub fn expand_ports(&self) -> Vec<Self> {
+        let mut template = self.clone();
+        let (addresses, lists) = (take(&mut template.addresses), take(&mut template.ports));
+        let has_udp = lists.iter().any(|list| !list.protocol.is_tcp());
+        let mut entries = Vec::new();
+        for list in &lists {
+            let mut entry = Self {
+                protocol: list.protocol,
+                ..template.clone()
+            };
+            // The keys of UDP are an error only if no port uses them.
+            if list.protocol.is_tcp() && has_udp {
+                (entry.affinity, entry.idle_timeout) = (None, None);
+                (entry.connection_id_length, entry.server_id) = (None, None);
+            }
+            for (name, port) in list.iter_services(&self.name) {
+                entries.extend(addresses.iter().map(|&ip| Self {
+                    name: name.clone(),
+                    address: (ip, port).into(),
+                    ..entry.clone()
+                }));
+            }
+        }
+        entries.extend(lists.is_empty().then_some(template));
+        entries
+    }
+
     /// The affinity of a UDP service.
     pub fn get_affinity(&self) -> Option<pumice_gateway::Affinity> {
         (!self.protocol.is_tcp()).then(|| self.affinity.unwrap_or(pumice_gateway::Affinity::Tuple))
@@ -238,6 +285,8 @@ impl ServiceConfig {
         Self {
             name: name.into(),
             address,
+            addresses: Vec::new(),
+            ports: Vec::new(),
             protocol: Default::default(),
             affinity: None,
             idle_timeout: None,

@@ -103,9 +103,16 @@ impl SharedKeys {
         "egress",
     ];
 
+    /// One entry for each service address and port, with the index of its table.
+    pub(super) fn iter_service_entries(&self) -> impl Iterator<Item = (usize, ServiceConfig)> {
+        (self.services.iter().enumerate())
+            .flat_map(|(index, table)| std::iter::repeat(index).zip(table.expand_ports()))
+    }
+
     /// Checks the keys, and converts them. `path` names their file in errors.
     pub fn build_config(&self, path: &Path) -> Result<SharedConfig, ConfigError> {
         self.validate(path)?;
+        let services = Vec::from_iter(self.iter_service_entries().map(|(_, entry)| entry));
         let build_service = |service: &ServiceConfig| Service {
             service_id: ServiceId::from_name(&service.name),
             address: service.address.into(),
@@ -115,8 +122,8 @@ impl SharedKeys {
                 Vec::from_iter(prefixes.iter().map(|prefix| prefix.to_canonical()))
             }),
         };
-        let tcp_services = self.services.iter().filter(|own| own.protocol.is_tcp());
-        let datagram_services = self.services.iter().filter_map(|service| {
+        let tcp_services = services.iter().filter(|own| own.protocol.is_tcp());
+        let datagram_services = services.iter().filter_map(|service| {
             Some(DatagramService {
                 affinity: service.get_affinity()?,
                 id_layout: (service.connection_id_length.map(IdLayout::Prefix))
@@ -126,7 +133,7 @@ impl SharedKeys {
                 service: build_service(service),
             })
         });
-        let service_names = self.services.iter().map(|service| {
+        let service_names = services.iter().map(|service| {
             let name = service.name.to_ascii_lowercase();
             (ServiceId::from_name(&name), name)
         });
@@ -162,7 +169,8 @@ impl SharedKeys {
             tracing::warn!(
                 "{path}: the service `{}` at {} has no `access` key, so it refuses clients without a credential; add `access = \"public\"` to admit them, or `access = \"inside\"`",
                 service.name,
-                service.address,
+                (service.addresses.first())
+                    .map_or(service.address.to_string(), ToString::to_string),
             );
         }
         for rule in super::iter_shadowed_rules(&self.egress) {
@@ -173,7 +181,7 @@ impl SharedKeys {
     /// Merges the entries of each service name, which must not contradict each other.
     fn build_balancing(&self, path: &Path) -> Result<BTreeMap<ServiceId, Balancing>, ConfigError> {
         let mut choices = BTreeMap::<_, (_, _, _, _)>::new();
-        for (index, service) in self.services.iter().enumerate() {
+        for (index, service) in self.iter_service_entries() {
             let service_id = ServiceId::from_name(&service.name);
             let (algorithm, slow_start, fail_open, timeout) =
                 choices.entry(service_id).or_default();
@@ -248,6 +256,8 @@ impl From<&SharedConfig> for SharedKeys {
                 server_id,
                 name: name.cloned().unwrap_or_default(),
                 address: service.address.into(),
+                addresses: Vec::new(),
+                ports: Vec::new(),
                 protocol: udp.map_or(Protocol::Tcp, |_| Protocol::Udp),
                 affinity: udp.map(|own| own.affinity),
                 idle_timeout: (udp.map(|own| own.idle_timeout))
@@ -325,6 +335,70 @@ mod tests {
         let json = serde_json::json!(keys);
         assert!((json.as_object().unwrap().keys()).eq(keys.compute_digests().keys()));
         assert_eq!(serde_json::from_value::<SharedKeys>(json).unwrap(), keys);
+    }
+
+    #[test]
+    fn addresses_and_ports_stand_for_one_entry_each() {
+        let entries = String::from_iter(["192.0.2.1", "[2001:db8::1]"].map(|ip| format!(
+            "{{name = 'a:443', address = '{ip}:443', access = 'public'}},
+            {{name = 'a:udp/53', address = '{ip}:53', access = 'public', protocol = 'udp', idle_timeout = '9s'}},
+            {{name = 'a:udp/54', address = '{ip}:54', access = 'public', protocol = 'udp', idle_timeout = '9s'}},"
+        )));
+        assert_eq!(
+            normalize_keys(
+                "services = [{name = 'a', addresses = ['192.0.2.1', '2001:db8::1'], ports = [443, 'UDP/53-54'], access = 'public', idle_timeout = '9s'}]"
+            ),
+            normalize_keys(&format!("services = [{entries}]"))
+        );
+    }
+
+    #[test]
+    fn error_in_a_table_with_ports_names_its_key() {
+        for (keys, expected) in [
+            ("name = 'b'", "services[1].address`"),
+            ("name = 'b', ports = [1]", "services[1].addresses`"),
+            (
+                "name = 'b', addresses = ['192.0.2.2']",
+                "services[1].ports`",
+            ),
+            (
+                "name = 'b', addresses = ['0.0.0.0'], ports = [1]",
+                "services[1].addresses`",
+            ),
+            (
+                "name = 'b', address = '192.0.2.2:1', addresses = ['192.0.2.2'], ports = [1]",
+                "services[1].ports`",
+            ),
+            (
+                "name = 'b', protocol = 'udp', addresses = ['192.0.2.2'], ports = [1]",
+                "services[1].ports`",
+            ),
+            (
+                "name = 'b:1', addresses = ['192.0.2.2'], ports = [1]",
+                "services[1].name`",
+            ),
+            (
+                "name = 'b', addresses = ['192.0.2.2'], ports = ['1-65535']",
+                "services[1].ports`",
+            ),
+            (
+                "name = 'b', addresses = ['192.0.2.2'], ports = [1], affinity = 'none'",
+                "services[1].affinity`",
+            ),
+            (
+                "name = 'b', addresses = ['192.0.2.1'], ports = [9]",
+                "192.0.2.1:9",
+            ),
+        ] {
+            let text = format!(
+                "services = [{{name = 'a', addresses = ['192.0.2.1'], ports = ['1-9']}}, {{{keys}}}]"
+            );
+            let result = toml::from_str::<SharedKeys>(&text)
+                .unwrap()
+                .build_config(Path::new(""));
+            let message = result.unwrap_err().to_string();
+            assert!(message.contains(expected), "{keys}: {message}");
+        }
     }
 
     #[test]

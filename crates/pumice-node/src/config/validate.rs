@@ -18,6 +18,8 @@ use crate::membership::MAX_MEMBER_COUNT;
 const MAX_CACHE_CAPACITY: usize = 1_000_000_000;
 /// With the default ports, 4 billion flows to each destination.
 const MAX_PUBLIC_ADDRESS_COUNT: usize = 65_536;
+/// Every pair is an entry of the cluster configuration, of which each inside endpoint has a copy.
+const MAX_PORT_ENTRY_COUNT: usize = 32_768;
 /// The larger of the two tables is then under 4 GiB.
 const MAX_XDP_CAPACITY: u32 = 32_000_000;
 const MAX_TIMEOUT: ConfigDuration = ConfigDuration(Duration::from_secs(24 * 3600));
@@ -176,10 +178,9 @@ impl NodeConfig {
                 plain.holder_timeout,
                 Duration::from_secs(1).into()..=MAX_TIMEOUT,
             ),
-            None if self
-                .services
-                .iter()
-                .any(|service| !service.protocol.is_tcp()) =>
+            None if self.services.iter().any(|own| {
+                !own.protocol.is_tcp() || own.ports.iter().any(|ports| !ports.protocol.is_tcp())
+            }) =>
             {
                 refuse("services", "UDP services need a `[plain]` table")
             }
@@ -193,7 +194,10 @@ impl NodeConfig {
         let has_pool = |ip: std::net::IpAddr| {
             (self.public.addresses.iter()).any(|prefix| prefix.0.addr().is_ipv4() == ip.is_ipv4())
         };
-        let mut ips = self.services.iter().map(|service| service.address.ip());
+        let mut ips = (self.services.iter()).flat_map(|own| {
+            let ip = (!super::is_absent_address(&own.address)).then_some(own.address.ip());
+            own.addresses.iter().copied().chain(ip)
+        });
         ips.find(|&ip| !has_pool(ip)).map_or(Ok(()), |ip| {
             refuse(
                 "public.addresses",
@@ -237,6 +241,7 @@ impl SharedKeys {
     pub(super) fn validate(&self, path: &Path) -> Result<(), ConfigError> {
         (self.check_endpoint_ids())
             .and_then(|()| self.check_public_pool())
+            .and_then(|()| self.check_service_ports())
             .and_then(|()| self.check_services())
             .map_err(|(key, cause)| ConfigError::for_key(path, key, cause))
     }
@@ -271,9 +276,44 @@ impl SharedKeys {
         Ok(())
     }
 
-    fn check_services(&self) -> Check {
+    fn check_service_ports(&self) -> Check {
+        let mut entry_count = 0;
         for (index, service) in self.services.iter().enumerate() {
+            let format_key = |name| format!("services[{index}].{name}");
+            let has_address = !super::is_absent_address(&service.address);
+            match (service.addresses.is_empty(), service.ports.is_empty()) {
+                (true, true) if has_address => continue,
+                (true, true) => refuse(
+                    format_key("address"),
+                    "expected it, or `addresses` and `ports`",
+                )?,
+                (true, false) => refuse(format_key("addresses"), "`ports` needs at least one")?,
+                (false, true) => refuse(format_key("ports"), "`addresses` needs at least one")?,
+                (false, false) if has_address || !service.protocol.is_tcp() => refuse(
+                    format_key("ports"),
+                    "it replaces `address` and `protocol`; write a UDP port as \"udp/53\"",
+                )?,
+                (false, false) => {}
+            }
             pumice_config::parse_name(&service.name)
+                .map_err(|cause| (format_key("name"), cause))?;
+            (service.addresses.iter())
+                .try_for_each(|&ip| check_unicast(&format_key("addresses"), ip))?;
+            let port_count: usize = service.ports.iter().map(|own| own.range.0.len()).sum();
+            entry_count += port_count * service.addresses.len();
+            if entry_count > MAX_PORT_ENTRY_COUNT {
+                let cause = format!(
+                    "`addresses` and `ports` give over {MAX_PORT_ENTRY_COUNT} pairs in all"
+                );
+                refuse(format_key("ports"), cause)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_services(&self) -> Check {
+        for (index, service) in self.iter_service_entries() {
+            pumice_config::parse_service_name(&service.name)
                 .map_err(|cause| (format!("services[{index}].name"), cause))?;
             let key = format!("services[{index}].address");
             check_unicast(&key, service.address.ip())?;
@@ -287,7 +327,7 @@ impl SharedKeys {
                 (Protocol::Tcp, Some(_)) => refuse(key, "it needs `protocol = \"udp\"`")?,
                 _ => {}
             }
-            check_id_layout(&format!("services[{index}]"), service)?;
+            check_id_layout(&format!("services[{index}]"), &service)?;
             if let Some(timeout) = service.idle_timeout {
                 let key = format!("services[{index}].idle_timeout");
                 if matches!(service.get_affinity(), None | Some(Affinity::None)) {

@@ -1,4 +1,4 @@
-//! A backend whose credential allows every service, and which reports thousands of them in a table.
+//! A backend whose credential allows every service or every port of a name, and which reports thousands of them in a table.
 
 use pumice_agent::{FlowError, Listener};
 use pumice_gateway::Service;
@@ -20,13 +20,16 @@ fn get_service_address(index: u16) -> InnerAddress {
 fn create_listener(index: u16) -> Listener {
     Listener {
         address: std::net::SocketAddr::from(([0; 4], FIRST_PORT + index)).into(),
-        service: Some(ServiceId::from_name(&format!("service-{index}"))),
+        service: Some(ServiceId::from_name(&format!(
+            "devices:{}",
+            FIRST_PORT + index
+        ))),
         weight: 1,
     }
 }
 
 /// A site with `service_count` services, and a backend of all but the last.
-fn create_site(service_count: u16) -> (Site, ProcessId) {
+fn create_site(service_count: u16, claim: &str) -> (Site, ProcessId) {
     let mut site = Site::with_config(|cluster| {
         cluster
             .settings
@@ -39,7 +42,7 @@ fn create_site(service_count: u16) -> (Site, ProcessId) {
             }));
     });
     let mut claims = TestCluster::create_claims(1);
-    claims.services[0] = ServiceId::ANY;
+    claims.services[0] = ServiceId::from_name(claim);
     let secret = &site.cluster.settings.keys.cluster_secret;
     let credential = pumice_gateway::issue_credential(secret, claims);
     let address = site.cluster.create_address(9, 1);
@@ -83,7 +86,7 @@ fn measure_traffic(site: &mut Site, backend: ProcessId) -> (usize, usize) {
 
 #[test]
 fn heartbeats_do_not_grow_with_unchanged_services() {
-    let (mut site, backend) = create_site(5000);
+    let (mut site, backend) = create_site(5000, "*");
     site.cluster.run_for(3 * SECOND);
     let (datagram_count, byte_count) = measure_traffic(&mut site, backend);
     assert!(
@@ -94,7 +97,7 @@ fn heartbeats_do_not_grow_with_unchanged_services() {
 
 #[test]
 fn flows_of_thousands_of_services_are_found_by_another_gateway_despite_lost_pages() {
-    let (mut site, backend) = create_site(3000);
+    let (mut site, backend) = create_site(3000, "*");
     let page_count = std::cell::Cell::new(0);
     drop_pages(&mut site, move |_| {
         page_count.replace(page_count.get() + 1) % 10 == 9
@@ -115,7 +118,7 @@ fn flows_of_thousands_of_services_are_found_by_another_gateway_despite_lost_page
 
 #[test]
 fn drain_or_removal_of_one_service_keeps_its_flows_and_the_other_services() {
-    let (mut site, backend) = create_site(100);
+    let (mut site, backend) = create_site(100, "devices");
     site.cluster.run_for(70 * SECOND);
     let openers = [0, 1].map(|index| connect_to_service(&mut site, index));
     site.cluster.update_stack(backend, |stack, now| {
@@ -142,7 +145,11 @@ fn drain_or_removal_of_one_service_keeps_its_flows_and_the_other_services() {
 
 #[test]
 fn gateway_that_has_missed_a_new_service_does_not_reset_its_flow() {
-    let (mut site, backend) = create_site(10);
+    ["*", "devices"].into_iter().for_each(check_missed_service);
+}
+
+fn check_missed_service(claim: &str) {
+    let (mut site, backend) = create_site(10, claim);
     site.cluster.run_for(70 * SECOND);
     let second_address = site.cluster.get_address(site.gateways[1]);
     let rule = drop_pages(&mut site, move |address| address == second_address);
@@ -165,7 +172,7 @@ fn gateway_that_has_missed_a_new_service_does_not_reset_its_flow() {
 
 #[test]
 fn lost_flow_is_reset_while_a_backend_may_offer_any_service() {
-    let (mut site, _) = create_site(10);
+    let (mut site, _) = create_site(10, "*");
     let backend = site.cluster.add_backend(2);
     site.cluster.run_for(70 * SECOND);
     let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
@@ -180,4 +187,13 @@ fn lost_flow_is_reset_while_a_backend_may_offer_any_service() {
         site.cluster.get_flow(opener).error,
         Some(FlowError::ResetByPeer)
     );
+}
+
+#[test]
+fn claim_of_another_name_allows_no_port() {
+    let mut site = Site::new();
+    let backend = site.cluster.add_client(1);
+    let result =
+        (site.cluster).update_stack(backend, |stack, now| stack.listen(now, create_listener(0)));
+    assert_eq!(result, Err(pumice_agent::ListenError::ServiceNotAllowed));
 }

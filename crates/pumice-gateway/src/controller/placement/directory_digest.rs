@@ -29,6 +29,39 @@ use crate::plain::{DrawBound, HolderIndex};
 /// A bound of recent draws is not used if it would make more of a service's backends candidates.
 const MAX_ADDED_CANDIDATE_COUNT: u64 = 256;
 
+/// The oldest reports of the backends with one claim. No bound replaces them for another service that the claim
+/// covers, since this gateway may not know that a backend has begun to offer that one.
+#[derive(Clone, Copy, Default)]
+struct ClaimReports {
+    leased_at: Option<Instant>,
+    /// With the latest end of a lease among the silent backends.
+    silent_at: Option<(Instant, Instant)>,
+}
+
+impl ClaimReports {
+    fn add_member(&mut self, now: Instant, member: &Member) {
+        let (time, lease_end) = (member.reported_at, member.lease_end);
+        if now < lease_end {
+            self.leased_at = Some(self.leased_at.unwrap_or(time).min(time));
+        } else {
+            let (old_time, old_end) = self.silent_at.unwrap_or((time, lease_end));
+            self.silent_at = Some((old_time.min(time), old_end.max(lease_end)));
+        }
+    }
+
+    /// The reports cover the flows that a service with `holder_timeout` had at this time.
+    fn find_complete_at(self, now: Instant, holder_timeout: Duration) -> Option<Instant> {
+        let silent_at = self
+            .silent_at
+            .filter(|&(_, end)| now < end + holder_timeout);
+        (self
+            .leased_at
+            .into_iter()
+            .chain(silent_at.map(|(time, _)| time)))
+        .min()
+    }
+}
+
 /// The backends of one service, during [`DirectoryDigest::build_index`].
 struct ServiceEvidence {
     leased_count: u64,
@@ -38,9 +71,7 @@ struct ServiceEvidence {
     silent_complete_at: Instant,
     /// Raises the thresholds of those in lease.
     recent_bound: Option<DrawBound>,
-    /// The oldest report of them all. No bound replaces it for another service that the claim covers, since this
-    /// gateway may not know that a backend has begun to offer that one.
-    reported_at: Instant,
+    reports: ClaimReports,
 }
 
 impl Default for ServiceEvidence {
@@ -50,7 +81,7 @@ impl Default for ServiceEvidence {
             leased_complete_at: Instant::MAX,
             silent_complete_at: Instant::MAX,
             recent_bound: None,
-            reported_at: Instant::MAX,
+            reports: ClaimReports::default(),
         }
     }
 }
@@ -359,8 +390,7 @@ impl DirectoryDigest {
         let (mut services, mut reported_at) = (HashMap::<_, ServiceEvidence>::new(), now);
         for member in self.holders.iter() {
             if now >= member.lease_end {
-                let may_hold =
-                    |id| id == ServiceId::ANY || now < member.lease_end + get_timeout(Some(id));
+                let may_hold = |id| now < member.lease_end + get_timeout(Some(id));
                 self.insert_silent_member(now, member, may_hold, &mut index, &mut services);
                 continue;
             }
@@ -369,7 +399,7 @@ impl DirectoryDigest {
                 let service = services.entry(service_id).or_default();
                 service.leased_count += 1;
                 service.leased_complete_at = service.leased_complete_at.min(member.reported_at);
-                service.reported_at = service.reported_at.min(member.reported_at);
+                service.reports.add_member(now, member);
             }
         }
         // An unheard gateway shows in heartbeats. Where they are rare, those of `contact_timeout` are thousands.
@@ -393,14 +423,19 @@ impl DirectoryDigest {
                 (service.recent_bound, service.leased_complete_at) = (Some(bound), time);
             }
         }
-        let get_reported_at = |claim| {
-            services
-                .get(&claim)
-                .map_or(Instant::MAX, |own| own.reported_at)
-        };
+        let claims = (services.iter())
+            .filter(|(_, own)| own.leased_count > 0 || own.reports.silent_at.is_some());
+        let claims = claims.map(|(&id, own)| (id.get_family(), (id, own.reports)));
+        let claims = HashMap::<_, _>::from_iter(claims);
         for (&service_id, service) in &services {
-            let covered_at = (service.leased_complete_at.min(service.silent_complete_at))
-                .min(get_reported_at(ServiceId::ANY));
+            let families = [service_id, ServiceId::ANY].map(ServiceId::get_family);
+            let covered_at = (families.iter().filter_map(|family| claims.get(family)))
+                .filter(|&&(claim, _)| claim != service_id)
+                .filter_map(|(_, own)| own.find_complete_at(now, get_timeout(Some(service_id))))
+                .fold(
+                    service.leased_complete_at.min(service.silent_complete_at),
+                    Instant::min,
+                );
             index.set_complete_at(service_id, covered_at.min(find_listed_at(Some(service_id))));
         }
         for member in self.holders.iter().filter(|member| now < member.lease_end) {
@@ -476,10 +511,12 @@ impl DirectoryDigest {
         let merged = self.merge_silent_bounds(now, member);
         insert_thresholds(index, member, |_| Some(merged?.0));
         let covered_at = merged.map_or(member.reported_at, |(_, time)| time);
-        for &service_id in member.services.iter().filter(|&&id| may_hold(id)) {
+        for &service_id in &member.services {
             let service = services.entry(service_id).or_default();
-            service.silent_complete_at = service.silent_complete_at.min(covered_at);
-            service.reported_at = service.reported_at.min(member.reported_at);
+            service.reports.add_member(now, member);
+            if may_hold(service_id) {
+                service.silent_complete_at = service.silent_complete_at.min(covered_at);
+            }
         }
     }
 }

@@ -145,7 +145,8 @@ impl Listing {
 #[derive(Default)]
 struct Listings {
     all: Listing,
-    services: HashMap<ServiceId, Listing>,
+    /// By the family of each claim.
+    services: HashMap<u64, Listing>,
     /// The services whose listing may have changed since [`HolderList::take_changed_services`].
     changed_services: BTreeSet<ServiceId>,
 }
@@ -155,7 +156,10 @@ impl Listings {
         let term = member.compute_term(state);
         change(&mut self.all, term);
         for &service_id in &member.services {
-            change(self.services.entry(service_id).or_default(), term);
+            change(
+                self.services.entry(service_id.get_family()).or_default(),
+                term,
+            );
             self.changed_services.insert(service_id);
         }
     }
@@ -189,7 +193,12 @@ impl HolderList {
             partial_hashes: BTreeMap::new(),
             common_digest: 0,
         };
-        let find_listing = |service_id| self.listings.services.get(&service_id).unwrap_or(&EMPTY);
+        let find_listing = |id: ServiceId| {
+            self.listings
+                .services
+                .get(&id.get_family())
+                .unwrap_or(&EMPTY)
+        };
         match service_id.filter(|_| find_listing(ServiceId::ANY).digest == 0) {
             Some(service_id) => find_listing(service_id),
             None => &self.listings.all,
