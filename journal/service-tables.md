@@ -34,3 +34,9 @@ Counts change with every connection. They are refreshed for 512 rows in each per
 | **One service for each port, expanded when the file is read** | No layer below changes. A port has its own health, weight and retirement | An entry for each pair, and `config show` prints them all |
 
 A credential must allow a name's ports without listing them. The port is therefore XORed into the upper 17 bits of the name's hash, and a claim is compared in the other 47. Such a host is a possible holder of every port of its name, by the rule for `*`.
+
+## Resetting the flows of an unhealthy or draining service
+
+The settings could have been keys of the service in the cluster configuration. Only the backend knows its flows, though, and it cannot read that configuration, so each key would need a place in the copy's header or in an answer. They are options of the backend instead, beside the check that they depend on. A drain through `drained_endpoints` therefore resets nothing.
+
+They act on changes of the offer, not on its value. A restarted agent offers weight 0 and no health until its first check, and a rule on values would reset the flows that the restart has just kept.

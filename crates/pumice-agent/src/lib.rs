@@ -18,6 +18,7 @@ mod former_sessions;
 mod listeners;
 mod plain;
 mod port_finder;
+mod reset_schedule;
 mod response_sampler;
 mod scans;
 mod sequence_tracker;

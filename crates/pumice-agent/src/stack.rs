@@ -210,6 +210,11 @@ impl Stack {
         self.agent.set_healthy(now, address, is_healthy);
     }
 
+    /// See [`Agent::schedule_resets`].
+    pub fn schedule_resets(&mut self, port: u16, period: Option<std::time::Duration>) {
+        self.agent.schedule_resets(port, period);
+    }
+
     /// See [`Agent::is_service_unknown`].
     pub fn is_service_unknown(&self, service: ServiceId) -> bool {
         self.agent.is_service_unknown(service)

@@ -281,9 +281,12 @@ impl TunAgent {
         if self.host.is_repair_due(read_clock()) {
             self.repair_host();
         }
-        let is_unavailable = self.is_draining || self.path.bridge.lock().host_error.is_some();
+        let availability = crate::services::Availability {
+            is_draining: self.is_draining,
+            has_host_error: self.path.bridge.lock().host_error.is_some(),
+        };
         let (services, mut output) = (self.services.clone(), std::mem::take(&mut self.output));
-        services.apply_offers(&mut output, is_unavailable, |is_healthy| {
+        services.apply_offers(&mut output, availability, |is_healthy| {
             self.save_cluster(is_healthy)
         });
         self.output = output;

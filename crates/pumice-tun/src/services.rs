@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pumice::offer::Offer;
+use pumice::offer::{Offer, ResetPolicy};
 use pumice_agent::{Agent, Listener};
 use pumice_wire::{InnerAddress, Instant, Protocol, ServiceId};
 use tokio::sync::watch;
@@ -15,11 +15,20 @@ use crate::{TunError, TunListener};
 /// A protocol and a local port.
 type PortKey = (Protocol, u16);
 
+/// Each of these makes every weight 0.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Availability {
+    pub is_draining: bool,
+    /// This one resets no flow.
+    pub has_host_error: bool,
+}
+
 struct PortState {
     service_id: Option<ServiceId>,
     offer: Offer,
-    /// The offer that the agent has.
-    applied_offer: Option<Offer>,
+    /// The offer that the agent has, and the availability under which it got it.
+    applied: Option<(Offer, Availability)>,
+    reset_policy: ResetPolicy,
     /// Whether `offer` still follows the source of its [`TunListener`].
     is_followed: bool,
 }
@@ -27,8 +36,7 @@ struct PortState {
 #[derive(Default)]
 struct State {
     ports: BTreeMap<PortKey, PortState>,
-    /// While the agent drains or its device is broken, every weight is 0.
-    is_unavailable: bool,
+    availability: Availability,
 }
 
 /// Changes the services of a running [`TunAgent`](crate::TunAgent), from any thread. Gateways have a change within
@@ -61,7 +69,8 @@ impl TunServices {
         let port = PortState {
             service_id: listener.service.as_deref().map(ServiceId::from_name),
             offer: *source.borrow_and_update(),
-            applied_offer: None,
+            applied: None,
+            reset_policy: ResetPolicy::default(),
             is_followed: true,
         };
         self.state.lock().ports.insert(key, port);
@@ -94,12 +103,13 @@ impl TunServices {
             )));
         }
         let mut state = self.state.lock();
-        let is_unavailable = state.is_unavailable;
+        let availability = state.availability;
         let known = (state.ports.get(&key)).filter(|own| own.service_id == service_id);
         let mut new_state = PortState {
             service_id,
             offer,
-            applied_offer: known.and_then(|own| own.applied_offer),
+            applied: known.and_then(|own| own.applied),
+            reset_policy: known.map(|own| own.reset_policy).unwrap_or_default(),
             is_followed: false,
         };
         let is_new = known.is_none();
@@ -107,11 +117,18 @@ impl TunServices {
             if is_new {
                 add_listener(&mut bridge.agent, now, Some(name), key, 0)?;
             }
-            new_state.apply_offer(&mut bridge.agent, now, key, is_unavailable);
+            new_state.apply_offer(&mut bridge.agent, now, key, availability);
             Ok::<_, TunError>(())
         })?;
         state.ports.insert(key, new_state);
         Ok(())
+    }
+
+    /// Sets which later changes of the offer on the TCP `port` reset its flows. It does nothing without a service there.
+    pub fn set_reset_policy(&self, port: u16, policy: ResetPolicy) {
+        if let Some(own) = self.state.lock().ports.get_mut(&(Protocol::Tcp, port)) {
+            own.reset_policy = policy;
+        }
     }
 
     /// Withdraws the service on `port`, if there is one. Its flows continue.
@@ -130,19 +147,19 @@ impl TunServices {
     pub(crate) fn apply_offers(
         &self,
         output: &mut Output,
-        is_unavailable: bool,
+        availability: Availability,
         save_health: impl FnOnce(bool),
     ) {
         let mut state = self.state.lock();
         save_health((state.ports.values()).all(|own| own.offer.is_healthy || !own.is_followed));
-        state.is_unavailable = is_unavailable;
+        state.availability = availability;
         let mut changed_ports = (state.ports.iter_mut())
-            .filter(|(_, own)| own.applied_offer != Some(own.compute_offer(is_unavailable)))
+            .filter(|(_, own)| own.applied != Some((own.offer, availability)))
             .peekable();
         if changed_ports.peek().is_some() {
             self.path.update_bridge(output, |bridge, now, _| {
                 for (&key, port) in changed_ports {
-                    port.apply_offer(&mut bridge.agent, now, key, is_unavailable);
+                    port.apply_offer(&mut bridge.agent, now, key, availability);
                 }
             });
         }
@@ -156,21 +173,28 @@ impl TunServices {
 }
 
 impl PortState {
-    fn compute_offer(&self, is_unavailable: bool) -> Offer {
-        Offer {
-            weight: self.offer.weight * u16::from(!is_unavailable),
-            ..self.offer
-        }
-    }
-
-    fn apply_offer(&mut self, agent: &mut Agent, now: Instant, key: PortKey, is_unavailable: bool) {
-        let (offer, address) = (
-            self.compute_offer(is_unavailable),
-            get_listener_address(key.1),
-        );
-        if self.applied_offer.replace(offer) == Some(offer) {
+    fn apply_offer(
+        &mut self,
+        agent: &mut Agent,
+        now: Instant,
+        key: PortKey,
+        availability: Availability,
+    ) {
+        let compute_offer = |(offer, availability): (Offer, Availability)| Offer {
+            weight: offer.weight * u16::from(!availability.is_draining),
+            ..offer
+        };
+        let (new, address) = ((self.offer, availability), get_listener_address(key.1));
+        let (old, mut offer) = (self.applied.replace(new), compute_offer(new));
+        if old == Some(new) {
             return;
         }
+        if let Some(period) =
+            old.and_then(|old| self.reset_policy.find_schedule(compute_offer(old), offer))
+        {
+            agent.schedule_resets(key.1, period);
+        }
+        offer.weight *= u16::from(!availability.has_host_error);
         if key.0.is_tcp() {
             agent.set_healthy(now, address, offer.is_healthy);
             agent.set_weight(now, address, offer.weight);

@@ -1,13 +1,20 @@
 //! Health checks of the local server behind a backend.
 
+#[cfg(feature = "https")]
+mod tls;
+
 use std::io;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{
+    AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader,
+};
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
+#[cfg(feature = "https")]
+pub use self::tls::TlsClient;
 use crate::HostAddress;
 
 /// The most bytes of one line of an HTTP response's head.
@@ -35,14 +42,34 @@ pub struct HealthCheck {
 
 /// The target of an HTTP request: `/`, then visible ASCII.
 #[derive(Clone, Debug)]
-pub struct HttpPath(String);
+pub struct HttpPath {
+    path: String,
+    #[cfg(feature = "https")]
+    tls: Option<TlsClient>,
+}
+
+#[cfg(feature = "https")]
+impl HttpPath {
+    /// Makes the request one of HTTPS.
+    #[must_use]
+    pub fn with_tls(self, client: TlsClient) -> Self {
+        Self {
+            tls: Some(client),
+            ..self
+        }
+    }
+}
 
 impl std::str::FromStr for HttpPath {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
         if text.starts_with('/') && text.bytes().all(|byte| byte.is_ascii_graphic()) {
-            return Ok(Self(text.to_owned()));
+            return Ok(Self {
+                path: text.to_owned(),
+                #[cfg(feature = "https")]
+                tls: None,
+            });
         }
         Err(format!(
             "expected a path that starts with / and has only visible ASCII, found {text:?}"
@@ -89,17 +116,35 @@ impl HealthCheck {
         // A probe ends with a FIN, which servers do not log as an error.
         socket2::SockRef::from(&socket).set_linger(None)?;
         socket.write_all(&self.preamble).await?;
-        let Some(HttpPath(path)) = &self.http_path else {
+        let Some(target) = &self.http_path else {
             return Ok(());
         };
-        let host = &self.address;
+        #[cfg(feature = "https")]
+        if let Some(client) = &target.tls {
+            let stream = client.connect_tls(socket).await?;
+            return self
+                .send_request(stream, &client.format_host(), &target.path)
+                .await;
+        }
+        self.send_request(socket, &self.address.to_string(), &target.path)
+            .await
+    }
+
+    async fn send_request(
+        &self,
+        mut socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        host: &str,
+        path: &str,
+    ) -> io::Result<()> {
         let request = format!("GET {path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n");
         socket.write_all(request.as_bytes()).await?;
+        socket.flush().await?;
         let mut reader = BufReader::new(socket);
         let status = read_final_status(&mut reader).await?;
         // A close before the end of the response would reset the server's connection.
         tokio::spawn(tokio::time::timeout(self.timeout, async move {
-            tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await
+            tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await?;
+            reader.shutdown().await
         }));
         match status {
             200..400 => Ok(()),

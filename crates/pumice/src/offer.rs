@@ -21,6 +21,27 @@ pub struct Offer {
     pub is_healthy: bool,
 }
 
+/// Which changes of its [`Offer`] make a backend reset its TCP connections. By default none does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ResetPolicy {
+    /// Whether it resets all when its server becomes unhealthy.
+    pub resets_when_unhealthy: bool,
+    /// It resets them evenly over this time once its weight falls to 0, and stops if that rises again.
+    pub drain_period: Option<Duration>,
+}
+
+impl ResetPolicy {
+    /// The argument of [`Listener::schedule_resets`](crate::Listener::schedule_resets), if the change needs a call.
+    /// Only a change counts, since an offer is unhealthy and has weight 0 before its first check too.
+    pub fn find_schedule(self, old: Offer, new: Offer) -> Option<Option<Duration>> {
+        if self.resets_when_unhealthy && old.is_healthy && !new.is_healthy {
+            return Some(Some(Duration::ZERO));
+        }
+        let period = (self.drain_period).filter(|_| (old.weight == 0) != (new.weight == 0))?;
+        Some((new.weight == 0).then_some(period))
+    }
+}
+
 /// Where the values of an [`Offer`] come from.
 #[derive(Clone, Debug)]
 pub struct OfferSource {
@@ -133,6 +154,30 @@ pub async fn warn_of_unknown_service(name: String, is_unknown: impl Fn(&str) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_changes_of_health_and_to_or_from_weight_0_affect_resets() {
+        let (period, create_offer) = (Duration::from_secs(9), |(weight, is_healthy)| Offer {
+            weight,
+            is_healthy,
+        });
+        let policy = ResetPolicy {
+            resets_when_unhealthy: true,
+            drain_period: Some(period),
+        };
+        for (old, new, expected) in [
+            ((5, true), (5, false), Some(Some(Duration::ZERO))),
+            ((5, true), (0, true), Some(Some(period))),
+            ((0, true), (5, true), Some(None)),
+            ((5, true), (1, true), None),
+            ((0, false), (0, false), None),
+            ((0, false), (0, true), None),
+        ] {
+            let (old, new) = (create_offer(old), create_offer(new));
+            assert_eq!(policy.find_schedule(old, new), expected);
+            assert_eq!(ResetPolicy::default().find_schedule(old, new), None);
+        }
+    }
 
     /// A restarted agent offers this weight at once, so 0 would refuse connections.
     #[tokio::test]

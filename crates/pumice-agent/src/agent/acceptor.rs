@@ -55,6 +55,24 @@ impl Agent {
         self.announce_offers(now);
     }
 
+    /// Resets the flows that the local `port` has now, at even intervals over `period`. `None` cancels the remaining
+    /// resets.
+    pub fn schedule_resets(&mut self, port: u16, period: Option<std::time::Duration>) {
+        self.reset_schedule.set_period(port, period);
+    }
+
+    pub(super) fn reset_due_flows(&mut self, now: Instant) {
+        let flows = self.flows.iter_ids().filter_map(|id| {
+            let flow = &self.flows[id.index];
+            (!flow.is_opener && flow.is_active()).then_some((flow.tuple.source.port, id))
+        });
+        for id in self.reset_schedule.take_due(now, flows) {
+            if self.flows.get_by_id(id).is_some() {
+                self.fail_flow(id.index, crate::FlowError::Aborted);
+            }
+        }
+    }
+
     pub(super) fn announce_offers(&mut self, now: Instant) {
         if let Some(registration) = &mut self.cluster.registration {
             registration.expedite_all_heartbeats(now);

@@ -26,6 +26,7 @@ impl Agent {
             self.keepalive_scan.get_deadline(),
             self.replacement_scan.get_deadline(),
             self.quotas.get_deadline(),
+            self.reset_schedule.get_deadline(),
             self.plain.get_deadline(),
             (self.datagrams.as_ref()).and_then(|table| table.get_deadline()),
             self.refresh_acks.get_deadline(),
@@ -48,6 +49,9 @@ impl Agent {
             self.grace_end = now + PAUSE_GRACE_PERIOD.min(self.config.user_timeout);
         }
         if !self.cluster.is_silenced() {
+            if (self.reset_schedule.get_deadline()).is_some_and(|deadline| deadline <= now) {
+                self.reset_due_flows(now);
+            }
             self.handle_cluster_timeouts(now);
         }
         let entries = self.timers.pop_due(now);

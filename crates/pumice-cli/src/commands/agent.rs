@@ -22,7 +22,7 @@ use crate::ArgumentError;
     args_conflicts_with_subcommands = true,
     subcommand_negates_reqs = true,
     after_help = "\
-Both ends of a connection need the agent, the proxy pair or the library.
+The inside end of a connection needs the agent, the proxy or the library. The other may be plain.
 
 SIGTERM or Ctrl-C lets open connections finish and removes the device. A second signal resets them.
 To restart or upgrade the agent without breaking them, send SIGKILL and start it again.
@@ -184,8 +184,12 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn run_agent(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let metrics = arguments.metrics.clone();
+    let (metrics, offer) = (arguments.metrics.clone(), arguments.offer.clone());
     let config = build_config(arguments)?;
+    let tcp_listeners = config.listeners.iter().filter(|own| own.protocol.is_tcp());
+    let policies = Vec::from_iter(
+        tcp_listeners.map(|own| (own.port, offer.build_reset_policy(own.service.as_deref()))),
+    );
     let start_and_run = |config| {
         run_with_stop_count(async |stop_count| {
             // After one signal the agent still starts, to drain the flows of its state file.
@@ -195,6 +199,9 @@ fn run_agent(arguments: Arguments) -> anyhow::Result<ExitCode> {
                     anyhow::bail!("a second signal interrupted the start")
                 }
             };
+            for &(port, policy) in &policies {
+                agent.get_services().set_reset_policy(port, policy);
+            }
             let _metrics_server = metrics.start_server(agent.create_status_reader()).await?;
             notify_ready();
             Ok(agent.run(stop_count).await?)
@@ -234,7 +241,9 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
         accepts_udp: false,
         queue_count: arguments.queues,
         max_batch_delay: arguments.max_batch_delay.0,
-        drain_timeout: arguments.drain_timeout.0,
+        drain_timeout: arguments
+            .offer
+            .extend_drain_timeout(arguments.drain_timeout.0),
     };
     let addresses = config.get_inner_addresses()?;
     let services = (arguments.services.into_iter().flat_map(|own| own.0))
@@ -253,9 +262,14 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
         config.listeners.push(TunListener {
             port,
             protocol,
+            offer: (arguments.offer).build_offer(service.as_deref(), &server, Vec::new())?,
             service,
-            offer: arguments.offer.clone().build_offer(&server, Vec::new()),
         });
     }
+    let names = config
+        .listeners
+        .iter()
+        .filter_map(|own| own.service.as_deref());
+    arguments.offer.check_names(&Vec::from_iter(names))?;
     Ok(config)
 }

@@ -51,7 +51,7 @@ pub enum Command {
     /// Carry local TCP connections through the cluster
     Connect(connect::Arguments),
     /// Carry connections from the cluster to a local TCP server
-    Serve(serve::Arguments),
+    Serve(Box<serve::Arguments>),
     /// Carry the connections of unmodified programs through a TUN device
     Agent(Box<agent::Arguments>),
     /// Show the gateways, services and backends of a cluster
@@ -97,7 +97,7 @@ impl Command {
             Self::ResilientRoutes(arguments) => resilient_routes::run(arguments),
             Self::Up(arguments) => up::run(arguments),
             Self::Connect(arguments) => connect::run(arguments),
-            Self::Serve(arguments) => serve::run(arguments),
+            Self::Serve(arguments) => serve::run(*arguments),
             Self::Agent(arguments) => agent::run(*arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Flows(arguments) => flows::run(arguments),

@@ -102,7 +102,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         HeaderSource::Underlay => ProxySource::Underlay,
     });
     let preamble = proxy_protocol.map_or(Vec::new(), |_| encode_local_header());
-    let offer = arguments.offer.build_offer(&arguments.to, preamble);
+    let name = arguments.service.as_deref().map(str::to_ascii_lowercase);
+    arguments.offer.check_names(name.as_deref().as_slice())?;
+    let offer = (arguments.offer).build_offer(name.as_deref(), &arguments.to, preamble)?;
     if arguments.address.is_some() && config.bind.is_none() {
         let message = "--address needs --bind: the UDP address that the gateways' route names\n";
         clap::Error::raw(clap::error::ErrorKind::MissingRequiredArgument, message).exit();
@@ -136,9 +138,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             server: arguments.to,
             proxy_protocol,
             offer: offer.spawn(),
-            drain_timeout: arguments.drain_timeout.0,
+            drain_timeout: arguments
+                .offer
+                .extend_drain_timeout(arguments.drain_timeout.0),
         };
         notify_ready();
-        Ok(proxy.run(wait_for_signals(stop_count, 1)).await?)
+        let policy = arguments.offer.build_reset_policy(name.as_deref());
+        Ok(proxy
+            .run_with_policy(policy, wait_for_signals(stop_count, 1))
+            .await?)
     })
 }

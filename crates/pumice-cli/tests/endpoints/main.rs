@@ -12,6 +12,7 @@ mod fixture;
 mod flood;
 mod flow_log;
 mod greedy_senders;
+mod health_options;
 mod https;
 mod incidents;
 mod key_metrics;

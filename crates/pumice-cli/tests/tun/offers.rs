@@ -1,8 +1,9 @@
 //! The weight and the health of a restarted agent.
 
-use std::io::Write;
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpListener;
 
+use pumice_node::config::ServiceConfig;
 use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::fixture::{Network, SERVICE_IPV4, accept_stream};
@@ -53,4 +54,51 @@ fn flows_continue_after_a_restart_while_the_weight_file_cannot_be_read() {
     network.backend.run(&format!("mkfifo {}", path.display()));
     agent.restart(&network.backend);
     exchange_messages(&client, &server);
+}
+
+#[test]
+fn health_and_drain_of_one_service_reset_only_its_own_connections() {
+    const OTHER_ADDRESSES: [&str; 2] = ["192.0.2.1:81", "192.0.2.1:82"];
+    let Some(network) = Network::start_with(&[], |config| {
+        for (name, address) in ["web:81", "web:82"].into_iter().zip(OTHER_ADDRESSES) {
+            (config.services).push(ServiceConfig::new(name, address.parse().unwrap()));
+        }
+    }) else {
+        return;
+    };
+    let [checked, first, second] = [9000, 81, 82]
+        .map(|port| (network.backend.call(|| TcpListener::bind(("::", port)))).unwrap());
+    let (listener, path) = (network.listen(), network.get_path("weight"));
+    let _client_agent = network.start_client_agent("");
+    let mut agent = network.start_backend_agent(&format!(
+        "--service web:81-82 --health-check web:81=tcp --health-address 127.0.0.1:9000 --health-interval 100ms \
+         --on-unhealthy reset --weight-file web:82={} --close-over 1s",
+        path.display()
+    ));
+    let pairs = [
+        (&first, OTHER_ADDRESSES[0]),
+        (&second, OTHER_ADDRESSES[1]),
+        (&listener, SERVICE_IPV4),
+    ]
+    .map(|(listener, address)| {
+        (
+            wait_for_value("a connection", || network.connect(address).ok()),
+            accept_stream(listener),
+        )
+    });
+    let assert_reset = |index: usize| {
+        for mut stream in [&pairs[index].0, &pairs[index].1] {
+            assert_eq!(
+                stream.read(&mut [0]).unwrap_err().kind(),
+                ErrorKind::ConnectionReset
+            );
+        }
+        (pairs[index + 1..].iter()).for_each(|(client, server)| exchange_messages(client, server));
+    };
+    drop(checked);
+    assert_reset(0);
+    std::fs::write(&path, "0").unwrap();
+    assert_reset(1);
+    agent.stop();
+    assert_reset(2);
 }

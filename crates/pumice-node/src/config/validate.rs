@@ -285,7 +285,7 @@ impl SharedKeys {
                 (true, true) if has_address => continue,
                 (true, true) => refuse(
                     format_key("address"),
-                    "expected it, or `addresses` and `ports`",
+                    "missing field `address`, or `addresses` and `ports`",
                 )?,
                 (true, false) => refuse(format_key("addresses"), "`ports` needs at least one")?,
                 (false, true) => refuse(format_key("ports"), "`addresses` needs at least one")?,

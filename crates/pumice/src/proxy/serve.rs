@@ -21,7 +21,7 @@ use super::connect_pacer::ConnectPacer;
 use super::connections::{ConnectionError, Connections, describe_error};
 use super::protocol_header::{ProxySource, encode_local_header, encode_proxy_header};
 use super::relay::{LOCAL_SIDE, ORPHAN_STALL_TIMEOUT, prepare_socket, relay_connection};
-use crate::offer::Offer;
+use crate::offer::{Offer, ResetPolicy};
 use crate::{Endpoint, HostAddress, Listener, Stream};
 
 /// How long a connection waits for a server whose accept queue is full.
@@ -58,7 +58,17 @@ pub struct ServeProxy {
 impl ServeProxy {
     /// Runs until `shutdown` completes, then drains and closes the endpoint. It fails if the
     /// endpoint stops first.
-    pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+    pub async fn run(self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+        self.run_with_policy(ResetPolicy::default(), shutdown).await
+    }
+
+    /// Like [`Self::run`], and resets connections as `policy` says.
+    pub async fn run_with_policy(
+        mut self,
+        policy: ResetPolicy,
+        shutdown: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let mut offer = *self.offer.borrow();
         self.listener.defer_handshakes();
         let mut connections = Connections::default();
         let probe_header = (self.proxy_protocol).map_or(Vec::new(), |_| encode_local_header());
@@ -70,12 +80,18 @@ impl ServeProxy {
             tokio::select! {
                 stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &server, &overdue),
                 Ok(()) = self.offer.changed() => {
-                    let offer = *self.offer.borrow();
+                    let old_offer = std::mem::replace(&mut offer, *self.offer.borrow());
+                    if let Some(period) = policy.find_schedule(old_offer, offer) {
+                        self.listener.schedule_resets(period);
+                    }
                     self.listener.set_healthy(offer.is_healthy);
                     self.listener.set_weight(offer.weight);
                 }
                 () = &mut shutdown => break,
             }
+        }
+        if let Some(period) = policy.find_schedule(offer, Offer { weight: 0, ..offer }) {
+            self.listener.schedule_resets(period);
         }
         drop(self.listener);
         connections.drain(&self.endpoint, self.drain_timeout).await

@@ -197,3 +197,34 @@ fn claim_of_another_name_allows_no_port() {
         (site.cluster).update_stack(backend, |stack, now| stack.listen(now, create_listener(0)));
     assert_eq!(result, Err(pumice_agent::ListenError::ServiceNotAllowed));
 }
+
+#[test]
+fn scheduled_resets_are_even_spare_other_services_and_can_be_cancelled() {
+    let (mut site, backend) = create_site(3, "*");
+    site.cluster.run_for(2 * SECOND);
+    let other = connect_to_service(&mut site, 1);
+    let openers = [(); 9].map(|()| connect_to_service(&mut site, 0));
+    let mut count_resets = |period: Option<Option<u64>>, duration| {
+        if let Some(seconds) = period {
+            let period = seconds.map(std::time::Duration::from_secs);
+            (site.cluster).update_stack(backend, |stack, _| {
+                stack.schedule_resets(FIRST_PORT, period)
+            });
+        }
+        site.cluster.run_for(duration);
+        let is_reset =
+            |end: &&End| site.cluster.get_flow(**end).error == Some(FlowError::ResetByPeer);
+        openers.iter().chain([&other]).filter(is_reset).count()
+    };
+    let steps = [
+        (Some(Some(100)), 5),
+        (None, 10),
+        (None, 30),
+        (Some(None), 200),
+        (Some(Some(0)), 1),
+    ];
+    assert_eq!(
+        steps.map(|(period, seconds)| count_resets(period, seconds * SECOND)),
+        [0, 1, 4, 4, 9]
+    );
+}

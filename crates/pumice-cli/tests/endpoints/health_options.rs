@@ -1,0 +1,79 @@
+//! The HTTPS checks of `serve`, and its resets of an unhealthy or draining server's connections.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use pumice_io::Signal;
+use pumice_testbed::{Process, check_requirements};
+
+use crate::fixture::*;
+
+#[test]
+fn https_check_verifies_the_certificate_only_with_a_ca_file() {
+    if !check_requirements(&["openssl"]) {
+        return;
+    }
+    let (directory, mut fixture) = (tempfile::tempdir().unwrap(), Fixture::start(1));
+    let start_openssl = |arguments: &str| {
+        Process::spawn(
+            Command::new("openssl")
+                .args(arguments.split_whitespace())
+                .current_dir(&directory),
+        )
+    };
+    start_openssl(
+        "req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=DNS:web.test \
+         -addext basicConstraints=critical,CA:FALSE -out certificate.pem -keyout key.pem",
+    )
+    .wait_for_success();
+    let ca_option = format!(
+        "--health-ca-file {}",
+        directory.path().join("certificate.pem").display()
+    );
+    for version in ["-tls1_2", "-tls1_3"] {
+        let mut server = start_openssl(&format!(
+            "s_server -www -accept 127.0.0.1:0 -cert certificate.pem -key key.pem {version}"
+        ));
+        server.wait_for_output("ACCEPT ");
+        let output = server.read_output();
+        let address = output
+            .split_once("ACCEPT ")
+            .unwrap()
+            .1
+            .trim()
+            .parse()
+            .unwrap();
+        for (host, option, expected) in [
+            ("other.test", "", "the server is healthy"),
+            ("web.test", ca_option.as_str(), "the server is healthy"),
+            ("other.test", ca_option.as_str(), "invalid peer certificate"),
+        ] {
+            let options = format!("--health-check https://{host}/health {option}");
+            fixture
+                .spawn_serve(address, &options)
+                .wait_for_output(expected);
+        }
+    }
+}
+
+#[test]
+fn serve_resets_its_connections_when_unhealthy_or_over_a_drain() {
+    for is_drained in [false, true] {
+        let (mut fixture, server) = (Fixture::start(1), Server::bind());
+        let checked = TcpListener::bind("127.0.0.1:0").unwrap();
+        let options = format!(
+            "--health-check tcp --health-address {} --health-interval 100ms --on-unhealthy web=reset --close-over 500ms --drain-timeout 1h",
+            checked.local_addr().unwrap()
+        );
+        let mut serve = fixture.spawn_serve(server.address, &options);
+        let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+        let pairs = [(); 3].map(|()| server.open_connection(proxy));
+        match is_drained {
+            true => serve.send_signal(Signal::TERM),
+            false => drop(checked),
+        }
+        for (client, server) in &pairs {
+            assert_eq!([client, server].map(read_until_reset), [[0u8; 0]; 2]);
+        }
+    }
+}
