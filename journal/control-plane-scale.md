@@ -140,5 +140,8 @@ So 0.5 s needs the lazy adoption above, and is missed. Neither was built.
 The five scenarios ran at once on an otherwise idle VM, three times. [Performance](../docs/performance.md#the-control-plane) has the figures.
 With 10,000 backends and churn, the controller took 8.4 and 8.6% of a core. So the earlier 14% came from the busy machine, where other work shares each core and its caches. In the third round the VM waited 1,106 s for its host in 111 s, and every CPU figure doubled.
 
+After 200,000 departures it took 9.7 and 11.8%, so that row is not quite unchanged. Two profiles side by side on the busy machine, at 14.2 and 17.1%, are flat: no function of the gateway has over 5%.
+The difference is in `malloc` (2.1% of the samples against 5.5%), and in copying the larger shards of the workers' maps and updating the former incarnations (about 9% after the departures). That is 1 to 3% of a core, with the same heartbeat delay, and was left.
+
 The scenario with 30,000 backends reset only 144, 149 and 163 of 400 lost flows in time. It had begun 30 s after the start, within the two heartbeat periods for which a new gateway waits, and with ten crashes in the measured service.
 After 60 s, three runs without crashes reset all 200 each, and one with them 185: a silent backend is a candidate for some tuples.
