@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Backup, InnerAddress, Instant, Nonce, RefuseReason, RejectReason, TcpFlags};
+use pumice_wire::{
+    Backup, InnerAddress, Instant, Nonce, RefuseReason, RejectReason, SessionFlags, TcpFlags,
+};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -123,6 +125,10 @@ impl<'a> Turn<'a> {
         if let Err(failure) = result
             && !is_dropped()
         {
+            // An opener behind routers cannot try another gateway, so a peer continues the search.
+            input.source.is_relayable |= failure == Failure::Unreachable
+                && !input.source.is_relayed
+                && record.session.flags.contains(SessionFlags::ANYCAST);
             self.report_failure(
                 input,
                 &opener_route,
