@@ -126,8 +126,10 @@ impl Turn<'_> {
             };
         }
         // An unbundled notice costs as much as three duplicates, so it saves CPU time only if it prevents
-        // a move to a third gateway. Without one, only a duplicate draws `Queued`.
-        let is_notice_costly = is_unbundled && self.snapshot.gateway_list.gateways.len() <= 2;
+        // a move to a third gateway. Without one, or behind routers, only a duplicate draws `Queued`.
+        let may_move = self.snapshot.gateway_list.gateways.len() > 2
+            && !source.flags.contains(SessionFlags::ANYCAST);
+        let is_notice_costly = is_unbundled && !may_move;
         let request = Request::Packet {
             source: *source,
             session_id,
