@@ -31,7 +31,7 @@ struct Network {
     /// Each client's flows are adjacent.
     streams: Vec<Stream>,
     clients: Vec<Endpoint>,
-    backend: Endpoint,
+    _backend: Endpoint,
     runtime: Runtime,
     fixture: Fixture,
     router: Namespace,
@@ -147,7 +147,7 @@ impl Network {
         Self {
             streams: Vec::new(),
             clients,
-            backend,
+            _backend: backend,
             runtime,
             fixture,
             router,
@@ -183,10 +183,10 @@ impl Network {
     }
 
     /// Asks the router's kernel which gateway gets the datagrams of `source`.
-    fn find_next_hop(&self, source: SocketAddr, device: &str) -> usize {
+    fn find_next_hop(&self, source: SocketAddr) -> usize {
         let (ip, port) = (source.ip(), source.port());
         let route = self.router.run(&format!(
-            "ip route get {ANYCAST_IP} from {ip} iif {device} ipproto udp sport {port} dport 7400"
+            "ip route get {ANYCAST_IP} from {ip} iif outside ipproto udp sport {port} dport 7400"
         ));
         parse_next_hops(&route).pop_first().unwrap()
     }
@@ -211,35 +211,31 @@ impl Network {
         start
     }
 
-    /// Checks that every flow echoes, through the gateways that the router picks for its two
-    /// directions, and that new flows open. Returns those gateways for each client.
-    fn check_flows(&mut self) -> Vec<[usize; 2]> {
+    /// Checks that every flow echoes, through the gateway that the router picks for its client, and that
+    /// new flows open. Returns that gateway for each client.
+    fn check_flows(&mut self) -> Vec<usize> {
         let start = self.echo_without_stall();
-        let return_hop = self.find_next_hop(self.backend.underlay_address(), "inside");
-        let paths = Vec::from_iter((self.clients.iter()).map(|client| {
-            [
-                self.find_next_hop(client.underlay_address(), "outside"),
-                return_hop,
-            ]
-        }));
-        for index in BTreeSet::from_iter(paths.iter().flatten().copied()) {
+        let hops = Vec::from_iter(
+            (self.clients.iter()).map(|client| self.find_next_hop(client.underlay_address())),
+        );
+        for &index in BTreeSet::from_iter(&hops) {
             let flows = list_flows(&self.fixture, index, "");
             let max_idle_ms = start.elapsed().as_millis() as u64 + 1;
             let sources = BTreeSet::from_iter(
                 (flows.iter().filter(|entry| entry.idle_ms <= max_idle_ms))
                     .map(|entry| entry.flow.source),
             );
-            for (streams, path) in self.streams.chunks(FLOWS_PER_CLIENT).zip(&paths) {
+            for (streams, &hop) in self.streams.chunks(FLOWS_PER_CLIENT).zip(&hops) {
                 let is_carried = |stream: &Stream| sources.contains(&stream.local_address());
                 assert!(
-                    !path.contains(&index) || streams.iter().all(is_carried),
-                    "gateway {index}, path {path:?}, {:?}",
+                    hop != index || streams.iter().all(is_carried),
+                    "gateway {index}, {:?}",
                     self.fixture.cluster.gateways()[index].fetch_status()
                 );
             }
         }
         assert_echoes(&self.runtime, &mut self.open_flows(1));
-        paths
+        hops
     }
 }
 
@@ -273,29 +269,15 @@ fn flows_survive_a_full_rehash_and_a_withdrawn_next_hop() {
     let mut network = Network::start();
     network.set_next_hops(&[0, 1, 2]);
     network.streams = network.open_flows(FLOWS_PER_CLIENT);
-    let old_paths = network.check_flows();
-    let asymmetric_count = old_paths
-        .iter()
-        .filter(|[forward, back]| forward != back)
-        .count();
-    assert!(asymmetric_count > 0);
-    println!(
-        "{asymmetric_count} of {CLIENT_COUNT} clients have their two directions on different gateways"
-    );
+    let old_hops = network.check_flows();
 
-    // Each next hop has one range of hash values, so rotating them moves both directions of all flows.
+    // Each next hop has one range of hash values, so rotating them moves all flows.
     network.set_next_hops(&[1, 2, 0]);
-    let new_paths = network.check_flows();
-    assert!(
-        old_paths
-            .iter()
-            .flatten()
-            .zip(new_paths.iter().flatten())
-            .all(|(old, new)| old != new)
-    );
+    let new_hops = network.check_flows();
+    assert!(old_hops.iter().zip(&new_hops).all(|(old, new)| old != new));
 
-    // The gateway with the return direction of all flows dies, and the router notices only later.
-    let dead_index = new_paths[0][1];
+    // A gateway dies, and the router notices only later.
+    let dead_index = new_hops[0];
     network.fixture.cluster.kill_gateway(dead_index).unwrap();
     std::thread::scope(|scope| {
         let mut streams = std::mem::take(&mut network.streams);

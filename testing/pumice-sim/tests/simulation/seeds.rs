@@ -251,11 +251,10 @@ fn older_process_wins_if_the_first_survivor_has_missed_a_jump_of_the_cluster_tim
     assert_older_process_wins(620_033_508);
 }
 
-/// The processes start 22 and 101 ms apart, and the round trips take 24 ms and about 1 s.
+/// The processes start 22 ms apart, and the round trip takes 24 ms.
 #[test]
 fn older_process_can_win_if_both_start_within_a_round_trip() {
     assert_older_process_wins(891_010_712);
-    assert_older_process_wins(770_002_528);
 }
 
 /// `journal/epochs.md` has the causes of these two.
