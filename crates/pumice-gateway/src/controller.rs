@@ -11,6 +11,7 @@ mod inspector;
 mod key_coordinator;
 mod membership;
 mod placement;
+mod responder;
 mod snapshot_builder;
 mod status;
 mod timers;
@@ -24,7 +25,7 @@ use pumice_wire::codec::Field;
 use pumice_wire::{
     ConfigVersion, Credential, Datagram, DatagramFlags, EndpointId, Eviction, EvictionHeader,
     EvictionTarget, Frame, GatewayInfo, GatewayState, Heartbeat, Instant, KeyReport, Outbox,
-    Signer, Verdict, get_datagram_limit, is_heartbeat_datagram,
+    Signer, get_datagram_limit, is_heartbeat_datagram,
 };
 
 use self::configuration::ConfigCoordinator;
@@ -32,9 +33,7 @@ use self::context::{
     Context, LeaseSummary, borrow_context, borrow_view, encode_pages, send_to_peer,
 };
 pub use self::endpoint_directory::{DirectoryEvent, DirectoryEventKind, compute_min_lease};
-use self::endpoint_directory::{
-    EndpointDirectory, FIRST_ID, Receiver, Verification, apply_suspicion, send_directory_pages,
-};
+use self::endpoint_directory::{EndpointDirectory, FIRST_ID, send_directory_pages};
 use self::endpoint_outbox::EndpointOutbox;
 pub use self::eviction::{EvictedEndpoint, EvictedGateway, EvictionPreview};
 use self::eviction::{Evictor, create_eviction, decode_file, iter_evictions};
@@ -44,6 +43,7 @@ use self::membership::{Membership, StatusChange, send_secret_mismatch};
 pub use self::membership::{PeerSummaries, UnreadyCause};
 pub(crate) use self::membership::{RedirectTargets, RelayGroups};
 use self::placement::Placement;
+use self::responder::borrow_responder;
 use self::snapshot_builder::build_snapshot;
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::timers::{Timer, Timers};
@@ -297,15 +297,8 @@ impl Controller {
             } => self
                 .membership
                 .handle_relay_hints(context, data_address, endpoint_ids),
-            Frame::SuspectedEndpoints { mut suspicions } => {
-                while !suspicions.is_empty() {
-                    let (registry, suspicion) =
-                        (&mut self.directory.registry, Field::read(&mut suspicions)?);
-                    if let Some(receiver) = apply_suspicion(now, registry, suspicion) {
-                        self.counters.count_event(Event::EndpointSuspected);
-                        self.send_ack(now, &receiver, Verdict::Challenge, None);
-                    }
-                }
+            Frame::SuspectedEndpoints { suspicions } => {
+                borrow_responder!(self, now).challenge_suspects(suspicions)?
             }
             Frame::SilentSockets { token, sockets } => {
                 // They count only during a transfer, so that a replay cannot revive a socket that has since moved.
@@ -633,9 +626,7 @@ impl Controller {
             data_address: self.config.data_address,
             summary,
         };
-        for peer in self.membership.get_peers().iter() {
-            send_to_peer(&mut self.outbox, &self.policy, peer.control_address, &frame);
-        }
+        (self.membership.get_peers()).broadcast(&self.policy, &mut self.outbox, &frame);
     }
 
     /// What the members have passed to [`Self::broadcast_summary`] since the last call.
@@ -745,9 +736,8 @@ impl Controller {
     /// Sends due requests, settles the file of the start, and publishes any change.
     fn advance_config(&mut self, now: Instant) {
         let outboxes = (&mut self.outbox, &mut self.endpoint_outbox);
-        for sender in (self.configuration).send_requests(borrow_view!(self, now), outboxes) {
-            self.send_ack(now, &sender, Verdict::Challenge, None);
-        }
+        let receivers = (self.configuration).send_requests(borrow_view!(self, now), outboxes);
+        borrow_responder!(self, now).send_challenges(receivers);
         self.configuration
             .settle_start_file(borrow_view!(self, now));
         self.publish_config(now);
@@ -836,7 +826,7 @@ impl Controller {
         mut body: &[u8],
     ) -> Result<(), DropReason> {
         let (heartbeat, context) = (Heartbeat::read(&mut body)?, borrow_context!(self, now));
-        let mut sender = (self
+        let sender = (self
             .directory
             .authenticate(context, &heartbeat, source, datagram))
         .ok_or(DropReason::Unauthenticated)?;
@@ -849,89 +839,18 @@ impl Controller {
                 frame => self.handle_config_frame(now, &frame, Some((source, receiver.signer))),
             };
         }
-        let verdict = match self
-            .directory
-            .verify_heartbeat(context, &mut self.counters, &sender)
-        {
-            Verification::Decided(verdict) => Some(verdict),
-            Verification::Expired { issued_at } => {
-                self.membership.record_round_trip(now, issued_at);
-                Some(Verdict::Challenge)
-            }
-            Verification::Valid(terms) => {
-                self.membership.record_round_trip(now, terms.issued_at);
-                if !(self.configuration).admit_endpoint(
-                    borrow_view!(self, now),
-                    &heartbeat,
-                    receiver,
-                ) {
-                    return Ok(());
-                }
-                if let Err(sequence) = self.directory.load_service_table(now, &mut sender) {
-                    let gateway = self.config.data_address;
-                    let request = Frame::ServiceRequest { gateway, sequence };
-                    (self.endpoint_outbox).push_frames(
-                        borrow_view!(self, now),
-                        (source, receiver.signer),
-                        [request],
-                    );
-                    return Ok(());
-                }
-                let context = borrow_context!(self, now);
-                let (verdict, effects) =
-                    self.directory
-                        .admit_heartbeat(context, &mut self.counters, &sender, terms)?;
-                if let Some((holder, verdict)) = effects.holder_ack {
-                    self.send_ack(now, &holder, verdict, None);
-                }
-                if effects.is_stored {
-                    self.membership
-                        .record_registration(now, heartbeat.claims.endpoint_id);
-                }
-                verdict
-            }
-        };
-        if let Some(verdict) = verdict {
-            self.send_ack(now, &receiver, verdict, Some(&heartbeat));
-        }
-        Ok(())
-    }
-
-    /// Sends `verdict` with a new nonce, as the answer to `heartbeat` if there is one.
-    fn send_ack(
-        &mut self,
-        now: Instant,
-        receiver: &Receiver,
-        verdict: Verdict,
-        heartbeat: Option<&Heartbeat>,
-    ) {
-        let context = borrow_context!(self, now);
-        let gateway = (self.get_info(), self.membership.get_gateway_list().version);
-        let Some(ack) = self
-            .directory
-            .build_ack(context, gateway, receiver, verdict, heartbeat)
-        else {
-            return;
-        };
-        let (view, outbox) = (borrow_view!(self, now), &mut self.endpoint_outbox);
-        self.counters
-            .count_event(outbox.push_ack(view, receiver, &ack));
-        if verdict == Verdict::Accepted && heartbeat.is_some() {
-            (self.configuration).offer_copy(view, outbox, receiver.signer.endpoint_id);
-        }
+        borrow_responder!(self, now).answer_heartbeat(&heartbeat, sender)
     }
 
     fn check_leases(&mut self, now: Instant) {
         let check = self.directory.check_leases(borrow_context!(self, now));
         for (receiver, verdict) in check.reminders {
-            self.send_ack(now, &receiver, verdict, None);
+            borrow_responder!(self, now).send_ack(&receiver, verdict, None);
         }
         (self.counters).add_events(Event::EndpointSuspected, check.suspicions.len());
         for suspicions in &encode_pages(check.suspicions.into_iter()) {
-            for peer in self.membership.get_peers().iter() {
-                let frame = Frame::SuspectedEndpoints { suspicions };
-                send_to_peer(&mut self.outbox, &self.policy, peer.control_address, &frame);
-            }
+            let frame = Frame::SuspectedEndpoints { suspicions };
+            (self.membership.get_peers()).broadcast(&self.policy, &mut self.outbox, &frame);
         }
         self.leases = check.summary;
         if check.has_new_lapse {
@@ -1050,14 +969,9 @@ impl Controller {
             self.configuration.is_fetching(),
             self.key_coordinator.get_longest_peer_uptime(),
         );
-        self.send_catch_up_challenges(now);
+        let receivers = self.membership.take_challenges();
+        borrow_responder!(self, now).send_challenges(receivers);
         self.update_state(now);
-    }
-
-    fn send_catch_up_challenges(&mut self, now: Instant) {
-        for receiver in self.membership.take_challenges() {
-            self.send_ack(now, &receiver, Verdict::Challenge, None);
-        }
     }
 
     fn handle_directory_request(
@@ -1092,7 +1006,8 @@ impl Controller {
             &mut self.outbox,
             page,
         );
-        self.send_catch_up_challenges(now);
+        let receivers = self.membership.take_challenges();
+        borrow_responder!(self, now).send_challenges(receivers);
         if is_last? {
             self.advance_catch_up(now);
         }

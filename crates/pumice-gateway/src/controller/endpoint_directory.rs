@@ -28,10 +28,8 @@ use self::acks::NonceIssuer;
 pub(super) use self::acks::{Receiver, push_ack};
 use self::cluster_clock::ClusterClock;
 pub use self::events::{DirectoryEvent, DirectoryEventKind};
-pub(super) use self::heartbeat::Verification;
-use self::heartbeat::{
-    AdmissionEffects, HeartbeatRules, HeartbeatSender, LeaseTerms, compute_missing_epoch,
-};
+use self::heartbeat::{AdmissionEffects, HeartbeatRules, compute_missing_epoch};
+pub(super) use self::heartbeat::{HeartbeatSender, LeaseTerms, Verification};
 use self::leases::LeaseCheck;
 pub use self::leases::compute_min_lease;
 pub(super) use self::pages::{FIRST_ID, record_revoked_host, send_directory_pages};

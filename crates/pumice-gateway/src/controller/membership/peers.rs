@@ -12,6 +12,7 @@ use crate::Algorithm;
 use crate::controller::context::{Context, send_to_peer};
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
+use crate::policy::Policy;
 use crate::snapshot::BalancerKey;
 use crate::wake::FormerGateways;
 
@@ -102,6 +103,13 @@ impl Peers {
             },
             None => member,
         })
+    }
+
+    /// Queues `frame` for every member.
+    pub fn broadcast(&self, policy: &Policy, outbox: &mut Outbox, frame: &Frame<'_>) {
+        for peer in self.iter() {
+            send_to_peer(outbox, policy, peer.control_address, frame);
+        }
     }
 
     /// Records that the process at `data_address` is dead, so that its silence is no loss.
