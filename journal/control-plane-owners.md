@@ -41,10 +41,25 @@
 
 The first six rows were measured before the commits were rebased. All 526 tests pass with the planted change, so the tests alone would not have shown a wrong order. Counters, logs, the admin API and XDP are outside the digest. The controller's speed was not measured.
 
+## The second round
+
+`impl Controller` had grown back to three files and 36 fields, because the configuration and the evictions had no owner.
+
+| type | has | new unit tests |
+|---|---|---|
+| `ConfigCoordinator` | the store, the fetches, the wait for a copy and the deferred endpoints | 2 |
+| `HolderCoverage` | whether the gateway knows every holder, from five observations | 2 |
+| `Evictor` | the exchange, and what an order ends | 1 |
+| `EndpointOutbox` | the header of the answers | 0 |
+| `Responder` | the order of a heartbeat's stages; it borrows three components | 0 |
+| `Inspector` | twenty queries, behind a shared reference | 0 |
+
+The digests of all 2,802 clusters were equal after the first four and the last, and again after `Responder`. With only the owners, `controller.rs` would have grown to about 1,300 lines, since the public methods of the other two files moved into it. `Inspector` and `Responder` own no state, and exist to limit what their code can write.
+This round deleted no mechanism, and added about 800 lines with the tests. `duplicates` found no copied logic worth sharing in the control plane, and no public function is unused. The only code left for a gateway of 0.3.0 was an endpoint's check before a handover, which is gone.
+
 ## What it cost, and what remains
 
 - The crate grew by about 2,100 lines: the tests, their fixture, longer signatures and methods that only delegate.
-- `Controller` has 32 fields, where the aim was about 10. Its `impl` is in two files, since `configuration.rs` still has the state of the configuration's exchange. That is the next component.
-- `controller.rs` has about 1,000 lines, because the whole public interface and each sequence that spans components are now there.
+- `Controller` has about 24 fields, where the aim was about 10. `controller.rs` has about 1,040 lines, because it has the public commands and each sequence that spans components.
 - `Membership` still writes the registry: the catch-up adds former incarnations, and `Visibility` sets `is_lapse_confirmed`. `Placement` drains its queue of offers.
 - `is_snapshot_stale` remains. Setting it also triggers reports to peers, so a snapshot for each component would change the traffic.

@@ -235,13 +235,6 @@ impl Registration {
         counts.max().unwrap_or(0)
     }
 
-    /// Whether a ready gateway omits `leased_count`, as those of version 0.3.0 do.
-    pub fn has_outdated_gateway(&self) -> bool {
-        self.iter_answering_leases().any(|lease| {
-            lease.is_accepted && lease.info.state == GatewayState::Ready && lease.leased_count == 0
-        })
-    }
-
     /// Whether any known gateway forwards a packet after its deadline, for lack of a cluster time.
     pub fn has_gateway_without_cluster_time(&self) -> bool {
         self.leases.values().any(|lease| lease.lacks_cluster_time)

@@ -251,7 +251,7 @@ impl EndpointDirectory {
                 }),
             is_order_unknown: false,
             is_original: verdict == Verdict::RaiseCounter && own_entry.is_some(),
-            // The count may not include the receiver yet, which would take 0 for version 0.3.0.
+            // The count may not include the receiver yet, and one of version 0.3.1 hands no client over after a count of 0.
             leased_count: u32::from(is_accepted) * context.leases.leased_count.max(1),
             verdict,
             nonce: self.nonces.create_nonce(now, receiver),

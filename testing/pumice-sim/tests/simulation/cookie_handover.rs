@@ -118,11 +118,6 @@ fn client_with_a_cookie_keeps_waiting_for_busy_servers_after_its_gateway_dies() 
     }
 }
 
-/// Delivers the next `HeartbeatAck`s to `backend` without the fields that version 0.3.0 lacks.
-pub fn deliver_outdated_acks(cluster: &mut TestCluster, backend: ProcessId) {
-    deliver_edited_acks(cluster, backend, |ack| ack.leased_count = 0);
-}
-
 /// Applies `edit` to the next `HeartbeatAck`s to `backend`, and delivers them.
 pub fn deliver_edited_acks(
     cluster: &mut TestCluster,
@@ -158,36 +153,6 @@ pub fn deliver_edited_acks(
         );
     }
     cluster.run_for(SECOND / 1000);
-}
-
-/// Such a gateway skips `CookieReject`, and after its start no lookup resets the client.
-#[test]
-fn client_with_a_cookie_is_reset_at_once_behind_a_gateway_of_an_earlier_release() {
-    for is_server_busy in [false, true] {
-        let mut site = Site::new();
-        let cluster = &mut site.cluster;
-        cluster.agent_config.max_unvalidated_count = 0;
-        let process = cluster.add_backend(1);
-        cluster.wait_until_ready();
-        cluster.update_stack(process, |stack, _| {
-            stack.set_deferred_port(BACKEND_PORT, true)
-        });
-        cluster.network.add_filter(FilterAction::Drop, |sent| {
-            (sent.iter_frames()).any(|frame| matches!(frame, Frame::CookieReject { .. }))
-        });
-        let opener = cluster.start_connect(site.peer, 0, SERVICE);
-        cluster.run_for(SECOND / 4);
-        deliver_outdated_acks(cluster, process);
-        cluster.update_flow(End { process, index: 0 }, |stack, flow, now| {
-            stack.set_server_busy(flow, is_server_busy);
-            stack.abort(now, flow);
-        });
-        cluster.run_for(SECOND / 4);
-        assert!(
-            cluster.get_flow(opener).error.is_some(),
-            "the client hangs, with is_server_busy = {is_server_busy}"
-        );
-    }
 }
 
 /// A new gateway counts its endpoints only at its next pass over the leases.

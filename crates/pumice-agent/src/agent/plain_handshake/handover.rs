@@ -12,7 +12,6 @@ use crate::agent::plain_segments::PlainSegment;
 use crate::agent::{Agent, Arrival};
 use crate::cluster::DropReason;
 use crate::cluster::link::Target;
-use crate::cluster::registration::Registration;
 use crate::flow::Phase;
 use crate::plain::{CookieJar, Handshake};
 
@@ -85,10 +84,6 @@ impl Agent {
         else {
             return false;
         };
-        // Such a gateway skips `CookieReject`, and may never reset the client.
-        if (self.cluster.registration.as_ref()).is_some_and(Registration::has_outdated_gateway) {
-            return false;
-        }
         let Some(target) = (reply_target.as_deref().copied())
             .or_else(|| self.route_segment(now, id.index, false))
             .filter(|_| !self.plain.spent_cookies.is_full())
