@@ -40,3 +40,15 @@ A credential must allow a name's ports without listing them. The port is therefo
 The settings could have been keys of the service in the cluster configuration. Only the backend knows its flows, though, and it cannot read that configuration, so each key would need a place in the copy's header or in an answer. They are options of the backend instead, beside the check that they depend on. A drain through `drained_endpoints` therefore resets nothing.
 
 They act on changes of the offer, not on its value. A restarted agent offers weight 0 and no health until its first check, and a rule on values would reset the flows that the restart has just kept.
+
+## Cost while unused
+
+Instructions under Cachegrind, in release builds just before the first of these changes and with all of them. The counts are from one run each.
+
+| workload | before | after | change |
+|---|---|---|---|
+| `plain_cost 10`, a worker's path for plain clients | 7,191,894,824 | 7,224,499,618 | +0.45% |
+| 21,000 simulated exchanges between a device and a backend, in all | 1,557,304,596 | 1,560,439,799 | +0.20% |
+| the same, in the code of the agent and its TCP | 398,376,525 | 402,471,253 | +1.03% |
+
+The exchanges cost 1.16% more while every timeout asked for the due resets, instead of first comparing their deadline. The XDP program is unchanged. The UDP path, whose lookup of a listener became a binary search, was not measured.

@@ -152,7 +152,7 @@ fn each_port_of_a_name_reaches_its_own_server_and_retires_alone() {
     let Some(mut site) = Site::start_edited(&[], "", edit_config) else {
         return;
     };
-    let host = site.add_inside_host(
+    let mut host = site.add_inside_host(
         1,
         "agent --state-file 1.state --service web:7990-8000,udp/5683-5684 --service web:443=8443",
     );
@@ -180,6 +180,15 @@ fn each_port_of_a_name_reaches_its_own_server_and_retires_alone() {
     for port in [5683, 5684] {
         check_udp_exchange(&site, &host.namespace, ([192, 0, 2, 4], port).into());
     }
+
+    // The gateways have the table of the earlier process, which has one more service.
+    host.arguments = host.arguments.replace("web:7990-8000", "web:7991-8000");
+    site.restart_endpoint(&mut host);
+    assert_echoes(&connections);
+    wait_until("the withdrawal of one port", || {
+        let status = site.run_pumice("status --config 0.toml");
+        status.contains("web:7991=100") && !status.contains("web:7990=")
+    });
 
     let (is_reloaded, output) = site.reload_gateway(0, "7990-8000", "7990-7999");
     assert!(is_reloaded, "{output}");
