@@ -41,4 +41,16 @@ One host with a block of 256 ports, two gateways and a server with `tcp_rfc1337=
 | `connect` | server | 35,282 | 0 | 25 s | 4.3 ms | 39 ms |
 | `connect` | client | 30,959 | 0 | 25 s | 5.2 ms | 68 ms |
 
-The last three rows fell short of the offered rate without a refusal or a repeated SYN. Runs with 32 clients at a load average of up to 200 completed 990 to 1,480 a second, with no failure and at most 252 ms. `connect` has not been shown to reach 2,000 a second.
+The last three rows fell short of the offered rate without a refusal or a repeated SYN. Runs with 32 clients at a load average of up to 200 completed 990 to 1,480 a second, with no failure and at most 252 ms.
+
+For `connect` the limit was the load generator: eight blocking clients at 5.2 ms cannot exceed 1,540 a second. A later generator in C had 64 threads, and timed each of 30,000 connections from its place in a schedule of 2,000 a second. The site and the build were as above. Every run took 15.0 s, and no connection failed.
+
+| endpoint | closes first | scheduling | load average | median | 99th percentile | longest |
+|---|---|---|---|---|---|---|
+| `connect`, 3 runs | client | ahead of other work | 42 to 61 | 1.4 to 2.8 ms | 6.7 to 13.5 ms | 22 ms |
+| `connect`, 3 runs | server | ahead of other work | 49 to 65 | 2.1 to 6.4 ms | 13 to 44 ms | 56 ms |
+| `connect`, 2 runs | client | normal | 81 and 105 | 4.3 and 10 ms | 35 and 695 ms | 754 ms |
+| `connect`, 2 runs | server | normal | 87 and 93 | 6.7 and 6.2 ms | 95 and 1,241 ms | 1,298 ms |
+| agent, 1 run | client | normal | 89 | 5.4 ms | 35 ms | 51 ms |
+
+The two runs with long delays were not analysed. Such delays did not recur once the processes had priority.
