@@ -27,11 +27,10 @@ impl FrameParts {
 
     /// Appends `frame` to `outbox`, in parts if it does not fit a datagram. `route` has a signer.
     pub fn push_frame(&mut self, outbox: &mut Outbox, route: &Route<'_>, frame: &Frame<'_>) {
-        let max_body_length = outbox.get_limit(route) - HEADER_LENGTH - FRAME_HEADER_LENGTH;
-        let trailer_length = usize::from(frame.requires_authentication()) * TRAILER_LENGTH;
-        if frame.get_body_length() + trailer_length <= max_body_length {
+        if Self::fits_datagram(outbox, route, frame) {
             return outbox.push_frame(route, frame);
         }
+        let max_body_length = outbox.get_limit(route) - HEADER_LENGTH - FRAME_HEADER_LENGTH;
         let mut body = vec![0; frame.get_body_length()];
         frame.write_body(&mut body);
         self.next_frame_id = self.next_frame_id.wrapping_add(1);
@@ -49,6 +48,13 @@ impl FrameParts {
             outbox.push_frame(route, &Frame::Part { header, bytes });
             header.offset += bytes.len() as u32;
         }
+    }
+
+    /// Whether [`Self::push_frame`] sends `frame` whole.
+    pub fn fits_datagram(outbox: &Outbox, route: &Route<'_>, frame: &Frame<'_>) -> bool {
+        let trailer_length = usize::from(frame.requires_authentication()) * TRAILER_LENGTH;
+        HEADER_LENGTH + FRAME_HEADER_LENGTH + frame.get_body_length() + trailer_length
+            <= outbox.get_limit(route)
     }
 
     /// Adds a part from the authenticated `sender`, and returns the body of the frame that it completes.

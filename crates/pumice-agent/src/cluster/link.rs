@@ -139,7 +139,14 @@ impl Link {
             ..self.get_route(target)
         };
         route.is_bundled &= self.anycast != Some(target.address);
-        parts.push_frame(&mut self.outbox, &route, frame);
+        // The XDP program forwards only a packet that is alone in its datagram.
+        let is_single = matches!(frame, Frame::DatagramForward { .. })
+            && self.is_unbundled_requested
+            && !self.is_bundling_forced;
+        match is_single && FrameParts::fits_datagram(&self.outbox, &route, frame) {
+            true => self.outbox.push_single_frame(&route, frame),
+            false => parts.push_frame(&mut self.outbox, &route, frame),
+        }
     }
 
     /// Answers a query. Like a packet, the answer is alone in its datagram if the gateway asks for that,
