@@ -145,6 +145,10 @@ impl Balancer {
         self.underloaded_ids.binary_search(&endpoint_id).is_err()
     }
 
+    pub fn get_backends(&self) -> &[Backend] {
+        &self.backends
+    }
+
     pub fn len(&self) -> usize {
         self.backends.len()
     }

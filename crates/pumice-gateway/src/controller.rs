@@ -85,6 +85,7 @@ pub struct Controller {
     placement: Placement,
     holder_cache: HolderCache,
     program_table: Option<ProgramTable>,
+    datagram_offload: Option<crate::DatagramOffload>,
     publisher: Arc<Publisher>,
     is_snapshot_stale: bool,
     published_flags: DatagramFlags,
@@ -145,6 +146,7 @@ impl Controller {
             membership,
             placement,
             program_table: None,
+            datagram_offload: None,
             holder_cache: HolderCache::try_new(
                 config.holder_timeout.map_or(0, |_| config.cache_capacity),
                 seed_hasher.hash(&u64::MAX),
@@ -441,6 +443,9 @@ impl Controller {
                 self.lapse_counter,
             ));
         }
+        if let Some(offload) = &mut self.datagram_offload {
+            offload.publish_services(now, &self.publisher.load_snapshot());
+        }
         if let Some(table) = &mut self.program_table {
             let (holders, balancers) = (
                 &self.placement.plain_snapshot.holders,
@@ -511,6 +516,11 @@ impl Controller {
     /// Makes [`Self::flush`] publish the configuration's revision and each service's candidates in `table`.
     pub fn set_program_table(&mut self, table: ProgramTable) {
         self.program_table = Some(table);
+    }
+
+    /// Makes [`Self::flush`] publish the UDP services in `offload`.
+    pub fn set_datagram_offload(&mut self, offload: crate::DatagramOffload) {
+        self.datagram_offload = Some(offload);
     }
 
     /// The settings in force.

@@ -6,11 +6,13 @@
 mod fragments;
 mod holders;
 mod lookups;
+mod offload;
 mod policy;
 
 pub(crate) use fragments::Fragments;
 pub(crate) use holders::{DatagramHolders, ServiceGaps};
 pub(crate) use lookups::{FlowLookup, FlowLookups, HeldPacket, PacketOrigin, Step};
+pub use offload::DatagramOffload;
 pub use policy::{Affinity, DatagramService, IdLayout, ServerIdField};
 pub(crate) use policy::{
     DatagramPolicy, DatagramServicePolicy, PacketId, validate_datagram_services,

@@ -52,7 +52,7 @@ pub use controller::{
     UnreadyCause, compute_min_lease,
 };
 pub use counters::{Counters, DropReason, Event, get_refusal_label, get_reset_label};
-pub use datagram::{Affinity, DatagramService, IdLayout, ServerIdField};
+pub use datagram::{Affinity, DatagramOffload, DatagramService, IdLayout, ServerIdField};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
 pub use keys::{
     ClusterKeys, Secret, StandbySecret, format_fingerprint, issue_credential,

@@ -143,6 +143,10 @@ impl Publisher {
         }
     }
 
+    pub fn load_snapshot(&self) -> arc_swap::Guard<Arc<Snapshot>> {
+        self.snapshot.load()
+    }
+
     /// Every later [`Subscriber::load`] returns `snapshot` or a newer one.
     pub fn publish(&self, snapshot: Snapshot) {
         self.snapshot.store(Arc::new(snapshot));

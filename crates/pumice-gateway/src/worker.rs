@@ -3,6 +3,7 @@
 mod answers;
 mod datagram_affinity;
 mod datagram_inbound;
+mod datagram_offload;
 mod datagram_outbound;
 mod dispatch;
 mod enrollment;
@@ -320,6 +321,7 @@ impl Worker {
 
     /// The counts for each destination and backend since the last call.
     pub fn take_statistics(&mut self) -> TrafficStatistics {
+        self.collect_program_counts();
         std::mem::take(&mut self.state.statistics)
     }
 

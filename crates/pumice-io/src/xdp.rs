@@ -29,8 +29,8 @@ use aya::{Ebpf, EbpfLoader};
 use pumice_wire::{DatagramFlags, DatagramToken, MacKey};
 use pumice_xdp::{
     ENDPOINT_HINT_COUNT, FIN_REPORT_SLOT_COUNT, FlowTableLayout, Ipv4FlowEntry, Outcome,
-    PLAIN_SHARD_COUNT, PROBE_COUNT, PackedIp, Parameters, RecoveryTable, RingClass, WideFlowEntry,
-    get_plain_table_index,
+    PLAIN_SHARD_COUNT, PROBE_COUNT, PackedIp, Parameters, ProgramSlot, RecoveryTable, RingClass,
+    WideFlowEntry, get_plain_table_index,
 };
 
 pub use self::chunks::ChunkDirectory;
@@ -41,7 +41,9 @@ pub use self::interfaces::{InterfaceReport, InterfaceSet};
 pub use self::link::detach_programs;
 use self::mapped_array::MappedArray;
 pub use self::next_hops::{NextHopReader, NextHopTable, NextHops};
-pub use self::plain_tables::{HolderTable, MappedPlainTable, PlainPrefixTable};
+pub use self::plain_tables::{
+    HolderTable, MappedDatagramTable, MappedPlainTable, PlainPrefixTable,
+};
 pub use self::raw_sender::{RawSender, TransmitQueues};
 pub use self::receive_ring::ReceiveRing;
 pub use self::sealing_keys::SealingKeyTable;
@@ -86,6 +88,8 @@ pub struct XdpOptions<'a> {
     pub holder_capacity: u32,
     /// The secret seed of that table and of [`XdpMaps::plain_table`].
     pub holder_seed: u64,
+    /// The entries of [`XdpMaps::udp_holders`].
+    pub udp_capacity: u32,
 }
 
 /// The loaded program. Its interfaces pass every frame once this is dropped or the process dies.
@@ -122,6 +126,10 @@ pub struct XdpMaps {
     pub holders: HolderTable,
     /// Who may hold plain flows.
     pub plain_table: MappedPlainTable,
+    /// The holders of UDP flows with affinity.
+    pub udp_holders: HolderTable,
+    /// The UDP services.
+    pub datagram_table: MappedDatagramTable,
     /// The addresses that plain peers send to.
     pub plain_prefixes: PlainPrefixTable,
 }
@@ -180,9 +188,12 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
         FlowTableLayout::new::<WideFlowEntry>(options.wide_flow_capacity, worker_count);
     let holder_bucket_count =
         (options.holder_capacity).div_ceil(pumice_wire::HOLDER_BUCKET_LENGTH as u32);
+    let udp_bucket_count =
+        (options.udp_capacity.max(1)).div_ceil(pumice_wire::HOLDER_BUCKET_LENGTH as u32);
     let parameters = Plain(Parameters {
         holder_seed: options.holder_seed.to_ne_bytes(),
         holder_bucket_count,
+        udp_bucket_count,
         ips: addresses.map(|address| PackedIp::pack(address.ip())),
         ports: addresses.map(|address| address.port()),
         path_mtu: options.path_mtu.into(),
@@ -221,6 +232,7 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
         .map_max_entries("IPV4_NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
         .map_max_entries("IPV6_NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
         .map_max_entries("HOLDERS", holder_bucket_count.max(1))
+        .map_max_entries("UDP_HOLDERS", udp_bucket_count)
         .load(OBJECT)
         .map_err(io::Error::other)?;
     let (forwarder, interfaces) = load_functions(&mut object, options)?;
@@ -255,6 +267,11 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
             holder_bucket_count.max(1),
         )?),
         plain_table: MappedPlainTable(MappedArray::from_map(&take_map("PLAIN_TABLE"), 1)?),
+        udp_holders: HolderTable(MappedArray::from_map(
+            &take_map("UDP_HOLDERS"),
+            udp_bucket_count,
+        )?),
+        datagram_table: MappedDatagramTable(MappedArray::from_map(&take_map("DATAGRAM_TABLE"), 1)?),
         plain_prefixes: PlainPrefixTable {
             map: convert_map(take_map("PLAIN_PREFIXES"))?,
             prefixes: Vec::new(),
@@ -278,20 +295,25 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
     Ok((program, maps))
 }
 
-/// Loads the forwarding program, and the entry program that calls it through the returned array.
+/// Loads the forwarding programs, and the entry program that calls them through the returned array.
 fn load_functions(
     object: &mut Ebpf,
     options: &XdpOptions<'_>,
 ) -> io::Result<(ProgramArray<MapData>, InterfaceSet)> {
     let [forwarder, mac_addresses] = ["FORWARDER", "MAC_ADDRESSES"]
         .map(|name| object.take_map(name).expect("pumice-xdp defines the map"));
-    let name = match options.data_address {
-        SocketAddr::V4(_) => "pumice_ipv4",
-        SocketAddr::V6(_) => "pumice_ipv6",
+    let suffix = match options.data_address {
+        SocketAddr::V4(_) => "ipv4",
+        SocketAddr::V6(_) => "ipv6",
     };
     let mut forwarder: ProgramArray<_> = convert_map(forwarder)?;
-    let descriptor = load_function(object, name)?.fd();
-    (forwarder.set(0, descriptor.map_err(io::Error::other)?, 0)).map_err(io::Error::other)?;
+    for (slot, name) in ProgramSlot::ALL {
+        if slot == ProgramSlot::Forwarder || options.holder_capacity != 0 {
+            let descriptor = load_function(object, &format!("{name}_{suffix}"))?.fd();
+            (forwarder.set(slot as u32, descriptor.map_err(io::Error::other)?, 0))
+                .map_err(io::Error::other)?;
+        }
+    }
     let entry = load_function(object, "pumice_entry")?;
     Ok((forwarder, InterfaceSet::new(entry, mac_addresses, options)?))
 }

@@ -1,18 +1,22 @@
 //! The packets of connectionless flows: UDP, ICMP echo, and ICMP errors about either.
 
+#[cfg(feature = "std")]
 use core::net::IpAddr;
 
-use crate::checksum::{finish_checksum, sum_bytes, update_checksum};
+#[cfg(feature = "std")]
+use crate::checksum::update_checksum;
+use crate::checksum::{finish_checksum, fold_sum, sum_bytes};
 use crate::codec::Field;
-use crate::ip::{
-    build_packet, finish_header, get_address_bytes, get_header_length, write_addresses,
-};
+#[cfg(feature = "std")]
+use crate::ip::{build_packet, finish_header, get_header_length, write_addresses};
+use crate::packet::get_address_range;
 use crate::{FlowKey, InnerAddress, IpPacket, ParseError, Protocol, Tuple};
 
 /// The length of a UDP header, and of an ICMP one.
 const HEADER_LENGTH: usize = 8;
 const ICMPV6: u8 = 58;
 /// The longest ICMP error that every IPv4 host accepts (RFC 1812, 4.3.2.3).
+#[cfg(feature = "std")]
 const MAX_ERROR_LENGTH: usize = 576;
 
 /// What a [`DatagramPacket`] carries.
@@ -66,7 +70,23 @@ impl<'a> DatagramPacket<'a> {
         if ip.fragment.is_some() {
             return Err(ParseError::UnsupportedPacket);
         }
-        let kind = find_kind(&ip)?;
+        Self::read_transport(ip, find_kind(&ip)?)
+    }
+
+    /// Like [`Self::parse`], but only for UDP.
+    #[inline(always)]
+    pub fn parse_udp(bytes: &'a [u8]) -> Result<Self, ParseError> {
+        let ip = IpPacket::parse(bytes)?;
+        if ip.fragment.is_some() || ip.protocol != Protocol::Udp as u8 {
+            return Err(ParseError::UnsupportedPacket);
+        }
+        <[u8; HEADER_LENGTH]>::read(&mut ip.get_payload())?;
+        Self::read_transport(ip, PacketKind::Udp)
+    }
+
+    /// `ip` is unfragmented, and has a whole header of `kind`.
+    #[inline(always)]
+    fn read_transport(ip: IpPacket<'a>, kind: PacketKind) -> Result<Self, ParseError> {
         let flow = match kind {
             PacketKind::Error => {
                 let quoted = parse_quoted_ip(&ip)?;
@@ -103,19 +123,33 @@ impl<'a> DatagramPacket<'a> {
     }
 
     /// Whether the checksum field has only the sum of the pseudo-header, as checksum offload leaves it.
+    #[inline(always)]
     pub fn has_offloaded_checksum(&self) -> bool {
-        let sum = sum_pseudo_header(self.ip.bytes, self.kind);
+        let sum = sum_pseudo_header(self.ip.bytes, self.kind, self.ip.is_ipv4());
         self.kind == PacketKind::Udp
             && self.get_checksum() == finish_checksum(sum).map(|byte| !byte)
     }
 
+    /// The checksum sum of the whole packet from its IP header alone, which is right if the transport's checksum is.
+    /// It is `None` for a UDP datagram without one.
+    #[inline(always)]
+    pub fn derive_sum(&self) -> Option<u16> {
+        let header_sum = sum_bytes(&self.ip.bytes[..self.ip.header_length]);
+        let pseudo_header_sum = sum_pseudo_header(self.ip.bytes, self.kind, self.ip.is_ipv4());
+        let transport_sum = !fold_sum(pseudo_header_sum);
+        (self.kind != PacketKind::Udp || self.get_checksum() != [0; 2])
+            .then_some(fold_sum(header_sum + u64::from(transport_sum)))
+    }
+
+    #[inline(always)]
     fn get_checksum(&self) -> [u8; 2] {
         let field = &self.ip.get_payload()[get_checksum_offset(self.kind)..];
-        [field[0], field[1]]
+        field.first_chunk().copied().unwrap_or_default()
     }
 
     /// The packet as one of the flow with `tuple`, which has its IP version. The checksum is computed anew, so
     /// verify it first. An error keeps its source address unless that is its flow's.
+    #[cfg(feature = "std")]
     pub fn translate(&self, tuple: &Tuple) -> Vec<u8> {
         let mut packet = self.ip.bytes.to_vec();
         if self.kind == PacketKind::Error {
@@ -136,6 +170,7 @@ impl<'a> DatagramPacket<'a> {
     }
 
     /// The answer to this echo request, of the same length.
+    #[cfg(feature = "std")]
     pub fn build_echo_reply(&self) -> Vec<u8> {
         let reply_type = if self.ip.is_ipv4() { 0 } else { 129 };
         let parts = [&[reply_type, 0, 0, 0], &self.ip.get_payload()[4..]];
@@ -151,6 +186,7 @@ impl<'a> DatagramPacket<'a> {
     }
 
     /// The error with which this packet's destination refuses it. See [`Self::shorten_error`] for its length.
+    #[cfg(feature = "std")]
     pub fn build_unreachable(&self, cause: Unreachable) -> Vec<u8> {
         let (protocol, error_type, code) = match (self.ip.is_ipv4(), cause) {
             (true, Unreachable::Port) => (Protocol::Icmp as u8, 3, 3),
@@ -166,6 +202,7 @@ impl<'a> DatagramPacket<'a> {
     }
 
     /// This error, no longer than the packet that caused it unless it then lacked that packet's two headers.
+    #[cfg(feature = "std")]
     pub fn shorten_error(&self) -> Result<Vec<u8>, ParseError> {
         let quotation = get_short_quotation(&parse_quoted_ip(&self.ip)?);
         let length = self.ip.header_length + HEADER_LENGTH + quotation.len();
@@ -177,6 +214,7 @@ impl<'a> DatagramPacket<'a> {
 }
 
 /// A packet of `flow`, whose addresses have one IP version: a UDP datagram, or else an echo request.
+#[cfg(feature = "std")]
 pub fn build_datagram_packet(flow: &FlowKey, payload: &[u8]) -> Vec<u8> {
     let Tuple {
         source,
@@ -204,6 +242,7 @@ pub fn build_datagram_packet(flow: &FlowKey, payload: &[u8]) -> Vec<u8> {
 }
 
 /// Sets the identification of `packet` if it is IPv4, so that its fragments differ from those of other packets.
+#[cfg(feature = "std")]
 pub fn set_identification(packet: &mut [u8], identification: u16) {
     if let [0x45, _, _, _, high, low, ..] = packet {
         [*high, *low] = identification.to_be_bytes();
@@ -227,6 +266,7 @@ fn parse_quoted_ip<'a>(error: &IpPacket<'a>) -> Result<IpPacket<'a>, ParseError>
     IpPacket::parse_quotation(&error.get_payload()[HEADER_LENGTH..])
 }
 
+#[inline(always)]
 fn read_flow(ip: &IpPacket<'_>, kind: PacketKind) -> Result<FlowKey, ParseError> {
     let (ports, identifier) = <((u16, u16), u16)>::read(&mut ip.get_payload())?;
     let (protocol, (source_port, destination_port)) = match kind {
@@ -247,6 +287,7 @@ fn read_flow(ip: &IpPacket<'_>, kind: PacketKind) -> Result<FlowKey, ParseError>
     Ok(FlowKey { protocol, tuple })
 }
 
+#[cfg(feature = "std")]
 fn get_short_quotation<'a>(ip: &IpPacket<'a>) -> &'a [u8] {
     let overhead = get_header_length(ip.source) + HEADER_LENGTH;
     let length = (ip.declared_length.min(MAX_ERROR_LENGTH)).saturating_sub(overhead);
@@ -256,6 +297,7 @@ fn get_short_quotation<'a>(ip: &IpPacket<'a>) -> &'a [u8] {
 }
 
 /// Rewrites the addresses and ports of a packet that may be truncated, and updates its checksums.
+#[cfg(feature = "std")]
 fn write_tuple(packet: &mut [u8], tuple: &Tuple) {
     let Ok((header_length, kind)) =
         IpPacket::parse_quotation(packet).and_then(|ip| Ok((ip.header_length, find_kind(&ip)?)))
@@ -263,7 +305,8 @@ fn write_tuple(packet: &mut [u8], tuple: &Tuple) {
         return;
     };
     let sum_fields = |packet: &[u8]| {
-        sum_pseudo_header(packet, kind) + sum_bytes(&packet[header_length..][..HEADER_LENGTH])
+        sum_pseudo_header(packet, kind, packet[0] >> 4 == 4)
+            + sum_bytes(&packet[header_length..][..HEADER_LENGTH])
     };
     let old_sum = sum_fields(packet);
     write_addresses(packet, (tuple.source.ip, tuple.destination.ip));
@@ -290,20 +333,24 @@ fn get_transport_offset(packet: &[u8]) -> usize {
 }
 
 /// The checksum of ICMP over IPv4 covers no pseudo-header.
-fn sum_pseudo_header(packet: &[u8], kind: PacketKind) -> u64 {
-    let protocol = match (kind, packet[0] >> 4) {
+#[inline(always)]
+fn sum_pseudo_header(packet: &[u8], kind: PacketKind, is_ipv4: bool) -> u64 {
+    let protocol = match (kind, is_ipv4) {
         (PacketKind::Udp, _) => Protocol::Udp as u8,
-        (_, 4) => return 0,
+        (_, true) => return 0,
         _ => ICMPV6,
     };
-    let [high, low] = ((packet.len() - get_transport_offset(packet)) as u16).to_be_bytes();
-    sum_bytes(get_address_bytes(packet)) + sum_bytes(&[0, protocol, high, low])
+    let addresses = get_address_range(is_ipv4);
+    let [high, low] = ((packet.len() - addresses.end) as u16).to_be_bytes();
+    sum_bytes(&packet[addresses]) + sum_bytes(&[0, protocol, high, low])
 }
 
 fn sum_transport(packet: &[u8], kind: PacketKind) -> u64 {
-    sum_pseudo_header(packet, kind) + sum_bytes(&packet[get_transport_offset(packet)..])
+    sum_pseudo_header(packet, kind, packet[0] >> 4 == 4)
+        + sum_bytes(&packet[get_transport_offset(packet)..])
 }
 
+#[cfg(feature = "std")]
 fn write_checksum(packet: &mut [u8], kind: PacketKind) {
     let offset = get_transport_offset(packet) + get_checksum_offset(kind);
     packet[offset..][..2].fill(0);

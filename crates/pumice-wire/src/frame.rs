@@ -24,6 +24,8 @@ pub const QUERY_FRAME_TYPE: u8 = 8;
 pub const BACKUP_FRAME_TYPE: u8 = 9;
 /// The type byte of [`Frame::Heartbeat`].
 pub const HEARTBEAT_FRAME_TYPE: u8 = 19;
+/// The type byte of [`Frame::DatagramForward`].
+pub const DATAGRAM_FORWARD_FRAME_TYPE: u8 = 151;
 /// The least packet and padding bytes in an outside [`Frame::Open`]: no reply is longer.
 pub const MIN_OUTSIDE_OPEN_LENGTH: usize = 264;
 /// The padding of a [`Frame::ListRequest`], which bounds the page that answers it.
@@ -78,7 +80,8 @@ macro_rules! frames {
 
         impl<'a> Frame<'a> {
             /// Decodes the `body` of a frame of type `frame_type`.
-            #[inline]
+            #[cfg_attr(target_arch = "bpf", inline(always))]
+            #[cfg_attr(not(target_arch = "bpf"), inline)]
             pub fn parse(frame_type: u8, mut body: &'a [u8]) -> Result<Self, ParseError> {
                 match frame_type {
                     $($frame_type => Ok(Self::$name { $($field: Field::read(&mut body)?),* }),)*
@@ -87,7 +90,8 @@ macro_rules! frames {
             }
 
             /// The type byte.
-            #[inline]
+            #[cfg_attr(target_arch = "bpf", inline(always))]
+            #[cfg_attr(not(target_arch = "bpf"), inline)]
             pub fn get_type(&self) -> u8 {
                 match self {
                     $(Self::$name { .. } => $frame_type,)*
@@ -95,7 +99,8 @@ macro_rules! frames {
             }
 
             /// The length of the encoded fields.
-            #[inline]
+            #[cfg_attr(target_arch = "bpf", inline(always))]
+            #[cfg_attr(not(target_arch = "bpf"), inline)]
             pub fn get_body_length(&self) -> usize {
                 match self {
                     $(Self::$name { $($field),* } => 0 $(+ $field.get_length())*,)*
@@ -103,7 +108,8 @@ macro_rules! frames {
             }
 
             /// Encodes the fields to `body`, whose length is [`Self::get_body_length`].
-            #[inline]
+            #[cfg_attr(target_arch = "bpf", inline(always))]
+            #[cfg_attr(not(target_arch = "bpf"), inline)]
             pub fn write_body(&self, mut body: &mut [u8]) {
                 match self {
                     $(Self::$name { $($field),* } => { $($field.write(&mut body);)* })*
@@ -388,7 +394,7 @@ frames! {
     /// A part of a frame that exceeds a datagram.
     Part = 150 { header: crate::PartHeader, bytes: &'a [u8] }
     /// Between a gateway and an inside endpoint: a whole UDP or ICMP packet as its peer sends or receives it.
-    DatagramForward = 151 { token: LinkToken, info: crate::PacketInfo, packet: &'a [u8] }
+    DatagramForward = DATAGRAM_FORWARD_FRAME_TYPE { token: LinkToken, info: crate::PacketInfo, packet: &'a [u8] }
     /// Gateway to backend: such a packet of a client, which has been placed without a lookup.
     DatagramDirect = 152 { token: LinkToken, offer: crate::DirectOffer, info: crate::PacketInfo, packet: &'a [u8] }
     /// Between data addresses: a fragment to reassemble, or a packet whose receiver the sender cannot reach.

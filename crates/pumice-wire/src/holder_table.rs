@@ -116,7 +116,12 @@ impl HolderEntry {
     /// The index of the bucket of `tuple`, and its key, which is an entry without a holder.
     #[inline(always)]
     pub fn locate(seed: u64, bucket_count: u32, tuple: &Tuple) -> (u32, Self) {
-        let hash = hash_tuple(seed, tuple);
+        Self::split_hash(hash_tuple(seed, tuple), bucket_count)
+    }
+
+    /// Like [`Self::locate`], from the result of [`hash_tuple`].
+    #[inline(always)]
+    pub fn split_hash(hash: u64, bucket_count: u32) -> (u32, Self) {
         let index = (u64::from(hash as u32) * u64::from(bucket_count)) >> 32;
         (index as u32, Self(hash & Self::KEY_MASK))
     }

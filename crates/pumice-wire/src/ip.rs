@@ -5,16 +5,21 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use crate::ParseError;
 use crate::checksum::{finish_checksum, sum_bytes};
 use crate::codec::Field;
+#[cfg(feature = "std")]
 use crate::reassembly::Piece;
 
 const IPV4_HEADER_LENGTH: usize = 20;
 const IPV6_HEADER_LENGTH: usize = 40;
+#[cfg(feature = "std")]
 const FRAGMENT_HEADER_LENGTH: usize = 8;
 const IPV6_FRAGMENT: u8 = 44;
 const MORE_FRAGMENTS: u16 = 0x2000;
+#[cfg(feature = "std")]
 const HOP_LIMIT: u8 = 64;
 /// Every IPv4 host accepts a packet of this length, so shorter fragments would only add headers.
+#[cfg(feature = "std")]
 const MIN_IPV4_FRAGMENT_LIMIT: usize = 552;
+#[cfg(feature = "std")]
 const MIN_IPV6_FRAGMENT_LIMIT: usize = 1280;
 
 /// The position of a fragment in its packet.
@@ -52,6 +57,7 @@ pub struct IpPacket<'a> {
 
 impl<'a> IpPacket<'a> {
     /// Parses a whole packet, and verifies its length and its header checksum.
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, ParseError> {
         let packet = Self::parse_quotation(bytes)?;
         if packet.declared_length != bytes.len() {
@@ -65,6 +71,7 @@ impl<'a> IpPacket<'a> {
     }
 
     /// Parses the start of a packet, as an ICMP error quotes it.
+    #[inline(always)]
     pub fn parse_quotation(bytes: &'a [u8]) -> Result<Self, ParseError> {
         let input = &mut &*bytes;
         let (source, destination, mut protocol, mut fragment, declared_length);
@@ -112,16 +119,25 @@ impl<'a> IpPacket<'a> {
     }
 
     /// Whether the packet is IPv4.
+    #[inline(always)]
     pub fn is_ipv4(&self) -> bool {
         self.source.is_ipv4()
     }
 
+    /// The time to live or hop limit.
+    #[inline(always)]
+    pub fn get_hop_limit(&self) -> u8 {
+        self.bytes[get_hop_limit_offset(self.is_ipv4())]
+    }
+
     /// The bytes after the header.
+    #[inline(always)]
     pub fn get_payload(&self) -> &'a [u8] {
         &self.bytes[self.header_length..]
     }
 
     /// The key and the piece of this packet for a [`Reassembler`](crate::Reassembler), if it is a fragment.
+    #[cfg(feature = "std")]
     pub fn build_piece(&self) -> Option<(FragmentKey, Piece)> {
         let fragment = self.fragment?;
         let key = (
@@ -139,6 +155,7 @@ impl<'a> IpPacket<'a> {
 
     /// Passes the packet to `emit`: whole if `max_length` is 0 or it fits, and otherwise as fragments. An IPv4
     /// packet keeps its identification, and an IPv6 one gets `identification`.
+    #[cfg(feature = "std")]
     pub fn split_packet(&self, max_length: u16, identification: u32, mut emit: impl FnMut(&[u8])) {
         let (min_limit, header_length) = match self.is_ipv4() {
             true => (MIN_IPV4_FRAGMENT_LIMIT, IPV4_HEADER_LENGTH),
@@ -175,6 +192,7 @@ impl<'a> IpPacket<'a> {
 }
 
 /// The packet that all of its `fragments` make, in order, and the length of the longest.
+#[cfg(feature = "std")]
 pub fn join_fragments(fragments: &[Piece]) -> Result<(Vec<u8>, u16), ParseError> {
     let first = IpPacket::parse(&fragments.first().ok_or(ParseError::Truncated)?.bytes)?;
     let (mut packet, uncounted_length) = match first.is_ipv4() {
@@ -196,6 +214,7 @@ pub fn join_fragments(fragments: &[Piece]) -> Result<(Vec<u8>, u16), ParseError>
 }
 
 /// A packet with the concatenation of `payload`. Both addresses have one IP version.
+#[cfg(feature = "std")]
 pub(crate) fn build_packet(
     addresses: (IpAddr, IpAddr),
     protocol: u8,
@@ -213,6 +232,7 @@ pub(crate) fn build_packet(
 }
 
 /// The length of the header of an unfragmented packet from `source`.
+#[cfg(feature = "std")]
 pub(crate) fn get_header_length(source: IpAddr) -> usize {
     match source {
         IpAddr::V4(_) => IPV4_HEADER_LENGTH,
@@ -220,15 +240,8 @@ pub(crate) fn get_header_length(source: IpAddr) -> usize {
     }
 }
 
-/// The source and destination addresses in the header of `packet`.
-pub(crate) fn get_address_bytes(packet: &[u8]) -> &[u8] {
-    match packet[0] >> 4 {
-        4 => &packet[12..IPV4_HEADER_LENGTH],
-        _ => &packet[8..IPV6_HEADER_LENGTH],
-    }
-}
-
 /// Replaces the addresses of `packet`, if `addresses` have its IP version.
+#[cfg(feature = "std")]
 pub(crate) fn write_addresses(packet: &mut [u8], addresses: (IpAddr, IpAddr)) {
     match (packet[0] >> 4, addresses) {
         (4, (IpAddr::V4(source), IpAddr::V4(destination))) => {
@@ -243,6 +256,7 @@ pub(crate) fn write_addresses(packet: &mut [u8], addresses: (IpAddr, IpAddr)) {
 }
 
 /// Writes the length of `packet` into its header.
+#[cfg(feature = "std")]
 pub(crate) fn finish_header(packet: &mut [u8]) {
     if packet[0] >> 4 == 4 {
         (packet.len() as u16).write(&mut &mut packet[2..]);
@@ -252,6 +266,20 @@ pub(crate) fn finish_header(packet: &mut [u8]) {
     }
 }
 
+/// Replaces the time to live or hop limit of `packet`.
+#[inline(always)]
+pub fn write_hop_limit(packet: &mut [u8], is_ipv4: bool, hop_limit: u8) {
+    packet[get_hop_limit_offset(is_ipv4)] = hop_limit;
+    if is_ipv4 {
+        write_header_checksum(packet);
+    }
+}
+
+const fn get_hop_limit_offset(is_ipv4: bool) -> usize {
+    if is_ipv4 { 8 } else { 7 }
+}
+
+#[inline(always)]
 fn write_header_checksum(packet: &mut [u8]) {
     packet[10..12].fill(0);
     let checksum = finish_checksum(sum_bytes(&packet[..IPV4_HEADER_LENGTH]));

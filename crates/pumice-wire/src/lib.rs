@@ -17,8 +17,8 @@ mod connection_id;
 mod control;
 mod datagram;
 mod datagram_flow;
-#[cfg(feature = "std")]
 mod datagram_packet;
+mod datagram_table;
 #[cfg(feature = "std")]
 mod device_key;
 mod egress_use;
@@ -34,7 +34,6 @@ mod holder_table;
 mod horizon;
 mod icmp;
 mod identifiers;
-#[cfg(feature = "std")]
 mod ip;
 mod key_report;
 #[cfg(feature = "std")]
@@ -91,9 +90,12 @@ pub use datagram_flow::{
     DirectOffer, FlowKey, FlowOffer, MIN_ABSENCE_TIMEOUT, PacketInfo, PartHeader, PortGrant,
     Protocol, RecordState, get_threshold_grace,
 };
+pub use datagram_packet::{DatagramPacket, PacketKind, Unreachable};
 #[cfg(feature = "std")]
-pub use datagram_packet::{
-    DatagramPacket, PacketKind, Unreachable, build_datagram_packet, set_identification,
+pub use datagram_packet::{build_datagram_packet, set_identification};
+pub use datagram_table::{
+    BackendList, DatagramTable, ListedBackend, MAX_LISTED_BACKEND_COUNT, REPLY_SECONDS,
+    ServiceRoute, derive_datagram_seed, hash_inner_prefix, hash_service_address,
 };
 #[cfg(feature = "std")]
 pub use device_key::DeviceKey;
@@ -101,9 +103,9 @@ pub use egress_use::{EgressUse, MAX_EGRESS_USES};
 pub use error::ParseError;
 pub use eviction::{Eviction, EvictionHeader, EvictionTarget, LogPosition};
 pub use frame::{
-    BACKUP_FRAME_TYPE, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_FRAME_TYPE, LIST_REQUEST_PADDING,
-    MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, PROBE_FRAME_TYPE,
-    QUERY_FRAME_TYPE, SourceQuota,
+    BACKUP_FRAME_TYPE, DATAGRAM_FORWARD_FRAME_TYPE, Frame, HEARTBEAT_FRAME_TYPE,
+    LIST_REQUEST_FRAME_TYPE, LIST_REQUEST_PADDING, MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE,
+    Origin, PACKET_FRAME_TYPE, PROBE_FRAME_TYPE, QUERY_FRAME_TYPE, SourceQuota,
 };
 #[cfg(feature = "std")]
 pub use frame_parts::FrameParts;
@@ -121,7 +123,8 @@ pub use identifiers::{
     EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple, ZoneId,
 };
 #[cfg(feature = "std")]
-pub use ip::{Fragment, FragmentKey, IpPacket, join_fragments};
+pub use ip::join_fragments;
+pub use ip::{Fragment, FragmentKey, IpPacket, write_hop_limit};
 pub use key_report::{
     BackupKey, DERIVED_KEY_ID, KeyFingerprint, KeyReport, KeySummary, MAX_REPORTED_KEYS,
     MAX_UNREPORTED_IDS,

@@ -74,7 +74,7 @@ fn sum_pseudo_header(packet: &[u8], is_ipv4: bool) -> u64 {
 }
 
 /// In both IP versions the addresses directly precede the TCP header.
-const fn get_address_range(is_ipv4: bool) -> Range<usize> {
+pub(crate) const fn get_address_range(is_ipv4: bool) -> Range<usize> {
     if is_ipv4 {
         IPV4_ADDRESSES
     } else {

@@ -139,6 +139,8 @@ pub struct Parameters {
     pub holder_seed: [u8; 8],
     /// The buckets of the table of their holders, or 0 if the gateway has no plain peers.
     pub holder_bucket_count: u32,
+    /// The buckets of the table of UDP flows' holders.
+    pub udp_bucket_count: u32,
     /// The data address and the anycast address, or the data address twice.
     pub ips: [PackedIp<IPV6_WORD_COUNT>; 2],
     /// Their ports.
@@ -163,6 +165,26 @@ pub struct Parameters {
     pub session_check_key: MacKey,
     /// The key of the hashes that place plain flows.
     pub placement_key: MacKey,
+}
+
+/// The index of a program in the array of tail calls. The verifier checks each program within its own limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProgramSlot {
+    /// It gets every frame, and handles TCP.
+    Forwarder,
+    /// It gets the frames that are neither for the gateway's addresses nor plain TCP.
+    InboundUdp,
+    /// It gets the datagrams that start with a `DatagramForward` frame.
+    OutboundUdp,
+}
+
+impl ProgramSlot {
+    /// Every variant, with the name of its program before the suffix `_ipv4` or `_ipv6`.
+    pub const ALL: [(Self, &'static str); 3] = [
+        (Self::Forwarder, "pumice"),
+        (Self::InboundUdp, "pumice_in"),
+        (Self::OutboundUdp, "pumice_out"),
+    ];
 }
 
 /// The FIN report slots of each worker. A slot is a session id, or 0 while it is vacant.

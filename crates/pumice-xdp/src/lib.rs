@@ -19,7 +19,7 @@ mod slot;
 pub use entries::{
     ENDPOINT_HINT_COUNT, EndpointEntry, EndpointKeys, FIN_REPORT_SLOT_COUNT, IPV4_WORD_COUNT,
     IPV6_WORD_COUNT, MAC_SLOT_COUNT, NextHop, Outcome, PackedIp, Parameters, PrefixKey,
-    SEALING_KEY_COUNT, pack_key_name, pack_mac_address,
+    ProgramSlot, SEALING_KEY_COUNT, pack_key_name, pack_mac_address,
 };
 pub use flows::{
     CHUNK_BYTES, ChainLink, FlowContainer, FlowEnd, FlowEntry, FlowHeader, FlowTableLayout,

@@ -4,6 +4,7 @@
 
 pub(crate) mod atomic;
 mod backups;
+mod datagrams;
 mod entry;
 mod forwarding;
 mod maps;
@@ -12,6 +13,7 @@ mod plain_misses;
 mod queries;
 mod record;
 mod rings;
+mod tunnel;
 mod underlay;
 
 use aya_ebpf::bindings::xdp_action;
@@ -22,7 +24,7 @@ use pumice_wire::{EndpointId, FRAME_HEADER_LENGTH, HEADER_LENGTH, SessionId};
 
 use self::maps::get_parameters;
 use self::underlay::Underlay;
-use crate::Outcome;
+use crate::{Outcome, ProgramSlot};
 
 /// The offset of the first frame's body in a datagram.
 const PACKET_OFFSET: usize = HEADER_LENGTH + FRAME_HEADER_LENGTH;
@@ -63,7 +65,13 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         return xdp_action::XDP_PASS;
     }
     if Underlay::<IS_IPV4>::parse(context).is_none() {
-        return plain::handle_peer_frame::<IS_IPV4, false>(context, EndpointId::OUTSIDE);
+        let action = plain::handle_peer_frame::<IS_IPV4, false>(context, EndpointId::OUTSIDE);
+        if action == xdp_action::XDP_PASS {
+            entry::call_program(context, ProgramSlot::InboundUdp);
+        }
+        return action;
+    } else if datagrams::has_forward_frame::<IS_IPV4>(context) {
+        entry::call_program(context, ProgramSlot::OutboundUdp);
     }
     let dispatch = &mut Dispatch {
         // SAFETY: the helper has no precondition.
@@ -92,6 +100,16 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         dispatch.action = xdp_action::XDP_DROP;
         outcome = forwarding::forward_frame::<IS_IPV4>(context, dispatch);
     }
+    finish_datagram::<IS_IPV4>(context, outcome, dispatch.action)
+}
+
+/// Counts the `outcome` of a datagram for the gateway, and returns `action` unless a worker's ring takes it.
+#[inline(always)]
+fn finish_datagram<const IS_IPV4: bool>(
+    context: &XdpContext,
+    outcome: Outcome,
+    action: u32,
+) -> u32 {
     maps::count_outcome(outcome);
     if !matches!(outcome, Outcome::Forwarded | Outcome::Queried)
         && (get_parameters().is_generic == 0 || rings::has_one_frame::<IS_IPV4>(context).is_some())
@@ -100,7 +118,7 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         maps::count_outcome(ring_outcome);
         return xdp_action::XDP_DROP;
     }
-    dispatch.action
+    action
 }
 
 /// The lane of the worker that handles datagrams with `lane`.

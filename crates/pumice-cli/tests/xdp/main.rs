@@ -12,3 +12,5 @@ mod raw_paths;
 mod recovery;
 mod table;
 mod translation;
+mod udp;
+mod udp_fixture;

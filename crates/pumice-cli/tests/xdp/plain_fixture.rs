@@ -4,7 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use pumice_io::tun::TunQueue;
-use pumice_node::config::PlainConfig;
+use pumice_node::config::{NodeConfig, PlainConfig};
 use pumice_node::local_cluster::LocalCluster;
 use pumice_testbed::scripted::encode_datagram;
 use pumice_testbed::{TIMEOUT, wait_for_value, wait_until};
@@ -32,13 +32,18 @@ pub enum Received {
 
 pub struct PlainFixture {
     pub base: Fixture,
-    peers: TunQueue,
+    pub peers: TunQueue,
     is_inner_ipv6: bool,
 }
 
 impl PlainFixture {
     /// Waits until the program forwards a packet of the service to a peer.
     pub fn start(options: Options) -> Option<Self> {
+        Self::start_with(options, |_| {})
+    }
+
+    /// Like [`Self::start`]. `configure` changes the gateway's configuration.
+    pub fn start_with(options: Options, configure: impl FnOnce(&mut NodeConfig)) -> Option<Self> {
         let mut base = Fixture::start(options, |config| {
             config.plain = Some(PlainConfig::default());
             config.services[0].access = pumice_gateway::Access::Public.into();
@@ -48,6 +53,7 @@ impl PlainFixture {
                 .map(|text| toml::from_str(text).unwrap()))
             .collect();
             config.workers = 1;
+            configure(config);
         })?;
         base.backend.threshold = Some(Threshold {
             service_id: ServiceId::from_name(LocalCluster::SERVICE_NAME),
@@ -115,7 +121,7 @@ impl PlainFixture {
         }
     }
 
-    fn create_address(&self, ips: [&str; 2], port: u16) -> InnerAddress {
+    pub fn create_address(&self, ips: [&str; 2], port: u16) -> InnerAddress {
         SocketAddr::new(ips[usize::from(self.is_inner_ipv6)].parse().unwrap(), port).into()
     }
 

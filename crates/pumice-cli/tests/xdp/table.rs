@@ -106,6 +106,7 @@ fn removed_entry_is_in_no_slot() {
     }
     let (_program, mut maps) = load_program(&XdpOptions {
         holder_capacity: 0,
+        udp_capacity: 0,
         holder_seed: 0,
         interfaces: &[],
         is_generic: true,

@@ -721,6 +721,7 @@ impl<'a> Turn<'a> {
                 }
             }
         };
+        self.record_udp_grant(holder, tuple);
         self.forward_to_endpoint(holder, &frame);
     }
 

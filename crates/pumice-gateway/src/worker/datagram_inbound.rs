@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::{
     DatagramPacket, DirectOffer, EndpointId, FlowHashKind, FlowKey, FragmentKey, Frame, FrameParts,
-    Instant, IpPacket, PacketInfo, PacketKind, Piece, RecentMap, RefuseReason, Route, Tuple,
-    Unreachable, is_routable, join_fragments, mix_bits,
+    Instant, IpPacket, PacketInfo, PacketKind, Piece, REPLY_SECONDS, RecentMap, RefuseReason,
+    Route, Tuple, Unreachable, is_routable, join_fragments, mix_bits,
 };
 
 use super::Turn;
@@ -22,8 +22,6 @@ use crate::statistics::DATAGRAM_FAMILY;
 use crate::token_bucket::TokenBucket;
 use crate::{DropReason, Event};
 
-/// A backend translates its server's replies for this long after a flow's latest datagram.
-const REPLY_SECONDS: u32 = 5;
 /// The echo replies that a worker sends in a second, and separately its errors.
 const ICMP_RATE: u32 = 1000;
 /// The outside packets that a worker takes in a second while TCP flows wait for their recovery.
@@ -36,7 +34,9 @@ pub(super) const LOG_INTERVAL: Duration = Duration::from_secs(120);
 /// A worker's state for UDP and ping. Losing it loses only incomplete and held packets.
 pub(super) struct DatagramState {
     pub parts: FrameParts,
-    pub logged_flows: RecentMap<(FlowKey, EndpointId), ()>,
+    pub offload: Option<crate::DatagramOffload>,
+    /// When each flow is logged again.
+    pub logged_flows: RecentMap<(FlowKey, EndpointId), Instant>,
     /// Makes the identifications of IPv6 fragments.
     pub fragment_counter: u64,
     pub lookups: FlowLookups,
@@ -55,6 +55,7 @@ impl DatagramState {
     pub fn new(max_held_bytes: usize, seed: u64) -> Self {
         Self {
             parts: FrameParts::new(mix_bits(seed)),
+            offload: None,
             logged_flows: RecentMap::new(LOGGED_FLOW_CAPACITY),
             fragment_counter: mix_bits(!seed),
             lookups: FlowLookups::new(max_held_bytes, mix_bits(seed ^ 1)),
@@ -234,6 +235,7 @@ impl<'a> Turn<'a> {
             info: origin.info,
             packet: packet.ip.bytes,
         };
+        self.record_datagram_grant(host, flow);
         self.forward_to_endpoint(host, &frame);
         Ok(())
     }
@@ -270,6 +272,7 @@ impl<'a> Turn<'a> {
             info: origin.info,
             packet: packet.ip.bytes,
         };
+        self.record_datagram_grant(backend, &packet.flow);
         self.forward_to_endpoint(backend, &frame);
         Ok(())
     }

@@ -179,6 +179,7 @@ impl<'a> Turn<'a> {
         if packet.kind != PacketKind::Error && self.state.flow_events.is_enabled() {
             self.log_datagram_flow(endpoint, side, packet.flow);
         }
+        self.record_datagram_grant(endpoint, &packet.flow.reverse());
         let inside_ip = endpoint.credential.claims.get_address_for(packet.ip.source);
         if side == Side::Opener {
             info.is_internal = inside_ip == Some(packet.ip.source)
@@ -242,14 +243,19 @@ impl<'a> Turn<'a> {
             &mut self.state.datagrams.logged_flows,
             (flow, endpoint.get_id()),
         );
-        if logged_flows.get(self.now, &key).is_none() {
-            logged_flows.insert(self.now, key, (), LOG_INTERVAL);
+        let logged_until = logged_flows.get(self.now, &key).copied();
+        let end = logged_until.unwrap_or(self.now + LOG_INTERVAL);
+        if logged_until.is_none() {
+            logged_flows.insert(self.now, key, end, LOG_INTERVAL);
             let event = FlowEvent {
                 kind: FlowEventKind::Opened,
                 protocol: flow.protocol,
                 session: self.describe_plain_flow(endpoint, side, flow.tuple),
             };
             self.state.flow_events.pending.push(event);
+        }
+        if let Some(offload) = &self.state.datagrams.offload {
+            offload.record_logged_flow(&flow, endpoint.get_id(), end);
         }
     }
 }

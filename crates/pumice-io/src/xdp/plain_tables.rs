@@ -1,4 +1,4 @@
-//! The maps by which the program forwards the packets of plain TCP peers.
+//! The maps by which the program forwards the packets of plain peers.
 
 use std::io;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use aya::maps::MapData;
 use aya::maps::lpm_trie::{Key, LpmTrie};
 use ipnet::IpNet;
-use pumice_wire::{HolderBucket, PlainTable};
+use pumice_wire::{DatagramTable, HolderBucket, PlainTable};
 use pumice_xdp::PrefixKey;
 
 use super::mapped_array::{MappedArray, SharedElement};
@@ -35,6 +35,18 @@ pub struct MappedPlainTable(pub(super) MappedArray<Table>);
 
 impl AsRef<Table> for MappedPlainTable {
     fn as_ref(&self) -> &Table {
+        &self.0[0]
+    }
+}
+
+// SAFETY: it has only atomic integers.
+unsafe impl SharedElement for DatagramTable<AtomicU64> {}
+
+/// The UDP services and their backends.
+pub struct MappedDatagramTable(pub(super) MappedArray<DatagramTable<AtomicU64>>);
+
+impl AsRef<DatagramTable<AtomicU64>> for MappedDatagramTable {
+    fn as_ref(&self) -> &DatagramTable<AtomicU64> {
         &self.0[0]
     }
 }

@@ -162,6 +162,11 @@ impl NodeConfig {
             1..=MAX_XDP_CAPACITY,
         )?;
         check_range(
+            "xdp.udp_capacity",
+            self.xdp.udp_capacity,
+            1..=MAX_XDP_CAPACITY,
+        )?;
+        check_range(
             "xdp.ipv6_capacity",
             self.xdp.ipv6_capacity,
             1..=MAX_XDP_CAPACITY,

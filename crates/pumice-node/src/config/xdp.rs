@@ -16,6 +16,8 @@ pub struct XdpConfig {
     pub ipv4_capacity: u32,
     /// The same, for all other flows.
     pub ipv6_capacity: u32,
+    /// The UDP flows with affinity whose holders a gateway with `[plain]` caches, at 16 bytes each.
+    pub udp_capacity: u32,
     /// The inside endpoints that the program's directory is sized for, at 352 bytes each. Beyond
     /// twice as many, the workers forward a growing share of them.
     pub endpoint_capacity: u32,
@@ -34,6 +36,7 @@ impl Default for XdpConfig {
             generic: false,
             ipv4_capacity: 1_000_000,
             ipv6_capacity: 250_000,
+            udp_capacity: 1_000_000,
             endpoint_capacity: 16_000,
             request_unbundled: true,
             raw_send: true,

@@ -11,7 +11,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use pumice_gateway::{ClusterKeys, Controller, HolderCache, ProgramTable, Worker};
+use pumice_gateway::{ClusterKeys, Controller, DatagramOffload, HolderCache, ProgramTable, Worker};
 use pumice_io::xdp::{
     EndpointTable, FlowTableRoot, NextHopReader, PlainPrefixTable, SealingKeyTable, XdpOptions,
     XdpProgram, load_program,
@@ -40,6 +40,7 @@ pub(crate) struct XdpPath {
     endpoints: EndpointTable,
     /// Present if the gateway serves plain peers.
     plain_prefixes: Option<PlainPrefixTable>,
+    datagram_offload: Option<DatagramOffload>,
     sealing_keys: SealingKeyTable,
     /// Those that `sealing_keys` has.
     keys: Option<ClusterKeys>,
@@ -90,6 +91,7 @@ impl XdpPath {
                 .as_ref()
                 .map_or(0, |_| config.cache.capacity as u32),
             holder_seed: rand::random(),
+            udp_capacity: (config.plain.as_ref()).map_or(0, |_| config.xdp.udp_capacity),
         };
         let (program, maps) = load_program(&options).map_err(NodeError::Xdp)?;
         // The loader has parsed the kernel's type information, which takes 9 MB.
@@ -109,9 +111,21 @@ impl XdpPath {
         let (is_underlay_ipv4, reports) = (data_address.is_ipv4(), Arc::new(maps.fin_reports));
         let holders = HolderCache::from_slots(Arc::new(maps.holders), options.holder_seed);
         controller.set_holder_cache(holders.clone());
+        let mut datagram_offload = None;
         if config.plain.is_some() {
-            let table = ProgramTable::new(Arc::new(maps.plain_table), options.holder_seed);
-            (workers.iter_mut()).for_each(|worker| worker.set_program_table(table.clone()));
+            let (memory, seed) = (Arc::new(maps.plain_table), options.holder_seed);
+            let table = ProgramTable::new(memory.clone(), seed);
+            let offload = DatagramOffload::new(
+                Arc::new(maps.datagram_table),
+                memory,
+                Arc::new(maps.udp_holders),
+                seed,
+            );
+            for worker in &mut *workers {
+                worker.set_program_table(table.clone());
+                worker.set_datagram_offload(offload.clone());
+            }
+            controller.set_datagram_offload(datagram_offload.insert(offload).clone());
             controller.set_program_table(table);
         }
         let tables = maps.ipv4_flows.into_iter().zip(maps.wide_flows);
@@ -143,6 +157,7 @@ impl XdpPath {
             flow_roots: maps.flow_roots,
             endpoints: maps.endpoints,
             plain_prefixes: config.plain.as_ref().and(Some(maps.plain_prefixes)),
+            datagram_offload,
             sealing_keys: maps.sealing_keys,
             keys: None,
             is_underlay_ipv4,
@@ -193,6 +208,9 @@ impl XdpPath {
             let lease = lease.filter(|lease| self.is_supported(lease.address));
             match lease.zip(controller.find_credential(endpoint_id)) {
                 Some((lease, credential)) => {
+                    if let Some(offload) = &self.datagram_offload {
+                        offload.insert_inner_addresses(&credential.claims);
+                    }
                     let keys = EndpointKeys::new(credential, lease.incarnation);
                     let entry = EndpointEntry {
                         lease_end_nanos: lease.end.as_micros().saturating_mul(1000),

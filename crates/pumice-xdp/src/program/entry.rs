@@ -7,11 +7,11 @@ use aya_ebpf::programs::XdpContext;
 
 use super::plain::get_bytes;
 use crate::headers::ETHERNET_HEADER_LENGTH;
-use crate::{MAC_SLOT_COUNT, pack_mac_address};
+use crate::{MAC_SLOT_COUNT, ProgramSlot, pack_mac_address};
 
-/// The kernel empties it when the process ends, and so frees the forwarding program and its maps.
+/// The kernel empties it when the process ends, and so frees the forwarding programs and their maps.
 #[map]
-static FORWARDER: ProgramArray = ProgramArray::with_max_entries(1, 0);
+static FORWARDER: ProgramArray = ProgramArray::with_max_entries(ProgramSlot::ALL.len() as u32, 0);
 /// The result of [`pack_mac_address`] by interface index, or 0 where the program must pass everything.
 #[map]
 static MAC_ADDRESSES: Array<u64> = Array::with_max_entries(MAC_SLOT_COUNT, 0);
@@ -19,9 +19,15 @@ static MAC_ADDRESSES: Array<u64> = Array::with_max_entries(MAC_SLOT_COUNT, 0);
 /// Runs the forwarding program of the living process, if there is one.
 #[xdp(frags)]
 pub fn pumice_entry(context: XdpContext) -> u32 {
-    // SAFETY: no value needs a drop if the call does not return.
-    unsafe { FORWARDER.tail_call(&context, 0) };
+    call_program(&context, ProgramSlot::Forwarder);
     xdp_action::XDP_PASS
+}
+
+/// Continues in the program at `slot`. It returns only if there is none.
+#[inline(always)]
+pub(super) fn call_program(context: &XdpContext, slot: ProgramSlot) {
+    // SAFETY: no caller has a value that needs a drop.
+    unsafe { FORWARDER.tail_call(context, slot as u32) };
 }
 
 /// Whether the frame is for the interface's own MAC address. A switch floods other hosts' frames, and a

@@ -24,7 +24,7 @@ use crate::{
 
 /// The kernel pads an array's values to 8 bytes, so each has two heads.
 type Heads = Array<[AtomicU32; 2]>;
-type Bucket = HolderBucket<AtomicU64>;
+pub(super) type Bucket = HolderBucket<AtomicU64>;
 type NextHops = LpmTrie<[u32; IPV6_WORD_COUNT], NextHop>;
 type Ipv4Chunk =
     ChunkTemplate<{ size_of::<Slot<Ipv4FlowEntry>>() }, { Ipv4FlowEntry::CHUNK_LENGTH as usize }>;

@@ -4,30 +4,28 @@
 //! entry, the port or a recovery names that end.
 
 use aya_ebpf::bindings::{BPF_F_NO_PREALLOC, xdp_action};
-use aya_ebpf::helpers::{bpf_ktime_get_ns, bpf_xdp_adjust_head, bpf_xdp_adjust_tail};
+use aya_ebpf::helpers::bpf_ktime_get_ns;
 use aya_ebpf::macros::map;
 use aya_ebpf::maps::{LpmTrie, PerCpuArray, lpm_trie::Key};
 use aya_ebpf::programs::XdpContext;
-use pumice_wire::checksum::sum_bytes;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    AddressKey, DatagramFlags, DatagramHeader, EndpointId, GrantScope, HOLDER_BUCKET_LENGTH,
+    AddressKey, DatagramFlags, DatagramHeader, EndpointId, Frame, GrantScope, HOLDER_BUCKET_LENGTH,
     HolderEntry, Incarnation, LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet, SentRange,
     SequenceNumber, SequenceTag, SharedInteger, TagContext, TcpFlags, sum_valid_packet,
 };
 
 use super::maps::{self, get_parameters};
-use super::underlay::{Underlay, select_output};
+use super::underlay::Underlay;
 use super::{
-    Dispatch, PACKET_OFFSET, bound_index, erase_bounds, get_worker_lane, hide_value, plain_misses,
-    rings,
+    Dispatch, bound_index, erase_bounds, get_worker_lane, hide_value, plain_misses, rings, tunnel,
 };
 use crate::headers::ETHERNET_HEADER_LENGTH;
-use crate::{EndpointEntry, Headers, Outcome, PrefixKey, RingClass, write_ethernet_header};
+use crate::{EndpointEntry, Headers, Outcome, PrefixKey, RingClass};
 
 /// The service addresses and egress prefixes.
 #[map]
-static PLAIN_PREFIXES: LpmTrie<PrefixKey, u8> =
+pub(super) static PLAIN_PREFIXES: LpmTrie<PrefixKey, u8> =
     LpmTrie::with_max_entries(1 << 16, BPF_F_NO_PREALLOC);
 /// On the stack it would take a third of the room, and the verifier would track each field's values.
 #[map]
@@ -269,32 +267,18 @@ fn try_encapsulate<const IS_IPV4: bool>(
     let next_hop = (maps::find_next_hop(&segment.holder.ip, IS_IPV4))
         .filter(|hop| length as u32 <= hop.mtu.min(get_parameters().path_mtu))
         .ok_or(Outcome::NoNextHop)?;
-    let header = maps::get_datagram_header(segment.get_lane()).ok_or(Outcome::NoLease)?;
-    let token = LinkToken {
-        endpoint_id: segment.entry.get_holder_id(),
-        secret: segment.link_secret,
+    let frame = Frame::Plain {
+        token: LinkToken {
+            endpoint_id: segment.entry.get_holder_id(),
+            secret: segment.link_secret,
+        },
+        packet: &[],
     };
-    let body_length = segment.length + (PLAIN_PACKET_OFFSET - PACKET_OFFSET) as u16;
-    let padding = hide_value(context.data_end().wrapping_sub(context.data()))
-        .wrapping_sub(ETHERNET_HEADER_LENGTH + usize::from(segment.length));
-    let growth = Headers::<IS_IPV4>::IP_OVERHEAD + PLAIN_PACKET_OFFSET;
-    // SAFETY: no pointer into the frame is held.
-    if unsafe {
-        padding != 0 && bpf_xdp_adjust_tail(context.ctx, (padding as i32).wrapping_neg()) != 0
-            || bpf_xdp_adjust_head(context.ctx, -(growth as i32)) != 0
-    } {
-        return Err(Outcome::NoNextHop);
-    }
-    segment.action = xdp_action::XDP_DROP;
-    if let Some(mut underlay) = Underlay::<IS_IPV4>::load(context)
-        && let Some(payload) = underlay.get_payload(PLAIN_PACKET_OFFSET)
-    {
-        ((header.to_bytes(), (PLAIN_FRAME_TYPE, body_length)), token)
-            .write(&mut &mut payload[..PLAIN_PACKET_OFFSET]);
-        // The packet starts at an odd offset, which swaps the bytes of its sum.
-        let sum = sum_bytes(&payload[..PLAIN_PACKET_OFFSET]) + u64::from(segment.sum.swap_bytes());
-        segment.action = underlay.send_frame(next_hop, &(&segment.holder).into(), sum);
-    }
+    let (packet, receiver) = (
+        (segment.length, segment.sum),
+        (&segment.holder, next_hop, segment.get_lane()),
+    );
+    segment.action = tunnel::add_headers::<IS_IPV4>(context, &frame, packet, receiver)?;
     Ok(())
 }
 
@@ -335,19 +319,8 @@ fn try_decapsulate<const IS_IPV4: bool>(
         insert_entry(segment);
     }
     record_sent(segment);
-    // SAFETY: no pointer into the frame is held.
-    if unsafe { bpf_xdp_adjust_head(context.ctx, (offset - ETHERNET_HEADER_LENGTH) as i32) } != 0 {
-        return Err(Outcome::NoNextHop);
-    }
-    dispatch.action = xdp_action::XDP_DROP;
-    if let Some(header) = get_bytes(context, 0, ETHERNET_HEADER_LENGTH) {
-        write_ethernet_header(
-            &mut &mut header[..ETHERNET_HEADER_LENGTH],
-            next_hop,
-            segment.destination.is_ipv4 != 0,
-        );
-        dispatch.action = select_output(context, next_hop);
-    }
+    let is_inner_ipv4 = segment.destination.is_ipv4 != 0;
+    dispatch.action = tunnel::remove_headers(context, offset, next_hop, is_inner_ipv4)?;
     Ok(())
 }
 
@@ -387,11 +360,7 @@ fn prefetch_bucket(segment: &Segment) {
 /// The holder that the entry for the key in `segment` names, or 0.
 #[inline(never)]
 fn find_cached_holder(segment: &Segment) -> EndpointId {
-    let entries = (maps::get_holder_bucket(segment.bucket_index).into_iter())
-        .flat_map(|bucket| &bucket.entries);
-    let entry =
-        (entries.map(|slot| HolderEntry(slot.get()))).find(|own| own.has_key(segment.entry));
-    EndpointId(erase_bounds(entry.map_or(0, |entry| entry.get_holder_id().0 as usize)) as u32)
+    tunnel::find_holder(maps::get_holder_bucket(segment.bucket_index), segment.entry)
 }
 
 /// Caches the inside end in `segment` as the holder.

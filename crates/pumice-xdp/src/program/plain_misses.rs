@@ -14,7 +14,7 @@ use pumice_wire::{
 };
 
 use super::backups::{self, Datagram};
-use super::maps::{self, get_parameters};
+use super::maps;
 use super::plain::{self, Segment};
 use super::queries::{self, Query};
 use super::underlay::{self, Underlay};
@@ -80,16 +80,9 @@ fn select_candidate(context: &XdpContext, segment: &mut Segment, class_bits: u64
 /// The hash by which the flow of the peer's frame was placed.
 #[inline(never)]
 fn hash_flow<const IS_INNER_IPV4: bool>(context: &XdpContext, has_source_affinity: bool) -> u64 {
-    let Some(packet) = plain::get_packet::<IS_INNER_IPV4>(context, ETHERNET_HEADER_LENGTH) else {
-        return 0;
-    };
-    let (key, mut bytes) = (&get_parameters().placement_key, [0; IPV6_SUMMARY_LENGTH]);
-    packet.tuple.write(&mut bytes.as_mut_slice());
-    // The encoding of a tuple starts with that of its source's IP address.
-    match has_source_affinity {
-        true => key.compute_hash(&bytes[..packet.tuple.source.ip.get_length()]),
-        false => key.compute_hash(&bytes[..packet.tuple.get_length()]),
-    }
+    plain::get_packet::<IS_INNER_IPV4>(context, ETHERNET_HEADER_LENGTH).map_or(0, |packet| {
+        super::tunnel::compute_placement_hash(&packet.tuple, has_source_affinity)
+    })
 }
 
 /// The candidate with the lowest score among those whose draw is within their threshold, or 0.
