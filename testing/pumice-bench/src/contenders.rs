@@ -28,14 +28,24 @@ pub enum ContenderKind {
     GenericXdp,
     /// Pumice with the program in the driver, for devices without an agent.
     PlainXdp,
+    /// Pumice without a program, for devices without an agent.
+    PlainSockets,
     /// Destination and source NAT.
     Nftables,
     /// The stream module's UDP proxy.
     Nginx,
+    /// The same, which ends a session with its first response, as for DNS.
+    NginxQueries,
     /// NAT whose connections one conntrackd replicates to another.
     Conntrackd,
     /// HAProxy in TCP mode, with one thread.
     Haproxy,
+}
+
+impl ContenderKind {
+    fn has_plain_peers(self) -> bool {
+        matches!(self, Self::PlainXdp | Self::PlainSockets)
+    }
 }
 
 /// A running load balancer, which stops when this is dropped.
@@ -93,12 +103,13 @@ impl Contender {
             ContenderKind::Haproxy => {
                 contender.processes = vec![haproxy::start(&topology.gateway, &path, backend_count)]
             }
-            ContenderKind::Nginx => {
+            ContenderKind::Nginx | ContenderKind::NginxQueries => {
+                let flow_count = (kind == ContenderKind::Nginx).then_some(flow_count);
                 contender.processes =
                     nginx::start(&topology.gateway, &path, flow_count, backend_count);
             }
             _ => {
-                if kind == ContenderKind::PlainXdp {
+                if kind.has_plain_peers() {
                     topology.gateway.enable_forwarding();
                 }
                 contender.cluster = Some(
@@ -146,11 +157,11 @@ fn start_pumice(
 ) -> LocalCluster {
     let mut template = LocalCluster::create_template();
     template.listen = GATEWAY_ADDRESS.into();
-    if kind != ContenderKind::Sockets {
+    if !matches!(kind, ContenderKind::Sockets | ContenderKind::PlainSockets) {
         template.xdp.interfaces = Side::ALL.map(Side::get_gateway_interface).into();
         template.xdp.generic = kind == ContenderKind::GenericXdp;
     }
-    template.plain = (kind == ContenderKind::PlainXdp).then(PlainConfig::default);
+    template.plain = kind.has_plain_peers().then(PlainConfig::default);
     configure(&mut template);
     LocalCluster::start(program, directory, template, 1).unwrap()
 }

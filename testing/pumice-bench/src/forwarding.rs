@@ -1,11 +1,15 @@
 //! Packets forwarded for each CPU-second: XDP beside nftables, and sockets beside nginx.
+//!
+//! In the `udp` cases devices send UDP on open flows. In the `dns` cases each request has a new port, and is two packets.
 
 use std::path::Path;
 
 use clap::{Parser, ValueEnum};
+use pumice_gateway::{Access, Affinity};
+use pumice_wire::Protocol;
 
 use crate::comparison::{ExchangeArguments, FlowCountArgument, name_cases};
-use crate::{Bundling, Contender, ContenderKind, Load, Topology, pin_thread};
+use crate::{Bundling, Contender, ContenderKind, Load, Topology, Workload, pin_thread};
 
 /// One for the contender, two for the load's receive threads, and the rest for generators.
 const CORE_COUNT: usize = 8;
@@ -37,6 +41,11 @@ enum Case {
     SocketsAllBundled,
     PlainNftables,
     PlainXdp,
+    UdpNftables,
+    UdpXdp,
+    DnsNginx,
+    DnsXdp,
+    DnsSockets,
 }
 
 impl Case {
@@ -54,6 +63,20 @@ impl Case {
             Self::SocketsAllBundled => (Kind::Sockets, Bundling::All, Self::Nginx),
             Self::PlainNftables => (Kind::Nftables, Bundling::None, Self::PlainNftables),
             Self::PlainXdp => (Kind::PlainXdp, Bundling::None, Self::PlainNftables),
+            Self::UdpNftables => (Kind::Nftables, Bundling::None, Self::UdpNftables),
+            Self::UdpXdp => (Kind::PlainXdp, Bundling::None, Self::UdpNftables),
+            Self::DnsNginx => (Kind::NginxQueries, Bundling::None, Self::DnsNginx),
+            Self::DnsXdp => (Kind::PlainXdp, Bundling::None, Self::DnsNginx),
+            Self::DnsSockets => (Kind::PlainSockets, Bundling::Inside, Self::DnsNginx),
+        }
+    }
+
+    /// The workload and the service's affinity, if the devices send UDP.
+    fn find_udp_workload(self) -> Option<(Workload, Affinity)> {
+        match self.get_definition().2 {
+            Self::UdpNftables => Some((Workload::Datagrams, Affinity::Tuple)),
+            Self::DnsNginx => Some((Workload::Queries, Affinity::None)),
+            _ => None,
         }
     }
 }
@@ -91,17 +114,27 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 5] {
     let (kind, bundling, _) = case.get_definition();
     let (exchanges, common) = (&arguments.exchanges, &arguments.exchanges.common);
     let topology = Topology::create(!arguments.sk_buffs);
-    let contender = Contender::start(
+    let contender = Contender::start_with(
         kind,
         &topology,
         program,
         arguments.size.flows,
         common.backends,
+        |config| {
+            if let Some((_, affinity)) = case.find_udp_workload() {
+                let service = &mut config.services[0];
+                (service.protocol, service.affinity) = (Protocol::Udp, Some(affinity));
+                service.access = Some(Access::Public);
+            }
+        },
     );
     let cores = pin_threads(&topology, &contender, common.first_core);
     let mut options = exchanges.create_load_options(&cores);
     options.bundling = bundling;
     options.has_plain_devices = matches!(case, Case::PlainNftables | Case::PlainXdp);
+    if let Some((workload, _)) = case.find_udp_workload() {
+        (options.workload, options.has_plain_devices) = (workload, true);
+    }
     let cost = Load::run(&topology, &contender, options, |load| {
         exchanges.measure_exchanges(&topology, &contender, load)
     });

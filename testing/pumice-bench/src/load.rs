@@ -8,6 +8,7 @@ mod frames;
 mod generator;
 mod plain;
 mod storm;
+mod udp;
 
 use std::net::SocketAddrV4;
 use std::sync::Mutex;
@@ -53,6 +54,10 @@ pub enum Workload {
     ShortConnections,
     /// A handshake and one exchange, after which the connection stays open.
     IdleConnections,
+    /// A UDP request and its reply, on one of the flows that the load has opened.
+    Datagrams,
+    /// A UDP request from a new port and its reply, as of a DNS client.
+    Queries,
     /// An exchange and its acknowledgment, on each of [`LoadOptions::flows`] in turn.
     Storm {
         /// Whether a flow's first request carries its backup.
@@ -61,6 +66,15 @@ pub enum Workload {
 }
 
 impl Workload {
+    fn is_udp(self) -> bool {
+        matches!(self, Self::Datagrams | Self::Queries)
+    }
+
+    /// Whether the load opens its flows before it is measured.
+    fn has_open_flows(self) -> bool {
+        matches!(self, Self::Exchanges | Self::Datagrams)
+    }
+
     fn opens_connections(self) -> bool {
         matches!(self, Self::ShortConnections | Self::IdleConnections)
     }
@@ -184,7 +198,7 @@ impl Load {
             if let Some(cluster) = &contender.cluster {
                 load.wait_for_backends(cluster);
             }
-            if load.options.workload == Workload::Exchanges {
+            if load.options.workload.has_open_flows() {
                 (0..2).for_each(|_| load.send_on_every_flow());
             }
             let result = measure(load);

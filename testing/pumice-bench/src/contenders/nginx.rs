@@ -12,12 +12,17 @@ const STREAM_MODULE: &str = "/usr/lib/nginx/modules/ngx_stream_module.so";
 
 /// Starts as few workers as the limit of open files allows, since one worker batches best. They
 /// share the port as a master's workers do, and are separate so that none outlives the benchmark.
+/// Without `flow_count`, a session ends with its first response.
 pub(super) fn start(
     namespace: &Namespace,
     directory: &Path,
-    flow_count: u32,
+    flow_count: Option<u32>,
     backend_count: u16,
 ) -> Vec<Process> {
+    let (flow_count, response_limit) = match flow_count {
+        Some(count) => (count, ""),
+        None => (1000, "proxy_requests 1; proxy_responses 1;"),
+    };
     let file_limit = getrlimit(Resource::Nofile)
         .maximum
         .unwrap_or(u64::MAX)
@@ -49,6 +54,7 @@ pub(super) fn start(
                 proxy_bind $source;
                 proxy_buffer_size 2k;
                 proxy_timeout 1h;
+                {response_limit}
             }}
         }}",
         path.display()

@@ -63,8 +63,17 @@ impl FrameQueue {
         self.ranges.push_back(start..self.bytes.len());
     }
 
-    /// Adds an IPv4 `packet` that is not encapsulated.
+    /// Adds a TCP `packet` that is not encapsulated.
     pub fn push_plain(&mut self, packet: &pumice_wire::PacketBuilder<'_>) {
+        packet.write(self.allocate_packet(packet.get_length()));
+    }
+
+    /// Adds any IPv4 `packet` that is not encapsulated.
+    pub fn push_packet(&mut self, packet: &[u8]) {
+        self.allocate_packet(packet.len()).copy_from_slice(packet);
+    }
+
+    fn allocate_packet(&mut self, length: usize) -> &mut [u8] {
         let start = self.bytes.len();
         self.bytes.extend(
             GATEWAY_MAC
@@ -72,9 +81,9 @@ impl FrameQueue {
                 .chain(ROUTER_MAC)
                 .chain(EtherType::IPV4.0.to_be_bytes()),
         );
-        self.bytes.resize(self.bytes.len() + packet.get_length(), 0);
-        packet.write(&mut self.bytes[start + ETHERNET_HEADER_LENGTH..]);
+        self.bytes.resize(self.bytes.len() + length, 0);
         self.ranges.push_back(start..self.bytes.len());
+        &mut self.bytes[start + ETHERNET_HEADER_LENGTH..]
     }
 
     /// Sends what the gateway's ring has room for, and keeps the rest.

@@ -77,11 +77,15 @@ impl<'a> Generator<'a> {
         let (lane_index, lane_count) = (self.endpoints.lane_index, load.lanes.len() as u64);
         let lane = &load.lanes[lane_index];
         let is_plain = load.options.has_plain_devices;
+        let is_udp = load.options.workload.is_udp();
         while !load.is_stopped.load(Relaxed) {
             for side in Side::ALL {
                 for frame in self.sockets[side as usize].receive().unwrap() {
                     if is_plain && (side == Side::Outside || load.control_address.is_none()) {
-                        self.endpoints.handle_tcp_frame(side, frame);
+                        match is_udp {
+                            true => self.endpoints.handle_udp_frame(side, frame),
+                            false => self.endpoints.handle_tcp_frame(side, frame),
+                        }
                         continue;
                     }
                     let arrival =
@@ -107,6 +111,7 @@ impl<'a> Generator<'a> {
                 for index in claim_requests(lane, load.options.window) {
                     let number = index * lane_count + lane_index as u64;
                     match load.options.workload.opens_connections() {
+                        false if is_udp => self.endpoints.push_udp_request(number),
                         false if is_plain => self.endpoints.push_plain_request(number),
                         false => self.endpoints.push_request(number),
                         true => self.endpoints.open_connection(number),
@@ -162,7 +167,7 @@ impl Endpoints<'_> {
         let (options, flow_count) = (&self.load.options, self.load.flows.bindings.len() as u64);
         let lane_count = options.lane_count as u64;
         let mut random = SmallRng::seed_from_u64(options.seed ^ number);
-        let index = if number < 2 * flow_count && options.workload == Workload::Exchanges {
+        let index = if number < 2 * flow_count && options.workload.has_open_flows() {
             number / lane_count
         } else if matches!(options.workload, Workload::Storm { .. }) {
             (number + options.seed % flow_count) * SCATTER_FACTOR
@@ -295,6 +300,9 @@ impl Endpoints<'_> {
             {
                 packet_count += 1;
                 match options.has_plain_devices {
+                    true if options.workload.is_udp() => {
+                        self.handle_datagram_frame(arrival, &frame)
+                    }
                     true => self.handle_plain_frame(arrival, &frame),
                     false => self.handle_connection_frame(side, arrival, &frame),
                 }
