@@ -100,7 +100,7 @@ Each of the two known issues had a part that the gateway could have known, and a
 | A restarted gateway fetches the configuration from a peer, which ends its wait for a survivor. But peers passed the cluster time only with an eviction. | Fixed: every `Evictions` header, which goes with each status, passes it. |
 | The bound on the holder's start came from its latest nonce, which is up to a period old. | Fixed: it is the best bound of all its heartbeats, and the first one follows a challenge by a round trip. Starts that are 20 ms apart are now ordered on a LAN. |
 | The only process with the time is heard after the acceptance (seed 620033508). | A limit. Up to the acceptance, the gateway's inputs equal those of a cluster in which that process is dead, and there it must accept. A longer wait only moves the boundary. |
-| Two starts are within a round trip (seed 891010712: 22 ms and 24 ms; seed 770002528: 101 ms, a clock 5 s behind, and answers that take 0.2 to 1 s). | A limit. An uptime is read somewhere between a nonce's issue and its return, so both orders fit the same datagrams. |
+| Two starts are within a round trip (seed 891010712: 22 ms and 24 ms; seed 770002528: 101 ms, a clock 5 s behind, and answers that take 0.2 to 1 s). | A limit. An uptime is read somewhere between a nonce's issue and its return, so both orders fit the same datagrams. Later changes of timing made the second seed pass, so a scripted test has its schedule. |
 | The older process is first accepted after a jump, by a gateway without a lease of the younger. | A limit. That gateway sees the same if the jump preceded this start and it had only learnt of it late. The process then needs the jumped time to outrank a predecessor. |
 
 I looked for a repair after both epochs are fixed: a gateway that hears both could compare their uptimes. But a suspended VM's clock stands still, so it looks younger than its successor and has the lower epoch. That is exactly what the younger process shows in the last row.

@@ -253,7 +253,7 @@ fn older_process_wins_if_the_first_survivor_has_missed_a_jump_of_the_cluster_tim
 
 /// The processes start 22 ms apart, and the round trip takes 24 ms.
 #[test]
-fn older_process_can_win_if_both_start_within_a_round_trip() {
+fn older_process_can_win_after_a_jump_if_both_start_within_a_round_trip() {
     assert_older_process_wins(891_010_712);
 }
 

@@ -943,3 +943,28 @@ fn old_process_wins_if_it_is_first_heard_after_a_jump_by_a_gateway_without_its_s
     cluster.run_for(2 * SECOND);
     assert!(is_reset(&cluster.get_flow(flow.opener).error));
 }
+
+/// The successor's wall clock is behind, so it has its start only from the answers, less their delay.
+#[test]
+fn older_process_can_win_if_both_start_within_a_round_trip() {
+    use AgentState::{Fenced, Ready};
+    for (delay, expected) in [
+        (SECOND / 20, [Fenced, Ready]),
+        (SECOND / 5, [Ready, Fenced]),
+    ] {
+        let mut cluster = TestCluster::new();
+        cluster.add_gateways::<1>();
+        cluster.run_for(5 * SECOND);
+        let old_process = cluster.add_backend(1);
+        cluster.run_for(SECOND / 10);
+        cluster.wall_clock_millis -= SKEW_MILLIS;
+        let successor = cluster.add_backend(1);
+        let address = cluster.get_address(successor);
+        (cluster.network).add_filter(FilterAction::Delay(delay), move |sent| {
+            sent.destination == address
+        });
+        cluster.run_for(15 * SECOND);
+        let states = [old_process, successor].map(|process| get_state(&mut cluster, process));
+        assert_eq!(states, expected, "delay={delay}");
+    }
+}
