@@ -41,5 +41,6 @@ Keeping the groups would have given equal bytes, at the price of a third kind of
 | UDP and ping | 14 and 15 | 14 | 150 to 169 | The heartbeat's tags are unused, and the answer's says that the gateway may have confirmed records without its receiver. The thresholds for UDP share the list of TCP's, and any accepted heartbeat acknowledges them. Frames for parts of a datagram, direct delivery, reservation, opening and grants. A sealed record marks the protocol with a flag. |
 | Use of egress rules | 16 | | | A host's flows and refusals on its five fullest blocks. |
 | Paths and NATs | | 15 | 170 to 179 | The answer counts the failures of the gateway's host. 170 binds a flow to its device's key, and 171 lists former gateways for waking a device. 172 and 173 are the proof in a resend. |
+| An operator's view of flows | | 16 | 180 to 189 | [Listing, closing and tracing](seeing-one-connection.md). |
 
 Only the rows of built features are in `docs/protocol.md`.

@@ -512,6 +512,9 @@ local frames = {
             define_list(define_hex("max_draw", 4)), define_list(define_hex("max_draw", 4)),
         })),
     } },
+    [180] = { "FlowRequest", { read_token, define_address("data address"), define_rest("flow_query", "bytes") } },
+    [181] = { "FlowClose", { read_token, define_address("data address"), define_rest("flow_handles", "bytes") } },
+    [182] = { "FlowPage", { read_token, define_rest("flow_page", "bytes") } },
     [150] = { "Part", {
         define_hex("part.frame_id", 8), define_integer("part.frame_type", 1), define_integer("part.offset", 4),
         define_integer("part.is_last", 1), define_rest("part.bytes", "bytes"),

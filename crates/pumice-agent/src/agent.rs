@@ -9,6 +9,7 @@ mod datagrams;
 mod discovery;
 mod flows;
 mod input;
+mod listing;
 mod migration;
 mod nat;
 mod opener;

@@ -9,6 +9,7 @@ mod connection_ids;
 mod flow_records;
 mod gateway_probes;
 mod grants;
+mod listing;
 mod mappings;
 mod reply_records;
 mod reservations;

@@ -7,6 +7,7 @@ mod endpoint_outbox;
 mod eviction;
 #[cfg(test)]
 mod fixture;
+mod held_flows;
 mod inspector;
 mod key_coordinator;
 mod membership;
@@ -37,6 +38,7 @@ use self::endpoint_directory::{EndpointDirectory, FIRST_ID, send_directory_pages
 use self::endpoint_outbox::EndpointOutbox;
 pub use self::eviction::{EvictedEndpoint, EvictedGateway, EvictionPreview};
 use self::eviction::{Evictor, create_eviction, decode_file, iter_evictions};
+pub use self::held_flows::{HolderPage, HolderRequest, MAX_CLOSED_FLOW_COUNT};
 pub use self::inspector::Inspector;
 use self::key_coordinator::KeyCoordinator;
 use self::membership::{Membership, StatusChange, send_secret_mismatch};
@@ -95,6 +97,8 @@ pub struct Controller {
     timers: Timers,
     seed_hasher: KeyedHasher,
     gossip: VecDeque<(SocketAddr, Vec<u8>)>,
+    /// With their tokens, until the runtime takes them.
+    holder_pages: Vec<(u64, HolderPage)>,
     outbox: Outbox,
     endpoint_outbox: EndpointOutbox,
     counters: Counters,
@@ -160,6 +164,7 @@ impl Controller {
             timers: Timers::new(now, config.heartbeat_period),
             seed_hasher,
             gossip: VecDeque::new(),
+            holder_pages: Vec::new(),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
             endpoint_outbox: EndpointOutbox::new(&config),
             counters: Counters::default(),
@@ -202,6 +207,7 @@ impl Controller {
                 Ok(
                     Frame::ConfigRequest { .. }
                     | Frame::ConfigPage { .. }
+                    | Frame::FlowPage { .. }
                     | Frame::ServicePage { .. },
                 ) if !is_from_peer => Ok(()),
                 Ok(Frame::SecretCheck { token }) if is_from_peer => {
@@ -644,6 +650,34 @@ impl Controller {
         self.membership.take_summaries()
     }
 
+    /// Sends `request` once, and returns whether `endpoint_id` has the lease for that.
+    pub fn send_holder_request(
+        &mut self,
+        now: Instant,
+        endpoint_id: EndpointId,
+        token: u64,
+        request: &HolderRequest,
+    ) -> bool {
+        let Some(holder) = self
+            .directory
+            .registry
+            .directory
+            .get_leased(now, endpoint_id)
+        else {
+            return false;
+        };
+        let (view, receiver) = (borrow_view!(self, now), (holder.address, holder.signer));
+        request.build_frame(token, self.config.data_address, |frame| {
+            self.endpoint_outbox.push_frames(view, receiver, [frame])
+        });
+        true
+    }
+
+    /// The answers to [`Self::send_holder_request`], with their tokens. The caller takes them in every turn.
+    pub fn take_holder_pages(&mut self) -> Vec<(u64, HolderPage)> {
+        std::mem::take(&mut self.holder_pages)
+    }
+
     /// The view for reports, previews and dry runs.
     pub fn inspect(&self) -> Inspector<'_> {
         Inspector(self)
@@ -845,6 +879,21 @@ impl Controller {
             return match frame? {
                 Frame::ServicePage { range, rows } => {
                     self.directory.apply_service_page(&receiver, range, rows)
+                }
+                Frame::FlowPage {
+                    token,
+                    next_cursor,
+                    entries,
+                } => {
+                    let holder = (self
+                        .directory
+                        .registry
+                        .directory
+                        .get(heartbeat.claims.endpoint_id))
+                    .ok_or(DropReason::StaleAnswer)?;
+                    let page = HolderPage::parse(&self.policy, holder, entries, next_cursor)?;
+                    self.holder_pages.push((token, page));
+                    Ok(())
                 }
                 frame => self.handle_config_frame(now, &frame, Some((source, receiver.signer))),
             };

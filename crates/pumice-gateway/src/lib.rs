@@ -48,8 +48,8 @@ pub use config::{
 };
 pub use controller::{
     Controller, ControllerStatus, DirectoryEvent, DirectoryEventKind, EndpointState,
-    EndpointStatus, EvictedEndpoint, EvictedGateway, EvictionPreview, Inspector, PeerSummaries,
-    UnreadyCause, compute_min_lease,
+    EndpointStatus, EvictedEndpoint, EvictedGateway, EvictionPreview, HolderPage, HolderRequest,
+    Inspector, MAX_CLOSED_FLOW_COUNT, PeerSummaries, UnreadyCause, compute_min_lease,
 };
 pub use counters::{Counters, DropReason, Event, get_refusal_label, get_reset_label};
 pub use datagram::{Affinity, DatagramOffload, DatagramService, IdLayout, ServerIdField};

@@ -78,6 +78,38 @@ pub(crate) struct PacketKey {
 }
 
 impl Session {
+    /// Describes a flow whose peer has no agent. `endpoint` sends `inner_tuple`, and the peer receives `outer_tuple`.
+    pub(crate) fn from_plain_flow(
+        policy: &crate::policy::Policy,
+        endpoint: &crate::directory::Endpoint,
+        side: Side,
+        inner_tuple: Tuple,
+        outer_tuple: Tuple,
+    ) -> Self {
+        let inside = endpoint.get_locator();
+        let outside = Locator::Outside(outer_tuple.destination.into());
+        let (opener_tuple, public_tuple, opener, acceptor) = match side {
+            Side::Opener => (inner_tuple, outer_tuple, inside, outside),
+            Side::Acceptor => (
+                outer_tuple.reverse(),
+                inner_tuple.reverse(),
+                outside,
+                inside,
+            ),
+        };
+        Self {
+            session_id: SessionId(
+                (policy.placement_hasher).hash(&(outer_tuple, endpoint.link_token)),
+            ),
+            opener_tuple,
+            public_tuple,
+            opener,
+            acceptor,
+            address_counter: AddressCounter::INITIAL,
+            flags: SessionFlags::empty(),
+        }
+    }
+
     pub(crate) fn get_locator(&self, side: Side) -> Locator {
         match side {
             Side::Opener => self.opener,

@@ -391,6 +391,13 @@ frames! {
     /// Behind a [`Frame::Heartbeat`] that only names its sender: the rows whose last change is after the first
     /// sequence number of `range`, up to the second.
     ServicePage = 141 { range: (u64, u64), rows: &'a [u8] }
+    /// Gateway to inside endpoint: list your flows from `cursor` on.
+    FlowRequest = 180 { token: u64, gateway: SocketAddr, filter: crate::FlowFilter, cursor: crate::FlowCursor }
+    /// Gateway to inside endpoint: end the flows of these consecutive [`FlowHandle`](crate::FlowHandle) values.
+    FlowClose = 181 { token: u64, gateway: SocketAddr, handles: &'a [u8] }
+    /// The answer to either, behind a [`Frame::Heartbeat`] that only names its sender: consecutive
+    /// [`HeldFlow`](crate::HeldFlow) values.
+    FlowPage = 182 { token: u64, next_cursor: Option<crate::FlowCursor>, entries: &'a [u8] }
     /// A part of a frame that exceeds a datagram.
     Part = 150 { header: crate::PartHeader, bytes: &'a [u8] }
     /// Between a gateway and an inside endpoint: a whole UDP or ICMP packet as its peer sends or receives it.

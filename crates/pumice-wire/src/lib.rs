@@ -30,6 +30,7 @@ mod frame;
 mod frame_parts;
 #[cfg(feature = "std")]
 mod group;
+mod held_flows;
 mod holder_table;
 mod horizon;
 mod icmp;
@@ -114,6 +115,7 @@ pub use group::{
     Enrollment, EnrollmentError, EnrollmentSecret, GroupClaims, GroupCredential,
     MAX_GROUP_HOST_BITS,
 };
+pub use held_flows::{FlowCursor, FlowFilter, FlowHandle, FlowSection, HeldFlow};
 pub use holder_table::{
     HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, SharedInteger, allows_guess,
 };

@@ -194,6 +194,9 @@ impl Agent {
             {
                 self.handle_config_frame(arrival.now, &frame)
             }
+            Frame::FlowRequest { .. } | Frame::FlowClose { .. } if self.endpoint_id.is_inside() => {
+                self.handle_flow_request(arrival.now, &frame)
+            }
             Frame::ServiceRequest { gateway, sequence } => {
                 (self.cluster).handle_service_request(arrival.now, gateway, sequence)
             }

@@ -370,7 +370,7 @@ impl ClusterClient {
         }
     }
 
-    fn send_to_controller(
+    pub fn send_to_controller(
         &mut self,
         gateway: SocketAddr,
         frame: Frame<'_>,

@@ -4,9 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{FlowOffer, Instant, RecordState, ServiceId, Tuple, wire_struct};
+use pumice_wire::{
+    FlowCursor, FlowOffer, FlowSection, Instant, RecordState, ServiceId, Tuple, wire_struct,
+};
 
 use super::closed_ports::ClosedPorts;
+use super::listing::{ListedEntry, describe_flow, iter_timers};
 use super::{DatagramNotice, EntryKey, SavedEntry};
 use crate::cluster::discovery::GatewayKey;
 use crate::plain::Thresholds;
@@ -135,6 +138,21 @@ impl FlowRecords {
 
     pub fn count_records(&self) -> usize {
         self.records.len()
+    }
+
+    pub fn iter_held_flows(
+        &self,
+        now: Instant,
+        start: FlowCursor,
+    ) -> impl Iterator<Item = ListedEntry> {
+        iter_timers(FlowSection::Records, &self.timers, start).map(move |(cursor, key)| {
+            let flow = self.records.get(&key.tuple).map(|record| {
+                let tuples = (record.saved.inner_tuple.reverse(), key.tuple.reverse());
+                let idle_time = record.requested_at.map(|time| now - time);
+                describe_flow((cursor.section, key), tuples, idle_time)
+            });
+            (cursor, flow)
+        })
     }
 
     pub fn has_answered_flows(&self) -> bool {

@@ -5,11 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 use std::time::Duration;
 
-use pumice_wire::{FlowKey, InnerAddress, Instant, PortGrant, Protocol, Tuple, wire_struct};
+use pumice_wire::{
+    FlowCursor, FlowKey, FlowSection, InnerAddress, Instant, PortGrant, Protocol, Tuple,
+    wire_struct,
+};
 use rand::Rng;
+
+use super::listing::{ListedEntry, describe_flow};
 
 /// The least that RFC 4787 allows. A flow outlasts it while its socket is open.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -101,6 +106,29 @@ impl Mappings {
 
     pub fn iter_outer_tuples(&self) -> impl Iterator<Item = Tuple> {
         self.sockets.keys().map(|(_, flow)| flow.tuple)
+    }
+
+    pub fn iter_held_flows(
+        &self,
+        now: Instant,
+        start: FlowCursor,
+    ) -> impl Iterator<Item = ListedEntry> {
+        let section = FlowSection::Mappings;
+        let bound = (start.key.filter(|_| start.section == section))
+            .map_or(Bound::Unbounded, |flow| Bound::Included(get_key(flow)));
+        (self.entries.range((bound, Bound::Unbounded))).map(move |(&(_, flow), entry)| {
+            let tuples = (flow.tuple, entry.mapping.get_outer_flow().tuple);
+            let idle_time = now - entry.sent_time.max(entry.received_time);
+            let cursor = FlowCursor {
+                section,
+                rank: 0,
+                key: Some(flow),
+            };
+            (
+                cursor,
+                Some(describe_flow((section, flow), tuples, Some(idle_time))),
+            )
+        })
     }
 
     /// Records a packet of the inner `flow`, and returns its outer flow if it has a mapping.
@@ -272,7 +300,7 @@ impl Mappings {
         }
     }
 
-    fn remove_flow(&mut self, flow: FlowKey) -> Option<SavedMapping> {
+    pub fn remove_flow(&mut self, flow: FlowKey) -> Option<SavedMapping> {
         let Entry { mapping, timer, .. } = self.entries.remove(&get_key(flow))?;
         self.sockets.remove(&get_key(mapping.get_outer_flow()));
         self.timers.remove(&(timer, flow));

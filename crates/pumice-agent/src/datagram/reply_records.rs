@@ -4,8 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{DirectOffer, InnerAddress, Instant, RecentMap, Tuple, hash_tuple, wire_struct};
+use pumice_wire::{
+    DirectOffer, FlowCursor, FlowSection, InnerAddress, Instant, RecentMap, Tuple, hash_tuple,
+    wire_struct,
+};
 
+use super::listing::{ListedEntry, describe_flow, iter_timers};
 use super::{DatagramNotice, EntryKey, SavedEntry};
 use crate::cluster::discovery::GatewayKey;
 
@@ -199,6 +203,27 @@ impl ReplyRecords {
             },
         );
         Some(record)
+    }
+
+    pub fn iter_held_flows(
+        &self,
+        now: Instant,
+        start: FlowCursor,
+    ) -> impl Iterator<Item = ListedEntry> {
+        let timers = std::slice::from_ref(&self.timers);
+        iter_timers(FlowSection::Replies, timers, start).map(move |(cursor, key)| {
+            let flow = self.records.get(now, &key.tuple).map(|record| {
+                let tuples = (key.tuple, record.get_outer_tuple(&key.tuple));
+                describe_flow((cursor.section, key), tuples, None)
+            });
+            (cursor, flow)
+        })
+    }
+
+    /// Ends the flow on which the server replies with `tuple`.
+    pub fn remove_record(&mut self, tuple: &Tuple) {
+        self.records.remove(tuple);
+        self.remove_saved_reply(tuple);
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use pumice_wire::{
-    Claims, ConnectionId, ConnectionOffer, DatagramPacket, DirectOffer, FlowKey, FragmentKey,
-    Frame, FrameParts, HeartbeatAck, InnerAddress, Instant, IpPacket, LinkToken, PacketInfo,
-    PacketKind, ParseError, PortGrant, Protocol, REASSEMBLY_TIMEOUT, Reassembler, RecordState,
-    ServiceId, ServiceOffer, Tuple, Unreachable, Verdict, build_datagram_packet, hash_tuple,
-    join_fragments, set_identification,
+    Claims, ConnectionId, ConnectionOffer, DatagramPacket, DirectOffer, FlowCursor, FlowHandle,
+    FlowKey, FlowSection, FragmentKey, Frame, FrameParts, HeartbeatAck, InnerAddress, Instant,
+    IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
+    REASSEMBLY_TIMEOUT, Reassembler, RecordState, ServiceId, ServiceOffer, Tuple, Unreachable,
+    Verdict, build_datagram_packet, hash_tuple, join_fragments, set_identification,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -19,6 +19,7 @@ use super::connection_ids::{ConnectionIds, SavedConnectionId};
 use super::flow_records::{SavedRecord, Stage};
 use super::gateway_probes::{GatewayProbes, MAX_EVIDENCE_AGE};
 use super::grants::{Grants, RequestTimeout};
+use super::listing::ListedEntry;
 use super::mappings::Mappings;
 use super::reply_records::{Placement, ReplyRecords};
 use super::{DatagramCounters, DatagramNotice, EntryKey, SavedEntry, SavedMapping};
@@ -114,6 +115,31 @@ impl DatagramTable {
     /// The public tuples of the outbound flows.
     pub fn iter_outer_tuples(&self) -> impl Iterator<Item = Tuple> {
         self.mappings.iter_outer_tuples()
+    }
+
+    /// The entries of all tables from `start` on.
+    pub fn iter_held_flows(
+        &self,
+        now: Instant,
+        start: FlowCursor,
+    ) -> impl Iterator<Item = ListedEntry> {
+        (self.affinity.records.iter_held_flows(now, start))
+            .chain(self.replies.iter_held_flows(now, start))
+            .chain(self.mappings.iter_held_flows(now, start))
+    }
+
+    /// Ends the flow of `handle`, if it is in one of these tables. Its next packet begins a new one.
+    pub fn close_flow(&mut self, FlowHandle { section, key, .. }: FlowHandle) {
+        match section {
+            FlowSection::Connections => {}
+            FlowSection::Records => self.affinity.records.remove(&key.tuple),
+            FlowSection::Replies => self.replies.remove_record(&key.tuple),
+            FlowSection::Mappings => {
+                if let Some(mapping) = self.mappings.remove_flow(key) {
+                    self.remove_saved_mapping(mapping);
+                }
+            }
+        }
     }
 
     pub fn is_serving(&self, now: Instant) -> bool {

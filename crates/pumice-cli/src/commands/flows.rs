@@ -1,24 +1,31 @@
 //! `pumice flows`.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
 
-use pumice_node::admin::{FlowEntry, FlowQuery};
+use anyhow::{Context, ensure};
+use pumice_node::admin::{
+    AdminClient, CloseOutcome, FlowEntry, FlowQuery, MAX_CLOSE_REQUEST_LENGTH,
+};
 use pumice_node::config::Prefix;
 
 use super::admin_arguments::AdminArguments;
-use crate::table::write_table;
+use crate::table::{format_list, write_table};
 
 /// A longer list is printed as several tables, so that memory does not grow with it.
 const TABLE_LENGTH: usize = 10_000;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-A gateway caches the flows that have recently sent through it. Idle flows are only at their endpoints.
+The gateway asks every inside endpoint, so the list has the flows of the whole cluster, idle ones too.
+With --close, the exit status is 1 unless every endpoint has answered and every match is closed.
 
 Examples:
   pumice flows --config gateway.toml --service web
+  pumice flows --address 198.51.100.7 --close
   pumice flows --address 203.0.113.1 --port 40000 --json --limit 0")]
+#[command(group = clap::ArgGroup::new("filter").multiple(true).args(["address", "port", "endpoint", "underlay", "service", "protocol"]))]
 pub struct Arguments {
     /// Only flows with an inner address in this prefix, before or after translation
     #[arg(long, value_name = "IP[/LENGTH]", value_parser = |text: &str| Prefix::try_from(text.to_owned()))]
@@ -35,6 +42,18 @@ pub struct Arguments {
     /// Only flows to this service
     #[arg(long, value_name = "NAME")]
     service: Option<String>,
+    /// Only flows of this protocol: tcp, udp or icmp
+    #[arg(long)]
+    protocol: Option<pumice_wire::Protocol>,
+    /// Count the matching flows, ask, and reset them. It needs a filter
+    #[arg(long, requires = "filter")]
+    close: bool,
+    /// With --close: do not ask
+    #[arg(long, short, requires = "close")]
+    yes: bool,
+    /// List this gateway's cache of flows between agents instead
+    #[arg(long, conflicts_with = "close")]
+    cached: bool,
     /// The most flows to print; 0 prints all
     #[arg(long, value_name = "COUNT", default_value = "100")]
     limit: usize,
@@ -47,32 +66,34 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.admin.create_client()?;
-    let Arguments {
-        address,
-        port,
-        endpoint,
-        service,
-        limit,
-        ..
-    } = arguments;
     let mut query = FlowQuery {
-        address,
-        port,
-        endpoint,
-        service,
+        address: arguments.address,
+        port: arguments.port,
+        endpoint: arguments.endpoint,
+        service: arguments.service,
         underlay: arguments.underlay,
+        protocol: arguments.protocol,
         cursor: None,
     };
+    let limit = arguments.limit;
     let mut remaining_count = if limit == 0 { usize::MAX } else { limit };
     let mut output = BufWriter::new(io::stdout().lock());
-    let mut pending_flows = Vec::new();
+    let (mut pending_flows, mut handles) = (Vec::new(), BTreeSet::new());
+    let (mut silent_endpoints, mut is_truncated) = (BTreeSet::new(), false);
     loop {
-        let mut page = client.fetch_flows(&query)?;
-        let is_truncated = page.flows.len() > remaining_count;
+        let mut page = match arguments.cached {
+            true => client.fetch_flows(&query)?,
+            false => client.fetch_held_flows(&query)?,
+        };
+        silent_endpoints.append(&mut page.silent_endpoints);
+        if arguments.close {
+            handles.extend(page.flows.iter().filter_map(|entry| entry.handle.clone()));
+        }
+        is_truncated |= page.flows.len() > remaining_count;
         page.flows.truncate(remaining_count);
         remaining_count -= page.flows.len();
         pending_flows.append(&mut page.flows);
-        let is_last = is_truncated || page.next_cursor.is_none();
+        let is_last = is_truncated && !arguments.close || page.next_cursor.is_none();
         if is_last || pending_flows.len() >= TABLE_LENGTH {
             write_flows(
                 &mut output,
@@ -80,14 +101,56 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 arguments.json,
             )?;
         }
-        if is_truncated {
-            eprintln!("More than {limit} flows match; use --limit or a filter.");
-        }
         if is_last {
-            return Ok(ExitCode::SUCCESS);
+            break;
         }
         query.cursor = page.next_cursor;
     }
+    if is_truncated {
+        eprintln!("More than {limit} flows match; use --limit or a filter.");
+    }
+    if !silent_endpoints.is_empty() {
+        eprintln!(
+            "warning: the flows of these endpoints are missing, because they are out of lease, did not answer or have version 0.3: {}",
+            format_list(&silent_endpoints)
+        );
+    }
+    if !arguments.close {
+        return Ok(ExitCode::SUCCESS);
+    }
+    close_flows(&client, Vec::from_iter(handles), arguments.yes)?;
+    Ok(ExitCode::from(u8::from(!silent_endpoints.is_empty())))
+}
+
+fn close_flows(
+    client: &AdminClient,
+    handles: Vec<String>,
+    is_confirmed: bool,
+) -> anyhow::Result<()> {
+    eprintln!("Matching flows: {}.", handles.len());
+    if !is_confirmed && !handles.is_empty() {
+        eprint!("Reset them? [y/N] ");
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(
+            matches!(&*answer.trim().to_ascii_lowercase(), "y" | "yes"),
+            "nothing was closed; answer `y`, or give --yes"
+        );
+    }
+    let mut total = CloseOutcome::default();
+    for chunk in handles.chunks(MAX_CLOSE_REQUEST_LENGTH) {
+        let mut outcome = (client.close_flows(chunk.to_vec()))
+            .with_context(|| format!("only {} flows are known to be closed", total.closed_count))?;
+        total.closed_count += outcome.closed_count;
+        total.silent_endpoints.append(&mut outcome.silent_endpoints);
+    }
+    eprintln!("Closed flows: {}.", total.closed_count);
+    ensure!(
+        total.silent_endpoints.is_empty(),
+        "these endpoints have not confirmed the order: {}",
+        format_list(&total.silent_endpoints)
+    );
+    Ok(())
 }
 
 fn write_flows(output: &mut impl Write, flows: &[FlowEntry], is_json: bool) -> io::Result<()> {
@@ -106,7 +169,10 @@ fn write_flows(output: &mut impl Write, flows: &[FlowEntry], is_json: bool) -> i
             flow.opener.to_string(),
             flow.acceptor.to_string(),
             if entry.is_closing { "closing" } else { "open" }.into(),
-            format!("{:.1}s", entry.idle_ms as f64 / 1000.0),
+            (entry.idle_ms).map_or("-".into(), |millis| {
+                format!("{:.1}s", millis as f64 / 1000.0)
+            }),
+            entry.protocol.to_string(),
         ]
     });
     write_table(
@@ -119,6 +185,7 @@ fn write_flows(output: &mut impl Write, flows: &[FlowEntry], is_json: bool) -> i
             "ACCEPTOR",
             "STATE",
             "IDLE",
+            "PROTOCOL",
         ],
         rows,
     )?;

@@ -56,7 +56,7 @@ pub enum Command {
     Agent(Box<agent::Arguments>),
     /// Show the gateways, services and backends of a cluster
     Status(status::Arguments),
-    /// List the flows that a gateway has cached
+    /// List the flows of the cluster, or reset them
     Flows(flows::Arguments),
     /// Say where a connection would go, and why
     Explain(explain::Arguments),

@@ -222,8 +222,10 @@ impl Network {
             let flows = list_flows(&self.fixture, index, "");
             let max_idle_ms = start.elapsed().as_millis() as u64 + 1;
             let sources = BTreeSet::from_iter(
-                (flows.iter().filter(|entry| entry.idle_ms <= max_idle_ms))
-                    .map(|entry| entry.flow.source),
+                (flows
+                    .iter()
+                    .filter(|entry| entry.idle_ms.unwrap() <= max_idle_ms))
+                .map(|entry| entry.flow.source),
             );
             for (streams, &hop) in self.streams.chunks(FLOWS_PER_CLIENT).zip(&hops) {
                 let is_carried = |stream: &Stream| sources.contains(&stream.local_address());

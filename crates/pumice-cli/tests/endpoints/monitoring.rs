@@ -32,7 +32,7 @@ pub fn list_flows(fixture: &Fixture, index: usize, options: &str) -> Vec<FlowEnt
     let output = run_command(
         fixture,
         index,
-        format!("flows --json --limit 0 {options}").trim(),
+        format!("flows --cached --json --limit 0 {options}").trim(),
     );
     assert!(output.status.success(), "{output:?}");
     serde_json::Deserializer::from_slice(&output.stdout)

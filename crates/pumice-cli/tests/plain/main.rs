@@ -11,6 +11,7 @@ mod egress_changes;
 mod failover_fixture;
 mod fixture;
 mod floating;
+mod held_flows;
 mod inbound;
 mod ip_fields;
 mod many_services;

@@ -3,9 +3,9 @@
 use std::net::IpAddr;
 
 use pumice_wire::{
-    AddressCounter, EndpointId, Frame, IcmpError, InnerAddress, Instant, IpFields, LinkToken,
-    Packet, PacketBuilder, ParseError, SegmentHeader, SegmentSummary, SessionFlags, SessionId,
-    TcpFlags, Tuple, ZoneId, get_max_plain_packet_length,
+    EndpointId, Frame, IcmpError, InnerAddress, Instant, IpFields, LinkToken, Packet,
+    PacketBuilder, ParseError, SegmentHeader, SegmentSummary, TcpFlags, Tuple, ZoneId,
+    get_max_plain_packet_length,
 };
 
 use super::input::{Input, Sender};
@@ -15,7 +15,7 @@ use crate::directory::Endpoint;
 use crate::flow_events::DeferredSegment;
 use crate::plain::{Arrival, HolderCache, LookupTable, Preference, ProgramTable, is_routable};
 use crate::record::Side;
-use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
+use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Session};
 
 /// A worker's state for plain peers.
 pub(super) struct PlainState {
@@ -486,27 +486,6 @@ impl<'a> Turn<'a> {
             source: inner,
             ..tuple
         };
-        let (inside, outside) = (
-            endpoint.get_locator(),
-            Locator::Outside(tuple.destination.into()),
-        );
-        let (opener_tuple, public_tuple, opener, acceptor) = match side {
-            Side::Opener => (inner_tuple, tuple, inside, outside),
-            Side::Acceptor => (tuple.reverse(), inner_tuple.reverse(), outside, inside),
-        };
-        Session {
-            session_id: SessionId(
-                self.snapshot
-                    .policy
-                    .placement_hasher
-                    .hash(&(tuple, endpoint.link_token)),
-            ),
-            opener_tuple,
-            public_tuple,
-            opener,
-            acceptor,
-            address_counter: AddressCounter::INITIAL,
-            flags: SessionFlags::empty(),
-        }
+        Session::from_plain_flow(&self.snapshot.policy, endpoint, side, inner_tuple, tuple)
     }
 }

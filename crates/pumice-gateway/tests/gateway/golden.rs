@@ -323,6 +323,13 @@ fn every_frame_type_has_its_bytes() {
         Frame::DatagramIdentified { token: udp_token, return_count: 1, offer: pumice_wire::ConnectionOffer { service_id: flow_offer.threshold.service_id, idle_seconds: 300, id: Some([7; 16]), is_unclaimed: true }, info: Default::default(), packet: &udp_packet },
         Frame::ConnectionQuery { lookup_id: 9, tuple, service_id: flow_offer.threshold.service_id, id: [7; 16] },
         Frame::CurrentRoute { session_id, entry_ids: &encode_body((token, 9u64)) },
+        Frame::FlowRequest { token, gateway: address, filter: pumice_wire::FlowFilter { ip_range: Some((tuple.source.ip, tuple.destination.ip)), port: Some(80), endpoint_id: Some(endpoint_id) }, cursor: Default::default() },
+        Frame::FlowClose { token, gateway: address, handles: &encode_body(pumice_wire::FlowHandle { section: pumice_wire::FlowSection::Mappings, key: flow, serial: 0 }) },
+        Frame::FlowPage {
+            token,
+            next_cursor: Some(pumice_wire::FlowCursor { section: pumice_wire::FlowSection::Records, rank: 7, key: Some(flow) }),
+            entries: &encode_body(pumice_wire::HeldFlow { handle: pumice_wire::FlowHandle { section: Default::default(), key: flow, serial: 5 }, inner_tuple: tuple, outer_tuple: tuple.reverse(), is_opener: true, is_closing: false, idle_millis: Some(9), backup: backup.0.try_into().unwrap() }),
+        },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -1,5 +1,6 @@
 //! `/flows`: the cached flows of one gateway, a page at a time.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pumice_gateway::{Locator, ScanCursor, Session};
 use pumice_io::read_clock;
+use pumice_wire::Protocol;
 use serde::{Deserialize, Serialize};
 
 use super::error::ApiError;
@@ -20,11 +22,11 @@ use crate::runtime::Node;
 /// The entries that a worker copies between two turns, which takes tens of microseconds.
 const STEP_LENGTH: usize = 1024;
 /// A page ends with the step that gives it this many flows,
-const MIN_PAGE_LENGTH: usize = 1000;
+pub(super) const MIN_PAGE_LENGTH: usize = 1000;
 /// or after this many steps, so that a filter that matches nothing is answered in bounded time.
 const MAX_STEP_COUNT: usize = 256;
 
-/// The parameters of `/flows`. A flow must match every filter that is present.
+/// The parameters of `/flows` and `/cluster/flows`. A flow must match every filter that is present.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FlowQuery {
@@ -38,30 +40,42 @@ pub struct FlowQuery {
     pub underlay: Option<Prefix>,
     /// It was opened to the service with this name.
     pub service: Option<String>,
+    /// It has this protocol.
+    pub protocol: Option<Protocol>,
     /// The `next_cursor` of the previous page.
     pub cursor: Option<String>,
 }
 
-/// The body of `/flows`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The body of `/flows` and `/cluster/flows`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FlowPage {
     /// The matching flows. A page may be empty without being the last.
     pub flows: Vec<FlowEntry>,
     /// Absent on the last page.
     pub next_cursor: Option<String>,
+    /// The endpoints that have no lease or did not answer, so that flows of theirs are missing.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub silent_endpoints: BTreeSet<u32>,
 }
 
-/// One cached flow.
+/// One flow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FlowEntry {
     /// Its addresses and ends.
     #[serde(flatten)]
     pub flow: FlowDescription,
-    /// The worker that caches it.
-    pub worker: usize,
-    /// The milliseconds since that worker handled one of its packets.
-    pub idle_ms: u64,
-    /// Whether a FIN or a reset has passed.
+    /// Its protocol.
+    #[serde(default)]
+    pub protocol: Protocol,
+    /// In `/flows`, the worker that caches it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub worker: Option<usize>,
+    /// In `/cluster/flows`, its name for `/cluster/flows/close`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub handle: Option<String>,
+    /// The milliseconds since that worker or its holder received one of its packets, if that is known.
+    pub idle_ms: Option<u64>,
+    /// Whether that worker or holder has received a FIN or a reset.
     pub is_closing: bool,
 }
 
@@ -73,7 +87,33 @@ impl AdminClient {
 }
 
 impl FlowQuery {
-    fn is_match(&self, session: &Session, service_addresses: &[SocketAddr]) -> bool {
+    /// The addresses of `service`, which are none without that filter.
+    pub(super) fn find_service_addresses(
+        &self,
+        node: &Node,
+    ) -> Result<Vec<(Protocol, SocketAddr)>, ApiError> {
+        let mut service_addresses = Vec::new();
+        if let Some(name) = &self.service {
+            let config = node.get_config();
+            let services =
+                (config.services.iter()).filter(|service| service.name.eq_ignore_ascii_case(name));
+            service_addresses.extend(services.map(|service| (service.protocol, service.address)));
+            if service_addresses.is_empty() {
+                return Err(ApiError::new(
+                    StatusCode::BAD_REQUEST,
+                    format_args!("no service is named {name:?}"),
+                ));
+            }
+        }
+        Ok(service_addresses)
+    }
+
+    pub(super) fn is_match(
+        &self,
+        protocol: Protocol,
+        session: &Session,
+        service_addresses: &[(Protocol, SocketAddr)],
+    ) -> bool {
         let (opener_tuple, public_tuple) = (session.opener_tuple, session.public_tuple);
         let is_in_prefix = |ip: IpAddr| {
             self.address
@@ -97,7 +137,8 @@ impl FlowQuery {
                 |end| matches!(end, Locator::Outside(address) if prefix.to_canonical().contains(&address.ip())),
             )
         }) && (self.service.is_none()
-            || service_addresses.contains(&opener_tuple.destination.into()))
+            || service_addresses.contains(&(protocol, opener_tuple.destination.into())))
+ && self.protocol.is_none_or(|own| own == protocol)
     }
 }
 
@@ -125,19 +166,7 @@ pub(super) async fn get_flows(
         })?,
         None => (0, ScanCursor::START),
     };
-    let mut service_addresses = Vec::new();
-    if let Some(name) = &query.service {
-        let config = node.get_config();
-        let services =
-            (config.services.iter()).filter(|service| service.name.eq_ignore_ascii_case(name));
-        service_addresses.extend(services.map(|service| service.address));
-        if service_addresses.is_empty() {
-            return Err(ApiError::new(
-                StatusCode::BAD_REQUEST,
-                format_args!("no service is named {name:?}"),
-            ));
-        }
-    }
+    let service_addresses = query.find_service_addresses(&node)?;
     let mut flows = Vec::new();
     for _ in 0..MAX_STEP_COUNT {
         let Some(handle) = node
@@ -151,11 +180,13 @@ pub(super) async fn get_flows(
             handle.call(move |state| state.worker.scan_flows(read_clock(), cursor, STEP_LENGTH));
         let (cached_flows, next_cursor) = step.await?;
         let matches = (cached_flows.iter())
-            .filter(|cached| query.is_match(&cached.session, &service_addresses));
+            .filter(|cached| query.is_match(Protocol::Tcp, &cached.session, &service_addresses));
         flows.extend(matches.map(|cached| FlowEntry {
             flow: (&cached.session).into(),
-            worker,
-            idle_ms: cached.idle_time.as_millis() as u64,
+            protocol: Protocol::Tcp,
+            worker: Some(worker),
+            handle: None,
+            idle_ms: Some(cached.idle_time.as_millis() as u64),
             is_closing: cached.is_closing,
         }));
         (worker, cursor) =
@@ -163,5 +194,9 @@ pub(super) async fn get_flows(
     }
     let next_cursor = (worker < node.workers.len())
         .then(|| format!("{worker}.{}.{}", cursor.region, cursor.end_index));
-    Ok(Json(FlowPage { flows, next_cursor }))
+    Ok(Json(FlowPage {
+        flows,
+        next_cursor,
+        silent_endpoints: BTreeSet::new(),
+    }))
 }

@@ -12,7 +12,7 @@ use pumice_wire::GatewayState;
 
 use super::error::ApiError;
 use super::operations::{get_keys, post_reload};
-use super::{cluster, config, explain, flows, metrics};
+use super::{cluster, config, explain, flows, held_flows, metrics};
 use crate::config::CommonSettings;
 use crate::monitor::{Status, collect_status};
 use crate::runtime::{ControlLoop, Node};
@@ -42,6 +42,8 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
         .route("/status", get(get_status))
         .route("/settings", get(get_settings))
         .route("/cluster", get(cluster::get_cluster))
+        .route("/cluster/flows", get(held_flows::get_held_flows))
+        .route("/cluster/flows/close", post(held_flows::post_close))
         .route("/metrics", get(metrics::get_metrics))
         .route("/flows", get(flows::get_flows))
         .route("/owner", get(super::port_owner::get_port_owner))

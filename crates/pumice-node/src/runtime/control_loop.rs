@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use pumice_gateway::Controller;
+use pumice_gateway::{Controller, HolderPage};
 use pumice_io::{Steering, UdpSocket, Waker, read_clock, wait_readable};
 use pumice_wire::{DatagramToken, Instant, is_heartbeat_datagram};
 use tokio::sync::watch;
 
 use super::XdpSamples;
+use super::answer_router::AnswerRouter;
 use super::event_log::EventLogger;
 use super::event_loop::EventLoop;
 use super::plain_device::MAX_PAUSE;
@@ -41,6 +42,7 @@ pub(crate) struct ControlLoop {
     pub(crate) refused_gossip_count: u64,
     pub(crate) reload_counts: ReloadCounts,
     pub(crate) reports: ReportStore,
+    pub(super) holder_pages: AnswerRouter<HolderPage>,
     /// The controller's, as of the last turn.
     settings_revision: watch::Sender<u64>,
     /// Absent after leaving the cluster.
@@ -81,6 +83,7 @@ impl ControlLoop {
             controller,
             refused_gossip_count: 0,
             reports: ReportStore::default(),
+            holder_pages: AnswerRouter::default(),
             reload_counts: ReloadCounts::default(),
             socket,
             heartbeat_socket,
@@ -217,6 +220,9 @@ impl EventLoop for ControlLoop {
             if let Ok(report) = serde_json::from_slice(&bytes) {
                 self.reports.insert_report(time, sender, report);
             }
+        }
+        for (token, page) in self.controller.take_holder_pages() {
+            self.holder_pages.deliver(token, page);
         }
         if let Some(xdp) = &mut self.xdp {
             xdp.publish_changes(now, &self.controller)?;

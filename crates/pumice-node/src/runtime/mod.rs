@@ -1,5 +1,6 @@
 //! The sockets and threads of a running gateway.
 
+mod answer_router;
 mod cleanup;
 mod control_loop;
 mod event_log;
@@ -67,6 +68,7 @@ struct RawPaths {
 /// The threads of a gateway. They end when this is dropped.
 pub(crate) struct Node {
     pub(crate) control: LoopHandle<ControlLoop>,
+    pub(crate) holder_pages: answer_router::AnswerRouter<pumice_gateway::HolderPage>,
     pub(crate) workers: Vec<LoopHandle<WorkerLoop>>,
     pub(crate) flow_log_retention: Option<Retention>,
     /// Present if the gateway serves plain peers.
@@ -210,12 +212,14 @@ impl Node {
             &config.peers,
             now,
         );
+        let holder_pages = control_loop.holder_pages.clone();
         let control = LoopHandle::spawn("control".into(), control_loop, exit_sender)?;
         let threads =
             (workers.iter().map(LoopHandle::get_progress)).chain([control.get_progress()]);
         Ok(Self {
             failover: Failover::start(config, config_path, threads, probe_queue, exit_sender)?,
             control,
+            holder_pages,
             workers,
             flow_log_retention,
             plain_routes,

@@ -1,0 +1,133 @@
+//! `pumice flows` and `--close` for plain TCP and UDP.
+
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, Read};
+use std::net::{SocketAddr, TcpStream};
+
+use pumice_io::Signal;
+use pumice_node::admin::FlowEntry;
+
+use crate::config_changes::run_command;
+use crate::fixture::*;
+use crate::udp_fixture::*;
+
+fn list_flows(site: &Site, options: &str) -> Vec<FlowEntry> {
+    let output = site.run_pumice(&format!(
+        "flows --admin unix:0.sock --json --limit 0 {options}"
+    ));
+    (output
+        .lines()
+        .map(|line| serde_json::from_str(line).expect(line)))
+    .collect()
+}
+
+fn list_sources(site: &Site, options: &str) -> Vec<SocketAddr> {
+    let mut sources = Vec::from_iter(list_flows(site, options).iter().map(|own| own.flow.source));
+    sources.sort();
+    sources
+}
+
+#[track_caller]
+fn assert_reset(mut stream: &TcpStream) {
+    let error = stream.read(&mut [0]).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn idle_connections_of_all_gateways_are_listed_and_only_the_matches_are_reset() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let mut backends = [(1, HostKind::Tun), (2, HostKind::Proxy)]
+        .map(|(id, kind)| site.add_echo_backend(id, kind));
+    let [ipv4, ipv6] =
+        SERVICES.map(|address| Vec::from_iter((0..60).map(|_| site.connect(address))));
+    let get_sources = |connections: &[EchoConnection]| {
+        let sources = connections
+            .iter()
+            .map(|own| own.stream.local_addr().unwrap());
+        Vec::from_iter(BTreeSet::from_iter(sources))
+    };
+    // The gateway that answers has carried none of them.
+    site.kill_gateway(0);
+    site.start_gateway(0);
+    pumice_testbed::wait_until("the backends have leases", || {
+        run_command(&site, "flows --limit 0")
+            .1
+            .matches("tcp")
+            .count()
+            == 120
+    });
+    assert_eq!(
+        list_sources(&site, "--address 10.9.1.0/24"),
+        get_sources(&ipv4)
+    );
+    assert_eq!(
+        list_sources(&site, "--underlay fd09:1::2 --service web"),
+        get_sources(&ipv6)
+    );
+    let second_count = ipv4
+        .iter()
+        .chain(&ipv6)
+        .filter(|own| own.server_id == 2)
+        .count();
+    assert_eq!(list_flows(&site, "--endpoint 2").len(), second_count);
+    assert_eq!(list_flows(&site, "--protocol udp").len(), 0);
+
+    assert_eq!(run_command(&site, "flows --close --yes").0, 2);
+    let (code, output) = run_command(&site, "flows --address 10.9.1.2 --close");
+    assert!(
+        code == 1 && output.contains("Matching flows: 60."),
+        "{output}"
+    );
+    assert_echoes(&ipv4);
+    let (code, output) = run_command(&site, "flows --address 10.9.1.2 --close --yes --limit 1");
+    assert!(
+        code == 0 && output.contains("Closed flows: 60."),
+        "{output}"
+    );
+    ipv4.iter().for_each(|own| assert_reset(&own.stream));
+    assert_echoes(&ipv6);
+    assert_eq!(list_sources(&site, ""), get_sources(&ipv6));
+
+    backends[1].process.send_signal(Signal::STOP);
+    let (code, output) = run_command(&site, "flows --port 1 --address 10.9.9.9 --close --yes");
+    assert!(code == 1 && output.contains("version 0.3: 2"), "{output}");
+}
+
+#[test]
+fn udp_flows_with_and_without_affinity_and_outbound_flows_are_listed_and_ended() {
+    let edits: [fn(String) -> String; 2] = [add_udp_entries, |config| set_affinity(config, "")];
+    for edit in edits {
+        let Some(site) = Site::start_edited(&[], "", edit) else {
+            return;
+        };
+        let (host, _server) = add_echo_backend(&site, 1, ALL_ROUTES);
+        let clients = Vec::from_iter((0..30).map(|_| connect_socket(&site.peer, UDP_SERVICES[0])));
+        (clients.iter().chain(&clients)).for_each(|socket| assert_echo(socket, 1));
+        let sources = BTreeSet::from_iter(clients.iter().map(|own| own.local_addr().unwrap()));
+        assert_eq!(
+            list_sources(&site, "--service udp"),
+            Vec::from_iter(sources)
+        );
+        assert_eq!(list_flows(&site, "--service web").len(), 0);
+
+        let server = EchoServer::start(&site.peer, &["10.9.1.2:7000".into()]);
+        let socket = connect_socket(&host.namespace, "10.9.1.2:7000");
+        assert_echo(&socket, 1);
+        let [entry] = &list_flows(&site, "--address 10.9.1.2 --port 7000")[..] else {
+            panic!("expected one outbound flow");
+        };
+        assert_eq!(entry.flow.source, socket.local_addr().unwrap());
+        assert_eq!(entry.flow.public_source, server.sources.recv().unwrap());
+
+        let (code, output) = run_command(&site, "flows --protocol udp --close --yes");
+        assert!(
+            code == 0 && output.contains("Closed flows: 31."),
+            "{output}"
+        );
+        assert_eq!(list_flows(&site, "").len(), 0);
+        assert_echo(&clients[0], 1);
+        assert_echo(&socket, 1);
+    }
+}
