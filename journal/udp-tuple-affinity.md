@@ -105,12 +105,23 @@ Only a reply cleared a record's first refusal, so two closures of 0.3 s, 4 s apa
 
 The first collapsed, with 13 million queries: answers took over 100 ms, and each timeout repeated their queries. Asking in stages only for lookups that had waited in the scheduler did not help, because the backlog was in the socket.
 
-A flow costs 2.5 µs to read and forward, and each query 2.5 µs, which accounts for every row. Staging alone cannot get below two queries, since that is the holder's expected rank once the backends have doubled. What the rank ignores is that a young backend holds few flows. So each worker keeps a score from -8 to 8 for each backend, of the tuples for which it was asked first. If the target's is negative, the best candidate with a positive one gets a query before the target, which takes no part in the reservation. In a flood of new tuples every score is negative, so it costs nothing. Ordering by the heartbeats' flow counts would not have shown which flows are sending. Sending the packet instead of the first query would halve the cost of a hit, but bypasses the scheduler, and lets a provisional record end a lookup; it was not built.
-The added backends have 100 flows each here, and the old ones 3,000. Once a young backend holds half of the tuples for which it is the target, no order helps. That case was not measured.
+A flow costs 2.5 µs to read and forward, and each query 2.5 µs, which accounts for every row. Staging alone cannot get below two queries, since that is the holder's expected rank once the backends have doubled. What the rank ignores is that a young backend holds few flows. So each worker keeps a score from -8 to 8 for each backend, of the tuples for which it was asked first. If the target's is negative, the best candidate with one above 4 gets a query before the target, which takes no part in the reservation. In a flood of new tuples every score is negative, so it costs nothing. Ordering by the heartbeats' flow counts would not have shown which flows are sending. Sending the packet instead of the first query would halve the cost of a hit, but bypasses the scheduler, and lets a provisional record end a lookup; it was not built.
+
+That storm had only flows from before the doubling. With half of them replaced since, it took 2.01 s and 1.8 queries, because each round still asked young backends in the order of their draws. Rounds now begin with the backends whose score is above 4. With only that change, a smaller storm took 2.8 queries: a target that guesses passed over was never asked first again, so its score could not recover. Its later hit now counts too.
+
+| flows opened since the doubling | the newest send first | shuffled |
+|---|---|---|
+| 10,000 | 1.46 s, 1.02 queries | 1.48 s, 1.04 |
+| 75,000 | 1.47 s, 1.01 | 1.61 s, 1.22 |
+| 150,000 | 1.47 s, 1.01 | 1.77 s, 1.43 |
+| 225,000 | 1.48 s, 1.01 | 1.71 s, 1.34 |
+
+Without the late hit, the shuffled column was 1.51, 1.55, 1.65 and 1.73 s.
 
 A new flow's first datagram waits 2 round trips at the median with 3,000 backends, and 3 if its backend must raise its threshold. The maximum over versions was 4.7 at a round trip of 0.5 ms and 3.8 at 2 ms, since two heartbeats are at least 2 ms apart. A busy worker should add about log2 of the candidates, which was not measured.
 
 ### Still open
 
 - Any silent backend makes every new record of its service provisional, so under constant churn none is confirmed. Those flows keep their backends, but each recovery asks all candidates.
+- A storm of provisional records, or of clients that have moved with learned connection ids, asks all candidates or most backends. Neither has been measured.
 - The storm has not been compared with plain TCP's on one machine.

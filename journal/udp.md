@@ -53,12 +53,14 @@ Two of these remain as limits: the wildcard server on an unreserved port, which 
 ## Restarts
 
 Mappings for ports 53 and 123 were not saved, to spare two writes for each query. That gave a VPN on port 53 another public port at each restart, so the exception is gone.
-A backend without affinity saves a flow at its second reply. Saving at the first would also cover a stream whose agent restarts between those two. But a resolver with 100,000 queries a second would keep 256 MB in its state file, and its TCP flows would wait while a successor read them.
+A backend without affinity saves a flow at its second reply. Saving at the first would also cover a stream whose agent restarts between those two. But with 150,000 echoed datagrams from as many ports, the agent then took 5.8 to 6.7 CPU-seconds instead of 3.7 to 4.6 (three alternating runs, `opt-level` 1, tmpfs, a loaded machine), and its state file had 40 MB instead of 1 kB. That case stays a known issue. A compact log that is written once in each turn could close it.
 
 ## Amplification
 
 An ICMP error must quote two headers, so the answer to an empty datagram is 56 bytes for 28 over IPv4. Errors are cut to the length of their cause where that is possible, the backend kernel's too, and a worker sends 1,000 a second.
 A packet with a forged source of another service would make two servers answer each other inside the cluster for ever, so gateways drop outside packets from the cluster's own ports.
+
+1.5 million datagrams from as many sources, a fifth of them with forged QUIC ids, went to a TUN agent and a `serve` with echo servers. They drew 0.81 million packets with 54% of the bytes. A gateway's memory stayed at 120 MB from the first third on, `serve` kept under 20,000 sockets, and eight earlier flows still echoed afterwards. Each backend peaked at 530 MB when its table of 500,000 records had filled, twice our estimate.
 
 ## `serve` and the library
 

@@ -13,7 +13,7 @@ use crate::cluster::Arrival;
 use crate::cluster::registration::Publication;
 use crate::listeners::Listeners;
 
-/// They take about 250 MB.
+/// A flood that fills the table has raised an agent to 530 MB.
 const MAX_RECORD_COUNT: usize = 500_000;
 
 /// What decides whether the host can take a new flow.

@@ -277,12 +277,22 @@ impl FlowLookups {
         (progress.latest_id, progress.answered_at) = (Some(query_id), now);
     }
 
-    pub fn record_first_answer(&mut self, endpoint_id: EndpointId, is_holder: bool) {
+    pub fn record_hit_score(&mut self, endpoint_id: EndpointId, is_holder: bool) {
         let score = &mut self.progress.entry(endpoint_id).or_default().hit_score;
         *score = (*score + if is_holder { 1 } else { -1 }).clamp(-MAX_HIT_SCORE, MAX_HIT_SCORE);
     }
 
-    pub fn get_hit_score(&self, endpoint_id: EndpointId) -> i8 {
+    /// Whether `endpoint_id` has denied most of the recent tuples for which it was asked first.
+    pub fn is_unlikely_holder(&self, endpoint_id: EndpointId) -> bool {
+        self.get_hit_score(endpoint_id) < 0
+    }
+
+    /// Whether it has held clearly most of them.
+    pub fn is_likely_holder(&self, endpoint_id: EndpointId) -> bool {
+        self.get_hit_score(endpoint_id) > MAX_HIT_SCORE / 2
+    }
+
+    fn get_hit_score(&self, endpoint_id: EndpointId) -> i8 {
         (self.progress.get(&endpoint_id)).map_or(0, |own| own.hit_score)
     }
 

@@ -188,11 +188,16 @@ impl<'a> Turn<'a> {
             return;
         };
         let (is_first, slot) = (lookup.is_first_answer(sender_id, query_id), lookup.slot);
+        // A target that a guess has passed over could otherwise never regain its score.
+        let is_late_hit =
+            state == RecordState::Confirmed && lookup.get_target_id() == Some(sender_id);
         let step = lookup.handle_answer(sender_id, query_id, state, reservation);
+        if is_first || is_late_hit {
+            (self.state.datagrams.lookups)
+                .record_hit_score(sender_id, state == RecordState::Confirmed);
+        }
         if let Some((holder_id, sent_at)) = slot.filter(|_| is_first) {
             (self.state.scheduler).record_answer(self.now, holder_id, sent_at);
-            (self.state.datagrams.lookups)
-                .record_first_answer(sender_id, state == RecordState::Confirmed);
         }
         self.take_flow_step(&tuple, step);
     }
@@ -278,13 +283,13 @@ impl<'a> Turn<'a> {
     /// that is younger than the flows of a storm.
     fn guess_holder(&self, tuple: &Tuple, target_id: EndpointId) -> Option<EndpointId> {
         let lookups = &self.state.datagrams.lookups;
-        if !self.is_busy_with_lookups() || lookups.get_hit_score(target_id) >= 0 {
+        if !self.is_busy_with_lookups() || !lookups.is_unlikely_holder(target_id) {
             return None;
         }
         let candidates =
             self.iter_tuple_candidates(self.find_affine_service(tuple)?.common.service_id, tuple);
         let (_, id) = candidates
-            .filter(|&(_, id)| lookups.get_hit_score(id) > 0)
+            .filter(|&(_, id)| lookups.is_likely_holder(id))
             .min()?;
         Some(id)
     }
@@ -364,7 +369,8 @@ impl<'a> Turn<'a> {
         let (now, snapshot, hashes) = (self.now, self.snapshot, self.compute_flow_hashes(tuple));
         let holders = &snapshot.datagram_holders;
         let mut candidates = Vec::from_iter(self.iter_tuple_candidates(service_id, tuple));
-        candidates.sort_unstable();
+        let lookups = &self.state.datagrams.lookups;
+        candidates.sort_by_cached_key(|&(score, id)| (!lookups.is_likely_holder(id), score, id));
         let raised_ids = (holders.raised_thresholds.iter())
             .filter(|(id, own)| {
                 own.service_id == service_id

@@ -36,9 +36,8 @@ fn lasting_mapping_to_port_53_is_saved() {
     assert_lasting_mapping_is_saved(53);
 }
 
-/// The server answers one request with a datagram each second.
-#[test]
-fn stream_of_replies_outlasts_a_restart_of_its_agent() {
+/// The server answers one request with a datagram each second, and its agent restarts after `reply_count` of them.
+fn assert_replies_outlast_a_restart(reply_count: usize) {
     let (mut site, [gateway, _], mut host) = DatagramSite::new(0).start_default();
     let request = create_udp_flow(get_peer_address(0, 7000), SERVICE);
     let address = site.cluster.get_address(gateway);
@@ -47,8 +46,8 @@ fn stream_of_replies_outlasts_a_restart_of_its_agent() {
     let packet = site.receive_packets(Some(host)).pop().unwrap();
     let tuple = DatagramPacket::parse(&packet).unwrap().flow.tuple;
     let reply = build_datagram_packet(&create_udp_flow(tuple.destination, tuple.source), b"reply");
-    let count_replies = |site: &mut DatagramSite, host| {
-        for _ in 0..10 {
+    let count_replies = |site: &mut DatagramSite, host, count| {
+        for _ in 0..count {
             site.cluster.update_stack(host, |stack, now| {
                 _ = stack.get_agent_mut().send_ip_packet(now, &reply);
             });
@@ -56,8 +55,25 @@ fn stream_of_replies_outlasts_a_restart_of_its_agent() {
         }
         site.receive_packets(None).len()
     };
-    assert_eq!(count_replies(&mut site, host), 10);
+    assert_eq!(count_replies(&mut site, host, reply_count), reply_count);
     host = site.restart_host(host, 1);
     site.cluster.run_for(2 * SECOND);
-    assert_eq!(count_replies(&mut site, host), 10);
+    assert_eq!(
+        count_replies(&mut site, host, 10),
+        10,
+        "the replies have stopped"
+    );
+}
+
+#[test]
+fn stream_of_replies_outlasts_a_restart_of_its_agent() {
+    [2, 10]
+        .into_iter()
+        .for_each(assert_replies_outlast_a_restart);
+}
+
+#[test]
+#[should_panic(expected = "the replies have stopped")]
+fn known_issue_second_reply_follows_a_restart_of_its_agent() {
+    assert_replies_outlast_a_restart(1);
 }

@@ -459,21 +459,29 @@ fn measure_first_datagram_with_3000_backends() {
 }
 
 /// The time in which a gateway with a finite CPU delivers a datagram of each flow of its dead peer, which are sent
-/// within 250 ms and repeated after each second, and the queries for each flow.
-fn measure_storm(flow_count: u32, backend_count: usize, added_count: usize) -> (Micros, f64) {
+/// within 250 ms and repeated after each second, and the queries for each flow. After `added_count` backends have
+/// joined, `new_flow_count` flows replace the oldest. The newest send first, unless `is_shuffled`.
+fn measure_storm(
+    flow_count: u32,
+    backend_count: usize,
+    (added_count, new_flow_count): (usize, u32),
+    is_shuffled: bool,
+) -> (Micros, f64) {
     let mut site = AffinitySite::new(0);
     site.site.cluster.gateway_config.worker_count = 1;
     let (mut site, [first, second]) = site.start(backend_count);
-    let (mut holders, mut end_index) = (BTreeMap::new(), flow_count);
+    let mut holders = BTreeMap::new();
     for start in (0..flow_count).step_by(50_000) {
         holders.extend(site.exchange(first, start..flow_count.min(start + 50_000)));
     }
     assert_eq!(holders.len(), flow_count as usize);
     site.add_backends(added_count);
     site.run_for(5 * SECOND);
-    // The added backends get flows of their own, and so thresholds.
-    end_index += 100 * added_count as u32;
-    site.exchange(first, flow_count..end_index);
+    let end_index = flow_count + new_flow_count;
+    for start in (flow_count..end_index).step_by(50_000) {
+        holders.extend(site.exchange(first, start..end_index.min(start + 50_000)));
+    }
+    holders.retain(|&index, _| index >= new_flow_count);
     let cluster = &mut site.site.cluster;
     cluster.kill(first);
     cluster.set_processor(second, Processor::new(1, 1 << 20));
@@ -484,6 +492,9 @@ fn measure_storm(flow_count: u32, backend_count: usize, added_count: usize) -> (
         assert!(elapsed < 10 * SECOND, "{} flows remain", holders.len());
         if elapsed % SECOND == 0 {
             indexes = holders.keys().copied().collect();
+            if is_shuffled {
+                indexes.sort_by_key(|&index| pumice_wire::mix_bits(index.into()));
+            }
         }
         for index in indexes.split_off(indexes.len().saturating_sub(flow_count as usize / 25)) {
             site.send_request(address, index, 8);
@@ -514,7 +525,7 @@ fn measure_storm(flow_count: u32, backend_count: usize, added_count: usize) -> (
 
 #[test]
 fn storm_moves_no_flow_and_takes_one_query_for_each() {
-    let (duration, query_count) = measure_storm(10_000, 10, 0);
+    let (duration, query_count) = measure_storm(10_000, 10, (0, 0), false);
     assert!(
         duration < SECOND && query_count == 1.0,
         "{duration} µs, {query_count} queries"
@@ -523,20 +534,29 @@ fn storm_moves_no_flow_and_takes_one_query_for_each() {
 
 #[test]
 fn storm_after_a_doubling_repeats_no_late_query() {
-    let (duration, query_count) = measure_storm(100_000, 30, 30);
-    assert!(
-        duration < SECOND && query_count < 1.5,
-        "{duration} µs, {query_count} queries"
-    );
+    for is_shuffled in [false, true] {
+        let (duration, query_count) = measure_storm(100_000, 30, (30, 3000), is_shuffled);
+        assert!(
+            duration < SECOND && query_count < 1.5,
+            "{duration} µs, {query_count} queries"
+        );
+    }
 }
 
 #[test]
 #[ignore = "a measurement"]
 fn measure_storm_of_300_000_flows() {
-    for added_count in [0, 100] {
-        let (duration, query_count) = measure_storm(300_000, 100, added_count);
+    for (added_count, new_flow_count) in [
+        (0, 0),
+        (100, 10_000),
+        (100, 75_000),
+        (100, 150_000),
+        (100, 225_000),
+    ] {
+        let (duration, query_count) =
+            measure_storm(300_000, 100, (added_count, new_flow_count), true);
         println!(
-            "{added_count} added backends: {duration} µs, {query_count} queries for each flow"
+            "{added_count} added backends, {new_flow_count} new flows: {duration} µs, {query_count} queries for each flow"
         );
     }
 }
