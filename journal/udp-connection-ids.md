@@ -30,3 +30,4 @@ A search is a lookup with a longer list of candidates. It always widens in stage
 Debian's libcoap uses OpenSSL or GnuTLS, which have no connection ids, so CI runs it only without them. libcoap 4.3.5b with Mbed TLS 3.6 passed with ids, through three changes of port, two replacements of all gateways, a doubling of the backends and restarts of the agents.
 
 The first ngtcp2 test flushed the NAT's table, and one of eight clients stalled. All its packets were acknowledged and it waited for a response, which the server sent to the dead port. That is QUIC without keepalives. The NAT now takes a new port and keeps passing replies on the old one.
+A later run stalled with the client's own 10% loss, which had been there to slow it down. Just after the change of port, the server's packets were about three times the client's, so it had reached its amplification limit, and the client dropped the ACK that would have raised it. A link with a round trip of 20 ms now slows the clients instead.

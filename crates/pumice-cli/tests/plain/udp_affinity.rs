@@ -1,6 +1,7 @@
 //! UDP services with tuple affinity, while every gateway is killed and the backends double.
 
 use std::net::UdpSocket;
+use std::time::Duration;
 
 use pumice_testbed::{Namespace, Process, wait_until};
 
@@ -91,10 +92,8 @@ fn run_faults_behind_nat(
     is_rebinding: bool,
 ) -> Vec<String> {
     let mut backends = Vec::from([1, 2].map(|id| add_backend(site, id)));
-    let (nat, client_host) = (
-        site.router.add_host("nat", 91),
-        Namespace::create("clients"),
-    );
+    let (nat, _link) = (site.router).add_distant_host("nat", 91, Duration::from_millis(20));
+    let client_host = Namespace::create("clients");
     nat.connect(
         "inside",
         &["172.31.0.1/24"],
@@ -186,9 +185,12 @@ fn run_ngtcp2(edit_config: fn(String) -> String, is_rebinding: bool) {
         let server = site.start_program(&host.namespace, &command);
         (host, server)
     };
-    // Linux adds no delay here, so the loss of datagrams is what slows the clients down.
-    let command = "gtlsclient --no-quic-dump --no-http-dump --tx-loss=0.1 --timeout=120s --handshake-timeout=60s \
-                   --nstreams=1000000 192.0.2.1 80 https://test/file";
+    // A server sends a new address at most thrice what it has received. A lost ACK can then stall both ends for good.
+    let loss = if is_rebinding { 0.0 } else { 0.1 };
+    let command = &format!(
+        "gtlsclient --no-quic-dump --no-http-dump --tx-loss={loss} --timeout=120s --handshake-timeout=60s \
+         --nstreams=1000000 192.0.2.1 80 https://test/file"
+    );
     for output in run_faults_behind_nat(
         &mut site,
         add_backend,
