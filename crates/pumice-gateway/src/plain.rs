@@ -3,6 +3,7 @@
 //! The inside endpoint translates such a flow itself, so a gateway needs only its holder.
 
 mod accepted_draws;
+mod deep_searches;
 mod egress;
 mod holder_cache;
 mod holder_index;

@@ -18,6 +18,7 @@ use pumice_wire::{
 };
 use slab::Slab;
 
+use super::deep_searches::{DeepSearches, Depth, get_shallow_count};
 use crate::DropReason;
 use crate::directory::Endpoint;
 
@@ -158,6 +159,9 @@ pub(crate) struct Lookup {
     /// Whether `packet` only stands for a segment that has waited, and so must reach no endpoint.
     pub is_remembered: bool,
     stage: Stage,
+    depth: Depth,
+    /// The candidates that it has asked, in all rounds.
+    asked_count: u8,
     tick_count: u8,
     /// The serial numbers of the lookup itself and of its latest query.
     first_serial: u32,
@@ -195,6 +199,8 @@ impl Lookup {
             search_key: None,
             is_remembered: false,
             stage: Stage::Searching,
+            depth: Depth::Shallow,
+            asked_count: 0,
             tick_count: 0,
             first_serial: 0,
             last_serial: 0,
@@ -221,11 +227,17 @@ impl Lookup {
         Packet::parse(&self.packet).is_ok_and(|packet| packet.payload.len() > 1)
     }
 
-    /// The segment's acknowledgment number, if it may draw an RST and every candidate in lease has denied it.
+    /// Whether candidates remain that it may not ask yet.
+    pub fn is_postponed(&self) -> bool {
+        matches!(self.depth, Depth::Postponed | Depth::Queued)
+    }
+
+    /// The segment's acknowledgment number, if it may draw an RST, and every candidate in lease has denied it or the
+    /// lookup [is postponed](Self::is_postponed).
     pub fn get_denied_acknowledgment(&self) -> Option<u32> {
-        let is_denied = self.pending_ids.is_empty()
-            && self.remaining_ids.as_ref().is_some_and(Vec::is_empty)
-            && !self.is_vetoed;
+        let is_denied =
+            self.pending_ids.is_empty() && self.remaining_ids.as_ref().is_some_and(Vec::is_empty);
+        let is_denied = (is_denied || self.is_postponed()) && !self.is_vetoed;
         (self.segment.acknowledgment).filter(|_| is_denied && Packet::parse(&self.packet).is_ok())
     }
 
@@ -308,6 +320,7 @@ pub(crate) struct LookupTable {
     /// The ids of adopted lookups, by that of the XDP program's query.
     adopted_ids: HashMap<u64, u64>,
     search_keys: HashSet<NonZeroU32>,
+    deep_searches: DeepSearches,
     /// One entry for each lookup, in order of time, and those of recently ended ones.
     ticks: VecDeque<(Instant, u64)>,
     progress: HashMap<EndpointId, AnswerProgress>,
@@ -330,6 +343,7 @@ impl LookupTable {
             queued_bytes: 0,
             lookups: Slab::new(),
             search_keys: HashSet::new(),
+            deep_searches: DeepSearches::default(),
             adopted_ids: HashMap::new(),
             ticks: VecDeque::new(),
             progress: HashMap::new(),
@@ -348,9 +362,34 @@ impl LookupTable {
         self.lookups.len() + self.copy_times.len()
     }
 
-    /// The lookups that wait for answers.
-    pub fn count_searches(&self) -> usize {
-        self.lookups.len() - self.awaiting_count
+    /// Whether a further lookup can ask all of its candidates at once.
+    pub fn can_search_deeply(&self, is_busy: bool) -> bool {
+        self.deep_searches.has_free_slot(is_busy)
+    }
+
+    /// Whether the lookup `id` may ask another candidate. If not, [`Self::poll_deep_search`] may return it later.
+    pub fn admit_query(&mut self, id: u64, is_busy: bool) -> bool {
+        let Some(lookup) = self.lookups.get_mut(id as u32 as usize) else {
+            return false;
+        };
+        if matches!(lookup.depth, Depth::Shallow | Depth::Postponed)
+            && (lookup.asked_count >= get_shallow_count(is_busy) || lookup.is_remembered)
+        {
+            lookup.depth =
+                (self.deep_searches).request_slot(id, is_busy, lookup.stage == Stage::Searching);
+        }
+        !lookup.is_postponed()
+    }
+
+    /// The next lookup that has waited in [`Self::admit_query`], and may now continue.
+    pub fn poll_deep_search(&mut self, is_busy: bool) -> Option<u64> {
+        loop {
+            let id = self.deep_searches.poll_queued_id(is_busy)?;
+            if (self.get_mut(id)).is_some_and(|lookup| lookup.depth == Depth::Queued) {
+                self.lookups[id as u32 as usize].depth = self.deep_searches.acquire_slot();
+                return Some(id);
+            }
+        }
     }
 
     /// Whether the scheduler has a segment.
@@ -430,6 +469,13 @@ impl LookupTable {
         self.misrank_balance = (self.misrank_balance + change).clamp(0, 16 * MISRANK_RATIO);
     }
 
+    /// Records that the lookup `id` has found its holder, however many candidates that took.
+    pub fn record_claim_depth(&mut self, id: u64) {
+        if let Some(&mut Lookup { depth, .. }) = self.get_mut(id) {
+            self.deep_searches.record_claim(depth);
+        }
+    }
+
     /// Whether most recent lookups have found no holder.
     pub fn has_stray_majority(&self) -> bool {
         self.claim_balance < 0
@@ -486,6 +532,7 @@ impl LookupTable {
         }
         if !lookup.pending_ids.contains(&endpoint_id) {
             lookup.pending_ids.push(endpoint_id);
+            lookup.asked_count = lookup.asked_count.saturating_add(1);
         }
         Some((
             u64::from(serial) << 32 | u64::from(id as u32),
@@ -557,7 +604,10 @@ impl LookupTable {
     pub fn remove(&mut self, id: u64) -> Option<Lookup> {
         self.release_search(id);
         self.get_mut(id)?;
-        let lookup = self.lookups.remove(id as u32 as usize);
+        let mut lookup = self.lookups.remove(id as u32 as usize);
+        if let Depth::Active(_) = lookup.depth {
+            (self.deep_searches).release_slot(&mut lookup.depth, Depth::Shallow);
+        }
         self.used_bytes -= lookup.get_size();
         if lookup.tick_count > 0 || lookup.stage != Stage::Searching {
             (self.overdue_ids).remove(&(lookup.segment, lookup.packet.len()));
@@ -587,13 +637,29 @@ impl LookupTable {
     }
 
     pub fn handle_tick(&mut self, now: Instant, id: u64, evidence: Evidence) -> Step {
-        let Some(lookup) = self.get_mut(id) else {
+        let Some(lookup) =
+            (self.lookups.get_mut(id as u32 as usize)).filter(|own| own.has_query(id))
+        else {
             return Step::Wait;
         };
         if lookup.is_expired(now) {
             return Step::Drop;
         }
         (lookup.visited_at, lookup.tick_count) = (now, lookup.tick_count + 1);
+        match lookup.depth {
+            Depth::Active(0) => lookup.depth = Depth::Active(1),
+            Depth::Active(_) => {
+                (self.deep_searches).release_slot(&mut lookup.depth, Depth::Overdue)
+            }
+            // A late candidate may still claim the segment.
+            Depth::Postponed
+                if lookup.pending_ids.is_empty() || lookup.tick_count >= MAX_JOIN_TICKS =>
+            {
+                self.claim_balance = self.claim_balance.saturating_sub(1);
+                return Step::Drop;
+            }
+            _ => {}
+        }
         match (lookup.stage, evidence) {
             (Stage::AwaitingEvidence, Evidence::Complete | Evidence::Conclusive) => {
                 // Thresholds and incarnations may have changed, so every candidate is asked anew.
@@ -625,9 +691,12 @@ impl LookupTable {
         self.release_search(id);
         self.claim_balance = self.claim_balance.saturating_sub(1);
         let has_capacity = self.awaiting_count < MAX_AWAITING_COUNT;
-        let Some(lookup) = self.get_mut(id) else {
+        let Some(lookup) =
+            (self.lookups.get_mut(id as u32 as usize)).filter(|own| own.has_query(id))
+        else {
             return Step::Wait;
         };
+        (self.deep_searches).release_slot(&mut lookup.depth, Depth::Shallow);
         match lookup.stage {
             _ if lookup.is_vetoed || evidence == Evidence::Unavailable => Step::Drop,
             _ if evidence == Evidence::Conclusive => Step::Reset,

@@ -258,6 +258,7 @@ impl<'a> Turn<'a> {
         if claim != SegmentClaim::Held {
             let step = lookup.handle_denial(endpoint, claim);
             self.take_step(id, step);
+            self.resume_deep_searches();
             return Ok(());
         }
         let (is_best, tuple) = (
@@ -265,6 +266,7 @@ impl<'a> Turn<'a> {
             lookup.segment.tuple,
         );
         lookups.record_claim(is_best);
+        lookups.record_claim_depth(id);
         self.update_preference(&tuple, endpoint, is_best);
         let lookup = (self.remove_lookup(id))
             .filter(|lookup| !lookup.is_expired(self.now))
@@ -299,6 +301,21 @@ impl<'a> Turn<'a> {
             };
             self.handle_lookup_tick(id);
         }
+        self.resume_deep_searches();
+    }
+
+    /// Continues the lookups for which a slot has become free. Each asks all of its remaining candidates.
+    fn resume_deep_searches(&mut self) {
+        let is_busy = self.is_busy();
+        while let Some(id) = self.state.plain.lookups.poll_deep_search(is_busy) {
+            self.widen_lookup(id, usize::MAX);
+        }
+    }
+
+    /// Whether input or the first queries of lookups wait for the worker or its link.
+    pub(super) fn is_busy(&self) -> bool {
+        self.state.admission.has_unread_input()
+            || (self.state.scheduler.get_oldest_time(Class::Lookup)).is_some()
     }
 
     pub(super) fn handle_lookup_tick(&mut self, id: u64) {
@@ -430,19 +447,25 @@ impl<'a> Turn<'a> {
             }
         }
         while let Some(lookup) = self.state.plain.lookups.get_mut(id).filter(|_| count > 0) {
-            let Some(candidate_id) = lookup.remaining_ids.as_mut().and_then(Vec::pop) else {
+            let Some(&candidate_id) = lookup.remaining_ids.as_ref().and_then(|ids| ids.last())
+            else {
                 if lookup.pending_ids.is_empty() {
                     self.finish_round(id);
                 }
                 return;
             };
             let tuple = lookup.segment.tuple;
-            if self.is_silent_candidate(&tuple, candidate_id)
-                && let Some(lookup) = self.state.plain.lookups.get_mut(id)
-            {
-                lookup.silent_id.get_or_insert(candidate_id);
+            let endpoint = self.snapshot.directory.get_leased(self.now, candidate_id);
+            let is_busy = self.is_busy();
+            if endpoint.is_some() && !self.state.plain.lookups.admit_query(id, is_busy) {
+                return;
             }
-            if let Some(endpoint) = self.snapshot.directory.get_leased(self.now, candidate_id) {
+            let is_silent = self.is_silent_candidate(&tuple, candidate_id);
+            if let Some(lookup) = self.state.plain.lookups.get_mut(id) {
+                lookup.remaining_ids.as_mut().map(Vec::pop);
+                lookup.silent_id = lookup.silent_id.or(is_silent.then_some(candidate_id));
+            }
+            if let Some(endpoint) = endpoint {
                 self.send_plain_query(id, endpoint);
                 count -= 1;
             }

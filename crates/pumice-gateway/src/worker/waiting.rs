@@ -19,15 +19,13 @@ use crate::waiting_set::{Visit, WaitingSet};
 
 /// With a batch each millisecond at most, this paces the RSTs for the device's queue.
 const MAX_ANSWERS_PER_BATCH: usize = 128;
-/// No waiting segment starts a lookup while this many have queries outstanding, so live flows come first.
-const MAX_LOOKUP_COUNT: usize = 512;
-/// The same for recoveries, which wait for a device's round trip.
+/// No waiting segment starts a recovery while this many are in progress, so live flows come first.
 const MAX_RECOVERY_COUNT: usize = 8192;
 /// For this long after an eviction, a denied segment waits even without a silent candidate. At other times
 /// those are strays, and the table of lookups bounds the RSTs for them.
 const EVICTION_BURST_DURATION: Duration = Duration::from_secs(60);
 
-/// A plain peer's segment that every candidate in lease has denied.
+/// A plain peer's segment that every candidate in lease has denied, or whose lookup was postponed.
 #[derive(Clone, Copy)]
 struct DeniedSegment {
     sequence: u32,
@@ -112,7 +110,7 @@ impl Turn<'_> {
                 acknowledgment,
                 former_holder_id: lookup.former_holder_id,
                 denier_digest: lookup.denier_digest,
-                is_final: lookup.is_denial_final(),
+                is_final: lookup.is_denial_final() && !lookup.is_postponed(),
                 wait: lookup.silent_id.map_or(Wait::History, Wait::Holder),
             });
             (self.state.waiting.denied).insert(lookup.arrived_at, segment.tuple, entry);
@@ -268,7 +266,7 @@ impl Turn<'_> {
             && let Ok(packet) = Packet::parse(&bytes)
         {
             self.reset_segment(&packet);
-        } else if self.state.plain.lookups.count_searches() < MAX_LOOKUP_COUNT {
+        } else if self.state.plain.lookups.can_search_deeply(self.is_busy()) {
             let mut lookup = Lookup::for_confirmation(self.now, segment, &bytes, time);
             lookup.former_holder_id = entry.former_holder_id;
             lookup.set_candidates(candidate_ids);

@@ -9,7 +9,9 @@ use std::time::Duration;
 use pumice_agent::{AgentState, FlowError};
 use pumice_check::Micros;
 use pumice_gateway::{Algorithm, Event};
-use pumice_sim::{Connection, End, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
+use pumice_sim::{
+    Connection, End, FilterAction, ProcessId, Processor, RuleId, SECOND, SERVICE, TestCluster,
+};
 use pumice_wire::{EvictionTarget, ZoneId};
 
 use crate::fixtures::{Router, assert_no_reset, exchange_all, open_flows};
@@ -407,4 +409,55 @@ fn storm_from_another_zone_soon_costs_one_query_for_each_flow() {
         flows[0].len() as u64 / 2,
         "{query_counts:?}"
     );
+}
+
+#[test]
+fn lost_flows_of_a_zone_do_not_delay_the_recovery_of_live_ones() {
+    let mut site = ZonalSite::new([1; 3], |_| {});
+    site.cluster.network.is_recording = false;
+    // Flows from the time of few backends raise the thresholds as thousands of flows for each backend would.
+    for index in 3..120 {
+        let (zone, cluster) = (&mut site.zones[index % 3], &mut site.cluster);
+        cluster.agent_config.zone = get_zone_id(index % 3);
+        zone.backends.push(cluster.add_backend(1000 + index as u32));
+        for _ in 0..4 * index {
+            cluster.run_for(500);
+            cluster.start_connect(zone.peer, 0, SERVICE);
+        }
+    }
+    site.cluster.run_for(65 * SECOND);
+    let [lost_openers, live_openers, _] = [0, 1, 2].map(|zone_index| {
+        Vec::from_iter((0..6000).map(|_| {
+            site.cluster.run_for(100);
+            (site.cluster).start_connect(site.zones[zone_index].peer, 0, SERVICE)
+        }))
+    });
+    site.cluster.run_for(5 * SECOND);
+    site.kill_zone(0);
+    // It has no entry of either zone's flows, and passes 50,000 datagrams a second.
+    let survivor = site.zones[2].gateways[1];
+    (site.cluster).set_processor(survivor, Processor::new(16, 100_000));
+    site.route_through(0, survivor);
+    site.route_through(1, survivor);
+    for (index, (&lost, &live)) in lost_openers.iter().zip(&live_openers).enumerate() {
+        site.cluster.send(lost, b"request");
+        if index % 4 == 0 {
+            site.cluster.send(live, b"request");
+        }
+        site.cluster.run_for(1000);
+        if index % 200 == 0 {
+            let flows = (site.zones[1].backends.iter())
+                .flat_map(|&id| &site.cluster.get_endpoint(id).unwrap().flows);
+            let delivered_count = flows.filter(|flow| !flow.received.is_empty()).count();
+            // That many live flows send in 100 ms.
+            let waiting_count = index / 4 + 1 - delivered_count;
+            assert!(waiting_count < 25, "{waiting_count} wait at {index} ms");
+        }
+    }
+    (site.cluster).evict(survivor, EvictionTarget::Zone(get_zone_id(0)));
+    site.cluster.run_for(10 * SECOND);
+    for opener in lost_openers {
+        let error = site.cluster.get_flow(opener).error;
+        assert_eq!(error, Some(FlowError::ResetByPeer));
+    }
 }

@@ -1,0 +1,135 @@
+//! Limits the lookups that go beyond their best candidates, so that lost flows do not delay live ones.
+//!
+//! A live flow's holder is almost always among the first candidates. A lost flow must ask all of them, which
+//! is about 30 with three zones, and the scheduler counts only its first query.
+
+use std::collections::VecDeque;
+
+/// A lookup asks this many candidates without a slot: the best two of each of three zones, and one more.
+const SHALLOW_CANDIDATE_COUNT: u8 = 7;
+/// The same while other work waits for the worker: the best of each zone.
+const BUSY_SHALLOW_CANDIDATE_COUNT: u8 = 4;
+/// These have about 2,000 queries outstanding, which a slow worker handles within the scheduler's target delay.
+const MAX_ACTIVE_COUNT: usize = 128;
+/// The same while other work waits for the worker. The answers to deep searches would take all of its time.
+const MAX_BUSY_ACTIVE_COUNT: usize = 4;
+/// A slot is free again after 200 ms at most, so an idle worker serves this many within a lookup's 3 s.
+const MAX_QUEUED_COUNT: usize = 1024;
+
+/// Where a lookup stands with [`DeepSearches`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Depth {
+    /// It has not asked for a slot.
+    Shallow,
+    /// It has found the queue full.
+    Postponed,
+    Queued,
+    /// It has a slot, and has had this many ticks with it.
+    Active(u8),
+    /// It waits for a late candidate, and so has returned its slot.
+    Overdue,
+}
+
+/// One worker's slots for deep searches, and the lookups that wait for one.
+#[derive(Default)]
+pub(super) struct DeepSearches {
+    active_count: usize,
+    queued_ids: VecDeque<u64>,
+    /// The recent deep searches that found a holder, less the others. After scaling most do, and none is limited.
+    claim_balance: i8,
+}
+
+impl DeepSearches {
+    /// Whether a slot is free and no lookup waits for it.
+    pub fn has_free_slot(&self, is_busy: bool) -> bool {
+        self.active_count < get_slot_count(is_busy) && self.queued_ids.is_empty()
+    }
+
+    fn can_start(&self, is_busy: bool) -> bool {
+        self.active_count < get_slot_count(is_busy) || self.claim_balance > 0
+    }
+
+    /// Takes a slot for the lookup `id`, or queues it. The length of the queue limits only one that `can_postpone`.
+    pub fn request_slot(&mut self, id: u64, is_busy: bool, can_postpone: bool) -> Depth {
+        if self.can_start(is_busy) && self.queued_ids.is_empty() {
+            self.acquire_slot()
+        } else if can_postpone && self.queued_ids.len() >= MAX_QUEUED_COUNT {
+            Depth::Postponed
+        } else {
+            self.queued_ids.push_back(id);
+            Depth::Queued
+        }
+    }
+
+    pub fn acquire_slot(&mut self) -> Depth {
+        self.active_count += 1;
+        Depth::Active(0)
+    }
+
+    /// Replaces `depth` with `new_depth`. If that frees a slot, its search counts as having found no holder.
+    pub fn release_slot(&mut self, depth: &mut Depth, new_depth: Depth) {
+        if let Depth::Active(_) = std::mem::replace(depth, new_depth) {
+            self.active_count -= 1;
+            self.claim_balance = self.claim_balance.saturating_sub(1);
+        }
+    }
+
+    /// Records that a lookup at `depth` has found its holder. That outweighs the release of its slot.
+    pub fn record_claim(&mut self, depth: Depth) {
+        if matches!(depth, Depth::Active(_) | Depth::Overdue) {
+            self.claim_balance = self.claim_balance.saturating_add(3);
+        }
+    }
+
+    /// Removes the oldest queued id, if it can have a slot. Its lookup may have ended.
+    pub fn poll_queued_id(&mut self, is_busy: bool) -> Option<u64> {
+        (self.can_start(is_busy)).then(|| self.queued_ids.pop_front())?
+    }
+}
+
+/// How many candidates a lookup may ask without a slot.
+pub(super) fn get_shallow_count(is_busy: bool) -> u8 {
+    match is_busy {
+        true => BUSY_SHALLOW_CANDIDATE_COUNT,
+        false => SHALLOW_CANDIDATE_COUNT,
+    }
+}
+
+fn get_slot_count(is_busy: bool) -> usize {
+    match is_busy {
+        true => MAX_BUSY_ACTIVE_COUNT,
+        false => MAX_ACTIVE_COUNT,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn searches_beyond_the_slots_wait_in_order_or_are_postponed() {
+        let mut searches = DeepSearches::default();
+        let mut depths = Vec::from_iter((0..2000).map(|id| searches.request_slot(id, false, true)));
+        let counts = [Depth::Active(0), Depth::Queued]
+            .map(|expected| depths.iter().filter(|&&depth| depth == expected).count());
+        assert_eq!(counts, [MAX_ACTIVE_COUNT, MAX_QUEUED_COUNT]);
+        assert_eq!(searches.request_slot(2000, false, false), Depth::Queued);
+        assert_eq!(searches.poll_queued_id(false), None);
+        searches.release_slot(&mut depths[0], Depth::Overdue);
+        assert!(!searches.has_free_slot(false));
+        assert_eq!(searches.poll_queued_id(true), None);
+        assert_eq!(
+            searches.poll_queued_id(false),
+            Some(MAX_ACTIVE_COUNT as u64)
+        );
+    }
+
+    #[test]
+    fn searches_that_find_holders_are_not_limited() {
+        let mut searches = DeepSearches::default();
+        let mut depth = searches.request_slot(0, true, true);
+        searches.record_claim(depth);
+        searches.release_slot(&mut depth, Depth::Shallow);
+        assert!((1..2000).all(|id| searches.request_slot(id, true, true) == Depth::Active(0)));
+    }
+}
