@@ -125,6 +125,8 @@ pub(crate) struct Lookup {
     pub packet: Box<[u8]>,
     pub arrived_at: Instant,
     visited_at: Instant,
+    /// When it last sent a query.
+    pub queried_at: Instant,
     /// The candidate in whose window of the scheduler its first query has a slot, and when that was sent.
     pub slot: Option<(EndpointId, Instant)>,
     /// The endpoint that this gateway took for the holder.
@@ -181,6 +183,7 @@ impl Lookup {
             packet: packet.into(),
             arrived_at: arrival.time,
             visited_at: now,
+            queried_at: now,
             slot: None,
             former_holder_id,
             returner_id: arrival.returner_id,

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pumice_wire::{
     EndpointId, FlowHashKind, Frame, IcmpError, Instant, Packet, SegmentClaim, SegmentSummary,
@@ -18,6 +19,9 @@ use crate::plain::{Arrival, Evidence, Lookup, Pass, Step, classify_backend, inte
 use crate::scheduler::{Class, Entry};
 use crate::snapshot::{BalancerKey, Snapshot};
 use crate::{DropReason, Event};
+
+/// The longest that the gateway's own queue delay postpones a retry. That measurement may be old.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Whether an incarnation of `endpoint_id` other than the directory's may hold flows.
 fn has_silent_successor(snapshot: &Snapshot, endpoint_id: EndpointId) -> bool {
@@ -353,6 +357,11 @@ impl<'a> Turn<'a> {
                 self.release_lookup_slot(id);
                 self.widen_lookup(id, 2);
             }
+            // Its queries are probably in the gateway's own queues, which a retry would lengthen. With thousands of
+            // candidates each would also look silent.
+            (Step::Retry, Some(lookup))
+                if self.now - lookup.queried_at
+                    < (2 * self.state.scheduler.get_shared_delay()).min(MAX_RETRY_DELAY) => {}
             (Step::Retry, _) => {
                 let (now, (retry_ids, further_count)) =
                     (self.now, lookups.select_retries(self.now, id));
@@ -490,6 +499,9 @@ impl<'a> Turn<'a> {
         {
             lookup.slot = Some((endpoint.get_id(), self.now));
             (self.state.scheduler).acquire_slot(self.now, endpoint.get_id());
+        }
+        if let Some(lookup) = lookups.get_mut(id) {
+            lookup.queried_at = self.now;
         }
         if let Some((lookup_id, segment)) = lookups.add_query(id, endpoint.get_id()) {
             let query = Frame::PlainQuery { lookup_id, segment };

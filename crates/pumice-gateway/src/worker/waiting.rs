@@ -35,6 +35,8 @@ struct DeniedSegment {
     denier_digest: u64,
     /// See [`Lookup::is_denial_final`].
     is_final: bool,
+    /// See [`Lookup::is_postponed`].
+    is_postponed: bool,
     wait: Wait,
 }
 
@@ -111,6 +113,7 @@ impl Turn<'_> {
                 former_holder_id: lookup.former_holder_id,
                 denier_digest: lookup.denier_digest,
                 is_final: lookup.is_denial_final() && !lookup.is_postponed(),
+                is_postponed: lookup.is_postponed(),
                 wait: lookup.silent_id.map_or(Wait::History, Wait::Holder),
             });
             (self.state.waiting.denied).insert(lookup.arrived_at, segment.tuple, entry);
@@ -132,7 +135,8 @@ impl Turn<'_> {
     }
 
     /// Gives the lookup `id` those of `candidate_ids` that it must ask: none if all in lease have already denied
-    /// its segment. Returns `false` if another lookup is asking them about a copy of it.
+    /// its segment. Returns `false` if another lookup is asking them about a copy of it, or if that was postponed
+    /// and the worker is still busy.
     pub(super) fn start_round(&mut self, id: u64, mut candidate_ids: Vec<EndpointId>) -> bool {
         let Some(lookup) = self.state.plain.lookups.get_mut(id) else {
             return true;
@@ -141,6 +145,16 @@ impl Turn<'_> {
         let former_digest = std::mem::take(&mut lookup.is_resumed)
             .then(|| std::mem::take(&mut lookup.denier_digest));
         let (is_final, is_answered) = (lookup.is_denial_final(), lookup.pending_ids.is_empty());
+        let is_copy = |entry: &DeniedSegment| {
+            (entry.sequence, Some(entry.acknowledgment))
+                == (segment.sequence, segment.acknowledgment)
+        };
+        if self.is_busy()
+            && (self.state.waiting.denied.get(&segment.tuple))
+                .is_some_and(|entry| entry.is_postponed && is_copy(entry))
+        {
+            return false;
+        }
         let digest = self.compute_leased_digest(&candidate_ids);
         let is_waiting = is_answered && self.find_final_denials(&segment, digest).is_some();
         let is_denied = is_waiting || former_digest == Some(digest);

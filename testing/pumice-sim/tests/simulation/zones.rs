@@ -461,3 +461,33 @@ fn lost_flows_of_a_zone_do_not_delay_the_recovery_of_live_ones() {
         assert_eq!(error, Some(FlowError::ResetByPeer));
     }
 }
+
+#[test]
+fn queue_that_delays_all_answers_draws_few_retries() {
+    let mut site = ZonalSite::new([100; 3], |_| {});
+    site.cluster.network.is_recording = false;
+    let openers = Vec::from_iter((0..4000).map(|_| {
+        site.cluster.run_for(100);
+        (site.cluster).start_connect(site.zones[0].peer, 0, SERVICE)
+    }));
+    site.cluster.run_for(5 * SECOND);
+    let gateway = site.zones[0].gateways[1];
+    site.route_through(0, gateway);
+    // Returns the number of retries.
+    let send_requests = |cluster: &mut TestCluster, openers: &[End]| {
+        let old_count = cluster.sum_counters().get_event(Event::QueryRetried);
+        for &opener in openers {
+            cluster.send(opener, b"request");
+            cluster.run_for(10_000);
+        }
+        cluster.sum_counters().get_event(Event::QueryRetried) - old_count
+    };
+    assert_eq!(send_requests(&mut site.cluster, &openers[..3000]), 0);
+    let address = site.cluster.get_address(gateway);
+    (site.cluster.network).add_filter(FilterAction::Delay(SECOND * 15 / 100), move |datagram| {
+        datagram.destination == address
+    });
+    send_requests(&mut site.cluster, &openers[3000..3500]);
+    let retry_count = send_requests(&mut site.cluster, &openers[3500..]);
+    assert!(retry_count < 50, "retry_count = {retry_count}");
+}
