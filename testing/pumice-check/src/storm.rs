@@ -38,8 +38,8 @@ pub struct StormReport {
     pub stall_ms: Percentiles,
     /// The same for each class that has a burst, by name.
     pub class_stall_ms: BTreeMap<String, Percentiles>,
-    /// The `reset_ms` of its flows whose backend was dead.
-    pub reset_ms: Percentiles,
+    /// The `reset_wait_ms` of its flows whose backend was dead.
+    pub reset_wait_ms: Percentiles,
     /// The exchanges that met no fault and were due during it, or its first 2 s.
     pub bystander_ms: Percentiles,
     /// CPU time of the surviving gateways above their rate before the fault. `None` if the other
@@ -221,7 +221,7 @@ fn build_storm_report(
                 (name, stalls.get_percentiles())
             })
             .collect(),
-        reset_ms: storm.total.resets.get_percentiles(),
+        reset_wait_ms: storm.total.resets.get_percentiles(),
         bystander_ms,
         gateway_cpu_us_per_flow: compute_excess(&sum_survivors),
         packets_per_flow: compute_excess(&|sample| sample.sent_packets),

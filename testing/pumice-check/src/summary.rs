@@ -169,7 +169,7 @@ impl From<Bin> for [u64; 7] {
 pub(crate) struct BurstSummary {
     pub flow_count: u64,
     pub stalls: Histogram,
-    /// The `reset_ms` samples of the flows whose exchange met a dead backend.
+    /// The `reset_wait_ms` samples of the flows whose exchange met a dead backend.
     pub resets: Histogram,
     /// The earliest and the latest first transmission to a live gateway.
     pub arrivals: Option<(Micros, Micros)>,

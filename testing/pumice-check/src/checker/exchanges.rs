@@ -14,8 +14,8 @@ impl Checker<'_> {
             if let ExchangeKind::Burst(index) = exchange.kind {
                 let arrivals = exchange.first_live_at.map(|at| (at, at));
                 let mut resets = Histogram::default();
-                if let (None, Some((delay, _))) = (exchange.completed_at, self.measure_reset(end)) {
-                    resets.record(delay);
+                if let (None, Some((_, wait))) = (exchange.completed_at, self.measure_reset(end)) {
+                    resets.record(wait);
                 }
                 let burst = BurstSummary {
                     flow_count: 1,

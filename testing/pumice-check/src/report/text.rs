@@ -169,8 +169,12 @@ impl fmt::Display for Report {
                     write_row(formatter, &format!("      {name}"), stalls.format_cells())?;
                 }
             }
-            if storm.reset_ms.count > 0 {
-                write_row(formatter, "    reset", storm.reset_ms.format_cells())?;
+            if storm.reset_wait_ms.count > 0 {
+                write_row(
+                    formatter,
+                    "    reset wait",
+                    storm.reset_wait_ms.format_cells(),
+                )?;
             }
             write_row(
                 formatter,

@@ -374,12 +374,15 @@ fn storm_has_the_reset_delays_of_its_own_flows() {
         completed_at: None,
         ..create_exchange(FLOW, Opener, ExchangeKind::Burst(0), 5 * SECOND)
     });
-    let resets = run.check_split().storm.reset_ms;
-    assert_eq!((resets.count, resets.max), (1, 6000.0));
+    let resets = run.check_split().storm.reset_wait_ms;
+    assert_eq!((resets.count, resets.max), (1, 4000.0));
     run.0.exchanges.last_mut().unwrap().flow = OTHER_FLOW;
     let report = run.check_split();
     assert_eq!(
-        (report.storm.reset_ms.count, report.total.reset_ms.count),
+        (
+            report.storm.reset_wait_ms.count,
+            report.total.reset_ms.count
+        ),
         (0, 1)
     );
 }
