@@ -125,8 +125,6 @@ pub(crate) struct Lookup {
     pub packet: Box<[u8]>,
     pub arrived_at: Instant,
     visited_at: Instant,
-    /// When it last sent a query.
-    pub queried_at: Instant,
     /// The candidate in whose window of the scheduler its first query has a slot, and when that was sent.
     pub slot: Option<(EndpointId, Instant)>,
     /// The endpoint that this gateway took for the holder.
@@ -164,6 +162,8 @@ pub(crate) struct Lookup {
     depth: Depth,
     /// The candidates that it has asked, in all rounds.
     asked_count: u8,
+    /// The ticks since its latest query.
+    query_age_ticks: u8,
     tick_count: u8,
     /// The serial numbers of the lookup itself and of its latest query.
     first_serial: u32,
@@ -183,7 +183,6 @@ impl Lookup {
             packet: packet.into(),
             arrived_at: arrival.time,
             visited_at: now,
-            queried_at: now,
             slot: None,
             former_holder_id,
             returner_id: arrival.returner_id,
@@ -204,6 +203,7 @@ impl Lookup {
             stage: Stage::Searching,
             depth: Depth::Shallow,
             asked_count: 0,
+            query_age_ticks: 0,
             tick_count: 0,
             first_serial: 0,
             last_serial: 0,
@@ -228,6 +228,11 @@ impl Lookup {
     /// another backend, and until that has ended, the client's window is too small for two bytes.
     pub fn is_denial_final(&self) -> bool {
         Packet::parse(&self.packet).is_ok_and(|packet| packet.payload.len() > 1)
+    }
+
+    /// The age of its latest query at a tick, rounded up to ticks.
+    pub fn get_query_age(&self) -> Duration {
+        TICK_INTERVAL * self.query_age_ticks.into()
     }
 
     /// Whether candidates remain that it may not ask yet.
@@ -529,7 +534,7 @@ impl LookupTable {
     pub fn add_query(&mut self, id: u64, endpoint_id: EndpointId) -> Option<(u64, SegmentSummary)> {
         self.next_serial = self.next_serial.wrapping_add(1);
         let (serial, lookup) = (self.next_serial, self.get_mut(id)?);
-        lookup.last_serial = serial;
+        (lookup.last_serial, lookup.query_age_ticks) = (serial, 0);
         if lookup.remaining_ids.is_none() {
             lookup.first_id = Some(endpoint_id);
         }
@@ -649,6 +654,7 @@ impl LookupTable {
             return Step::Drop;
         }
         (lookup.visited_at, lookup.tick_count) = (now, lookup.tick_count + 1);
+        lookup.query_age_ticks = lookup.query_age_ticks.saturating_add(1);
         match lookup.depth {
             Depth::Active(0) => lookup.depth = Depth::Active(1),
             Depth::Active(_) => {

@@ -360,7 +360,7 @@ impl<'a> Turn<'a> {
             // Its queries are probably in the gateway's own queues, which a retry would lengthen. With thousands of
             // candidates each would also look silent.
             (Step::Retry, Some(lookup))
-                if self.now - lookup.queried_at
+                if lookup.get_query_age()
                     < (2 * self.state.scheduler.get_shared_delay()).min(MAX_RETRY_DELAY) => {}
             (Step::Retry, _) => {
                 let (now, (retry_ids, further_count)) =
@@ -499,9 +499,6 @@ impl<'a> Turn<'a> {
         {
             lookup.slot = Some((endpoint.get_id(), self.now));
             (self.state.scheduler).acquire_slot(self.now, endpoint.get_id());
-        }
-        if let Some(lookup) = lookups.get_mut(id) {
-            lookup.queried_at = self.now;
         }
         if let Some((lookup_id, segment)) = lookups.add_query(id, endpoint.get_id()) {
             let query = Frame::PlainQuery { lookup_id, segment };
