@@ -47,6 +47,8 @@ fn run_batch(
 ) -> Duration {
     let (mut query_counts, mut duration) = (HashMap::<Tuple, u32>::new(), Duration::ZERO);
     let mut start = Clock::now();
+    // A worker does the same for a batch from its ring.
+    (batch.iter()).for_each(|packet| gateway.worker.prefetch_plain_packet(packet));
     for packet in batch {
         gateway.worker.handle_plain_packet(gateway.now, packet);
     }

@@ -16,6 +16,8 @@ use crate::draw_scan::{MaxDraws, find_low_draw};
 const PICK_COUNT: u64 = 8;
 /// Bounds the cost of a SYN while nearly every backend is unusable.
 const MAX_SCAN_LENGTH: usize = 256;
+/// A low draw is at most this multiple of the mean with which the heaviest backend wins.
+const LOW_DRAW_RATIO: f64 = 64.0;
 /// The number of values of [`compute_draw`].
 const DRAW_COUNT: f64 = (1u64 << 32) as f64;
 
@@ -62,6 +64,7 @@ pub(crate) struct Balancer {
     has_equal_weights: bool,
     /// For 98% of the flows, a rendezvous score is within this distance of the previous one.
     likely_score_gap: f64,
+    max_low_draw: u32,
 }
 
 impl Balancer {
@@ -70,9 +73,12 @@ impl Balancer {
         backends.sort_unstable_by_key(get_trie_key);
         let mut branches = Vec::with_capacity(backends.len());
         let (root, total_weight) = build_node(&backends, 0, &mut branches);
+        let max_weight = (backends.iter().map(|backend| backend.weight)).fold(0, u32::max);
         Self {
             algorithm,
-            max_weight: (backends.iter().map(|backend| backend.weight)).fold(0, u32::max),
+            max_weight,
+            max_low_draw: (LOW_DRAW_RATIO * f64::from(max_weight) / total_weight as f64
+                * DRAW_COUNT) as u32,
             has_equal_weights: backends
                 .windows(2)
                 .all(|pair| pair[0].weight == pair[1].weight),
@@ -91,7 +97,7 @@ impl Balancer {
     /// The first backend, in an order that depends on `flow_hash`, that `select` accepts.
     pub fn pick<T>(&self, flow_hash: u64, select: impl FnMut(&Backend) -> Option<T>) -> Option<T> {
         if self.algorithm == Algorithm::SourceAffinity {
-            return self.pick_by_rendezvous(flow_hash, f64::MIN, select);
+            return self.pick_by_rendezvous(flow_hash, (f64::MIN, u32::MAX), select);
         }
         let picks =
             (0..PICK_COUNT).filter_map(|index| self.search_tree(mix_bits(flow_hash ^ index)));
@@ -110,12 +116,29 @@ impl Balancer {
         previous_id: Option<EndpointId>,
         select: impl FnMut(&Backend) -> Option<T>,
     ) -> Option<T> {
-        let previous_score = previous_id
+        let previous_score = self.find_score(flow_hash, previous_id);
+        self.pick_by_rendezvous(flow_hash, (previous_score, u32::MAX), select)
+    }
+
+    /// Like [`Self::pick_next`], among the backends whose draw is low. A flow with a high one makes its backend a
+    /// candidate for as large a share of all lookups, for as long as it lives.
+    pub fn pick_next_with_low_draw<T>(
+        &self,
+        flow_hash: u64,
+        previous_id: Option<EndpointId>,
+        select: impl FnMut(&Backend) -> Option<T>,
+    ) -> Option<T> {
+        let previous_score = self.find_score(flow_hash, previous_id);
+        self.pick_by_rendezvous(flow_hash, (previous_score, self.max_low_draw), select)
+    }
+
+    /// The score of `endpoint_id`, or one below any.
+    fn find_score(&self, flow_hash: u64, endpoint_id: Option<EndpointId>) -> f64 {
+        endpoint_id
             .and_then(|id| (self.backends.iter()).find(|backend| backend.endpoint_id == id))
             .map_or(f64::MIN, |backend| {
                 compute_score(draw_uniform(flow_hash, backend), backend)
-            });
-        self.pick_by_rendezvous(flow_hash, previous_score, select)
+            })
     }
 
     /// What the hash of a plain flow covers.
@@ -158,11 +181,11 @@ impl Balancer {
         matches!(self.backends[..], [backend] if backend.endpoint_id == endpoint_id)
     }
 
-    /// The backend with the least score above `previous_score` that `select` accepts.
+    /// The backend with the least score above `previous_score`, and a draw up to `draw_limit`, that `select` accepts.
     fn pick_by_rendezvous<T>(
         &self,
         flow_hash: u64,
-        previous_score: f64,
+        (previous_score, draw_limit): (f64, u32),
         mut select: impl FnMut(&Backend) -> Option<T>,
     ) -> Option<T> {
         // Each new best backend costs a logarithm and a `select`, and a low limit skips most of them.
@@ -173,8 +196,11 @@ impl Balancer {
                 let (mut best, mut start) = (None, 0);
                 // -ln(1 - draw) is at least draw, so most backends lose by one comparison of integers.
                 while let max_draw = (best_score * f64::from(self.max_weight) * DRAW_COUNT) as u32
-                    && let Some(offset) =
-                        find_low_draw(&self.seeds[start..], flow_hash, MaxDraws::Common(max_draw))
+                    && let Some(offset) = find_low_draw(
+                        &self.seeds[start..],
+                        flow_hash,
+                        MaxDraws::Common(max_draw.min(draw_limit)),
+                    )
                 {
                     let backend = &self.backends[start + offset];
                     start += offset + 1;
@@ -289,6 +315,24 @@ mod tests {
                     balancer.pick_next(flow_hash, previous_id, |backend| Some(backend.endpoint_id));
                 assert_eq!(previous_id, Some(backend.endpoint_id));
             }
+        }
+    }
+
+    #[test]
+    fn search_for_a_low_draw_visits_a_bounded_number_of_backends() {
+        let balancer = create_balancer(Algorithm::ConsistentHash, 1..=1500, |_| 100);
+        for flow_hash in (0..500).map(mix_bits) {
+            let mut visit_count = 0;
+            balancer.pick_next_with_low_draw(flow_hash, None, |_| {
+                visit_count += 1;
+                None::<()>
+            });
+            assert!((32..128).contains(&visit_count), "{visit_count}");
+            let select = |backend: &Backend| Some(backend.endpoint_id).filter(|id| id.0 % 3 == 0);
+            assert_eq!(
+                balancer.pick_next_with_low_draw(flow_hash, None, select),
+                balancer.pick_next(flow_hash, None, select)
+            );
         }
     }
 

@@ -38,7 +38,7 @@ implement_shared_integer!(AtomicU64, u64);
 
 /// One cache line of the table. Any of its slots may hold a tuple.
 #[derive(Default)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct HolderBucket<Word> {
     /// Each is a [`HolderEntry`]. At most one has no holder, and records a guess.
     pub entries: [Word; HOLDER_BUCKET_LENGTH],

@@ -110,6 +110,12 @@ impl HolderCache {
         }
     }
 
+    /// Starts to load the bucket of `tuple`.
+    #[inline]
+    pub(crate) fn prefetch_bucket(&self, tuple: &Tuple) {
+        pumice_memory::prefetch::prefetch_value(self.locate_bucket(tuple).0);
+    }
+
     /// Removes the entry of `tuple` if it names `holder_id`.
     pub(crate) fn remove_entry(&self, tuple: &Tuple, holder_id: EndpointId) {
         let (bucket, key) = self.locate_bucket(tuple);

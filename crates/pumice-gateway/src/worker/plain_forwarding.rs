@@ -60,6 +60,13 @@ impl Worker {
         }
     }
 
+    /// Starts to load what [`Self::handle_plain_packet`] needs for `bytes`.
+    pub fn prefetch_plain_packet(&self, bytes: &[u8]) {
+        if let Ok(packet) = Packet::parse(bytes) {
+            self.state.plain.holders.prefetch_bucket(&packet.tuple);
+        }
+    }
+
     /// Passes this turn's IP packets for plain peers to `send`, except those whose deadline has passed. A pause
     /// may come at any time, so it calls `read_clock` just before each packet that has one.
     pub fn drain_plain_packets(

@@ -259,17 +259,17 @@ impl<'a> Turn<'a> {
         })?;
         let kind = balancer.get_hash_kind();
         let flow_hash = self.compute_flow_hashes(tuple)[kind as usize];
-        let (backend, port) = [false, true].into_iter().find_map(|allows_overdue| {
-            balancer.pick_next(flow_hash, rejecter_id, |backend: &Backend| {
-                let endpoint = snapshot
-                    .directory
-                    .get_leased(self.now, backend.endpoint_id)?;
-                // A host's kernel drops a packet that comes from its own address.
-                let is_usable = endpoint.address.ip() != tuple.source.ip
-                    && (allows_overdue || self.now < endpoint.overdue_at.load());
-                is_usable.then_some((endpoint, backend.port))
+        let select = |backend: &Backend| {
+            let endpoint = (snapshot.directory).get_leased(self.now, backend.endpoint_id)?;
+            // A host's kernel drops a packet that comes from its own address.
+            (endpoint.address.ip() != tuple.source.ip).then_some((endpoint, backend.port))
+        };
+        // If nearly all backends are overdue, this gateway is the likelier cause.
+        let (backend, port) = balancer
+            .pick_next_with_low_draw(flow_hash, rejecter_id, |backend| {
+                select(backend).filter(|(endpoint, _)| self.now < endpoint.overdue_at.load())
             })
-        })?;
+            .or_else(|| balancer.pick_next(flow_hash, rejecter_id, select))?;
         let threshold = Threshold {
             service_id,
             kind,
@@ -289,12 +289,7 @@ impl<'a> Turn<'a> {
     /// Records the SYN-ACK of `backend` for a client's `tuple`. A draw of either kind makes the backend a
     /// candidate for it, and that of its placement is low.
     pub(super) fn record_accepted_flow(&self, backend: &Endpoint, tuple: &Tuple) {
-        let balancer = (self.snapshot.policy.find_service(tuple.destination)).and_then(|service| {
-            self.snapshot.balancers.get(&BalancerKey {
-                service_id: service.service_id,
-                is_ipv4: tuple.source.ip.is_ipv4(),
-            })
-        });
+        let balancer = self.find_balancer(tuple);
         let kind = balancer.map_or(FlowHashKind::Tuple, |balancer| balancer.get_hash_kind());
         let draw = compute_draw(
             self.compute_flow_hashes(tuple)[kind as usize],

@@ -141,7 +141,9 @@ impl<'a> Turn<'a> {
 
     /// The best candidate of the preferred class, or else of all.
     fn find_preferred_candidate(&self, tuple: &Tuple) -> Option<EndpointId> {
-        let mut candidates = SmallVec::<[_; 32]>::from_iter(self.iter_candidates(tuple));
+        let mut candidates = SmallVec::<[_; 32]>::new();
+        // `next` would copy the state of the nested iterators for each candidate.
+        (self.iter_candidates(tuple)).for_each(|candidate| candidates.push(candidate));
         let (preferred, balancer) = (self.state.plain.preference.class, self.find_balancer(tuple));
         let is_preferred = |id| {
             (self.snapshot.directory.get_leased(self.now, id)).is_some_and(|backend| {

@@ -279,10 +279,17 @@ fn handle_batch(
     if SendDeadline::is_expired() {
         return;
     }
-    let (mut payloads, mut prefetched_count) = (batch.iter().map(|(_, payload)| payload), 0);
+    let (mut upcoming, mut prefetched_count) = (batch.iter(), 0);
     for (index, (source, payload)) in batch.iter().enumerate() {
         if index == prefetched_count {
-            worker.prefetch_sessions(payloads.by_ref().take(PREFETCH_DATAGRAM_COUNT));
+            let group = upcoming.by_ref().take(PREFETCH_DATAGRAM_COUNT);
+            worker.prefetch_sessions(group.filter_map(|(source, payload)| {
+                let is_plain = has_plain_packets && source.port() == 0;
+                if is_plain {
+                    worker.prefetch_plain_packet(payload);
+                }
+                (!is_plain).then_some(payload)
+            }));
             prefetched_count += PREFETCH_DATAGRAM_COUNT;
         }
         match recoveries {
