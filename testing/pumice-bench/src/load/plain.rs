@@ -119,7 +119,11 @@ impl Endpoints<'_> {
         };
         let expected = self.load.flows.bindings[flow as usize].get_or_init(|| binding);
         assert_eq!(&binding, expected, "flow {flow} has moved");
-        let answer = create_answer(&header, packet, header.flags);
+        let mut answer = create_answer(&header, packet, header.flags);
+        // A real client's next request acknowledges the whole response, and Pumice queries about any other.
+        if underlay.is_some() {
+            answer.sequence = answer.sequence - packet.payload.len() as u32;
+        }
         self.push_answer(side, underlay, packet, &answer, packet.payload);
     }
 
