@@ -126,10 +126,10 @@ impl HolderEntry {
         (index as u32, Self(hash & Self::KEY_MASK))
     }
 
-    /// Whether this is an entry for the tuple of `key`.
+    /// Whether this is an entry for the tuple of `key`, whichever holder either names.
     #[inline(always)]
     pub fn has_key(self, key: Self) -> bool {
-        self.0 & Self::KEY_MASK == key.0 && self.0 != 0
+        (self.0 ^ key.0) & Self::KEY_MASK == 0 && self.0 != 0
     }
 
     /// The entry with this one's key and another holder.
@@ -151,6 +151,20 @@ mod tests {
     use core::sync::atomic::AtomicU64;
 
     use super::*;
+
+    #[test]
+    fn entry_replaces_that_of_its_tuple_and_no_other() {
+        let bucket = HolderBucket::<AtomicU64>::default();
+        let create_entry = |key: u64, id| HolderEntry(key << 32).with_holder(EndpointId(id));
+        for (rotation, (key, id)) in [(1, 1), (2, 1), (2, 1), (1, 2)].into_iter().enumerate() {
+            let entry = create_entry(key, id);
+            bucket.store_entry(bucket.select_index(entry, rotation), entry);
+        }
+        assert_eq!(
+            bucket.entries.map(|slot| slot.get()),
+            [create_entry(1, 2).0, create_entry(2, 1).0, 0, 0]
+        );
+    }
 
     #[test]
     fn flow_gets_one_guess_and_its_bucket_one_in_two_seconds() {
