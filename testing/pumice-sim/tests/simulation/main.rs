@@ -1,6 +1,7 @@
 //! Tests of whole clusters on the virtual clock.
 
 mod affinity_changes;
+mod affinity_costs;
 mod affinity_seeds;
 mod affinity_site;
 mod anycast_paths;
