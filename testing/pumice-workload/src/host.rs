@@ -15,7 +15,7 @@ use self::catch_up::CatchUp;
 use crate::network::{SegmentKey, iter_frames, iter_sessions};
 use crate::{
     Application, EmulatedLink, HostId, IncomingDatagram, OutgoingDatagram, Plan, Progress,
-    StrayDetector, Tally,
+    StrayDetector, Tally, Transport,
 };
 
 /// How long a backlog of input can defer the stack's timers.
@@ -69,7 +69,7 @@ impl std::ops::AddAssign for Traffic {
     }
 }
 
-/// A [`Stack`] between its [`Application`] and its [`EmulatedLink`].
+/// A [`Transport`] between its [`Application`] and its [`EmulatedLink`].
 ///
 /// In each turn, pass the socket's datagrams to [`handle_datagram`](Self::handle_datagram), call
 /// [`handle_timeout`](Self::handle_timeout) if [`get_deadline`](Self::get_deadline) is due, then
@@ -77,7 +77,7 @@ impl std::ops::AddAssign for Traffic {
 pub struct Host<'a> {
     plan: &'a Plan,
     id: HostId,
-    stack: Stack,
+    transport: Transport,
     application: Application<'a>,
     link: EmulatedLink<'a>,
     detector: StrayDetector<'a>,
@@ -135,15 +135,15 @@ impl<'a> Host<'a> {
     pub fn with_stack(
         (plan, tally): (&'a Plan, &'a dyn Tally),
         id: HostId,
-        mut stack: Stack,
+        stack: Stack,
         now: Instant,
     ) -> Self {
         let lifetime = plan.find_lifetime(id.endpoint);
         Self {
             plan,
             id,
-            application: Application::new(plan, tally, id, &mut stack, now),
-            stack,
+            application: Application::new(plan, tally, id, now),
+            transport: Transport::new(plan, id, stack, now),
             link: EmulatedLink::new(plan, id),
             detector: StrayDetector::new(plan, plan.get_socket(id)),
             seed_change_time: (plan.routes)
@@ -170,7 +170,8 @@ impl<'a> Host<'a> {
     /// Starts to load the flows of `datagrams`, unless the link is going to delay them.
     pub fn prefetch_flows<'d>(&self, datagrams: impl Iterator<Item = &'d [u8]>) {
         if self.link.get_delay() == 0 {
-            (self.stack).prefetch_flows(datagrams, |token| self.application.prefetch_flow(token));
+            (self.transport.stack)
+                .prefetch_flows(datagrams, |token| self.application.prefetch_flow(token));
         }
     }
 
@@ -182,7 +183,7 @@ impl<'a> Host<'a> {
             deliver_datagram(
                 self.plan,
                 self.id,
-                &mut self.stack,
+                &mut self.transport,
                 &mut self.application,
                 &self.detector,
                 &mut self.addressed_devices,
@@ -196,7 +197,7 @@ impl<'a> Host<'a> {
         let Self {
             plan,
             id,
-            stack,
+            transport,
             application,
             detector,
             addressed_devices,
@@ -204,17 +205,19 @@ impl<'a> Host<'a> {
         } = self;
         let time = application.get_time(now);
         if time >= self.seed_change_time {
-            stack.set_seeds(now, &plan.get_seeds(time));
+            transport.stack.set_seeds(now, &plan.get_seeds(time));
             self.seed_change_time = plan.routes.get_next_change(time);
         }
         self.link.deliver_due(now, |datagrams| {
             let payloads = datagrams.iter().map(|datagram| datagram.bytes);
-            stack.prefetch_flows(payloads, |token| application.prefetch_flow(token));
+            transport
+                .stack
+                .prefetch_flows(payloads, |token| application.prefetch_flow(token));
             for &datagram in datagrams {
                 deliver_datagram(
                     plan,
                     *id,
-                    stack,
+                    transport,
                     application,
                     detector,
                     addressed_devices,
@@ -223,7 +226,7 @@ impl<'a> Host<'a> {
             }
         });
         if let Some(catch_up) = &mut self.catch_up {
-            let deadlines = [stack.get_deadline(), self.link.get_deadline()];
+            let deadlines = [transport.get_deadline(), self.link.get_deadline()];
             let deadline = deadlines.into_iter().flatten().fold(now, Instant::min);
             let link_delay = Duration::from_micros(self.link.get_delay());
             if catch_up.update(now, deadline, link_delay, self.link.has_due_input(now)) {
@@ -232,11 +235,11 @@ impl<'a> Host<'a> {
         }
         // A late host reads its input first, since that may cancel a timer.
         let is_overdue = |deadline| now - deadline > MAX_TIMER_DEFERRAL;
-        if !self.link.has_due_input(now) || stack.get_deadline().is_some_and(is_overdue) {
-            stack.handle_timeout(now);
+        if !self.link.has_due_input(now) || transport.get_deadline().is_some_and(is_overdue) {
+            transport.handle_timeout(now);
         }
-        application.handle_timeout(now, stack);
-        application.handle_events(now, stack, None);
+        application.handle_timeout(now, transport);
+        application.handle_events(now, transport, None);
     }
 
     /// Passes the datagrams that must leave the socket now to `send`, in batches.
@@ -246,7 +249,7 @@ impl<'a> Host<'a> {
         mut send: impl FnMut(&mut dyn Iterator<Item = OutgoingDatagram<'_>>),
     ) {
         let time = self.application.get_time(now);
-        self.stack.flush(now, |transmits| {
+        self.transport.flush(now, |transmits| {
             send(&mut transmits.filter_map(|transmit| {
                 let packet_count = self.traffic.count_datagram(transmit.bytes);
                 let token = (transmit.traces.first().map(|trace| trace.token))
@@ -293,7 +296,7 @@ impl<'a> Host<'a> {
         (self.traces.iter()).for_each(|(trace, _)| self.application.prefetch_flow(trace.token));
         for (trace, gateway) in self.traces.drain(..) {
             let delay = self.link.get_delay_to(gateway);
-            (self.application).record_transmission(now, &self.stack, trace, gateway, delay);
+            (self.application).record_transmission(now, &self.transport, trace, gateway, delay);
         }
         self.link.send_due(now, send);
         if let Some(event) = self.unreported_event
@@ -307,7 +310,7 @@ impl<'a> Host<'a> {
     /// Returns when the next turn is due even if no datagram arrives.
     pub fn get_deadline(&self) -> Option<Instant> {
         let deadlines = [
-            self.stack.get_deadline(),
+            self.transport.get_deadline(),
             self.application.get_deadline(),
             self.link.get_deadline(),
             self.application.get_instant(self.seed_change_time),
@@ -324,7 +327,7 @@ impl<'a> Host<'a> {
         let live_count = gateways
             .filter(|&&gateway| plan.routes.is_live(gateway, time))
             .count();
-        !is_inside || self.stack.get_status().accepted_gateway_count >= live_count.max(1)
+        !is_inside || self.transport.stack.get_status().accepted_gateway_count >= live_count.max(1)
     }
 
     /// See [`Application::check_settled`].
@@ -345,24 +348,24 @@ impl<'a> Host<'a> {
     /// Records every flow as `outcome` and passes all records to `write_record`. That is
     /// [`Outcome::Open`] at the end of a run and [`Outcome::Died`] at a fault. It sends nothing.
     pub fn finish(&mut self, now: Instant, outcome: Outcome, write_record: impl FnMut(Record)) {
-        (self.application).finish(now, &self.stack, outcome, write_record);
+        (self.application).finish(now, &self.transport, outcome, write_record);
     }
 
     /// Leaves gracefully, after [`finish`](Self::finish). Keep driving the host for about 100 ms
     /// and the round trip, so that its resets and goodbyes are sent.
     pub fn leave(&mut self, now: Instant) {
         self.seed_change_time = NEVER;
-        self.stack.leave(now);
+        self.transport.stack.leave(now);
     }
 
     /// See [`Application::set_reading_paused`].
     pub fn set_reading_paused(&mut self, now: Instant, is_paused: bool) {
-        (self.application).set_reading_paused(now, &mut self.stack, is_paused);
+        (self.application).set_reading_paused(now, &mut self.transport, is_paused);
     }
 
     /// See [`Application::record_closed_window`].
     pub fn record_closed_window(&mut self, now: Instant, session_id: SessionId) {
-        if let Some((_, token)) = self.stack.find_flow(session_id) {
+        if let Some((_, token)) = self.transport.stack.find_flow(session_id) {
             self.application.record_closed_window(now, token);
         }
     }
@@ -380,7 +383,7 @@ impl<'a> Host<'a> {
     /// Returns what the host has sent and received.
     pub fn get_traffic(&self) -> Traffic {
         Traffic {
-            received_segment_count: self.stack.get_status().counters.segment_count,
+            received_segment_count: self.transport.stack.get_status().counters.segment_count,
             overflow_count: self.link.get_overflow_count(),
             inside_bytes: self.link.inside_bytes,
             cross_zone_bytes: self.link.cross_zone_bytes,
@@ -395,32 +398,36 @@ impl<'a> Host<'a> {
 
     /// Returns the stack, for inspection.
     pub fn get_stack(&self) -> &Stack {
-        &self.stack
+        &self.transport.stack
     }
 
     /// Returns the stack, for faults that no scenario has.
     pub fn get_stack_mut(&mut self) -> &mut Stack {
-        &mut self.stack
+        &mut self.transport.stack
     }
 }
 
 impl Traffic {
     /// Counts one sent datagram, and returns the number of inner packets in it.
     fn count_datagram(&mut self, datagram: &[u8]) -> u64 {
-        let (mut packet_count, mut packet_bytes) = (0, 0);
+        let (mut packet_count, mut udp_count, mut packet_bytes) = (0, 0, 0);
         for frame in iter_frames(datagram) {
             self.sent_segment_count += u64::from(matches!(frame, Frame::Packet { .. }));
+            if let Frame::DatagramForward { packet, .. } = frame {
+                udp_count += 1;
+                packet_bytes += packet.len();
+            }
             self.probe_count += u64::from(matches!(frame, Frame::Probe { .. }));
             if let Some(packet) = frame.get_packet() {
                 packet_count += 1;
                 packet_bytes += packet.len();
             }
         }
-        self.packet_count += packet_count;
+        self.packet_count += packet_count + udp_count;
         self.overhead_bytes += UNDERLAY_HEADER_LENGTH
             + (datagram.len() - packet_bytes) as u64
             + packet_count * SESSION_OPTION_LENGTH;
-        packet_count
+        packet_count + udp_count
     }
 }
 
@@ -436,7 +443,7 @@ fn find_addressed_device(addressed_devices: &[(SessionId, u32)], answer: &[u8]) 
 fn deliver_datagram(
     plan: &Plan,
     id: HostId,
-    stack: &mut Stack,
+    transport: &mut Transport,
     application: &mut Application<'_>,
     detector: &StrayDetector<'_>,
     addressed_devices: &mut Vec<(SessionId, u32)>,
@@ -465,19 +472,27 @@ fn deliver_datagram(
     };
     let unknown_keys: Vec<_> = iter_frames(inspected)
         .filter_map(|frame| SegmentKey::from_frame(&frame))
-        .filter(|key| !key.has_flow(stack))
+        .filter(|key| !key.has_flow(&transport.stack))
         .collect();
-    stack.handle_datagram(now, source, bytes);
+    transport.handle_datagram(now, source, bytes);
+    let udp_sessions = Vec::from_iter(transport.drain_unknown_sessions());
+    let stack = &transport.stack;
     let has_session = |session_id| stack.find_flow(session_id).is_some();
     let at = application.get_time(now);
-    for key in unknown_keys.into_iter().filter(|key| !key.has_flow(stack)) {
+    let tcp_sessions = (unknown_keys.into_iter().filter(|key| !key.has_flow(stack)))
+        .map(SegmentKey::get_session_id);
+    for session_id in tcp_sessions.chain(
+        udp_sessions
+            .into_iter()
+            .filter(|_| receiver.role != Role::Device),
+    ) {
         (application.records).push(Record::UnknownSession(UnknownSessionRecord {
             receiver,
-            session: key.get_session_id().0,
+            session: session_id.0,
             at,
         }));
     }
     let strays = detector.find_strays(at, bytes, Some(id.endpoint), has_session);
     application.records.extend(strays.map(Record::Stray));
-    application.handle_events(now, stack, plan.find_gateway(source));
+    application.handle_events(now, transport, plan.find_gateway(source));
 }

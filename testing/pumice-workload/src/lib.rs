@@ -14,13 +14,16 @@ mod network;
 mod plan;
 mod tally;
 mod timeline;
+mod transport;
 
 pub use application::{Application, BURST_LEAD_TIME, Progress};
 pub use host::{Host, Notice, Traffic};
 pub use network::{
     Departure, EmulatedLink, IncomingDatagram, OutgoingDatagram, Routes, StrayDetector,
     is_plain_peer_datagram, iter_frames, iter_sessions, unwrap_plain_packets, wrap_plain_packet,
+    wrap_udp_packet,
 };
 pub use plan::{GatewayAddresses, HostId, LISTEN_PORT, Plan, PlanOptions, SocketId};
 pub use tally::{MemoryTally, Tally, TallyPosition};
 pub use timeline::{Lifetime, Timeline};
+pub use transport::Transport;

@@ -23,7 +23,7 @@ use pumice_check::{
     Direction, Endpoint, FlowId, LinkConditions, Micros, Role, SECOND, Schedule, Steering, Target,
     to_micros,
 };
-use pumice_wire::{Claims, Credential, EndpointId, InnerAddress, ServiceId};
+use pumice_wire::{Claims, Credential, EndpointId, InnerAddress, Protocol, ServiceId};
 
 use crate::{Lifetime, Routes, Timeline};
 
@@ -232,7 +232,9 @@ impl Plan {
             endpoint_id,
             ipv4: Some(address).filter(|_| !is_ipv6),
             ipv6: is_ipv6.then(|| embed_address(address)),
-            services: self.get_service_id(endpoint.target).into_iter().collect(),
+            services: ([Protocol::Tcp, Protocol::Udp].into_iter())
+                .filter_map(|protocol| self.find_service_id(endpoint.target, protocol))
+                .collect(),
         })
     }
 
@@ -260,8 +262,23 @@ impl Plan {
 
     /// Yields the name and the address of each service.
     pub fn iter_services(&self) -> impl Iterator<Item = (String, InnerAddress)> {
-        (0..self.schedule.scenario().cluster.services)
-            .map(|index| (get_service_name(index), self.get_service_address(index)))
+        (0..self.schedule.scenario().cluster.services).map(|index| {
+            (
+                format_service_name(index, Protocol::Tcp),
+                self.get_service_address(index),
+            )
+        })
+    }
+
+    /// Likewise for the UDP services. Each service has one on its address, if the scenario has UDP.
+    pub fn iter_udp_services(&self) -> impl Iterator<Item = (String, InnerAddress)> {
+        let scenario = self.schedule.scenario();
+        (0..scenario.cluster.services * u32::from(scenario.has_udp())).map(|index| {
+            (
+                format_service_name(index, Protocol::Udp),
+                self.get_service_address(index),
+            )
+        })
     }
 
     /// Yields the addresses of the translation pool.
@@ -385,10 +402,11 @@ impl Plan {
         Some(SocketAddr::new(address, LISTEN_PORT).into())
     }
 
-    /// Returns the service that `target` offers, if it is a backend.
-    pub(crate) fn get_service_id(&self, target: Target) -> Option<ServiceId> {
-        let index = self.find_service_index(target)?;
-        Some(ServiceId::from_name(&get_service_name(index)))
+    /// Returns the service that `target` offers for `protocol`, if it is a backend.
+    pub(crate) fn find_service_id(&self, target: Target, protocol: Protocol) -> Option<ServiceId> {
+        let index = (self.find_service_index(target))
+            .filter(|_| protocol.is_tcp() || self.schedule.scenario().has_udp())?;
+        Some(ServiceId::from_name(&format_service_name(index, protocol)))
     }
 
     /// Returns the address of the service with `index`.
@@ -418,8 +436,11 @@ pub(crate) fn get_inside_address(endpoint_id: EndpointId) -> Ipv4Addr {
     add_offset(INSIDE_PREFIX, endpoint_id.0)
 }
 
-fn get_service_name(index: u32) -> String {
-    format!("service-{index}")
+fn format_service_name(index: u32, protocol: Protocol) -> String {
+    match protocol {
+        Protocol::Tcp => format!("service-{index}"),
+        _ => format!("{protocol}-service-{index}"),
+    }
 }
 
 fn embed_address(address: Ipv4Addr) -> Ipv6Addr {

@@ -46,6 +46,25 @@ fn plain_site_passes_and_resets_the_flows_of_its_lost_zone() {
 }
 
 #[test]
+fn udp_flows_keep_their_backends_and_ports_through_every_gateways_death() {
+    if !check_requirements(&["ethtool"]) {
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    run_scenario(
+        directory,
+        include_str!("../../../../scenarios/udp-faults.toml"),
+    );
+    let report = read_json(&directory.join("report.json"));
+    for (class, flow_count) in [("sensor", 300), ("uplink", 100)] {
+        let class = &report["classes"][class];
+        assert_eq!(class["flows"]["swept"], flow_count);
+        assert!(class["recovery_ms"]["count"].as_u64() > Some(0), "{class}");
+    }
+}
+
+#[test]
 fn every_fault_passes_and_the_programs_forward() {
     if !check_requirements(&["ethtool"]) {
         return;

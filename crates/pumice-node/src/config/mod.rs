@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use addresses::{AdminAddress, Prefix};
 pub use admin_token::{AdminToken, AdminTokens};
 pub use common::{CommonSettings, SettingDifference};
-pub use egress::{DestinationConfig, EgressConfig, PrefixList};
+pub use egress::{DestinationConfig, EgressConfig, PrefixList, ProtocolName};
 pub(crate) use failover::check_floating_prefixes;
 pub use failover::{AnnounceConfig, FloatingConfig, check_routing_table};
 pub use plain::PlainConfig;

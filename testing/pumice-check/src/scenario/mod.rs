@@ -55,10 +55,15 @@ impl Scenario {
         Ok(self)
     }
 
+    /// Whether any class is UDP.
+    pub fn has_udp(&self) -> bool {
+        self.flows.iter().any(FlowClass::is_udp)
+    }
+
     /// Returns the outside link of `class`: `[network.outside]` with the class's overrides.
     pub fn get_outside_link(&self, class: &FlowClass) -> LinkConditions {
         LinkConditions {
-            is_plain: class.peer == PeerKind::Plain,
+            is_plain: class.peer == PeerKind::Plain || class.is_udp(),
             min_rto: class.min_rto.map_or(DEFAULT_MIN_RTO, Duration::from),
             ..class.network.apply_to(self.get_default_outside_link())
         }
@@ -226,6 +231,9 @@ pub struct FlowClass {
     /// What the outside end runs.
     #[serde(default, deserialize_with = "deserialize_ignoring_case")]
     pub peer: PeerKind,
+    /// The transport. The outside end of a UDP flow is plain, whatever `peer` says.
+    #[serde(default, deserialize_with = "deserialize_ignoring_case")]
+    pub protocol: FlowProtocol,
     /// A plain peer's shortest retransmission timeout. It has timestamps only with the default.
     pub min_rto: Option<ConfigDuration>,
     /// Long flows, opened evenly. Excludes `rate`.
@@ -273,6 +281,7 @@ impl FlowClass {
     pub fn new(name: impl Into<String>, direction: Direction) -> Self {
         Self {
             peer: PeerKind::Agent,
+            protocol: FlowProtocol::Tcp,
             min_rto: None,
             name: name.into(),
             direction,
@@ -290,6 +299,11 @@ impl FlowClass {
             network: Network::default(),
             allow_refused: false,
         }
+    }
+
+    /// Whether its flows are UDP.
+    pub fn is_udp(&self) -> bool {
+        self.protocol == FlowProtocol::Udp
     }
 
     /// Whether each flow closes after its opening exchange.
@@ -319,6 +333,17 @@ pub enum PeerKind {
     Agent,
     /// Ordinary TCP in IP.
     Plain,
+}
+
+/// The transport of a flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FlowProtocol {
+    /// TCP.
+    #[default]
+    Tcp,
+    /// UDP, to a service with tuple affinity or through an egress rule.
+    Udp,
 }
 
 /// Who sends the request of an exchange.

@@ -224,6 +224,13 @@ fn validate_endpoints(table: &Table, class: &FlowClass, scenario: &Scenario) -> 
         "peer",
         "plain peers need an inbound or outbound class, ECMP steering and IPv4",
     )?;
+    table.require(
+        !class.is_udp() || is_routed && !cluster.group_credential,
+        "protocol",
+        "UDP needs an inbound or outbound class, ECMP steering, IPv4 and no `group_credential`",
+    )?;
+    let is_tcp_key_absent = !class.is_udp() || class.min_rto.is_none();
+    table.require(is_tcp_key_absent, "min_rto", "does not apply to UDP")?;
     let is_applicable = class.min_rto.is_none() || class.peer == super::PeerKind::Plain;
     table.require(is_applicable, "min_rto", "needs `peer = \"plain\"`")?;
     let min_rto_range = ConfigDuration::from(super::DEFAULT_MIN_RTO)..=MAX_MIN_RTO.into();

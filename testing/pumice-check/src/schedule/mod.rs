@@ -78,6 +78,28 @@ impl Initiator {
     }
 }
 
+/// A UDP flow opens elsewhere when it loses an end, and has no backup, so the checker cannot judge such faults.
+fn check_udp_events(scenario: &Scenario, events: &[ScheduledEvent]) -> Result<(), ScenarioError> {
+    let is_refused = |event: &&ScheduledEvent| match &event.operation {
+        Operation::Process { action, target } => {
+            scenario.has_udp()
+                && target.role != crate::Role::Gateway
+                && *action != crate::Action::Add
+        }
+        operation => {
+            operation.is_flow_fault()
+                && (operation.get_flows()).is_some_and(|flows| scenario.flows[flows.class].is_udp())
+        }
+    };
+    match events.iter().find(is_refused) {
+        Some(event) => Err(ScenarioError {
+            key: format!("events[{}].action", event.source_index),
+            cause: "with `protocol = \"udp\"`, only gateways and TCP flows may have faults".into(),
+        }),
+        None => Ok(()),
+    }
+}
+
 #[derive(Clone, Debug)]
 struct ClassSchedule {
     flow_count: u64,
@@ -105,6 +127,7 @@ impl Schedule {
             .collect();
         let flow_counts: Vec<_> = classes.iter().map(|class| class.flow_count).collect();
         let events = expand_events(&scenario, &flow_counts)?;
+        check_udp_events(&scenario, &events)?;
         Ok(Self {
             scenario,
             classes,

@@ -29,6 +29,17 @@ fn example_scenarios_load_and_survive_json() {
 }
 
 #[test]
+fn udp_scenario_refuses_a_backends_fault() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/udp-faults.toml");
+    let mut scenario = Scenario::load(&path).unwrap();
+    let kill = r#"{"at": "1s", "action": "kill", "targets": ["backend:0"]}"#;
+    scenario
+        .events
+        .insert(0, serde_json::from_str(kill).unwrap());
+    assert_eq!(Schedule::new(scenario).unwrap_err().key, "events[0].action");
+}
+
+#[test]
 fn spelling_of_a_file_does_not_change_the_scenario() {
     let clean =
         format!("{SCENARIO}[[events]]\nat = '2s'\naction = 'kill'\ntargets = ['gateway:any']");
@@ -137,6 +148,12 @@ fn bad_values_name_the_file_the_key_and_the_cause() {
             "'4s'\nmin_rto = '1s'",
             "flows[0].min_rto",
             "plain",
+        ),
+        (
+            "\"4s\"",
+            "'4s'\nprotocol = 'UDP'",
+            "flows[0].protocol",
+            "ECMP",
         ),
         (
             "outside.rtt",

@@ -1,11 +1,15 @@
 //! The configuration files of a machine's gateways.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use pumice_check::{Role, Target};
+use pumice_gateway::DatagramService;
 use pumice_node::config::{
-    AdminAddress, EgressConfig, NodeConfig, PlainConfig, Prefix, RouteConfig, ServiceConfig,
+    AdminAddress, EgressConfig, NodeConfig, PlainConfig, Prefix, ProtocolName, RouteConfig,
+    ServiceConfig,
 };
+use pumice_wire::Protocol;
 use pumice_workload::Plan;
 
 use crate::trunk::{PlainRoutes, list_interfaces};
@@ -64,6 +68,21 @@ pub(super) fn write_gateway_config(
             Prefix::try_from(format!("{ip}/{length}")).map_err(anyhow::Error::msg)
         });
         config.egress = vec![EgressConfig::new(inner?, public?)];
+        if plan.schedule.scenario().has_udp() {
+            config.egress[0].protocols =
+                Some([Protocol::Tcp, Protocol::Udp].map(ProtocolName).into());
+        }
+        // No flow may end while it waits for the sweep.
+        let idle_timeout =
+            DatagramService::DEFAULT_IDLE_TIMEOUT.max(Duration::from_micros(plan.get_time_limit()));
+        (config.services).extend(
+            plan.iter_udp_services()
+                .map(|(name, address)| ServiceConfig {
+                    protocol: Protocol::Udp,
+                    idle_timeout: Some(idle_timeout.into()),
+                    ..ServiceConfig::new(name, address.into())
+                }),
+        );
         config.plain = Some(PlainConfig {
             holder_timeout: plan.schedule.scenario().get_user_timeout().into(),
             ..PlainConfig::default()

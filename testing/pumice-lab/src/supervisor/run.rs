@@ -30,6 +30,8 @@ use crate::trunk::{TrunkThread, start_relay};
 const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time for every process to learn when the load starts.
 const START_DELAY: Duration = Duration::from_millis(200);
+/// A new cluster opens no UDP flow until its gateways have listened for a lease.
+const UDP_START_DELAY: Duration = Duration::from_secs(4);
 /// How long every host must stay settled, beyond the round trip, for the run to end. It covers the
 /// age of their statuses.
 const SETTLE_TIME: Micros = 300_000;
@@ -116,7 +118,11 @@ impl<'a> Supervisor<'a> {
             (this.endpoints.values())
                 .all(|slot| slot.check_workers(&this.context, |status| status.is_registered))
         })?;
-        let load_start = (self.context.agreed_start).unwrap_or_else(|| read_clock() + START_DELAY);
+        let delay = match self.context.placement.plan.schedule.scenario().has_udp() {
+            true => UDP_START_DELAY,
+            false => START_DELAY,
+        };
+        let load_start = (self.context.agreed_start).unwrap_or_else(|| read_clock() + delay);
         self.context.load_start = Some(load_start);
         self.send_instruction(Instruction::Start {
             clock_micros: load_start.as_micros(),

@@ -16,8 +16,10 @@ use etherparse::{
 };
 use pumice_check::TrunkUsage;
 use pumice_io::{FrameBuffer, FrameInjector, FrameReceiver, ReceiveBatch, read_clock};
-use pumice_wire::{Instant, Packet};
-use pumice_workload::{is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet};
+use pumice_wire::{Instant, IpPacket, Packet};
+use pumice_workload::{
+    is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet, wrap_udp_packet,
+};
 
 use super::thread::{Forwarder, RECEIVE_BATCH_LENGTH};
 use super::{PlainRoutes, TrunkPacket, TrunkSocket};
@@ -169,19 +171,28 @@ impl Forwarder for OutputAdapter {
         let socket = &mut self.socket;
         let mut datagram = Vec::new();
         self.frame_count += self.receiver.receive_frames(|frame| {
-            if let Some(packet) = parse_frame(frame) {
-                socket.push_packet(packet);
-            } else if let Some(Ok(packet)) = frame.get(Ethernet2Header::LEN..).map(Packet::parse)
-                && let IpAddr::V4(ip) = packet.tuple.destination.ip
-                && let Some(destination) = self.plain_routes.find_socket(ip)
-            {
-                wrap_plain_packet(&packet, &mut datagram);
-                socket.push_packet(TrunkPacket {
-                    source: self.gateway_address,
-                    destination,
-                    payload: &datagram,
-                });
+            let packet = frame.get(Ethernet2Header::LEN..).unwrap_or_default();
+            let destination =
+                IpPacket::parse_quotation(packet)
+                    .ok()
+                    .and_then(|ip| match ip.destination {
+                        IpAddr::V4(ip) => self.plain_routes.find_socket(ip),
+                        IpAddr::V6(_) => None,
+                    });
+            let Some(destination) = destination else {
+                return parse_frame(frame)
+                    .into_iter()
+                    .for_each(|packet| socket.push_packet(packet));
+            };
+            match Packet::parse(packet) {
+                Ok(packet) => wrap_plain_packet(&packet, &mut datagram),
+                Err(_) => datagram = wrap_udp_packet(packet),
             }
+            socket.push_packet(TrunkPacket {
+                source: self.gateway_address,
+                destination,
+                payload: &datagram,
+            });
         }) as u64;
         Ok(Some(socket.send_due(read_clock())))
     }

@@ -6,6 +6,7 @@ use pumice_wire::{Backup, BackupContents, MAX_BACKUP_LENGTH};
 use rand::Rng;
 
 use super::Application;
+use crate::transport::Transport;
 use crate::{Notice, iter_sessions};
 
 impl Application<'_> {
@@ -16,7 +17,7 @@ impl Application<'_> {
             && iter_sessions(datagram).any(|id| self.vanished_sessions.contains(&id.0))
     }
 
-    pub(super) fn apply_due_damage(&mut self, stack: &mut Stack) {
+    pub(super) fn apply_due_damage(&mut self, transport: &mut Transport) {
         while let Some(event) = self.plan.schedule.events().get(self.next_damage_event)
             && event.at <= self.time
         {
@@ -28,17 +29,17 @@ impl Application<'_> {
                 } if sides.contains(self.side) => {
                     let indices = self.find_flows(flows);
                     for &index in &indices {
-                        let handle = self.remove_flow(stack, index, Outcome::Forgotten);
+                        let handle = self.remove_flow(transport, index, Outcome::Forgotten);
                         match sends_reset {
-                            true => stack.abort(self.now, handle),
-                            false => stack.forget(handle),
+                            true => transport.abort(self.now, handle),
+                            false => transport.forget(self.now, handle),
                         }
                     }
                     indices.len()
                 }
                 Operation::DamageBackups { flows, sides, mode } if sides.contains(self.side) => {
                     let indices = self.find_flows(flows);
-                    self.damage_backups(stack, &indices, *mode);
+                    self.damage_backups(&mut transport.stack, &indices, *mode);
                     indices.len()
                 }
                 Operation::Vanish(flows) if self.side == Side::Opener => {
@@ -46,8 +47,8 @@ impl Application<'_> {
                     for &index in &indices {
                         self.vanished_sessions
                             .insert(self.flows[index].identity.session);
-                        let handle = self.remove_flow(stack, index, Outcome::Vanished);
-                        stack.forget(handle);
+                        let handle = self.remove_flow(transport, index, Outcome::Vanished);
+                        transport.forget(self.now, handle);
                     }
                     indices.len()
                 }
@@ -72,11 +73,16 @@ impl Application<'_> {
     fn damage_backups(&mut self, stack: &mut Stack, indices: &[usize], mode: DamageMode) {
         // Each flow gets the backup of the one before it, and the first that of any other flow.
         let first_source = (self.flows.iter().rev()).find(|&(index, flow)| {
-            Some(&index) != indices.first() && flow.established_at.is_some()
+            Some(&index) != indices.first()
+                && flow.established_at.is_some()
+                && flow.handle.to_tcp().is_some()
         });
-        let mut next_backup = first_source.map(|(_, flow)| stack.get_backup(flow.handle).to_vec());
+        let mut next_backup = first_source
+            .and_then(|(_, flow)| Some(stack.get_backup(flow.handle.to_tcp()?).to_vec()));
         for &index in indices {
-            let handle = self.flows[index].handle;
+            let Some(handle) = self.flows[index].handle.to_tcp() else {
+                continue;
+            };
             let original = stack.get_backup(handle).to_vec();
             let damaged = match (mode, next_backup.replace(original.clone())) {
                 (DamageMode::Delete, _) => Vec::new(),

@@ -1,6 +1,5 @@
 //! Requests and responses. Any call here may end its flow, so callers look the index up again.
 
-use pumice_agent::Stack;
 use pumice_check::{
     ExchangeKind, FlowId, IdentityRecord, Micros, Outcome, Record, Side, Sweep, to_micros,
 };
@@ -8,11 +7,12 @@ use pumice_check::{
 use super::flow::Exchange;
 use super::framing::{Format, Item, MessageKind, decode_acceptor, encode_acceptor};
 use super::{Application, TimerKind};
+use crate::transport::Transport;
 
 impl Application<'_> {
     pub(super) fn start_exchange(
         &mut self,
-        stack: &mut Stack,
+        transport: &mut Transport,
         index: usize,
         kind: ExchangeKind,
         scheduled_at: Micros,
@@ -34,11 +34,11 @@ impl Application<'_> {
             acknowledged_at: None,
         });
         flow.unwritten_request_count += 1;
-        self.write_messages(stack, index);
+        self.write_messages(transport, index);
     }
 
     /// Writes the greeting and the due messages, until the send buffer is full.
-    pub(super) fn write_messages(&mut self, stack: &mut Stack, index: usize) {
+    pub(super) fn write_messages(&mut self, transport: &mut Transport, index: usize) {
         let flow = &mut self.flows[index];
         let Some(id) = flow.get_live_id() else {
             return;
@@ -68,10 +68,10 @@ impl Application<'_> {
                 flow.writer.start_message(&format, kind);
             }
             let bytes = (flow.writer).fill_buffer(&format, greeting, &mut self.write_buffer);
-            let completed_kind = match stack.write(flow.handle, bytes) {
+            let completed_kind = match transport.write(flow.handle, bytes) {
                 Ok(0) => return,
                 Ok(length) => flow.writer.advance_offset(length),
-                Err(error) => return self.fail_flow(stack, index, error),
+                Err(error) => return self.fail_flow(transport, index, error),
             };
             if completed_kind == Some(MessageKind::Response) {
                 flow.unanswered_request_count -= 1;
@@ -85,32 +85,34 @@ impl Application<'_> {
     }
 
     /// Reads and verifies all that has arrived.
-    pub(super) fn read_messages(&mut self, stack: &mut Stack, index: usize) {
+    pub(super) fn read_messages(&mut self, transport: &mut Transport, index: usize) {
         let mut buffer = std::mem::take(&mut self.read_buffer);
         while let Some(flow) = self.flows.get(index).filter(|flow| !flow.has_read_end) {
-            match stack.read(flow.handle, &mut buffer) {
+            match transport.read(flow.handle, &mut buffer) {
                 Ok(None) => break,
-                Ok(Some(0)) => self.handle_end_of_stream(stack, index),
-                Ok(Some(length)) => self.handle_bytes(stack, index, &buffer[..length]),
-                Err(error) => self.fail_flow(stack, index, error),
+                Ok(Some(0)) => self.handle_end_of_stream(transport, index),
+                Ok(Some(length)) => self.handle_bytes(transport, index, &buffer[..length]),
+                Err(error) => self.fail_flow(transport, index, error),
             }
         }
         self.read_buffer = buffer;
     }
 
-    fn handle_bytes(&mut self, stack: &mut Stack, index: usize, mut input: &[u8]) {
+    fn handle_bytes(&mut self, transport: &mut Transport, index: usize, mut input: &[u8]) {
         let (schedule, sender) = (&self.plan.schedule, self.side.opposite());
         while let Some(flow) = self.flows.get_mut(index).filter(|_| !input.is_empty()) {
             let format = flow.id.map(|id| Format::new(schedule, id, sender));
             let is_expected = match (flow.reader.read_item(format.as_ref(), &mut input), flow.id) {
                 (None, _) => true,
-                (Some(Item::Greeting(greeting)), _) => self.handle_greeting(stack, index, greeting),
+                (Some(Item::Greeting(greeting)), _) => {
+                    self.handle_greeting(transport, index, greeting)
+                }
                 (Some(Item::Message(MessageKind::Response)), Some(id)) => {
-                    self.handle_response(stack, index, id)
+                    self.handle_response(transport, index, id)
                 }
                 (Some(Item::Message(kind)), Some(id)) => {
                     flow.has_read_sweep_request |= kind == MessageKind::SweepRequest;
-                    self.handle_request(stack, index, id);
+                    self.handle_request(transport, index, id);
                     true
                 }
                 (Some(Item::Mismatch | Item::Message(_)), _) => false,
@@ -123,7 +125,7 @@ impl Application<'_> {
     }
 
     /// Returns whether `greeting` names a flow and an acceptor that belong together.
-    fn handle_greeting(&mut self, stack: &mut Stack, index: usize, greeting: u64) -> bool {
+    fn handle_greeting(&mut self, transport: &mut Transport, index: usize, greeting: u64) -> bool {
         let (plan, flow) = (self.plan, &mut self.flows[index]);
         if let Some(id) = flow.id {
             let acceptor = decode_acceptor(greeting);
@@ -148,24 +150,24 @@ impl Application<'_> {
             return false;
         }
         flow.id = Some(id);
-        self.start_flow_load(stack, index);
+        self.start_flow_load(transport, index);
         plan.is_destination(self.host.endpoint.target, id)
     }
 
-    fn handle_request(&mut self, stack: &mut Stack, index: usize, id: FlowId) {
+    fn handle_request(&mut self, transport: &mut Transport, index: usize, id: FlowId) {
         let flow = &mut self.flows[index];
         flow.unanswered_request_count += 1;
         match to_micros(self.plan.schedule.get_class(id).think_time) {
             0 => {
                 flow.due_response_count += 1;
-                self.write_messages(stack, index);
+                self.write_messages(transport, index);
             }
             think_time => self.set_timer(index, self.time + think_time, TimerKind::Response),
         }
     }
 
     /// Returns whether a request awaited the response.
-    fn handle_response(&mut self, stack: &mut Stack, index: usize, id: FlowId) -> bool {
+    fn handle_response(&mut self, transport: &mut Transport, index: usize, id: FlowId) -> bool {
         let flow = &mut self.flows[index];
         let is_awaited = flow.exchanges.len() > flow.unwritten_request_count as usize;
         let Some(mut exchange) = is_awaited.then(|| flow.exchanges.pop_front()).flatten() else {
@@ -184,13 +186,13 @@ impl Application<'_> {
         }
         if self.plan.schedule.get_class(id).is_short() && flow.exchanges.is_empty() {
             flow.is_shut_down = true;
-            stack.shutdown(flow.handle);
+            transport.shutdown(flow.handle);
         }
         true
     }
 
     /// The initiator of a short flow shuts down after its exchange, and the responder follows.
-    fn handle_end_of_stream(&mut self, stack: &mut Stack, index: usize) {
+    fn handle_end_of_stream(&mut self, transport: &mut Transport, index: usize) {
         let (schedule, flow) = (&self.plan.schedule, &mut self.flows[index]);
         flow.has_read_end = true;
         let is_expected = flow.id.is_some_and(|id| {
@@ -201,10 +203,10 @@ impl Application<'_> {
                 && flow.is_shut_down == (schedule.get_initiator(id) == self.side)
         });
         if !is_expected {
-            let handle = self.remove_flow(stack, index, Outcome::UnexpectedEof);
-            stack.abort(self.now, handle);
+            let handle = self.remove_flow(transport, index, Outcome::UnexpectedEof);
+            transport.abort(self.now, handle);
         } else if !std::mem::replace(&mut flow.is_shut_down, true) {
-            stack.shutdown(flow.handle);
+            transport.shutdown(flow.handle);
         }
     }
 }

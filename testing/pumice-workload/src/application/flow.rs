@@ -13,6 +13,7 @@ use pumice_wire::{EndpointId, InnerAddress, Tuple};
 use super::framing::{Reader, Writer};
 use crate::Routes;
 use crate::plan::shorten_address;
+use crate::transport::Handle;
 
 /// The first transmission, among those of the same bytes, to a gateway that survived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +98,7 @@ impl From<FlowInfo> for Identity {
 
 #[derive(Debug)]
 pub(super) struct Flow {
-    pub handle: pumice_agent::FlowId,
+    pub handle: Handle,
     /// Tells this flow's token from those of earlier flows with the same index.
     pub serial: u32,
     /// An acceptor learns it from the greeting.
@@ -135,12 +136,7 @@ pub(super) struct Flow {
 }
 
 impl Flow {
-    pub fn new(
-        handle: pumice_agent::FlowId,
-        serial: u32,
-        identity: Identity,
-        time: Micros,
-    ) -> Self {
+    pub fn new(handle: Handle, serial: u32, identity: Identity, time: Micros) -> Self {
         Self {
             handle,
             serial,

@@ -1,6 +1,6 @@
 //! Opening, accepting and ending flows.
 
-use pumice_agent::{Event, EventKind, FlowError, Stack};
+use pumice_agent::{EventKind, FlowError};
 use pumice_check::{
     Direction, EndRecord, Endpoint, ExchangeKind, FlowId, Operation, Outcome, Peer, Record, Role,
     SECOND, ScheduledEvent, Side, Target,
@@ -9,20 +9,21 @@ use pumice_wire::{Instant, Tuple};
 
 use super::flow::{Flow, Identity};
 use super::{Application, TimerKind, encode_token};
+use crate::transport::{Event, Handle, Transport};
 
 impl Application<'_> {
     /// Ends every flow with `outcome`, sends nothing, and passes all records to `write_record`.
     pub fn finish(
         &mut self,
         now: Instant,
-        stack: &Stack,
+        transport: &Transport,
         outcome: Outcome,
         mut write_record: impl FnMut(Record),
     ) {
         self.set_time(now);
         for index in 0..self.flows.capacity() {
             if self.flows.contains(index) {
-                self.remove_flow(stack, index, outcome);
+                self.remove_flow(transport, index, outcome);
             }
             self.records.drain(..).for_each(&mut write_record);
         }
@@ -32,26 +33,34 @@ impl Application<'_> {
         self.selections.clear();
     }
 
-    pub(super) fn open_flow(&mut self, stack: &mut Stack, id: FlowId) {
+    pub(super) fn open_flow(&mut self, transport: &mut Transport, id: FlowId) {
         let tuple = Tuple {
             source: self.plan.get_source(self.host.endpoint, id),
             destination: self.plan.get_destination(id, self.time),
         };
         let (identity, serial) = (Identity::new(tuple), self.allocate_serial());
         let token = encode_token(self.flows.vacant_key(), serial);
-        let result = match self.plan.is_emulating_devices(self.host) {
-            true => stack.connect_device(self.now, tuple, token),
-            false => stack.connect(self.now, tuple.source, tuple.destination, token),
+        let stack = &mut transport.stack;
+        let handle = match (
+            self.plan.schedule.get_class(id).is_udp(),
+            self.plan.is_emulating_devices(self.host),
+        ) {
+            (true, _) => transport.connect_udp(self.now, tuple, token),
+            (false, true) => (stack.connect_device(self.now, tuple, token).ok()).map(Handle::Tcp),
+            (false, false) => (stack
+                .connect(self.now, tuple.source, tuple.destination, token)
+                .ok())
+            .map(Handle::Tcp),
         };
-        match result {
-            Ok(handle) => {
+        match handle {
+            Some(handle) => {
                 let flow = Flow::new(handle, serial, identity, self.time);
                 self.flows.insert(Flow {
                     id: Some(id),
                     ..flow
                 });
             }
-            Err(_) => {
+            None => {
                 let endpoint = self.get_recording_endpoint(Some(id));
                 self.records.push(Record::End(EndRecord {
                     flow: Some(id),
@@ -62,13 +71,20 @@ impl Application<'_> {
         }
     }
 
-    pub(super) fn handle_event(&mut self, stack: &mut Stack, event: Event, gateway: Option<u16>) {
+    pub(super) fn handle_event(
+        &mut self,
+        transport: &mut Transport,
+        event: Event,
+        gateway: Option<u16>,
+    ) {
         let index = match event.kind {
             // A driver defers a port to emulate a proxy whose server is down.
-            EventKind::Accepted(_) if stack.is_deferred(event.flow) => {
-                return stack.abort(self.now, event.flow);
+            EventKind::Accepted(_)
+                if (event.flow.to_tcp()).is_some_and(|id| transport.stack.is_deferred(id)) =>
+            {
+                return transport.abort(self.now, event.flow);
             }
-            EventKind::Accepted(_) => self.accept_flow(stack, event.flow),
+            EventKind::Accepted(_) => self.accept_flow(transport, event.flow),
             _ => self.find_index(event.token),
         };
         let Some(index) = index else {
@@ -76,29 +92,29 @@ impl Application<'_> {
         };
         self.settled_index = self.settled_index.min(index);
         if let EventKind::Failed(error) = event.kind {
-            return self.fail_flow(stack, index, error);
+            return self.fail_flow(transport, index, error);
         }
         let flow = &mut self.flows[index];
         flow.path.receive = gateway.unwrap_or(flow.path.receive);
-        self.update_acknowledged(stack, index, self.time);
+        self.update_acknowledged(transport, index, self.time);
         let flow = &self.flows[index];
         match event.kind {
             EventKind::Connected | EventKind::Accepted(_) => {
-                self.establish_flow(stack, index);
-                self.read_messages(stack, index);
+                self.establish_flow(transport, index);
+                self.read_messages(transport, index);
             }
-            EventKind::Readable => self.read_unless_paused(stack, index),
-            EventKind::Writable => self.write_messages(stack, index),
+            EventKind::Readable => self.read_unless_paused(transport, index),
+            EventKind::Writable => self.write_messages(transport, index),
             EventKind::Closed => {
-                self.read_messages(stack, index);
+                self.read_messages(transport, index);
                 if self.flows.contains(index) {
                     self.record_fin_acknowledged(index);
-                    let handle = self.remove_flow(stack, index, Outcome::Closed);
-                    stack.close(self.now, handle);
+                    let handle = self.remove_flow(transport, index, Outcome::Closed);
+                    transport.close(self.now, handle);
                 }
             }
             EventKind::Acknowledged
-                if flow.is_shut_down && !stack.is_awaiting_answer(flow.handle) =>
+                if flow.is_shut_down && !transport.is_awaiting_answer(flow.handle) =>
             {
                 self.record_fin_acknowledged(index);
             }
@@ -106,17 +122,17 @@ impl Application<'_> {
         }
     }
 
-    fn accept_flow(&mut self, stack: &mut Stack, handle: pumice_agent::FlowId) -> Option<usize> {
-        let identity = stack.get_flow_info(handle)?.into();
+    fn accept_flow(&mut self, transport: &mut Transport, handle: Handle) -> Option<usize> {
+        let identity = transport.get_flow_info(handle)?.into();
         let serial = self.allocate_serial();
         let index = self
             .flows
             .insert(Flow::new(handle, serial, identity, self.time));
-        stack.set_token(handle, encode_token(index, serial));
+        transport.set_token(handle, encode_token(index, serial));
         Some(index)
     }
 
-    fn establish_flow(&mut self, stack: &mut Stack, index: usize) {
+    fn establish_flow(&mut self, transport: &mut Transport, index: usize) {
         let flow = &mut self.flows[index];
         flow.established_at = Some(self.time);
         if self.side == Side::Acceptor {
@@ -125,14 +141,14 @@ impl Application<'_> {
         flow.save_path(self.time, true);
         if self.side == Side::Opener {
             flow.identity =
-                (stack.get_flow_info(flow.handle)).map_or(flow.identity, Identity::from);
+                (transport.get_flow_info(flow.handle)).map_or(flow.identity, Identity::from);
             self.progress.established_count += 1;
-            self.start_flow_load(stack, index);
+            self.start_flow_load(transport, index);
         }
     }
 
     /// Starts the load of a flow that has just become both established and known.
-    pub(super) fn start_flow_load(&mut self, stack: &mut Stack, index: usize) {
+    pub(super) fn start_flow_load(&mut self, transport: &mut Transport, index: usize) {
         let flow = &self.flows[index];
         let (Some(id), Some(established_at)) = (flow.id, flow.established_at) else {
             return;
@@ -140,9 +156,9 @@ impl Application<'_> {
         self.offer_to_selections(index);
         if self.plan.schedule.get_initiator(id) == self.side {
             self.schedule_periodic_exchange(index, established_at);
-            self.start_exchange(stack, index, ExchangeKind::Opening, established_at);
+            self.start_exchange(transport, index, ExchangeKind::Opening, established_at);
         } else if self.side == Side::Opener {
-            self.write_messages(stack, index);
+            self.write_messages(transport, index);
         }
     }
 
@@ -153,30 +169,30 @@ impl Application<'_> {
         }
     }
 
-    pub(super) fn fail_flow(&mut self, stack: &mut Stack, index: usize, error: FlowError) {
+    pub(super) fn fail_flow(&mut self, transport: &mut Transport, index: usize, error: FlowError) {
         let outcome = match error {
             FlowError::Refused(_) => Outcome::Refused,
             FlowError::TimedOut => Outcome::TimedOut,
             _ => Outcome::Reset,
         };
-        let handle = self.remove_flow(stack, index, outcome);
-        stack.close(self.now, handle);
+        let handle = self.remove_flow(transport, index, outcome);
+        transport.close(self.now, handle);
     }
 
     /// Records the end of a flow, and returns its handle for the caller to release.
     pub(super) fn remove_flow(
         &mut self,
-        stack: &Stack,
+        transport: &Transport,
         index: usize,
         outcome: Outcome,
-    ) -> pumice_agent::FlowId {
+    ) -> Handle {
         let flow = self.flows.remove(index);
         if let Some(id) = flow.id {
             self.records.extend(flow.exchanges.iter().map(|exchange| {
                 Record::Exchange(flow.build_exchange_record((id, self.side), exchange, None))
             }));
         }
-        let current = stack.get_flow_info(flow.handle).map(Identity::from);
+        let current = transport.get_flow_info(flow.handle).map(Identity::from);
         let end = (self.get_recording_endpoint(flow.id), self.side);
         let record =
             flow.build_end_record(end, self.find_acceptor(&flow), current, outcome, self.time);

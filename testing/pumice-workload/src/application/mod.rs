@@ -1,4 +1,4 @@
-//! The application above one [`Stack`]: it offers the scheduled load and records what it sees.
+//! The application above one [`Transport`]: it offers the scheduled load and records what it sees.
 
 mod damage;
 mod exchange;
@@ -14,7 +14,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use pumice_agent::{Listener, Stack, Trace};
+use pumice_agent::Trace;
 use pumice_check::{
     ExchangeKind, FlowId, LateAcknowledgementRecord, Micros, NEVER, Operation, RECOVERY_BOUND,
     Record, Side,
@@ -28,6 +28,7 @@ use slab::Slab;
 
 use self::flow::{Flow, LiveTransmission};
 use self::selection::Selection;
+use crate::transport::Transport;
 use crate::{HostId, Notice, Plan, Tally};
 
 /// The most opens, and the most timers, of one [`Application::handle_timeout`]. The deadline stays
@@ -119,29 +120,14 @@ pub struct Application<'a> {
 }
 
 impl<'a> Application<'a> {
-    /// Starts the application of `host` on `stack`. It offers no load before
+    /// Starts the application of `host`. It offers no load before
     /// [`start_load`](Self::start_load), and skips what was scheduled before its lifetime.
-    pub fn new(
-        plan: &'a Plan,
-        tally: &'a dyn Tally,
-        host: HostId,
-        stack: &mut Stack,
-        now: Instant,
-    ) -> Self {
+    pub fn new(plan: &'a Plan, tally: &'a dyn Tally, host: HostId, now: Instant) -> Self {
         let HostId { endpoint, .. } = host;
         let lifetime = plan.find_lifetime(endpoint);
         let lifetime_start = lifetime.map_or(0, |lifetime| lifetime.start);
         let first_event =
             (lifetime.and_then(|lifetime| lifetime.start_event)).map_or(0, |event| event + 1);
-        if let Some(address) = plan.find_listen_address(host) {
-            let service = plan.get_service_id(endpoint.target);
-            let listener = Listener {
-                address,
-                service,
-                weight: (plan.schedule.scenario().cluster).get_weight(endpoint.target.index),
-            };
-            (stack.listen(now, listener)).expect("the credential has the plan's claims");
-        }
         // Each flow has one opener, even if this lifetime still runs when its successor is due.
         let successor = pumice_check::Endpoint {
             generation: endpoint.generation + 1,
@@ -215,20 +201,20 @@ impl<'a> Application<'a> {
     }
 
     /// Does a bounded part of the work that is due.
-    pub fn handle_timeout(&mut self, now: Instant, stack: &mut Stack) {
+    pub fn handle_timeout(&mut self, now: Instant, transport: &mut Transport) {
         self.set_time(now);
         if now < self.load_start {
             return;
         }
-        self.apply_due_damage(stack);
-        self.advance_selections(stack);
+        self.apply_due_damage(transport);
+        self.advance_selections(transport);
         for _ in 0..TURN_BUDGET {
             let Some(&Reverse(timer)) = self.timers.peek().filter(|timer| timer.0.at <= self.time)
             else {
                 break;
             };
             self.timers.pop();
-            self.handle_timer(stack, timer);
+            self.handle_timer(transport, timer);
         }
         // A flow that a late host opened now might have no time to finish. It counts as not offered.
         if self.time
@@ -246,7 +232,7 @@ impl<'a> Application<'a> {
                 break;
             };
             if let Some((_, id)) = std::mem::replace(&mut opens.next, opens.rest.next()) {
-                self.open_flow(stack, id);
+                self.open_flow(transport, id);
             }
         }
     }
@@ -259,11 +245,11 @@ impl<'a> Application<'a> {
         }
     }
 
-    /// Acts on the events of `stack`. `gateway` sent the datagram that caused them, if one did.
-    pub fn handle_events(&mut self, now: Instant, stack: &mut Stack, gateway: Option<u16>) {
+    /// Acts on the events of `transport`. `gateway` sent the datagram that caused them, if one did.
+    pub fn handle_events(&mut self, now: Instant, transport: &mut Transport, gateway: Option<u16>) {
         self.set_time(now);
-        while let Some(event) = stack.poll_event() {
-            self.handle_event(stack, event, gateway);
+        while let Some(event) = transport.poll_event() {
+            self.handle_event(transport, event, gateway);
         }
     }
 
@@ -272,7 +258,7 @@ impl<'a> Application<'a> {
     pub fn record_transmission(
         &mut self,
         now: Instant,
-        stack: &Stack,
+        transport: &Transport,
         trace: Trace,
         gateway: u16,
         delay: Micros,
@@ -290,10 +276,10 @@ impl<'a> Application<'a> {
             return;
         }
         // A partial acknowledgement raises no event, but it releases further segments.
-        self.update_acknowledged(stack, index, time);
+        self.update_acknowledged(transport, index, time);
         let flow = &mut self.flows[index];
         if flow.is_fin_acknowledged
-            && let Some(info) = stack.get_flow_info(flow.handle)
+            && let Some(info) = transport.get_flow_info(flow.handle)
         {
             // The answer to an earlier keepalive has raised no event.
             let heard_at =
@@ -332,12 +318,12 @@ impl<'a> Application<'a> {
     }
 
     /// Stops or resumes reading from every flow, so that receive windows close and reopen.
-    pub fn set_reading_paused(&mut self, now: Instant, stack: &mut Stack, is_paused: bool) {
+    pub fn set_reading_paused(&mut self, now: Instant, transport: &mut Transport, is_paused: bool) {
         self.set_time(now);
         self.is_reading_paused = is_paused;
         for index in 0..self.flows.capacity() {
             if (self.flows.get(index)).is_some_and(|flow| flow.established_at.is_some()) {
-                self.read_unless_paused(stack, index);
+                self.read_unless_paused(transport, index);
             }
         }
     }
@@ -353,9 +339,9 @@ impl<'a> Application<'a> {
         }
     }
 
-    fn update_acknowledged(&mut self, stack: &Stack, index: usize, time: Micros) {
+    fn update_acknowledged(&mut self, transport: &Transport, index: usize, time: Micros) {
         let flow = &mut self.flows[index];
-        let first = (stack.get_unacknowledged_length(flow.handle))
+        let first = (transport.get_unacknowledged_length(flow.handle))
             .and_then(|length| flow.update_acknowledged(length, time));
         self.record_if_late(index, first, time);
     }
@@ -393,9 +379,9 @@ impl<'a> Application<'a> {
         }
     }
 
-    fn read_unless_paused(&mut self, stack: &mut Stack, index: usize) {
+    fn read_unless_paused(&mut self, transport: &mut Transport, index: usize) {
         if !self.is_reading_paused {
-            self.read_messages(stack, index);
+            self.read_messages(transport, index);
         }
     }
 
@@ -408,14 +394,14 @@ impl<'a> Application<'a> {
         (self.now, self.time) = (now, self.get_time(now));
     }
 
-    fn handle_timer(&mut self, stack: &mut Stack, Timer { at, token, kind }: Timer) {
+    fn handle_timer(&mut self, transport: &mut Transport, Timer { at, token, kind }: Timer) {
         let Some(index) = self.find_index(token) else {
             return;
         };
         let exchange_kind = match kind {
             TimerKind::Response => {
                 self.flows[index].due_response_count += 1;
-                return self.write_messages(stack, index);
+                return self.write_messages(transport, index);
             }
             TimerKind::Periodic => {
                 self.schedule_periodic_exchange(index, at);
@@ -424,7 +410,7 @@ impl<'a> Application<'a> {
             TimerKind::Burst(event) => ExchangeKind::Burst(event),
             TimerKind::Sweep => ExchangeKind::Sweep,
         };
-        self.start_exchange(stack, index, exchange_kind, at);
+        self.start_exchange(transport, index, exchange_kind, at);
     }
 
     fn set_timer(&mut self, index: usize, at: Micros, kind: TimerKind) {

@@ -3,11 +3,11 @@
 //! A selection scans the flow table in small steps, starting [`LEAD_TIME`] early, so that neither
 //! the burst nor other flows wait for the scan. Flows established behind the scan are added singly.
 
-use pumice_agent::Stack;
 use pumice_check::{Burst, ExchangeKind, Micros, NEVER, Operation, Side};
 use rand::Rng;
 
 use super::{Application, TURN_BUDGET, TimerKind, is_burst};
+use crate::transport::Transport;
 
 /// How long before a burst its flows are selected and its [`Tally`](crate::Tally) is published.
 pub const LEAD_TIME: Micros = 300_000;
@@ -53,7 +53,7 @@ impl<'a> Application<'a> {
         (self.selections.iter().map(Selection::get_deadline)).fold(next, Micros::min)
     }
 
-    pub(super) fn advance_selections(&mut self, stack: &mut Stack) {
+    pub(super) fn advance_selections(&mut self, transport: &mut Transport) {
         while let Some((at, burst)) = self.get_next_selection()
             && at <= self.time + LEAD_TIME
         {
@@ -80,7 +80,7 @@ impl<'a> Application<'a> {
             self.scan_flows(selection);
             selection.get_deadline() > self.time
                 || selection.scan_index.is_some()
-                || self.start_due_exchanges(stack, selection)
+                || self.start_due_exchanges(transport, selection)
         });
         self.selections = selections;
     }
@@ -175,7 +175,11 @@ impl<'a> Application<'a> {
     }
 
     /// Starts the due exchanges of a `via` burst. Returns whether more remain.
-    fn start_due_exchanges(&mut self, stack: &mut Stack, selection: &mut Selection<'_>) -> bool {
+    fn start_due_exchanges(
+        &mut self,
+        transport: &mut Transport,
+        selection: &mut Selection<'_>,
+    ) -> bool {
         let Some((event, burst)) = selection.burst else {
             return true;
         };
@@ -199,8 +203,8 @@ impl<'a> Application<'a> {
         due_tokens
             .clone()
             .for_each(|&token| self.prefetch_flow(token));
-        stack.prefetch_handles(
-            due_tokens.filter_map(|&token| Some(self.flows[self.find_index(token)?].handle)),
+        transport.stack.prefetch_handles(
+            due_tokens.filter_map(|&token| self.flows[self.find_index(token)?].handle.to_tcp()),
         );
         for _ in 0..TURN_BUDGET {
             if selection.started_count == share {
@@ -216,7 +220,7 @@ impl<'a> Application<'a> {
             if let Some(index) = self.find_index(token) {
                 selection.started_count += 1;
                 self.start_exchange(
-                    stack,
+                    transport,
                     index,
                     ExchangeKind::Burst(event as u32),
                     scheduled_at,

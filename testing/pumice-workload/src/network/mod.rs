@@ -14,7 +14,7 @@ use pumice_wire::{Datagram, Frame, Packet, SessionId};
 
 pub use link::{Departure, EmulatedLink, IncomingDatagram, OutgoingDatagram};
 pub(crate) use plain::compute_plain_session_id;
-pub use plain::{is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet};
+pub use plain::{is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet, wrap_udp_packet};
 pub use routes::Routes;
 pub(crate) use segment_key::SegmentKey;
 pub use stray::StrayDetector;
@@ -27,6 +27,9 @@ pub fn iter_sessions(datagram: &[u8]) -> impl Iterator<Item = SessionId> + '_ {
             Some(compute_plain_session_id(
                 pumice_wire::Packet::parse(packet).ok()?.tuple,
             ))
+        }
+        Frame::DatagramForward { packet, .. } | Frame::DatagramHeld { packet, .. } => {
+            Some(crate::transport::parse_udp_packet(packet)?.0.0.session_id)
         }
         _ => frame.peek_session_id(),
     })

@@ -7,8 +7,8 @@ use std::borrow::Cow;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     Datagram, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, FlowHashKind, Frame,
-    HEADER_LENGTH, LinkToken, Packet, PacketBuilder, PlainOffer, ServiceId, SessionId, TcpFlags,
-    Threshold, Tuple, hash_tuple,
+    HEADER_LENGTH, LinkToken, Packet, PacketBuilder, PacketInfo, PlainOffer, ServiceId, SessionId,
+    TcpFlags, Threshold, Tuple, hash_tuple,
 };
 
 /// The packets that the peer puts on its link for `datagram`. What it returns or rejects becomes an RST.
@@ -17,7 +17,7 @@ pub fn unwrap_plain_packets(datagram: &[u8]) -> impl Iterator<Item = Cow<'_, [u8
         .into_iter()
         .flat_map(|datagram| datagram.iter_frames());
     frames.filter_map(|frame| match frame.ok()? {
-        Frame::Plain { packet, .. } => Some(packet.into()),
+        Frame::Plain { packet, .. } | Frame::DatagramForward { packet, .. } => Some(packet.into()),
         Frame::PlainReturn { packet, .. } | Frame::PlainReject { packet, .. } => {
             let packet = Packet::parse(packet).ok()?;
             let reset = packet.parse_header().ok()?.build_reset_reply()?;
@@ -51,6 +51,22 @@ pub fn wrap_plain_packet(packet: &Packet<'_>, datagram: &mut Vec<u8>) {
             packet,
         },
     };
+    write_datagram(&frame, datagram);
+}
+
+/// The datagram that stands for a UDP `packet`, to or from the peer.
+pub fn wrap_udp_packet(packet: &[u8]) -> Vec<u8> {
+    let frame = Frame::DatagramForward {
+        token: LinkToken::default(),
+        info: PacketInfo::default(),
+        packet,
+    };
+    let mut datagram = Vec::new();
+    write_datagram(&frame, &mut datagram);
+    datagram
+}
+
+fn write_datagram(frame: &Frame<'_>, datagram: &mut Vec<u8>) {
     let header = DatagramHeader {
         flags: DatagramFlags::UNBUNDLED,
         ..DatagramHeader::default()
@@ -80,6 +96,7 @@ pub fn is_plain_peer_datagram(datagram: &[u8]) -> bool {
             && matches!(
                 datagram.iter_frames().next(),
                 Some(Ok(Frame::Plain { .. }
+                    | Frame::DatagramForward { .. }
                     | Frame::PlainReturn { .. }
                     | Frame::PlainReject { .. }))
             )
