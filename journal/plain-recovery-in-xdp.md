@@ -82,7 +82,7 @@ Each commit ran its own lab, and only the newer one counts a payload at another 
 
 **Every target that these runs test is missed.**
 
-- **`storm-plain` is slower than in 0.3.1.** The median p99.9 rose from 950 to 1,286 ms (target 400), and the median of the longest recovery from 735 to 1,237 (target 250). The ranges overlap only through the first turn of 0.3.1, which waited most for the host. The host's delays may explain a part, but the newer commit's turn with the least of them took 1,286 ms, and endpoints sent 5.2 to 5.3 packets a flow in every turn, against 4.4 to 4.6. The cause was not traced.
+- **`storm-plain` is slower than in 0.3.1.** The median p99.9 rose from 950 to 1,286 ms (target 400), and the median of the longest recovery from 735 to 1,237 (target 250). The ranges overlap only through the first turn of 0.3.1, which waited most for the host. The host's delays may explain a part, but the newer commit's turn with the least of them took 1,286 ms, and endpoints sent 5.2 to 5.3 packets a flow in every turn, against 4.4 to 4.6. [A later entry](plain-storm-queries.md) traces it.
 - The push storm's longest stall halved, from 1,839 to 900 ms (target 500), and the ranges are disjoint. The generator was up to 231 ms late, against 18.
 - In `storm-plain-per-core` the longest stall fell from 527 to 397 ms, with disjoint ranges. The CPU time for a flow has one sample, 6.9 µs (target 5), which shows no gain.
 - Each violation was one short flow whose acceptor waited for an acknowledgment. In `storm-plain` it was a server of the class `payment`, for 2,432 ms with 0.3.1 and 2,469 ms with `e5aee2cf`. In the push storm it was a backend, for 3,601 ms. None was traced.
@@ -112,7 +112,7 @@ All three are in 0.3.1, and all were entries that nobody had claimed.
 - An entry outlived its connection, and the client reused the port through another gateway.
 - An entry named an identifier, and so also its successor on another host.
 
-For the last two, a payload now needs an acknowledgment near the entry's sequence tag, which includes the incarnation. A connection within that window, one in 963, still passes. Raising the tag by the peer's own ACKs would allow a narrower window, but the tag is also evidence for an RST, so only the holder's segments and claims set it.
+For the last two, a payload now needs an acknowledgment near the entry's sequence tag, which includes the incarnation. A connection within that window, one in 963, still passed, until [the tag became exact](stale-holder-entries.md). Raising the tag by the peer's own ACKs would allow a narrower window, but the tag is also evidence for an RST, so only the holder's segments and claims set it.
 
 ## The verifier
 
