@@ -147,7 +147,8 @@ pub struct Load {
     data_address: SocketAddrV4,
     /// Absent unless the contender is Pumice.
     control_address: Option<SocketAddrV4>,
-    backends: Vec<(ScriptedBackend, Mutex<LeaseNonce>)>,
+    /// Each with its latest nonce, and whether its heartbeat awaits acceptance.
+    backends: Vec<(ScriptedBackend, Mutex<(LeaseNonce, bool)>)>,
     flows: Flows,
     lanes: Vec<Lane>,
     /// Whether the contender terminates TCP, and so leaves checksums to the device.

@@ -136,10 +136,13 @@ impl<'a> Generator<'a> {
         if *count < self.start.elapsed().as_micros() * load.backends.len() as u128 / 1_000_000
             && load.open_heartbeat_count.load(Relaxed) < MAX_OPEN_HEARTBEAT_COUNT
         {
-            load.open_heartbeat_count.fetch_add(1, Relaxed);
             let index = *count as usize % load.backends.len();
-            let (backend, nonce) = &load.backends[index];
-            let heartbeat = backend.encode_heartbeat(*nonce.lock().unwrap(), false);
+            let (backend, lease) = &load.backends[index];
+            let (nonce, is_open) = &mut *lease.lock().unwrap();
+            if !std::mem::replace(is_open, true) {
+                load.open_heartbeat_count.fetch_add(1, Relaxed);
+            }
+            let heartbeat = backend.encode_heartbeat(*nonce, false);
             let source = get_backend_address(index as u16 + 1);
             self.endpoints.queues[Side::Inside as usize].push(source, control_address, &heartbeat);
             *count += 1;
@@ -328,17 +331,18 @@ impl Endpoints<'_> {
 
     fn handle_control_frame(&mut self, arrival: &Arrival<'_>, frame: &Frame<'_>) {
         let backend_number = get_backend_number(arrival.destination).unwrap();
-        let (backend, nonce) = &self.load.backends[usize::from(backend_number) - 1];
+        let (backend, lease) = &self.load.backends[usize::from(backend_number) - 1];
         match *frame {
             Frame::HeartbeatAck { mut body } => {
                 let ack = HeartbeatAck::read(&mut body).unwrap();
-                *nonce.lock().unwrap() = ack.nonce;
+                let (nonce, is_open) = &mut *lease.lock().unwrap();
+                *nonce = ack.nonce;
                 // A gateway may challenge all backends at once, and so many answers would overflow
                 // its ring. The backend's next heartbeat answers instead, within the window.
-                if ack.echoed_uptime_millis == 0 {
+                if ack.echoed_uptime_millis == 0 && !*is_open {
                     return;
                 }
-                if ack.verdict == Verdict::Accepted {
+                if ack.verdict == Verdict::Accepted && std::mem::take(is_open) {
                     self.load.open_heartbeat_count.fetch_sub(1, Relaxed);
                 }
             }
