@@ -27,6 +27,8 @@ pub(crate) struct Backend {
     pub port: u16,
     /// Above 0.
     pub weight: u32,
+    /// `weight` before the scaling for zones. The gateways of the backend's own zone place flows in this proportion.
+    pub unscaled_weight: u32,
 }
 
 /// The branch between two neighbouring backends.
@@ -61,6 +63,8 @@ pub(crate) struct Balancer {
     branches: Vec<Branch>,
     root: Node,
     max_weight: u32,
+    max_unscaled_weight: u32,
+    /// Whether all backends have the same `unscaled_weight`.
     has_equal_weights: bool,
     /// For 98% of the flows, a rendezvous score is within this distance of the previous one.
     likely_score_gap: f64,
@@ -79,9 +83,10 @@ impl Balancer {
             max_weight,
             max_low_draw: (LOW_DRAW_RATIO * f64::from(max_weight) / total_weight as f64
                 * DRAW_COUNT) as u32,
+            max_unscaled_weight: (backends.iter().map(|own| own.unscaled_weight)).fold(0, u32::max),
             has_equal_weights: backends
                 .windows(2)
-                .all(|pair| pair[0].weight == pair[1].weight),
+                .all(|pair| pair[0].unscaled_weight == pair[1].unscaled_weight),
             seeds: (backends
                 .iter()
                 .map(|backend| DrawSeed::new(backend.endpoint_id)))
@@ -149,7 +154,7 @@ impl Balancer {
         }
     }
 
-    /// The result of [`Candidate::invert_weight`] for `endpoint_id`. One that takes no new flows counts with the
+    /// The result of [`Candidate::invert_weight`] for the `unscaled_weight` of `endpoint_id`. One that takes no new flows counts with the
     /// highest weight.
     pub fn get_inverse_weight(&self, endpoint_id: EndpointId) -> u16 {
         let backends = if self.has_equal_weights {
@@ -158,7 +163,9 @@ impl Balancer {
             &self.backends
         };
         match backends.binary_search_by_key(&compute_trie_key(endpoint_id), get_trie_key) {
-            Ok(index) => Candidate::invert_weight(backends[index].weight, self.max_weight),
+            Ok(index) => {
+                Candidate::invert_weight(backends[index].unscaled_weight, self.max_unscaled_weight)
+            }
             Err(_) => Candidate::MIN_INVERSE_WEIGHT,
         }
     }
@@ -291,6 +298,7 @@ mod tests {
             endpoint_id: EndpointId(id),
             port: 80,
             weight: get_weight(id),
+            unscaled_weight: get_weight(id),
         };
         Balancer::new(ids.map(create_backend).collect(), algorithm)
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use pumice_wire::{
-    BackendList, Claims, DatagramTable, EndpointId, FlowHashKind, FlowKey, InnerAddress, Instant,
-    ListedBackend, Protocol, ServiceRoute, derive_datagram_seed, hash_inner_prefix,
+    BackendList, Candidate, Claims, DatagramTable, EndpointId, FlowHashKind, FlowKey, InnerAddress,
+    Instant, ListedBackend, Protocol, ServiceRoute, derive_datagram_seed, hash_inner_prefix,
     hash_service_address, hash_tuple,
 };
 
@@ -141,13 +141,14 @@ fn store_backends(
 ) -> Option<BackendList> {
     let backends = Some(balancer.get_backends())
         .filter(|all| all.len() <= pumice_wire::MAX_LISTED_BACKEND_COUNT)?;
+    let max_weight = backends.iter().map(|own| own.weight).fold(0, u32::max);
     let listed_backends = Vec::from_iter(backends.iter().map(|backend| {
         let endpoint = directory.get(backend.endpoint_id);
         let overdue_at = endpoint.map_or(Instant::ZERO, |own| own.overdue_at.load());
         ListedBackend {
             endpoint_id: backend.endpoint_id,
             port: backend.port,
-            inverse_weight: balancer.get_inverse_weight(backend.endpoint_id),
+            inverse_weight: Candidate::invert_weight(backend.weight, max_weight),
             overdue_nanos: overdue_at.as_micros().saturating_mul(1000),
         }
     }));
@@ -189,6 +190,7 @@ mod tests {
                     endpoint_id: EndpointId(number),
                     port: 1000 + number as u16,
                     weight,
+                    unscaled_weight: weight,
                 });
                 let balancer = Balancer::new(backends.collect(), Algorithm::default());
                 let list = store_backends(table, (true, 5), &balancer, &Directory::default());

@@ -6,9 +6,7 @@
 use std::collections::VecDeque;
 
 /// A lookup asks this many candidates without a slot: the best two of each of three zones, and one more.
-const SHALLOW_CANDIDATE_COUNT: u8 = 7;
-/// The same while other work waits for the worker: the best of each zone.
-const BUSY_SHALLOW_CANDIDATE_COUNT: u8 = 4;
+pub(super) const SHALLOW_CANDIDATE_COUNT: u8 = 7;
 /// These have about 2,000 queries outstanding, which a slow worker handles within the scheduler's target delay.
 const MAX_ACTIVE_COUNT: usize = 128;
 /// The same while other work waits for the worker. The answers to deep searches would take all of its time.
@@ -84,14 +82,6 @@ impl DeepSearches {
     /// Removes the oldest queued id, if it can have a slot. Its lookup may have ended.
     pub fn poll_queued_id(&mut self, is_busy: bool) -> Option<u64> {
         (self.can_start(is_busy)).then(|| self.queued_ids.pop_front())?
-    }
-}
-
-/// How many candidates a lookup may ask without a slot.
-pub(super) fn get_shallow_count(is_busy: bool) -> u8 {
-    match is_busy {
-        true => BUSY_SHALLOW_CANDIDATE_COUNT,
-        false => SHALLOW_CANDIDATE_COUNT,
     }
 }
 

@@ -18,7 +18,7 @@ use pumice_wire::{
 };
 use slab::Slab;
 
-use super::deep_searches::{DeepSearches, Depth, get_shallow_count};
+use super::deep_searches::{DeepSearches, Depth, SHALLOW_CANDIDATE_COUNT};
 use crate::DropReason;
 use crate::directory::Endpoint;
 
@@ -381,7 +381,7 @@ impl LookupTable {
             return false;
         };
         if matches!(lookup.depth, Depth::Shallow | Depth::Postponed)
-            && (lookup.asked_count >= get_shallow_count(is_busy) || lookup.is_remembered)
+            && (lookup.asked_count >= SHALLOW_CANDIDATE_COUNT || lookup.is_remembered)
         {
             lookup.depth =
                 (self.deep_searches).request_slot(id, is_busy, lookup.stage == Stage::Searching);

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,9 +10,10 @@ use pumice_agent::{AgentState, FlowError};
 use pumice_check::Micros;
 use pumice_gateway::{Algorithm, Event};
 use pumice_sim::{
-    Connection, End, FilterAction, ProcessId, Processor, RuleId, SECOND, SERVICE, TestCluster,
+    BACKEND_PORT, Connection, End, FilterAction, ProcessId, Processor, RuleId, SECOND, SERVICE,
+    TestCluster,
 };
-use pumice_wire::{EvictionTarget, ZoneId};
+use pumice_wire::{EvictionTarget, InnerAddress, ZoneId};
 
 use crate::fixtures::{Router, assert_no_reset, exchange_all, open_flows};
 
@@ -395,7 +396,28 @@ fn recovery_asks_its_own_zone_first_and_then_the_best_of_each_other_one() {
 
 #[test]
 fn storm_from_another_zone_soon_costs_one_query_for_each_flow() {
+    assert_one_query_for_each_flow(ZonalSite::new([12; 3], |_| {}));
+}
+
+#[test]
+fn lookup_ranks_the_backends_of_another_zone_by_their_weights() {
     let mut site = ZonalSite::new([12; 3], |_| {});
+    for zone in &site.zones {
+        for (&backend, weight) in zone.backends.iter().zip([2, 4, 2, 1].into_iter().cycle()) {
+            let address = InnerAddress {
+                ip: Ipv4Addr::UNSPECIFIED.into(),
+                port: BACKEND_PORT,
+            };
+            (site.cluster)
+                .update_stack(backend, |stack, now| stack.set_weight(now, address, weight));
+        }
+    }
+    site.cluster.run_for(2 * SECOND);
+    assert_one_query_for_each_flow(site);
+}
+
+/// Moves one zone's flows to a gateway of another, and counts the queries for the second half.
+fn assert_one_query_for_each_flow(mut site: ZonalSite) {
     let flows = [0, 1, 2].map(|index| site.open_plain_flows(index, 5 * FLOW_COUNT));
     site.cluster.run_for(2 * SECOND);
     site.route_through(0, site.zones[1].gateways[1]);

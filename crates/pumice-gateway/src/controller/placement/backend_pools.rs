@@ -96,10 +96,12 @@ impl Pool {
                 self.is_ramping = true;
                 factor = factor.min(1.0) * age_micros as f64 / ramp_micros as f64;
             }
+            let weight = ((f64::from(member.offer.weight) * factor * WEIGHT_SCALE) as u32).max(1);
             backends.push(Backend {
                 endpoint_id,
                 port: member.offer.port,
-                weight: ((f64::from(member.offer.weight) * factor * WEIGHT_SCALE) as u32).max(1),
+                weight,
+                unscaled_weight: weight,
             });
             zones.push(member.zone);
         }

@@ -100,6 +100,7 @@ mod tests {
             endpoint_id: EndpointId(id),
             port: 80,
             weight: 256,
+            unscaled_weight: 256,
         }));
         ZoneShares::new(ZoneId(own_zone), iter_zones(peer_counts))
             .scale_weights(&mut backends, &zones);
