@@ -26,3 +26,5 @@ One machine carries either the flows, or the rate of a fifth of the quarter, or 
 3. what a gateway then needs in CPU and memory.
 
 The smallest cluster that has carried this load is that of [the last runs](storm-phases.md): 40 VMs of 4 cores and 22 of 8.
+
+The third run's VMs lost twice as much time to their hosts as the second's, so it could not show what weighted ranking gains. The fourth starts five spare gateway VMs, and leaves out the five that lose the most in a first test.
