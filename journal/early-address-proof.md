@@ -1,6 +1,6 @@
 # A proof of address in the first resend
 
-**Not built.** This file has the design and its analysis, so that an implementation can start from them.
+The first design could be replayed, and was not built. [The second](#binding-the-proof-to-its-segment) is in the product.
 
 ## Problem
 
@@ -39,3 +39,29 @@ The second form is safe, but a needless timeout still costs a migration behind a
 
 A device that compares the address hashes of two gateways knows whether its NAT has a port for each. Only those devices would send the proof, and they migrate at each move anyway, so they could raise the counter at once.
 That comparison costs one keepalive to a second gateway after each change of network.
+
+## Binding the proof to its segment
+
+The flow already has a number that both ends know and that never returns: the sequence number. The tag covers that of the device's oldest unacknowledged segment, and the holder takes the move only while it still expects that segment, and only from the counter in the tag.
+
+| replay | result |
+|---|---|
+| from another IP address | The gateway challenges it. |
+| after the original | The holder has acknowledged the segment, or has the next counter. |
+| of a proof that was lost, or that the NAT did not need | It expires with the segment's delivery by any path, so within the failover. |
+| from another port, ahead of the original | The flow moves. But the ACK that the device awaits then goes there too, so its next resend is challenged and moves the flow back. |
+
+No proof in one message can close the last row, since the device does not know its port. It needs a sender that reads the flow as it passes and shares its IP address. One that can also forge a datagram to the device could already forward a challenge, with the same result.
+
+The same condition solves the counter. If the holder has moved the flow, its first ACK of the segment has the new counter, so the device cannot end its wait without learning it. If it has not, the counter never changed, so a NAT with one mapping and a needless timeout cost no migration.
+A challenge during that wait skips one counter, so that none names two addresses. The device need not know its kind of NAT, and no keepalive to a second gateway was needed.
+
+The move is a frame of its own, since a holder of 0.3.1 would store a `Repair` without the condition. It skips that frame, and a challenge follows after 200 ms.
+
+| stall p99.9, ms; gateway µs a flow | with a challenge | with the proof | without a NAT |
+|---|---|---|---|
+| 25,000 flows on one core of a busy machine, single runs | 635; 21.6, and 557; 20.3 | 369; 14.7, and 334; 14.0 | 241; 10.8 |
+| `storm-nat`, the median of three runs alternating with 0.3.1 | 1,045; 34.1 | 569; 19.6 | 396; 13.8 |
+
+**Not covered.** The XDP program opens the holder's answer itself, so the worker never sees the nonce, and challenges. Keeping such misses from the program would slow the storms of the more common NAT with one mapping.
+A flow that moves without a timeout, as in a drain, is challenged too. Neither has been measured.

@@ -230,6 +230,12 @@ fn known_issue_resend_is_prompt_after_an_outage_with_long_delays() {
     assert_seeds_pass(&[810_354_887]);
 }
 
+#[test]
+#[should_panic(expected = "P4 at")]
+fn known_issue_acks_leave_a_dead_gateway_within_2_s() {
+    assert_seeds_pass(&[2_710_001_472, 2_000_690_005_671]);
+}
+
 /// Every gateway settles on the older process of one identity, and no promise fails.
 fn assert_older_process_wins(seed: u64) {
     let mut failures = run_seed(seed).failures;
