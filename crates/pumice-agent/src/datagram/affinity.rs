@@ -54,7 +54,7 @@ impl TupleAffinity {
                 state: self.records.get_state(&tuple, service_id),
                 reservation: 0,
             };
-            return uplink.cluster.link.push_answer(arrival.sender, &answer);
+            return uplink.cluster.link.push_frame(arrival.sender, &answer);
         };
         let request = Request {
             arrived_at: uplink.now,
@@ -95,7 +95,7 @@ impl TupleAffinity {
             state,
             reservation,
         };
-        uplink.cluster.link.push_answer(request.sender, &answer);
+        uplink.cluster.link.push_frame(request.sender, &answer);
     }
 
     /// Call it after a gateway has accepted a heartbeat.

@@ -608,7 +608,7 @@ impl DatagramTable {
                     state: self.get_connection_state(uplink, &tuple, service_id, id),
                     reservation: 0,
                 };
-                uplink.cluster.link.push_answer(arrival.sender, &answer);
+                uplink.cluster.link.push_frame(arrival.sender, &answer);
             }
             Frame::DatagramQuery {
                 lookup_id,

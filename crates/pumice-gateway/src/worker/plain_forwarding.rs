@@ -64,6 +64,10 @@ impl Worker {
     pub fn prefetch_plain_packet(&self, bytes: &[u8]) {
         if let Ok(packet) = Packet::parse(bytes) {
             self.state.plain.holders.prefetch_bucket(&packet.tuple);
+        } else if let Some(holders) = &self.state.datagrams.holders
+            && let Ok(packet) = pumice_wire::DatagramPacket::parse_udp(bytes)
+        {
+            holders.prefetch_bucket(&packet.flow.tuple);
         }
     }
 
