@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pumice::RefuseReason;
 use pumice_gateway::Algorithm;
-use pumice_testbed::wait_until;
+use pumice_testbed::{wait_for_value, wait_until};
 
 use super::load::Flow;
 use super::{Site, count_flows, start_site};
@@ -74,7 +74,10 @@ fn source_affinity_keeps_each_source_on_one_backend() {
         };
         Vec::from_iter((1..=100).map(get_backend_id))
     };
-    let mapping = map_sources(&site);
+    // The gateway that `roll_out` has just started may still lack a backend's offer.
+    let mapping = wait_for_value("a mapping that repeats", || {
+        Some(map_sources(&site)).filter(|mapping| *mapping == map_sources(&site))
+    });
     assert!((1..=3).all(|id| mapping.contains(&id)), "{mapping:?}");
     site.replace_last_gateway();
     wait_until("the same mapping", || map_sources(&site) == mapping);
