@@ -291,7 +291,7 @@ impl Agent {
         mut reason: RejectReason,
     ) {
         if self.get_pending_cookie(id).is_some()
-            && (reason == RejectReason::NotListening || !self.has_own_cookie(now, id.index))
+            && (reason != RejectReason::Overloaded || !self.has_own_cookie(now, id.index))
         {
             if self.try_hand_over(now, id, reason) {
                 return;

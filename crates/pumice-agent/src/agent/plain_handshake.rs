@@ -117,8 +117,15 @@ impl Agent {
         // A refusal frees its handshake at once.
         let may_refuse = self.plain.refusing_ports.contains(&offer.port);
         let handshake_count = self.plain.handshake_count / if may_refuse { 2 } else { 1 };
+        let local_tuple = Tuple {
+            source: local_address,
+            ..outer_tuple
+        };
+        // The transport may also refuse a second flow from the address and port of an established one.
         // A cookie's final ACK returns through a gateway, which an emulated peer lacks.
-        if (needs_cookie || self.is_cookie_required(handshake_count)) && !self.config.is_plain_peer
+        if (needs_cookie || self.is_cookie_required(handshake_count))
+            && !self.config.is_plain_peer
+            && !self.has_established_flow(&local_tuple)
         {
             let limit = self.get_segment_limit(&outer_tuple);
             let syn_ack = self.plain.cookies.issue_cookie(
@@ -132,6 +139,11 @@ impl Agent {
             return Ok(());
         }
         self.accept_plain_flow(arrival, offer, syn, None, deliver)
+    }
+
+    fn has_established_flow(&self, tuple: &Tuple) -> bool {
+        let flow = (self.flows.find_by_tuple(tuple)).map(|index| &self.flows[index]);
+        flow.is_some_and(|flow| flow.is_active() && !matches!(flow.phase, Phase::Accepting { .. }))
     }
 
     fn find_local_address(

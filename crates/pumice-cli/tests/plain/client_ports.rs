@@ -9,7 +9,7 @@ use pumice_testbed::{TIMEOUT, set_timeouts, wait_for_value, wait_until};
 use socket2::{Domain, Socket, Type};
 
 use crate::fixture::*;
-use crate::inbound::{connect_from_port, wait_until_port_closed};
+use crate::inbound::{connect_from_port, flood_with_syns, wait_until_port_closed};
 
 const CLIENT_PORT: u16 = 5000;
 /// Two addresses of one service, which reach the same port of a backend.
@@ -77,11 +77,33 @@ fn one_port_for_two_addresses_takes_two_tun_backends() {
 }
 
 #[test]
+fn one_port_for_two_addresses_takes_two_tun_backends_that_answer_with_cookies() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let _backends = [1, 2].map(|id| site.add_echo_backend(id, HostKind::Tun));
+    flood_with_syns(&site);
+    for port in (CLIENT_PORT..).take(16) {
+        assert_echoes(&ADDRESSES.map(|address| connect_from_port(&site, port, address)));
+    }
+}
+
+#[test]
+fn second_connection_from_one_port_waits_for_the_first_at_a_lone_tun_backend_under_a_flood() {
+    assert_second_connection_waits(flood_with_syns);
+}
+
+#[test]
 fn second_connection_from_one_port_waits_for_the_first_at_a_lone_tun_backend() {
+    assert_second_connection_waits(|_| {});
+}
+
+fn assert_second_connection_waits(prepare_site: impl FnOnce(&Site)) {
     let Some(site) = Site::start(&[]) else {
         return;
     };
     let _backend = site.add_echo_backend(1, HostKind::Tun);
+    prepare_site(&site);
     let first = connect_from_port(&site, CLIENT_PORT, ADDRESSES[0]);
     std::thread::scope(|scope| {
         let thread = scope.spawn(|| connect_from_port(&site, CLIENT_PORT, ADDRESSES[1]));

@@ -374,7 +374,7 @@ impl Bridge {
 
     /// Rejects the flow `id`. A successor must not accept the cookie of a client that has moved on.
     fn reject_flow(&mut self, now: Instant, id: FlowId, syn: &SegmentHeader, reason: RejectReason) {
-        if reason == RejectReason::NotListening {
+        if reason != RejectReason::Overloaded {
             self.save_spent_cookie(now, self.agent.get_pending_cookie(id));
         }
         self.agent.reject_flow(now, id, syn, reason);
