@@ -435,6 +435,19 @@ fn assert_one_query_for_each_flow(mut site: ZonalSite) {
 
 #[test]
 fn lost_flows_of_a_zone_do_not_delay_the_recovery_of_live_ones() {
+    // 50,000 datagrams a second.
+    assert_live_flows_pass_lost_ones(16, 100);
+}
+
+#[test]
+#[should_panic(expected = "live flows wait")]
+fn known_issue_live_flows_keep_p4_at_a_gateway_that_lost_flows_saturate() {
+    // 16,000 datagrams a second, which is eight times what the live flows need.
+    assert_live_flows_pass_lost_ones(50, 2000);
+}
+
+/// Each second, 1,000 lost flows and 250 live ones miss at a gateway that needs `datagram_time` for a datagram.
+fn assert_live_flows_pass_lost_ones(datagram_time: Micros, max_wait_millis: usize) {
     let mut site = ZonalSite::new([1; 3], |_| {});
     site.cluster.network.is_recording = false;
     // Flows from the time of few backends raise the thresholds as thousands of flows for each backend would.
@@ -456,9 +469,9 @@ fn lost_flows_of_a_zone_do_not_delay_the_recovery_of_live_ones() {
     });
     site.cluster.run_for(5 * SECOND);
     site.kill_zone(0);
-    // It has no entry of either zone's flows, and passes 50,000 datagrams a second.
+    // It has no entry of either zone's flows.
     let survivor = site.zones[2].gateways[1];
-    (site.cluster).set_processor(survivor, Processor::new(16, 100_000));
+    (site.cluster).set_processor(survivor, Processor::new(datagram_time, 100_000));
     site.route_through(0, survivor);
     site.route_through(1, survivor);
     for (index, (&lost, &live)) in lost_openers.iter().zip(&live_openers).enumerate() {
@@ -471,9 +484,11 @@ fn lost_flows_of_a_zone_do_not_delay_the_recovery_of_live_ones() {
             let flows = (site.zones[1].backends.iter())
                 .flat_map(|&id| &site.cluster.get_endpoint(id).unwrap().flows);
             let delivered_count = flows.filter(|flow| !flow.received.is_empty()).count();
-            // That many live flows send in 100 ms.
             let waiting_count = index / 4 + 1 - delivered_count;
-            assert!(waiting_count < 25, "{waiting_count} wait at {index} ms");
+            assert!(
+                waiting_count < max_wait_millis / 4,
+                "{waiting_count} live flows wait at {index} ms"
+            );
         }
     }
     (site.cluster).evict(survivor, EvictionTarget::Zone(get_zone_id(0)));
