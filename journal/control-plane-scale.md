@@ -104,7 +104,7 @@ The lab's 3,300 endpoints register with 40 socket gateways in under 12 s on eigh
 - The CPU went to controllers (48%), to workers (26%), which had only probes and list requests to answer, and to the endpoints (23%). No function had over 4%.
 - The gateway's veth dropped 28% of the frames that it sent. The lab waits until all 150 endpoints of a process have a lease at all 40 gateways at one time.
 
-So the likely cause is a congestion collapse of the start, which the lab's XDP topology makes dearer for each datagram and lossy. It is not fixed. The first thing to try is to stop probing a seed that already gets heartbeats.
+So the likely cause is a congestion collapse of the start, which the lab's XDP topology makes dearer for each datagram and lossy. That guess was [mostly wrong](plain-site.md#the-start-that-never-ended): the lab's `fork` took a second for each process.
 
 ## Limits
 

@@ -17,6 +17,22 @@ The machine has 32 cores, and other work kept its load average between 100 and 1
 | 40 gateways and 3,300 endpoints, with 600,000 flows and 10,000 connections a second | Collapsed while the flows opened; **failed** P1, P4, P5 and P6; invalid | That topology takes 20 cores when it is almost idle: half for the trunk's 80 threads and the receive threads. |
 | The quarter's topology with all 12 million flows, and 10,000 connections a second | No verdict: stopped after 300 s, at the end of the sweep | It opened 110,000 flows a second, went through every event, and reset 3.7 million lost plain flows with 130 million queries. One surviving gateway of five had 209 MiB. |
 
+### The start that never ended
+
+The first guess was a [collapse of retries](control-plane-scale.md#40-xdp-gateways-on-ten-cores). But the gateways' uptimes differed by 1 s each. The supervisor holds 32 MiB of `AF_XDP` memory for each gateway queue, the kernel pins it, and `fork` copies pinned pages at once: 1.3 GB for each process that it started.
+With `MADV_DONTFORK`, 40 gateways start within 1 s. The veth's drops of 28% were not measured again.
+
+The retries are real too, and are **not fixed**. On ten cores that start cost 14 probes and 14 challenges for each lease. With all the cores that it could get, the same topology did not recover from 5 s of 60,000 connections a second within the next 40 s, at 5,000 a second. Profiles and counters showed these loops:
+
+| loop | evidence | state |
+|---|---|---|
+| A late endpoint gets eight challenges from each gateway | About 8.6 million, beside 4.8 million accepted heartbeats | Open. A budget for the repeats of each pass would bound them. |
+| Endpoints with late answers count as partially reachable, and each gateway names them to all | `get_leased` had half of the controllers' time, probably for the relay hints | Open |
+| A lookup repeats its queries while they wait in a queue | 11 million retries | [Fixed](#lost-flows-and-live-ones) |
+| Placement scans every backend when most are overdue | A fifth of the workers' time | Bounded since |
+
+That run was not repeated with the two fixes.
+
 ## The question for many machines
 
 One machine carries either the flows, or the rate of a fifth of the quarter, or the topology, and no two of them. So it cannot say:
@@ -27,4 +43,70 @@ One machine carries either the flows, or the rate of a fifth of the quarter, or 
 
 The smallest cluster that has carried this load is that of [the last runs](storm-phases.md): 40 VMs of 4 cores and 22 of 8.
 
-The third run's VMs lost twice as much time to their hosts as the second's, so it could not show what weighted ranking gains. The fourth starts five spare gateway VMs, and leaves out the five that lose the most in a first test.
+## On many machines
+
+Every run of `plain-site` is here, and **none has passed**. Each had new VMs, the trunk and a `sweep_rate` of 300,000. The restarts used the same binary, since version 0.3.1 has no zones. There were no UDP flows and no TUN agents, which the trunk cannot carry.
+*Steal* is the time, in cores of a gateway's four, in which its VM's host ran something else: the median VM's during the restarts, and the worst VM's mean over the load. Times are p50 / p99.9 / longest, in ms. The runs cost 165 core-hours.
+
+| | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| build, before its rebase | `9f5970df` | `c784e349`: paced lookups, and the first candidate by zone | `f63054ce`: weighted ranking | as 3, without the five worst of 45 gateway VMs |
+| steal: median; worst | 0.36; 2.0 | 0.31; 1.1 | 0.86; 2.1 | 0.61; 2.2 |
+| P1 | held | held | **40,274** | **64,029** |
+| P4 | **171,424** | **4,102** | **442,452** | **217,172** |
+| P2, P3, P5 and P6 | held | held | held | held |
+| valid | yes | yes | no | no |
+| connections refused, of 42.6 million | 54,390 | 0 | 432,207 | 49,916 |
+| requests: Linux | 330 / 897 / 1,676 | 259 / 1,081 / 2,024 | | 307 / 1,114 / 2,034 |
+| requests: lwIP | 1,081 / 1,860 / 3,099 | 1,057 / 1,999 / 3,210 | | 1,073 / 3,129 / 3,407 |
+| requests: unaffected flows | 47 / 549 / 2,108 | 40 / 623 / 6,022 | 57 / 660 / 105,801 | 68 / 598 / 3,775 |
+| pushes: Linux | 291 / 3,867 / 6,401 | 243 / 1,122 / 1,595 | | 307 / 7,242 / 9,441 |
+| pushes: lwIP | 309 / 3,899 / 7,317 | 242 / 2,114 / 2,666 | | 322 / 7,307 / 8,063 |
+| pushes: unaffected flows | 47 / 473 / 2,926 | 42 / 203 / 3,385 | | 71 / 684 / 7,804 |
+| zone: live flows that miss | 623 / 52,691 / 53,256 | 67 / 7,176 / 25,344 | | 255 / 114,295 / 153,596 |
+| zone: unaffected flows | 45 / 25,559 / 55,523 | 40 / 178 / 7,462 | | 58 / 52,691 / 108,264 |
+| zone: wait for the reset | 3,015 / 63,963 / 77,363, of all resets | 3,670 / 15,532 / 27,833 | 9,568 / 120,006 / 120,006 | 10,158 / 120,022 / 120,022 |
+| queries; RSTs, in millions | 66; 2.3 | 58; 2.1 | 126; 4.1 | 176; 6.4 |
+| datagrams that the trunk lost | 113 | 248 | 74,241 | 140,795 |
+
+In the third run the first storm never ended, so the report has one storm for all three events. The VMs differ between the runs, so no pair separates the code from the machines.
+
+- **Run 1.** One gateway, which had lost 45% of its time, dropped 493,000 SYNs and kept a queue of lookups for 50 s. It had sent 42 queries for each reset.
+- **Run 2.** The listed violations before the zone's loss are between 105 and 112 s, when one gateway lost 1.4 to 4 of its cores. After it, 1 to 2% of the live misses waited for seconds, while agents waited at most 678 ms.
+  That build postponed a lookup after four candidates while the worker was busy, and [ranked other zones' backends without their weights](#lost-flows-and-live-ones). That these caused it is an inference: the next two runs were too noisy to show it.
+- **Runs 3 and 4.** One gateway had less CPU than its share of the load: in run 3 from the first second of the full rate, and in run 4 from about 140 s. The trunk dropped its input for minutes, heartbeats and answers included, and the routers kept sending to it. In run 3 one client VM had lost 60% of its time too.
+  The flows that timed out are probably theirs. The other gateways sent two to three times the queries and RSTs of the first runs. The likely cause is that an RST needs the agreement of the starved gateway, so that each retransmission started a lookup of its own. A regression in that build is not ruled out.
+- **The stall target of 500 ms is missed** by one further retransmission. Unaffected flows had a p99.9 of 203 to 684 ms in the same seconds, and a Linux device's least stall is 224 ms.
+- **One lost packet is a violation for lwIP.** Its first segment to a live gateway is already a retransmission, so the next follows after 2 s. The lab's TCP also keeps that timeout for the flow's next exchange.
+- **Outbound flows look worse than they are.** The emulated routers hash a plain server's SYN-ACK apart from its later segments, so almost every such flow changes its gateway, costs a query and is held to P4.
+
+`real-faults` passed with the third build, on nine VMs with the [earlier schedule](real-machines.md#with-overload-control-at-endpoints), 13 s later. Recovery took 18 / 1,532 / 1,934 ms, and none of 375,000 connections was refused.
+
+## Lost flows and live ones
+
+A lost flow must be denied by every candidate, about 30 with three zones. The scheduler paced only its first query, and with 2,000 backends no two queries share a datagram. So 400,000 lost flows took all the time of a slow gateway, and live flows queued behind them.
+
+Two gateways with one core each reproduce it: 3,000 backends, 720,000 flows, and a burst over 4 s of which a third is lost and a third misses. That is several times the full size's load for each core. Each row is one run on the busy machine, where a core's speed varied by about 15%.
+
+| design | burst | live stall p50 / longest, s | retries |
+|---|---|---|---|
+| No limit | 300,000 | 7.0 / 23.3 | 2.3 million |
+| Slots beyond seven candidates, and one query for a postponed segment's copy | 300,000 | 4.0 / 7.4 | 575,000 |
+| Slots beyond four candidates while busy, and no rule for copies | 300,000 | 5.0 / 26.1 | 1.1 million |
+| No limit | 200,000 | 7.1 / 12.8 | 938,000 |
+| The third row, and no retry within twice the gateway's own queue delay | 200,000 | 4.7 / 12.6 | 142,000 |
+| That, with the rule for copies | 200,000 | 2.8 / 6.3 | 135,000 |
+| That, with the slots limited even if searches succeed | 200,000 | 6.3 / 12.7 | 129,000 |
+
+All of them violate P4, and those of 300,000 also P1, with a `user_timeout` of 22 s. The product has the second row and the rule for retries. In the simulator, 4 live flows wait where up to 167 did.
+
+- A fixed 128 slots gained nothing in the simulator. Answers have priority, so a closed loop of searches fills the worker at any size. A busy worker now has four.
+- Retries were limited to one for each candidate in 10 ms, which is no limit with 2,000 candidates.
+- Skipping the round for a flow whose cached holder is evicted would not help: a zone's lost flows came through its own gateways, so no survivor has an entry.
+- A gateway gives every backend of another zone the weight 1, and its lookups ranked them with that. They now use the weights from before the scaling.
+
+## What remains
+
+1. A gateway that cannot carry its share should leave the routers, or drop SYNs before its receive queue. It now loses established flows, and may delay every other gateway's resets.
+2. The shallow queries and the retransmissions of lost flows still share a queue with live flows.
+3. Three runs on machines that keep their cores.
