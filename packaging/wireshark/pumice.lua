@@ -370,6 +370,7 @@ local frames = {
         define_suffix(4, { define_integer("leased_count", 4) }),
         define_extensions({
             [14] = define_integer("may_have_confirmed_records", 1),
+            [16] = define_integer("logs_flow_ends", 1),
             [15] = define_integer("host_failure_count", 2), [1] = read_cluster_time, [10] = read_zone,
             [11] = read_min_epoch,
         }),
@@ -515,6 +516,8 @@ local frames = {
     [180] = { "FlowRequest", { read_token, define_address("data address"), define_rest("flow_query", "bytes") } },
     [181] = { "FlowClose", { read_token, define_address("data address"), define_rest("flow_handles", "bytes") } },
     [182] = { "FlowPage", { read_token, define_rest("flow_page", "bytes") } },
+    [183] = { "PeerTrace", { read_token, define_rest("trace_message", "bytes") } },
+    [184] = { "FlowEnded", { define_integer("end_cause", 1), define_rest("ended_flow", "bytes") } },
     [150] = { "Part", {
         define_hex("part.frame_id", 8), define_integer("part.frame_type", 1), define_integer("part.offset", 4),
         define_integer("part.is_last", 1), define_rest("part.bytes", "bytes"),

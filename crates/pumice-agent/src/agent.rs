@@ -113,6 +113,7 @@ pub struct Agent {
     pub(crate) random_mask: u64,
     counters: Counters,
     statistics: Statistics,
+    usage_meter: crate::flow_usage::UsageMeter,
 
     pub(crate) flows: FlowTable,
     pub(crate) plain: PlainTable,
@@ -189,6 +190,7 @@ impl Agent {
             reset_wait: None,
             counters: Counters::default(),
             statistics: Statistics::default(),
+            usage_meter: Default::default(),
             flows: FlowTable::new(rng.random()),
             plain: PlainTable::new(
                 credential

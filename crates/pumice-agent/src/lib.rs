@@ -14,6 +14,7 @@ mod error;
 mod failover;
 mod flow;
 mod flow_table;
+mod flow_usage;
 mod former_sessions;
 mod listeners;
 mod plain;

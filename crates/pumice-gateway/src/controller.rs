@@ -99,6 +99,8 @@ pub struct Controller {
     gossip: VecDeque<(SocketAddr, Vec<u8>)>,
     /// With their tokens, until the runtime takes them.
     holder_pages: Vec<(u64, HolderPage)>,
+    /// Likewise.
+    trace_messages: Vec<(u64, Vec<u8>)>,
     outbox: Outbox,
     endpoint_outbox: EndpointOutbox,
     counters: Counters,
@@ -165,6 +167,7 @@ impl Controller {
             seed_hasher,
             gossip: VecDeque::new(),
             holder_pages: Vec::new(),
+            trace_messages: Vec::new(),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
             endpoint_outbox: EndpointOutbox::new(&config),
             counters: Counters::default(),
@@ -262,6 +265,7 @@ impl Controller {
                 return Err(DropReason::GossipFull);
             }
             Frame::Gossip { message } => self.gossip.push_back((source, message.to_vec())),
+            Frame::PeerTrace { token, body } => self.trace_messages.push((token, body.to_vec())),
             Frame::FormerGateways { addresses } => {
                 self.membership.handle_former_gateways(context, addresses)
             }
@@ -676,6 +680,16 @@ impl Controller {
     /// The answers to [`Self::send_holder_request`], with their tokens. The caller takes them in every turn.
     pub fn take_holder_pages(&mut self) -> Vec<(u64, HolderPage)> {
         std::mem::take(&mut self.holder_pages)
+    }
+
+    /// Sends `body`, which must fit a datagram, to a peer's control address. It is opaque here.
+    pub fn send_trace_message(&mut self, destination: SocketAddr, token: u64, body: &[u8]) {
+        self.send_to_peer(destination, &Frame::PeerTrace { token, body });
+    }
+
+    /// What peers have passed to [`Self::send_trace_message`]. The caller takes it in every turn.
+    pub fn take_trace_messages(&mut self) -> Vec<(u64, Vec<u8>)> {
+        std::mem::take(&mut self.trace_messages)
     }
 
     /// The view for reports, previews and dry runs.

@@ -1,11 +1,15 @@
 //! What a worker reports for the flow log. `journal/flow-log.md` has the design.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{Instant, IpFields, Protocol, SegmentHeader, TcpFlags, Tuple};
+use pumice_wire::{
+    EndCause, FlowKey, FlowUsage, Instant, IpFields, Protocol, SegmentHeader, TcpFlags, Tuple,
+};
 
 use crate::Session;
 use crate::record::{Record, Side};
+use crate::token_bucket::TokenBucket;
 
 /// An older SYN-ACK is dropped, as after a pause of the process.
 const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(20);
@@ -13,6 +17,8 @@ const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(20);
 const MAX_SAMPLED_DELAY: Duration = Duration::from_secs(1);
 /// Further SYN-ACKs of one batch are dropped.
 const MAX_DEFERRAL_COUNT: usize = 1 << 16;
+/// The refusals a second that a worker reports, so that a flood does not evict the records of flows.
+const MAX_REFUSAL_RATE: u32 = 100;
 
 /// One step in the life of a flow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +60,31 @@ impl FlowEventKind {
     }
 }
 
+/// What the log has beside the [`FlowEvent`]s. No packet waits for its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlowOutcome {
+    /// A connection or a datagram was refused.
+    Refused {
+        /// Its inner addresses.
+        flow: FlowKey,
+        /// The real address of an agent that sent it.
+        underlay: Option<SocketAddr>,
+        /// The label of the counter.
+        reason: &'static str,
+        /// The refusals since the previous one that was reported.
+        skipped_count: u64,
+    },
+    /// An inside endpoint has reported the end of a connection.
+    Ended {
+        /// The connection.
+        session: Session,
+        /// Why it has ended.
+        cause: EndCause,
+        /// Absent if the endpoint has not counted from its start.
+        usage: Option<FlowUsage>,
+    },
+}
+
 /// Whether a worker reports [`FlowEvent`]s.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum FlowLogMode {
@@ -74,6 +105,9 @@ pub enum FlowLogMode {
 pub(crate) struct FlowEvents {
     pub mode: FlowLogMode,
     pub pending: Vec<FlowEvent>,
+    pub outcomes: Vec<FlowOutcome>,
+    refusal_budget: TokenBucket,
+    skipped_refusal_count: u64,
     /// Those of the batch that new events join, each with its time.
     open_batch: Vec<(Instant, DeferredSegment)>,
     /// Those whose events are being written.
@@ -125,6 +159,26 @@ impl FlowEvents {
         )
     }
 
+    pub fn push_refusal(
+        &mut self,
+        now: Instant,
+        flow: FlowKey,
+        underlay: Option<SocketAddr>,
+        reason: &'static str,
+    ) {
+        if self.is_enabled() && self.refusal_budget.try_acquire(now, MAX_REFUSAL_RATE) {
+            let skipped_count = std::mem::take(&mut self.skipped_refusal_count);
+            self.outcomes.push(FlowOutcome::Refused {
+                flow,
+                underlay,
+                reason,
+                skipped_count,
+            });
+        } else {
+            self.skipped_refusal_count += 1;
+        }
+    }
+
     /// Whether every kind of event is reported.
     #[inline]
     pub fn is_enabled(&self) -> bool {
@@ -149,6 +203,31 @@ mod tests {
     use pumice_wire::{InnerAddress, Timestamps};
 
     use super::*;
+
+    #[test]
+    fn refusals_beyond_the_rate_are_counted_in_the_next_report() {
+        let address = SocketAddr::from(([192, 0, 2, 1], 80)).into();
+        let tuple = Tuple {
+            source: address,
+            destination: address,
+        };
+        let flow = FlowKey {
+            protocol: Protocol::Tcp,
+            tuple,
+        };
+        let mut events = FlowEvents::default();
+        events.set_mode(FlowLogMode::Enabled);
+        for micros in [0; 150].into_iter().chain([10_000]) {
+            events.push_refusal(Instant::from_micros(micros), flow, None, "no_route");
+        }
+        assert!(matches!(
+            events.outcomes[100..],
+            [FlowOutcome::Refused {
+                skipped_count: 50,
+                ..
+            }]
+        ));
+    }
 
     #[test]
     fn long_deferred_syn_ack_gives_a_plain_client_no_round_trip_sample() {

@@ -37,6 +37,7 @@ mod settings;
 mod snapshot;
 mod statistics;
 mod token_bucket;
+mod trace;
 mod waiting_set;
 mod wake;
 mod worker;
@@ -53,7 +54,7 @@ pub use controller::{
 };
 pub use counters::{Counters, DropReason, Event, get_refusal_label, get_reset_label};
 pub use datagram::{Affinity, DatagramOffload, DatagramService, IdLayout, ServerIdField};
-pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
+pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode, FlowOutcome};
 pub use keys::{
     ClusterKeys, Secret, StandbySecret, format_fingerprint, issue_credential,
     issue_group_credential,
@@ -76,5 +77,6 @@ pub use settings::{
 pub use statistics::{
     BackendCounts, CONNECTED, DATAGRAM_FAMILY, FlowSample, ResultName, TrafficStatistics,
 };
+pub use trace::{Decision, MAX_TRACE_COUNT, MAX_TRACE_EVENT_COUNT, TraceBatch, TraceEvent};
 pub use wake::WakeDatagram;
 pub use worker::{OffloadedQuery, Prediction, QueriedMiss, RecoveredSession, Worker, WorkerGauges};

@@ -78,6 +78,24 @@ pub(crate) struct PacketKey {
 }
 
 impl Session {
+    /// A flow whose backup does not open has only the addresses that `holder` knows.
+    pub(crate) fn from_held_flow(
+        policy: &crate::policy::Policy,
+        holder: &crate::directory::Endpoint,
+        flow: &pumice_wire::HeldFlow,
+    ) -> Self {
+        let record = (pumice_wire::Backup(&flow.backup).parse().ok())
+            .and_then(|contents| policy.sealer.open(&contents).ok());
+        let side = match flow.is_opener {
+            true => Side::Opener,
+            false => Side::Acceptor,
+        };
+        record.map_or_else(
+            || Self::from_plain_flow(policy, holder, side, flow.inner_tuple, flow.outer_tuple),
+            |record| record.session,
+        )
+    }
+
     /// Describes a flow whose peer has no agent. `endpoint` sends `inner_tuple`, and the peer receives `outer_tuple`.
     pub(crate) fn from_plain_flow(
         policy: &crate::policy::Policy,

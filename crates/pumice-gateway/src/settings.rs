@@ -369,6 +369,8 @@ pub struct GatewayConfig {
     pub holder_timeout: Option<Duration>,
     /// Whether endpoints are asked to send one packet a datagram, as the XDP program needs.
     pub requests_unbundled: bool,
+    /// Whether inside endpoints are asked to report the end of each connection, for the flow log.
+    pub logs_flow_ends: bool,
     /// The wall clock minus the monotonic clock at the start, modulo 2^64. The cluster time starts there.
     pub wall_clock_offset_micros: u64,
 }
@@ -399,6 +401,7 @@ impl GatewayConfig {
             expects_peers: false,
             holder_timeout: None,
             requests_unbundled: false,
+            logs_flow_ends: false,
             wall_clock_offset_micros: 0,
         }
     }

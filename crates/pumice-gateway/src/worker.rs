@@ -27,6 +27,7 @@ mod queries;
 mod rejection;
 mod scheduling;
 mod steering;
+mod tracing;
 mod waiting;
 
 use std::net::SocketAddr;
@@ -117,6 +118,7 @@ struct WorkerState {
     counters: Counters,
     recovery_latency: Histogram<u64>,
     flow_events: FlowEvents,
+    tracer: crate::trace::Tracer,
     pool_use: PoolUse,
     statistics: TrafficStatistics,
     /// Limits the retries of SYNs that many backends have rejected.
@@ -184,6 +186,7 @@ impl Worker {
             recovery_latency: Histogram::new_with_max(MAX_LATENCY_MICROS, 2)
                 .expect("the bounds are valid constants"),
             flow_events: FlowEvents::default(),
+            tracer: Default::default(),
             pool_use: PoolUse::new(seed),
             statistics: TrafficStatistics::default(),
             backend_retry_budget: TokenBucket::default(),
@@ -233,6 +236,7 @@ impl Worker {
         turn.handle_datagram_timeouts(MAX_TIMERS_PER_TURN);
         turn.resume_waiting_segments();
         turn.answer_list_watches();
+        turn.update_traces();
         let evicted_count = self.state.cache.sweep(now);
         self.state
             .counters
@@ -253,6 +257,7 @@ impl Worker {
             self.state.cache.get_deadline(),
             self.state.waiting.get_deadline(),
             self.state.list_watches.get_deadline(),
+            self.state.tracer.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -379,6 +384,9 @@ impl Turn<'_> {
 
     fn cache_session(&mut self, session: &Session, cause: FlowEventKind) {
         self.state.flow_events.push(cause, session);
+        if cause != FlowEventKind::Opened {
+            self.trace_session(crate::Decision::new("recovered", "backup"), session);
+        }
         if self.state.cache.insert(self.now, session) {
             self.count_event(Event::CapacityEviction);
         }

@@ -80,6 +80,7 @@ pub fn run_gateway(
         tokio::spawn(save_config_changes(node.clone()));
         tokio::spawn(reload_on_signal(node.clone(), hangups));
         tokio::spawn(run_failover(node.clone()));
+        tokio::spawn(crate::admin::answer_trace_requests(node.clone()));
         tokio::spawn(notify_when_ready(node.clone()));
         tokio::select! {
             Some(thread_name) = exits.recv() => Err(NodeError::ThreadFailed(thread_name)),

@@ -404,6 +404,9 @@ wire_message! {
         /// Whether the gateway has a UDP service with affinity, and has run for
         /// [`MIN_ABSENCE_TIMEOUT`](crate::MIN_ABSENCE_TIMEOUT). It is never set beside `min_epoch`, so it lengthens no padding.
         pub may_have_confirmed_records: bool = 14,
+        /// Whether the gateway has a flow log, and so asks for each [`Frame::FlowEnded`](crate::Frame::FlowEnded). It is
+        /// never set beside `min_epoch` either.
+        pub logs_flow_ends: bool = 16,
         /// How often the gateway's host has begun to fail, and so may have lost plain peers' segments.
         pub host_failure_count: u16 = 15,
         /// The gateway's zone.

@@ -22,6 +22,8 @@ const WAY_COUNT: usize = 4;
 /// CPUs whose numbers differ by less share no counter.
 const COUNTER_SHARD_COUNT: usize = 16;
 const PREFIX_WORD_COUNT: usize = 1 << 12;
+/// One cache line. A trace sends the datagrams of one in 512 other prefixes to the workers too.
+const TRACED_WORD_COUNT: usize = 8;
 const LOGGED_FLOW_COUNT: usize = 1 << 17;
 /// A logged flow's word has the seconds of its end in these bits, which wrap after 194 days.
 const LOG_TIME_MASK: u64 = (1 << 24) - 1;
@@ -125,6 +127,8 @@ pub struct DatagramTable<Word> {
     overdue_times: [Word; 2 * BACKEND_CAPACITY + MAX_LISTED_BACKEND_COUNT],
     /// One bit for each result of [`hash_inner_prefix`].
     inner_prefixes: [Word; PREFIX_WORD_COUNT],
+    /// The same for the addresses that an operator follows.
+    traced_prefixes: [Word; TRACED_WORD_COUNT],
     logged_flows: [Word; LOGGED_FLOW_COUNT],
     counters: [[Word; SERVICE_SLOT_COUNT]; COUNTER_SHARD_COUNT],
 }
@@ -283,10 +287,19 @@ impl<Word: SharedInteger<u64>> DatagramTable<Word> {
         is_certain.then_some(offset)
     }
 
-    /// Whether an inside endpoint may have an inner address in the prefix with `key`.
+    /// Whether an inside endpoint may have an inner address in the prefix with `key`, or an operator may follow one.
     #[inline(always)]
     pub fn has_inner_prefix(&self, key: u64) -> bool {
-        self.inner_prefixes[(key / 64) as usize % PREFIX_WORD_COUNT].get() >> (key % 64) & 1 != 0
+        let word = self.inner_prefixes[(key / 64) as usize % PREFIX_WORD_COUNT].get()
+            | self.traced_prefixes[(key / 64) as usize % TRACED_WORD_COUNT].get();
+        word >> (key % 64) & 1 != 0
+    }
+
+    /// Makes [`Self::has_inner_prefix`] true for `keys`, instead of those of the previous call.
+    pub fn set_traced_prefixes(&self, keys: impl Iterator<Item = u64>) {
+        let mut words = [0; TRACED_WORD_COUNT];
+        keys.for_each(|key| words[(key / 64) as usize % TRACED_WORD_COUNT] |= 1 << (key % 64));
+        (self.traced_prefixes.iter().zip(words)).for_each(|(word, bits)| word.set(bits));
     }
 
     /// Makes [`Self::has_inner_prefix`] true for `key`, for good.
@@ -338,6 +351,7 @@ impl<Word: Default> Default for DatagramTable<Word> {
             backends: create_words(),
             overdue_times: create_words(),
             inner_prefixes: create_words(),
+            traced_prefixes: create_words(),
             logged_flows: create_words(),
             counters: core::array::from_fn(|_| create_words()),
         }

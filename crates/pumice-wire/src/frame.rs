@@ -398,6 +398,12 @@ frames! {
     /// The answer to either, behind a [`Frame::Heartbeat`] that only names its sender: consecutive
     /// [`HeldFlow`](crate::HeldFlow) values.
     FlowPage = 182 { token: u64, next_cursor: Option<crate::FlowCursor>, entries: &'a [u8] }
+    /// Between control addresses: a request for the decisions about an address if `token` is 0, or else a part of
+    /// the answer. The body is opaque to the controller.
+    PeerTrace = 183 { token: u64, body: &'a [u8] }
+    /// Inside endpoint to gateway, for the flow log: a connection has ended. It has no `usage` if it has begun
+    /// before a gateway asked for that.
+    FlowEnded = 184 { cause: crate::EndCause, usage: Option<crate::FlowUsage>, flow: &'a [u8] }
     /// A part of a frame that exceeds a datagram.
     Part = 150 { header: crate::PartHeader, bytes: &'a [u8] }
     /// Between a gateway and an inside endpoint: a whole UDP or ICMP packet as its peer sends or receives it.

@@ -1,4 +1,4 @@
-//! How a gateway lists and ends the flows of an inside endpoint, for an operator.
+//! How a gateway lists and ends the flows of an inside endpoint, for an operator, and how that reports their ends.
 
 use core::net::IpAddr;
 
@@ -91,5 +91,40 @@ wire_struct! {
         pub idle_millis: Option<u32>,
         /// Empty unless the peer has an agent.
         pub backup: ArrayVec<u8, MAX_BACKUP_LENGTH>,
+    }
+}
+
+wire_enum! {
+    /// Why a connection has ended.
+    #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize), serde(rename_all = "snake_case"))]
+    pub enum EndCause {
+        /// Both ends have sent a FIN.
+        Closed = 0,
+        /// One of them has aborted it, and the endpoint does not know which.
+        Reset = 1,
+        /// The opener has.
+        OpenerReset = 2,
+        /// The acceptor has.
+        AcceptorReset = 3,
+        /// The peer has not answered within `user_timeout`.
+        TimedOut = 4,
+        /// A gateway has reset it, because the peer no longer has it.
+        PeerLost = 5,
+        /// An operator's command or a backend's policy has reset it.
+        Ordered = 6,
+    }
+}
+
+wire_struct! {
+    /// What a connection has carried. The bytes are TCP payload, with the retransmissions that the endpoint has seen.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+    pub struct FlowUsage {
+        /// The milliseconds from its SYN to its end.
+        pub duration_ms: u64,
+        /// What the opener has sent.
+        pub opener_bytes: u64,
+        /// What the acceptor has sent.
+        pub acceptor_bytes: u64,
     }
 }

@@ -115,7 +115,9 @@ pub use group::{
     Enrollment, EnrollmentError, EnrollmentSecret, GroupClaims, GroupCredential,
     MAX_GROUP_HOST_BITS,
 };
-pub use held_flows::{FlowCursor, FlowFilter, FlowHandle, FlowSection, HeldFlow};
+pub use held_flows::{
+    EndCause, FlowCursor, FlowFilter, FlowHandle, FlowSection, FlowUsage, HeldFlow,
+};
 pub use holder_table::{
     HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, SharedInteger, allows_guess,
 };

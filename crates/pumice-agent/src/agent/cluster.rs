@@ -146,6 +146,8 @@ impl Agent {
         } else if effects.is_accepted {
             self.resealer.handle_ack(now, &ack, &self.key_usages);
         }
+        self.usage_meter
+            .handle_heartbeat_ack(now, ack.logs_flow_ends);
         self.pass_ack_to_datagrams(now, &ack);
         self.update_inside_list(now);
         Ok(())

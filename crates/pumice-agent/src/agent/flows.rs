@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Instant, SessionId, Tuple};
+use pumice_wire::{EndCause, Instant, SessionId, Tuple};
 
 use super::{Agent, Notice, NoticeKind};
 use crate::cluster::discovery::RefreshTimer;
@@ -109,6 +109,10 @@ impl Agent {
                 ending
             }
         };
+        match ending {
+            Ending::Aborted => self.report_end(id.index, EndCause::Reset),
+            Ending::Closed | Ending::TimeWait => self.report_end(id.index, EndCause::Closed),
+        }
         self.set_phase(id.index, Phase::Ended { ending, deadline });
         self.schedule_flow(id.index);
     }
@@ -144,7 +148,9 @@ impl Agent {
             .get_service_mut(flow.get_service_address())
             .connection_count += 1;
         self.has_accepted_flow |= !flow.is_opener;
-        self.flows.insert(flow)
+        let id = self.flows.insert(flow);
+        self.usage_meter.start_flow(now, id.index);
+        id
     }
 
     pub(super) fn set_phase(&mut self, index: u32, phase: Phase) {
@@ -178,6 +184,13 @@ impl Agent {
     /// Fails an active flow. It keeps its tuple until the transport ends it.
     pub(super) fn fail_flow(&mut self, index: u32, error: FlowError) {
         if self.flows[index].is_active() {
+            let cause = match error {
+                FlowError::TimedOut => EndCause::TimedOut,
+                FlowError::Reset(_) => EndCause::PeerLost,
+                FlowError::Aborted => EndCause::Ordered,
+                _ => EndCause::Reset,
+            };
+            self.report_end(index, cause);
             let phase = Phase::Ended {
                 ending: Ending::Aborted,
                 deadline: Instant::MAX,

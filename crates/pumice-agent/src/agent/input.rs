@@ -340,6 +340,9 @@ impl Agent {
         }
         let flow = &mut self.flows[index];
         let payload = segment.packet.payload;
+        let is_reset = segment.header.flags.contains(TcpFlags::RST);
+        self.usage_meter
+            .record_received(index, payload.len(), is_reset);
         let counts = self.statistics.get_service_mut(flow.get_service_address());
         counts.received_bytes += payload.len() as u64;
         if let Some(sampler) = counts
@@ -349,7 +352,7 @@ impl Agent {
         {
             sampler.handle_received_payload(arrival.now, index, flow.session_id);
         }
-        counts.received_reset_count += u64::from(segment.header.flags.contains(TcpFlags::RST));
+        counts.received_reset_count += u64::from(is_reset);
         if !flow.is_opener || self.endpoint_id.is_inside() {
             let mark = NatMark::read_from_packet(
                 segment.packet.as_bytes(),

@@ -1,20 +1,26 @@
-//! Lists and ends flows at an operator's request.
+//! Lists and ends flows at an operator's request, and reports their ends to the flow log.
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    CONFIG_PAGE_LENGTH, FlowCursor, FlowFilter, FlowHandle, FlowKey, FlowSection, Frame, HeldFlow,
-    Instant, Protocol,
+    CONFIG_PAGE_LENGTH, EndCause, FlowCursor, FlowFilter, FlowHandle, FlowKey, FlowSection, Frame,
+    HeldFlow, Instant, Protocol,
 };
 
 use super::Agent;
 use crate::FlowError;
 use crate::cluster::DropReason;
-use crate::flow::Phase;
+use crate::cluster::host::LOCAL_HOST;
+use crate::flow::{Flow, Phase};
 
 /// The entries that one request reads, which bounds the delay of packets to a fraction of a millisecond.
 const MAX_SCAN_LENGTH: usize = 4096;
 /// Leaves room for a cursor in a datagram that a page of the configuration would fit.
 const MAX_ENTRY_BYTES: usize = CONFIG_PAGE_LENGTH - 64;
+
+/// Whether this end lists and logs `flow`. Between two inside endpoints, the acceptor does.
+fn is_reported(flow: &Flow) -> bool {
+    matches!(flow.phase, Phase::Established) && !(flow.is_opener && flow.peer_id.is_inside())
+}
 
 impl Agent {
     pub(super) fn handle_flow_request(
@@ -65,10 +71,7 @@ impl Agent {
         let connections = (first_index..self.flows.index_limit.into()).map(|rank| {
             let flow = self.flows.get(rank as u32);
             let is_match = flow.is_some_and(|flow| {
-                // The acceptor lists a flow between two inside endpoints.
-                matches!(flow.phase, Phase::Established)
-                    && !(flow.is_opener && flow.peer_id.is_inside())
-                    && (is_own_id || filter.endpoint_id == Some(flow.peer_id))
+                is_reported(flow) && (is_own_id || filter.endpoint_id == Some(flow.peer_id))
             });
             let cursor = FlowCursor {
                 rank,
@@ -114,6 +117,30 @@ impl Agent {
             is_closing: flow.sequences.has_received_fin(),
             idle_millis: idle_time.as_millis().try_into().ok(),
             backup: (backup.and_then(|backup| backup.0.try_into().ok())).unwrap_or_default(),
+        }
+    }
+
+    /// Call it before the flow at `index` leaves its phase.
+    #[inline]
+    pub(super) fn report_end(&mut self, index: u32, cause: EndCause) {
+        let flow = &self.flows[index];
+        if !self.usage_meter.is_requested() || !is_reported(flow) {
+            return;
+        }
+        // The flow's own gateway may have died while it was idle.
+        let gateways = &self.cluster.hosts[LOCAL_HOST as usize].gateways;
+        if let Some(target) =
+            gateways.get_target(gateways.select_best(flow.flow_key), flow.flow_key)
+        {
+            let flow = self.describe_connection(flow.sequences.last_receive_time, index);
+            self.usage_meter.end_flow(index, target, flow, cause);
+        }
+    }
+
+    pub(super) fn send_end_reports(&mut self, now: Instant) {
+        for (target, flow, cause, usage) in self.usage_meter.take_reports(now) {
+            let flow = &encode(&flow);
+            (self.cluster.link).push_frame(target, &Frame::FlowEnded { cause, usage, flow });
         }
     }
 

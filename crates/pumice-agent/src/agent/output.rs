@@ -118,6 +118,7 @@ impl Agent {
         }
         let flow = &self.flows[index];
         let was_waiting = flow.sequences.is_waiting();
+        self.usage_meter.record_sent(index, length);
         let counts = self.statistics.get_service_mut(flow.get_service_address());
         counts.sent_bytes += length as u64;
         if let Some(sampler) = &mut counts.response_sampler {

@@ -27,6 +27,7 @@ impl Agent {
             self.replacement_scan.get_deadline(),
             self.quotas.get_deadline(),
             self.reset_schedule.get_deadline(),
+            self.usage_meter.get_deadline(),
             self.plain.get_deadline(),
             (self.datagrams.as_ref()).and_then(|table| table.get_deadline()),
             self.refresh_acks.get_deadline(),
@@ -93,6 +94,7 @@ impl Agent {
             }
         }
         self.resume_deferred_flows(now);
+        self.send_end_reports(now);
         if is_due(self.resealer.get_deadline()) {
             (self.resealer).send_batch(
                 now,

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use jiff::Timestamp;
 use pumice_config::ConfigDuration;
-use pumice_node::flow_log::{AddressProof, Holder, Relation, TupleHistory};
+use pumice_node::flow_log::{AddressProof, FlowEnding, Holder, Relation, TupleHistory};
 
 use crate::table::write_table;
 
@@ -92,13 +92,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "OPENED",
             "LAST RECORD",
             "CLOSED",
+            "ENDING",
         ];
         write_table(&mut output, header, holders.iter().map(format_holder))?;
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn format_holder(holder: &Holder) -> [String; 8] {
+fn format_holder(holder: &Holder) -> [String; 9] {
     let format_time =
         |time: Option<Timestamp>| time.map_or("not seen".into(), |time| format!("{time:.3}"));
     let relation = match holder.relation {
@@ -116,7 +117,18 @@ fn format_holder(holder: &Holder) -> [String; 8] {
         format_time(holder.opened_at),
         format_time(Some(holder.last_record_at)),
         format_time(holder.closed_at),
+        holder.ending.map_or("not seen".into(), format_ending),
     ]
+}
+
+fn format_ending(FlowEnding { cause, usage }: FlowEnding) -> String {
+    format!(
+        "{} after {:.3}s, {} bytes from the opener and {} to it",
+        serde_json::json!(cause).as_str().unwrap_or_default(),
+        usage.duration_ms as f64 / 1000.0,
+        usage.opener_bytes,
+        usage.acceptor_bytes
+    )
 }
 
 /// A device may have moved without a record, so its address holds only at the times of its proofs.

@@ -27,6 +27,7 @@ mod serve;
 #[cfg(feature = "lab")]
 mod sim;
 mod status;
+mod trace;
 mod up;
 
 use std::process::ExitCode;
@@ -60,6 +61,8 @@ pub enum Command {
     Flows(flows::Arguments),
     /// Say where a connection would go, and why
     Explain(explain::Arguments),
+    /// Print every gateway's decisions about one client, live
+    Trace(trace::Arguments),
     /// Find who held a public address and port at a given time
     FlowLog(flow_log::Arguments),
     /// Make a running gateway read its configuration and key file again
@@ -102,6 +105,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments),
             Self::Flows(arguments) => flows::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
+            Self::Trace(arguments) => trace::run(arguments),
             Self::FlowLog(arguments) => flow_log::run(arguments),
             Self::Reload(arguments) => reload::run(arguments),
             Self::Evict(arguments) => evict::run(arguments),

@@ -82,3 +82,15 @@ fn flow_log_names_the_holder_of_a_udp_port_only_for_udp() {
     );
     expect_exit(&directory, arguments, 1, "no flow had");
 }
+
+#[test]
+fn flow_log_has_the_end_of_a_holder_and_takes_no_refusal_for_damage() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/v3/outcome-flow-log.jsonl");
+    let arguments =
+        "flow-log --public 203.0.113.0:7449 --at 2027-01-10T12:14:56.8Z outcome-flow-log.jsonl";
+    let ending = "closed after 0.006s, 78 bytes from the opener and 190 to it";
+    expect_exit(path.parent().unwrap(), arguments, 0, ending);
+    let refused_source = "127.0.0.1:53448".parse().unwrap();
+    let history = pumice_node::flow_log::TupleHistory::load(&[path], refused_source).unwrap();
+    assert_eq!(history.damaged_line_count, 0);
+}

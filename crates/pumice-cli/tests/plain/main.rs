@@ -11,6 +11,7 @@ mod egress_changes;
 mod failover_fixture;
 mod fixture;
 mod floating;
+mod flow_outcomes;
 mod held_flows;
 mod inbound;
 mod ip_fields;
@@ -27,6 +28,7 @@ mod slow_server;
 #[path = "../tun/streams.rs"]
 #[allow(dead_code, reason = "the TUN agent's tests use the rest")]
 mod streams;
+mod trace;
 mod udp;
 mod udp_affinity;
 mod udp_fixture;

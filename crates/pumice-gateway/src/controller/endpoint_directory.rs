@@ -240,6 +240,9 @@ impl EndpointDirectory {
                 && verdict != Verdict::Fenced
                 && !context.policy.datagrams.affine_service_ids.is_empty()
                 && now - self.started_at >= pumice_wire::MIN_ABSENCE_TIMEOUT,
+            logs_flow_ends: has_extensions
+                && verdict != Verdict::Fenced
+                && context.config.logs_flow_ends,
             host_failure_count: u16::from(has_extensions) * self.host_failure_count,
             zone: match has_extensions {
                 true => context.config.zone,

@@ -3,11 +3,10 @@
 use std::net::SocketAddr;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Backup, FlowCursor, FlowFilter, FlowHandle, Frame, HeldFlow};
+use pumice_wire::{FlowCursor, FlowFilter, FlowHandle, Frame, HeldFlow};
 
 use crate::directory::Endpoint;
 use crate::policy::Policy;
-use crate::record::Side;
 use crate::{DropReason, Session};
 
 /// The most handles in a [`HolderRequest::Close`]. They fit the smallest datagram.
@@ -56,7 +55,6 @@ pub struct HolderPage {
 }
 
 impl HolderPage {
-    /// A flow whose backup does not open has only the addresses that `holder` knows.
     pub(super) fn parse(
         policy: &Policy,
         holder: &Endpoint,
@@ -66,24 +64,7 @@ impl HolderPage {
         let mut flows = Vec::new();
         while !entries.is_empty() {
             let flow = HeldFlow::read(&mut entries)?;
-            let record = (Backup(&flow.backup).parse().ok())
-                .and_then(|contents| policy.sealer.open(&contents).ok());
-            let side = match flow.is_opener {
-                true => Side::Opener,
-                false => Side::Acceptor,
-            };
-            let session = record.map_or_else(
-                || {
-                    Session::from_plain_flow(
-                        policy,
-                        holder,
-                        side,
-                        flow.inner_tuple,
-                        flow.outer_tuple,
-                    )
-                },
-                |record| record.session,
-            );
+            let session = Session::from_held_flow(policy, holder, &flow);
             flows.push((flow, session));
         }
         Ok(Self { flows, next_cursor })

@@ -65,6 +65,11 @@ impl DatagramOffload {
         }
     }
 
+    /// The same for the packets from `ips`, until the next call.
+    pub(crate) fn set_traced_ips(&self, ips: impl Iterator<Item = std::net::IpAddr>) {
+        (self.get_table()).set_traced_prefixes(ips.map(|ip| hash_inner_prefix(self.seed, ip)));
+    }
+
     /// Stores the route of each UDP service, if the configuration or a balancer has changed or the time has come.
     pub(crate) fn publish_services(&mut self, now: Instant, snapshot: &Snapshot) {
         let services = &snapshot.policy.settings.datagram_services;

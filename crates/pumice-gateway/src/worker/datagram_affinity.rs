@@ -636,7 +636,7 @@ impl<'a> Turn<'a> {
             let result = (DatagramPacket::parse(&held.bytes).map_err(DropReason::from))
                 .and_then(|packet| self.fail_datagram(&packet, held.origin, failure, better_peer));
             if let Err(reason) = result {
-                self.state.counters.count_drop(reason);
+                self.drop_packet(reason, &held.bytes, None);
             }
         }
     }
@@ -663,6 +663,13 @@ impl<'a> Turn<'a> {
         let packets = self.remove_flow_lookup(tuple);
         if let Some(first) = packets.first() {
             self.count_event(event);
+            let decision = match event {
+                Event::SessionRecovered => {
+                    crate::Decision::new("recovered", "claim").with_endpoint(holder_id)
+                }
+                _ => crate::Decision::from_placement(holder_id, 0),
+            };
+            self.trace_datagram(decision, *tuple);
             if event == Event::SessionRecovered {
                 let latency = (self.now - first.arrived_at).as_micros() as u64;
                 self.state.recovery_latency.saturating_record(latency);
@@ -678,7 +685,7 @@ impl<'a> Turn<'a> {
                     packet.origin,
                     searched_id,
                 ),
-                false => self.state.counters.count_drop(DropReason::RecoveryFailed),
+                false => self.drop_packet(DropReason::RecoveryFailed, &packet.bytes, None),
             }
         }
     }
@@ -743,8 +750,8 @@ impl<'a> Turn<'a> {
     }
 
     fn drop_flow_lookup(&mut self, tuple: &Tuple, reason: DropReason) {
-        for _ in self.remove_flow_lookup(tuple) {
-            self.state.counters.count_drop(reason);
+        for held in self.remove_flow_lookup(tuple) {
+            self.drop_packet(reason, &held.bytes, None);
         }
     }
 }

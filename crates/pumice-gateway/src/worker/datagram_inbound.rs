@@ -263,6 +263,7 @@ impl<'a> Turn<'a> {
             }
         };
         self.count_datagram(tuple, "forwarded");
+        self.trace_datagram(crate::Decision::from_placement(backend.get_id(), 0), *tuple);
         let frame = Frame::DatagramDirect {
             token: backend.link_token,
             offer: DirectOffer {
@@ -292,7 +293,9 @@ impl<'a> Turn<'a> {
         let Failure::Refused(reason) = failure else {
             return self.relay_to_peer(packet, origin, peer_address);
         };
-        self.count_datagram(&packet.flow.tuple, REFUSAL_LABELS[reason as usize]);
+        let label = REFUSAL_LABELS[reason as usize];
+        self.count_datagram(&packet.flow.tuple, label);
+        self.report_refusal(label, packet.flow, None);
         match reason {
             RefuseReason::LimitReached | RefuseReason::Overloaded => {
                 Err(DropReason::DatagramRefused)

@@ -120,7 +120,10 @@ impl<'a> Turn<'a> {
         });
         match result {
             Ok(_) => self.count_event(Event::MappingGranted),
-            Err(reason) => self.state.counters.count_refusal(reason),
+            Err(reason) => {
+                self.state.counters.count_refusal(reason);
+                self.report_refusal(crate::get_refusal_label(reason), flow, None);
+            }
         }
         // A rate counts the requests, so under one each flow must make its own.
         let is_cached = policy.settings.outbound_limits == Limits::default();

@@ -14,7 +14,7 @@ impl<'a> Turn<'a> {
     pub(super) fn handle_datagram(&mut self, address: SocketAddr, bytes: &[u8], is_relayed: bool) {
         let datagram = match Datagram::parse(bytes) {
             Ok(datagram) => datagram,
-            Err(error) => return self.state.counters.count_drop(error.into()),
+            Err(error) => return self.drop_packet(error.into(), &[], Some(address)),
         };
         if is_heartbeat_datagram(bytes) && !is_relayed {
             if let Err(reason) = self.pass_to_controller(address, &datagram) {
@@ -53,7 +53,7 @@ impl<'a> Turn<'a> {
                 Err(error) => Err(error.into()),
             };
             if let Err(reason) = result {
-                self.state.counters.count_drop(reason);
+                self.drop_frame(reason, frame_bytes, address);
                 // A peer can log the flow, and an anycast sender cannot choose that peer itself.
                 input.needs_relay |= reason == DropReason::FlowLogBlocked;
             }
@@ -189,6 +189,7 @@ impl<'a> Turn<'a> {
             Frame::PathFailure { gateway, backup } => {
                 self.handle_path_failure(input, gateway, backup)
             }
+            Frame::FlowEnded { cause, usage, flow } => self.report_end(input, cause, usage, flow),
             Frame::NatRefresh {} => Ok(()),
             Frame::ListWatch {
                 token,

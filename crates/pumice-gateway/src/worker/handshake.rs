@@ -376,6 +376,8 @@ impl<'a> Turn<'a> {
             }
             Failure::Unreachable => {
                 self.count_event(Event::OpenRedirected);
+                let decision = crate::Decision::new("redirected", "acceptor_unreachable");
+                self.trace_segment(decision, tuple, Some(route.address));
                 self.send_frame(route, &unreachable);
             }
         }

@@ -181,6 +181,11 @@ impl Worker {
         self.start_turn(now).send_deferred_segments();
     }
 
+    /// Takes the outcomes of this turn. There are none while the log is disabled or blocked.
+    pub fn drain_flow_outcomes(&mut self) -> impl Iterator<Item = crate::FlowOutcome> {
+        self.state.flow_events.outcomes.drain(..)
+    }
+
     /// Takes the events of this turn. A complete log writes them before the outbox is sent.
     pub fn drain_flow_events(&mut self) -> impl Iterator<Item = FlowEvent> {
         self.state.flow_events.pending.drain(..)

@@ -91,6 +91,11 @@ impl Turn<'_> {
             }
             None => self.send_frame(&route, &frame),
         }
+        let acceptor_id = session.acceptor.get_endpoint_id();
+        self.trace_session(
+            crate::Decision::from_placement(acceptor_id, offer.attempt),
+            session,
+        );
         self.count_event(Event::SynForwarded);
         if offer.attempt == 0 {
             self.state

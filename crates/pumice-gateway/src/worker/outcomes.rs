@@ -288,7 +288,9 @@ impl<'a> Turn<'a> {
     }
 
     fn drop_packets(&mut self, id: RecoveryId, reason: DropReason) -> Option<Recovery> {
-        self.finish_recovery(id, 0, |turn, _, _| turn.state.counters.count_drop(reason))
+        self.finish_recovery(id, 0, |turn, recovery, packet| {
+            turn.drop_packet(reason, packet, Some(recovery.source.address))
+        })
     }
 
     /// Ends a recovery without an answer to its source.
@@ -335,7 +337,11 @@ impl<'a> Turn<'a> {
         let recovery = self.finish_recovery(id, PACKET_OFFSET, |turn, recovery, datagram| {
             is_relayed = turn.relay_packet(&recovery.source, datagram);
             if !is_relayed {
-                turn.state.counters.count_drop(DropReason::RecoveryFailed);
+                turn.drop_packet(
+                    DropReason::RecoveryFailed,
+                    &datagram[PACKET_OFFSET..],
+                    Some(recovery.source.address),
+                );
             }
         });
         let Some(recovery) = recovery else { return };

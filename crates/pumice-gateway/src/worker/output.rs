@@ -11,7 +11,7 @@ use crate::counters::RESET_LABELS;
 use crate::directory::Endpoint;
 use crate::record::Side;
 use crate::recovery::Source;
-use crate::{CONNECTED, FlowSample, Locator, ResultName, Session};
+use crate::{CONNECTED, Decision, FlowSample, Locator, ResultName, Session};
 
 impl<'a> Turn<'a> {
     /// A route without a signer.
@@ -86,6 +86,24 @@ impl<'a> Turn<'a> {
 
     /// Counts `name` for the flow whose segment with `tuple` came from `underlay`.
     pub(super) fn record_result(&mut self, name: ResultName, tuple: Tuple, underlay: SocketAddr) {
+        let protocol = pumice_wire::Protocol::Tcp;
+        match name {
+            ("refusal", label) => self.report_refusal(
+                label,
+                pumice_wire::FlowKey { protocol, tuple },
+                Some(underlay),
+            ),
+            // The drop of a mismatched segment is traced with all others.
+            ("drop", _) => {}
+            CONNECTED => self.trace_segment(
+                Decision::new("connected", "syn_ack_forwarded"),
+                tuple,
+                Some(underlay),
+            ),
+            (family, label) => {
+                self.trace_segment(Decision::new(family, label), tuple, Some(underlay))
+            }
+        }
         let is_named = name.1 == "ports_exhausted"
             || self
                 .snapshot

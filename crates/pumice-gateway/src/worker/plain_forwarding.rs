@@ -56,7 +56,7 @@ impl Worker {
             false => self.start_turn(now).handle_peer_packet(bytes, arrival),
         };
         if let Err(reason) = result {
-            self.state.counters.count_drop(reason);
+            self.start_turn(now).drop_packet(reason, bytes, None);
         }
     }
 
@@ -227,6 +227,11 @@ impl<'a> Turn<'a> {
     pub(super) fn reset_segment(&mut self, packet: &Packet<'_>) {
         if let Some(reset) = (packet.parse_header().ok()).and_then(|own| own.build_reset_reply()) {
             self.count_event(Event::UnclaimedSegmentReset);
+            self.trace_segment(
+                crate::Decision::new("reset", "no_holder"),
+                packet.tuple,
+                None,
+            );
             self.send_to_peer(packet.tuple.reverse(), &reset);
         }
     }

@@ -164,6 +164,8 @@ impl<'a> Turn<'a> {
             }
         };
         self.state.plain.holders.record_syn(&tuple);
+        let decision = crate::Decision::from_placement(backend.get_id(), offer.attempt);
+        self.trace_segment(decision, tuple, None);
         header.flags = TcpFlags::SYN;
         let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
         self.send_frame(

@@ -113,6 +113,9 @@ impl<'a> Turn<'a> {
             && state.holders.admit_guess(self.now, tuple)
         {
             self.count_event(Event::HolderGuessed);
+            let decision =
+                crate::Decision::new("recovered", "guess").with_endpoint(candidate.get_id());
+            self.trace_segment(decision, packet.tuple, None);
             self.forward_to_holder(candidate, packet);
             return true;
         }
@@ -283,6 +286,8 @@ impl<'a> Turn<'a> {
             return Ok(());
         }
         self.count_event(Event::SessionRecovered);
+        let decision = crate::Decision::new("recovered", "claim").with_endpoint(endpoint.get_id());
+        self.trace_segment(decision, lookup.segment.tuple, None);
         self.state
             .recovery_latency
             .saturating_record((self.now - lookup.arrived_at).as_micros() as u64);
@@ -379,18 +384,17 @@ impl<'a> Turn<'a> {
                 }
             }
             (Step::Resubmit, _) => {
-                if let Some(Err(reason)) = self
-                    .remove_lookup(id)
-                    .map(|lookup| self.resubmit_packet(&lookup))
+                if let Some(lookup) = self.remove_lookup(id)
+                    && let Err(reason) = self.resubmit_packet(&lookup)
                 {
-                    self.state.counters.count_drop(reason);
+                    self.drop_packet(reason, &lookup.packet, None);
                 }
             }
             (Step::Reset | Step::Drop, _) => {
-                self.state.counters.count_drop(DropReason::RecoveryFailed);
                 let Some(lookup) = self.remove_lookup(id) else {
                     return;
                 };
+                self.drop_packet(DropReason::RecoveryFailed, &lookup.packet, None);
                 match (step, Packet::parse(&lookup.packet)) {
                     (Step::Reset, Ok(packet)) => self.reset_segment(&packet),
                     _ => self.keep_denied_segment(&lookup),

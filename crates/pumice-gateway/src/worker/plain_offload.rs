@@ -31,9 +31,10 @@ impl Worker {
     }
 
     /// Whether a forwarder may query or guess the holders of plain flows. It may not while most recent lookups
-    /// have found none, so that a flood of stray segments reaches backends only through the scheduler.
+    /// have found none, so that a flood of stray segments reaches backends only through the scheduler. Nor may
+    /// it during a trace, which would miss its recoveries.
     pub fn permits_plain_recovery(&self) -> bool {
-        !self.state.plain.lookups.has_stray_majority()
+        !self.state.plain.lookups.has_stray_majority() && !self.state.tracer.is_active()
     }
 
     /// The backends that a forwarder is to ask first.
@@ -43,8 +44,9 @@ impl Worker {
 
     /// Continues the lookup that `query` has begun. Its answer still counts.
     pub fn adopt_plain_query(&mut self, now: Instant, query: OffloadedQuery<'_>) {
-        if let Err(reason) = self.start_turn(now).adopt_query(query) {
-            self.state.counters.count_drop(reason);
+        let (mut turn, packet) = (self.start_turn(now), query.packet);
+        if let Err(reason) = turn.adopt_query(query) {
+            turn.drop_packet(reason, packet, None);
         }
     }
 

@@ -233,8 +233,11 @@ impl Turn<'_> {
                 bytes.clear();
                 self.state.recoveries.unpark_packet(packet, &mut bytes);
                 let result = self.resume_packet(&source, &bytes, entry.arrived_at);
+                if let Err(reason) = result {
+                    self.drop_packet(reason, &bytes, Some(source.address));
+                }
                 self.state.queued_packet_buffer = bytes;
-                result
+                Ok(())
             }
             Request::FlowLookup(tuple) => {
                 self.resume_flow_lookup(&tuple);

@@ -129,6 +129,7 @@ fn every_frame_type_has_its_bytes() {
         encode_body(HeartbeatAck {
             host_failure_count: 0,
             may_have_confirmed_records: false,
+            logs_flow_ends: false,
             zone: Default::default(),
             min_epoch: 0,
             is_order_unknown: false,
@@ -228,6 +229,19 @@ fn every_frame_type_has_its_bytes() {
         endpoint_id,
         secret: token,
     };
+    let held_flow = encode_body(pumice_wire::HeldFlow {
+        handle: pumice_wire::FlowHandle {
+            section: Default::default(),
+            key: flow,
+            serial: 5,
+        },
+        inner_tuple: tuple,
+        outer_tuple: tuple.reverse(),
+        is_opener: true,
+        is_closing: false,
+        idle_millis: Some(9),
+        backup: backup.0.try_into().unwrap(),
+    });
     #[rustfmt::skip]
     let frames = [
         Frame::Packet { packet },
@@ -328,8 +342,10 @@ fn every_frame_type_has_its_bytes() {
         Frame::FlowPage {
             token,
             next_cursor: Some(pumice_wire::FlowCursor { section: pumice_wire::FlowSection::Records, rank: 7, key: Some(flow) }),
-            entries: &encode_body(pumice_wire::HeldFlow { handle: pumice_wire::FlowHandle { section: Default::default(), key: flow, serial: 5 }, inner_tuple: tuple, outer_tuple: tuple.reverse(), is_opener: true, is_closing: false, idle_millis: Some(9), backup: backup.0.try_into().unwrap() }),
+            entries: &held_flow,
         },
+        Frame::PeerTrace { token, body: &[1, 2, 3] },
+        Frame::FlowEnded { cause: pumice_wire::EndCause::TimedOut, usage: Some(pumice_wire::FlowUsage { duration_ms: 1, opener_bytes: 2, acceptor_bytes: 3 }), flow: &held_flow },
     ];
     let mut text = String::new();
     for frame in &frames {

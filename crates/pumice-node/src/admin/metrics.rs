@@ -3,6 +3,7 @@
 //! A scrape copies a fixed amount from each worker, whatever its number of flows. Label values
 //! are constants, addresses, numbers, configuration keys and validated service names, so none needs escaping.
 
+mod backends;
 mod descriptions;
 mod pool_use;
 
@@ -55,7 +56,24 @@ pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Scrape,
     scrape.add_backend_pool_use(&cluster, &config.public);
     scrape.add_destination_pool_use(offer_counts.into_iter().flatten());
     scrape.add_egress_use(&cluster.egress_rules);
-    scrape.add_traffic(&node.traffic.lock());
+    let endpoints = (node.control)
+        .call(|control| {
+            Vec::from_iter(
+                control
+                    .controller
+                    .inspect()
+                    .iter_endpoints(pumice_io::read_clock()),
+            )
+        })
+        .await?;
+    let mut traffic = node.traffic.lock();
+    (traffic.connection_counts).retain(|id, _| {
+        endpoints
+            .binary_search_by_key(id, |own| own.endpoint_id)
+            .is_ok()
+    });
+    scrape.add_backends(&cluster.services, &endpoints, &traffic.connection_counts);
+    scrape.add_traffic(&traffic);
     Ok(scrape)
 }
 

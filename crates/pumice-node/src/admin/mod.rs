@@ -18,6 +18,7 @@ mod problems;
 mod routes;
 mod scrape;
 mod server;
+mod trace;
 
 pub use client::{AdminClient, AdminError, fetch_status};
 pub use cluster_status::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceEntry};
@@ -29,6 +30,8 @@ pub use held_flows::{CloseOutcome, MAX_CLOSE_REQUEST_LENGTH};
 pub use port_owner::PortOwner;
 pub use scrape::Scrape;
 pub use server::AdminServer;
+pub(crate) use trace::answer_trace_requests;
+pub use trace::{TraceEntry, TracePage, TraceRequest};
 
 pub use crate::config::AdminToken;
 pub use crate::monitor::Status;

@@ -46,6 +46,7 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
         .route("/cluster/flows/close", post(held_flows::post_close))
         .route("/metrics", get(metrics::get_metrics))
         .route("/flows", get(flows::get_flows))
+        .route("/trace", post(super::trace::post_trace))
         .route("/owner", get(super::port_owner::get_port_owner))
         .route("/explain", get(explain::get_explanation))
 }

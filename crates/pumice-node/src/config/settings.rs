@@ -42,6 +42,7 @@ impl NodeConfig {
             discovery_timeout: pumice_gateway::DISCOVERY_TIMEOUT,
             expects_peers: self.peers.iter().any(|&peer| peer != control_address),
             holder_timeout: self.plain.as_ref().map(|plain| plain.holder_timeout.0),
+            logs_flow_ends: self.flow_log.is_some(),
             requests_unbundled: self.xdp.is_enabled() && self.xdp.request_unbundled,
             ..GatewayConfig::new(data_address, control_address)
         }

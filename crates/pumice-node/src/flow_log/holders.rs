@@ -34,6 +34,8 @@ pub struct Holder {
     pub address_proved_at: Option<Timestamp>,
     /// A device's first proof after the time in question.
     pub next_address_proof: Option<AddressProof>,
+    /// Its cause of end, duration and bytes, if its inside endpoint has reported them.
+    pub ending: Option<super::FlowEnding>,
     /// The flow, with the address that the records give its opener at the time in question.
     pub flow: FlowDescription,
 }
@@ -294,6 +296,7 @@ impl Query {
         ([likeliest].into_iter().chain(candidates))
             .filter(|flow| listed_openers.insert(flow.opener))
             .map(|flow| Holder {
+                ending: None,
                 relation,
                 opened_at: history.get_time(FlowEventKind::Opened),
                 closed_at: history.get_close_time(),

@@ -5,6 +5,7 @@
 
 mod files;
 mod holders;
+mod outcomes;
 mod query;
 mod retention;
 mod writer;
@@ -16,6 +17,7 @@ use pumice_wire::Protocol;
 use serde::{Deserialize, Serialize};
 
 pub use holders::{AddressProof, Holder, Relation};
+pub use outcomes::FlowEnding;
 pub use query::TupleHistory;
 pub(crate) use retention::Retention;
 pub(crate) use writer::FlowLogWriter;

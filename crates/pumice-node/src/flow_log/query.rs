@@ -13,6 +13,7 @@ use pumice_config::ConfigError;
 use super::Record;
 use super::files::{has_log_extension, parse_marker_name};
 use super::holders::{Holder, Query};
+use super::outcomes::{OutcomeRecord, find_ending};
 
 /// Five times the longest record. A longer line is read in parts, which do not parse.
 const MAX_LINE_BYTES: u64 = 4096;
@@ -24,6 +25,7 @@ const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 pub struct TupleHistory {
     /// In the order of their times.
     records: Vec<Record>,
+    endings: Vec<OutcomeRecord>,
     /// The files that were read.
     pub file_count: usize,
     /// The entries of directories that were not read, because they have no log's name, only
@@ -59,6 +61,7 @@ impl TupleHistory {
     /// Keeps only the records of `protocol`. Each protocol has ports of its own.
     pub fn retain_protocol(&mut self, protocol: pumice_wire::Protocol) {
         self.records.retain(|record| record.protocol == protocol);
+        self.endings.retain(|_| protocol.is_tcp());
     }
 
     fn read_directory(
@@ -140,7 +143,12 @@ impl TupleHistory {
                         self.records.push(record)
                     }
                     Ok(_) => {}
-                    Err(_) => self.damaged_line_count += 1,
+                    Err(_) => match serde_json::from_slice(strip_byte_order_mark(&line)) {
+                        Ok(record) => self
+                            .endings
+                            .extend(Some(record).filter(OutcomeRecord::is_ending)),
+                        Err(_) => self.damaged_line_count += 1,
+                    },
                 }
             }
             has_clean_end = line.ends_with(b"\n") || line.ends_with(b"}}}");
@@ -163,7 +171,11 @@ impl TupleHistory {
             tolerance,
             deleted_until: self.deleted_until,
         };
-        query.find_holders(&self.records)
+        let mut holders = query.find_holders(&self.records);
+        for holder in &mut holders {
+            holder.ending = find_ending(&self.endings, holder, tolerance);
+        }
+        holders
     }
 }
 

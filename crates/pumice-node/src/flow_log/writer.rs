@@ -14,6 +14,7 @@ use pumice_io::read_clock;
 use pumice_wire::Instant;
 
 use super::files::{build_log_name, create_directory};
+use super::outcomes::OutcomeRecord;
 use super::{Record, Retention};
 use crate::config::FlowLogConfig;
 
@@ -136,6 +137,9 @@ impl FlowLogWriter {
     pub(crate) fn write_events(&mut self, worker: &mut Worker, now: Instant) -> bool {
         let is_open = !self.is_closed;
         let has_new_flow = self.buffer_events(worker.drain_flow_events().filter(|_| is_open));
+        for outcome in worker.drain_flow_outcomes().filter(|_| is_open) {
+            self.buffer_record(&OutcomeRecord::new(Timestamp::now(), outcome));
+        }
         self.flush_buffer(worker, now, has_new_flow) && is_open
     }
 
@@ -155,13 +159,16 @@ impl FlowLogWriter {
                 protocol: event.protocol,
                 flow: (&event.session).into(),
             };
-            serde_json::to_writer(&mut self.buffer, &record)
-                .expect("a record has only string keys");
-            self.buffer.push(b'\n');
-            self.record_count += 1;
+            self.buffer_record(&record);
             has_new_flow |= event.kind == FlowEventKind::Opened && event.protocol.is_tcp();
         }
         has_new_flow
+    }
+
+    fn buffer_record(&mut self, record: &impl serde::Serialize) {
+        serde_json::to_writer(&mut self.buffer, record).expect("a record has only string keys");
+        self.buffer.push(b'\n');
+        self.record_count += 1;
     }
 
     /// Writes the buffer unless the log is blocked. Returns whether `worker`'s outbox may be sent.

@@ -1,6 +1,6 @@
 //! What the monitor has collected from the workers, for `/metrics`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use pumice_gateway::{ResultName, TrafficStatistics};
@@ -12,12 +12,17 @@ use crate::config::NodeConfig;
 pub(crate) struct TrafficTotals {
     /// Since the start, by service name.
     pub(crate) service_counts: BTreeMap<(String, ResultName), u64>,
+    /// The handshakes that each backend has accepted. A scrape forgets those that have left the directory.
+    pub(crate) connection_counts: HashMap<EndpointId, u64>,
     /// The recent median handshake latency of each backend, the slowest first.
     pub(crate) latencies: Vec<(Duration, EndpointId)>,
 }
 
 impl TrafficTotals {
     pub(crate) fn add_statistics(&mut self, statistics: &TrafficStatistics, config: &NodeConfig) {
+        for (&id, counts) in &statistics.backends {
+            *self.connection_counts.entry(id).or_default() += u64::from(counts.accept_count);
+        }
         let names = BTreeMap::from_iter((config.services.iter()).map(|service| {
             (
                 (

@@ -43,6 +43,7 @@ pub(crate) struct ControlLoop {
     pub(crate) reload_counts: ReloadCounts,
     pub(crate) reports: ReportStore,
     pub(super) holder_pages: AnswerRouter<HolderPage>,
+    pub(super) trace_messages: AnswerRouter<Vec<u8>>,
     /// The controller's, as of the last turn.
     settings_revision: watch::Sender<u64>,
     /// Absent after leaving the cluster.
@@ -84,6 +85,7 @@ impl ControlLoop {
             refused_gossip_count: 0,
             reports: ReportStore::default(),
             holder_pages: AnswerRouter::default(),
+            trace_messages: AnswerRouter::default(),
             reload_counts: ReloadCounts::default(),
             socket,
             heartbeat_socket,
@@ -223,6 +225,9 @@ impl EventLoop for ControlLoop {
         }
         for (token, page) in self.controller.take_holder_pages() {
             self.holder_pages.deliver(token, page);
+        }
+        for (token, body) in self.controller.take_trace_messages() {
+            self.trace_messages.deliver(token, body);
         }
         if let Some(xdp) = &mut self.xdp {
             xdp.publish_changes(now, &self.controller)?;

@@ -69,6 +69,7 @@ struct RawPaths {
 pub(crate) struct Node {
     pub(crate) control: LoopHandle<ControlLoop>,
     pub(crate) holder_pages: answer_router::AnswerRouter<pumice_gateway::HolderPage>,
+    pub(crate) trace_messages: answer_router::AnswerRouter<Vec<u8>>,
     pub(crate) workers: Vec<LoopHandle<WorkerLoop>>,
     pub(crate) flow_log_retention: Option<Retention>,
     /// Present if the gateway serves plain peers.
@@ -213,6 +214,7 @@ impl Node {
             now,
         );
         let holder_pages = control_loop.holder_pages.clone();
+        let trace_messages = control_loop.trace_messages.clone();
         let control = LoopHandle::spawn("control".into(), control_loop, exit_sender)?;
         let threads =
             (workers.iter().map(LoopHandle::get_progress)).chain([control.get_progress()]);
@@ -220,6 +222,7 @@ impl Node {
             failover: Failover::start(config, config_path, threads, probe_queue, exit_sender)?,
             control,
             holder_pages,
+            trace_messages,
             workers,
             flow_log_retention,
             plain_routes,

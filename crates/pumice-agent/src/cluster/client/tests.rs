@@ -157,6 +157,7 @@ fn build_ack(verdict: Verdict) -> HeartbeatAck {
         cluster_time_millis: 0,
         host_failure_count: 0,
         may_have_confirmed_records: false,
+        logs_flow_ends: false,
         zone: Default::default(),
         min_epoch: 0,
     }

@@ -117,6 +117,14 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "backend_handshake_seconds" => {
             "Recent median time from a SYN to its answer, rounded down to a power of two of milliseconds, for the 100 slowest backends."
         }
+        "backend_up" => {
+            "Whether a backend has a lease, and passes the health check of this service."
+        }
+        "backend_flows" => "Flows of a service that a backend reports while in lease.",
+        "backend_received_bytes" => "Payload of a service that a backend reports having received.",
+        "backend_sent_bytes" => "Payload of a service that a backend reports having sent.",
+        "backend_connections" => "Handshakes that a backend has completed through this gateway.",
+        "backends_omitted" => "Pairs of a service and a backend beyond the 1,000 that have series.",
         "service_connections" => "Completed handshakes, by service.",
         "service_drops" => "Segments that did not match their record, by service.",
         "service_refusals" => "Refused connections, by service and reason.",
