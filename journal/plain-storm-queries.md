@@ -50,3 +50,27 @@ But with `anycast` the misses are new flows, so the choice follows the claims as
 - **Beyond saturation the program still forwards retransmitted pushes.** It cannot tell which are needless. Each no longer draws further queries, and no run of the push storm has collapsed since.
 - The lab's routers hash an emulated server's SYN-ACK apart from its later segments, so three of four outbound flows change their gateway and cost a query. Real routers would not.
 - A worker's miss among 3,000 backends is cold memory: the bucket, and the candidate's directory entry, keys and window. The scan is a tenth. Loading the buckets of a batch ahead, and iterating internally, took 4.5 µs to 3.4 (medians of three on a loaded Zen 5).
+
+## The runs
+
+Each row has the runs in order, in ms, on idle 32-core VMs with Linux 6.18 and no AVX-512. The first three rows alternated on one VM. The rows of `84377e50` ran on another, with no older version beside them.
+
+| scenario, measure | version | runs |
+|---|---|---|
+| `storm-plain`, stall p99.9 | 0.3.1 | 709; 1,036; 684 |
+| | before these changes | 807; 791; 717 |
+| | `1c426132` | 659; 631; 672 |
+| | `84377e50` | 877; 549; 737 |
+| `push-storm-plain`, stall max | `1c426132` | 529; 669; 597 |
+| | `84377e50` | 598; 650; 554 |
+| `-scaled`, stall max | before; `1c426132`; `84377e50` | 2,738; 838; 799 |
+| `storm-plain-per-core` without short flows, µs a flow | `84377e50` | 6.1; 6.3; 6.1 |
+| 200,000 Linux clients, stall p99.9 | conntrackd | 1,672; 1,248; 1,270 |
+| | `84377e50` with XDP | 3,528; 3,981; 3,659 |
+| | without XDP | 2,146 |
+
+The per-core scenario's short flows make its cost unmeasurable, since their lost SYNs return after 1 s. A flow is four frames, so 6.1 µs is 1.5 for each, against the roofline's 0.9.
+The push storm's receive threads were 88% busy at its peak, and 5.6 µs for 300,000 flows are 280 ms of six cores.
+
+**The storm of Linux clients is far slower than before recovery moved into the program,** when it took 1,577 ms and 9.0 s of the gateways' CPU on another VM. It now takes 21 s, and the hosts' time has doubled. No run shows which change did that.
+The likely cause is that a TUN agent bundles its answers in a storm. The program then sends each query alone and with no window, and a worker must still handle every answer.
