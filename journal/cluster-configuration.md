@@ -98,3 +98,15 @@ Each edit also revokes an unused identifier. A revocation outlasts conflicts and
 The limit's test showed only a shared public port, toward two different servers. It now shows the shared tuple and the reset of the old flow, and that saved state prevents both.
 Avoiding the ports that a late copy may claim is not possible: an unknown generation may have given any port to any host. The same inputs also arise in a new cluster, which must open flows.
 So the packaged unit now saves the state by default, through an argument. A key in the file would have made 0.3.1 refuse that file after a rollback.
+
+## More entries with flows than a heartbeat lists
+
+A report had the 12 lowest ids that may have flows, and said nothing of higher ones. Once a table could have a list of ports, one edit retired hundreds of entries. With flows on 30 of 61, 49 were still retired after 13 s, and 37 of those showed no flow and an awaited endpoint.
+
+| option | why not |
+|---|---|
+| A longer list, or a bitmap over the copy's entries | 32,768 entries need 4 kB, and a bitmap has no counts. |
+| Ranges in turn, of which a gateway keeps only the latest | Two hosts may never show an entry's range at the same time, and `status` would flicker. |
+| **Ranges in turn, which a gateway joins** | Chosen. A count of 0 is final, so an old one is safe. They are dropped with the copy's version, since a copy also reports 0 for an entry that it lacks. |
+
+A range lasts 1.5 periods, so that each gateway gets it without a cursor for each. A lost heartbeat costs one more round. The round takes about a minute for 425 entries with flows; pages like those of the service table would be faster.

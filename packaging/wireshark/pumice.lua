@@ -207,7 +207,7 @@ local read_key_summary = define_group("keys", { define_integer("oldest_key_id", 
 
 local read_config_version = define_group("version", { define_integer("generation", 8), define_hex("config_digest", 8) })
 local read_config_report = define_list(define_group("configuration", {
-    read_config_version, read_secret,
+    read_config_version, read_secret, define_hex("first_retired_id", 8),
     define_list(define_group("retired entry", { define_hex("retired_id", 8), define_integer("flow_count", 4) })),
 }))
 local read_packet_info = define_group("packet info", {

@@ -2,6 +2,7 @@
 
 use core::fmt;
 use core::net::SocketAddr;
+use core::ops::RangeInclusive;
 use core::str::FromStr;
 
 use arrayvec::ArrayVec;
@@ -68,20 +69,27 @@ wire_struct! {
         pub version: ConfigVersion,
         /// The fingerprint of the cluster secret that has signed the copy.
         pub secret_fingerprint: u64,
-        /// The copy's retired entries that may have flows, lowest id first.
+        /// The report says nothing of lower ids.
+        pub first_id: u64,
+        /// The copy's retired entries from `first_id` on that may have flows, lowest id first.
         pub flow_counts: ArrayVec<RetiredCount, MAX_RETIRED_COUNTS>,
     }
 }
 
 impl ConfigReport {
-    /// The flows on the copy's retired entry `id`, if that is known. A full list says nothing of higher ids.
+    /// The ids that the report covers. A full list says nothing of higher ones.
+    pub fn get_id_range(&self) -> RangeInclusive<u64> {
+        let last_count = self.flow_counts.get(MAX_RETIRED_COUNTS - 1);
+        self.first_id..=last_count.map_or(u64::MAX, |count| count.id)
+    }
+
+    /// The flows on the copy's retired entry `id`, if that is known.
     pub fn find_flow_count(&self, id: u64) -> Option<u32> {
         match self.flow_counts.iter().find(|count| count.id >= id) {
             Some(count) if count.id == id => {
                 Some(count.flow_count).filter(|&count| count != RetiredCount::UNKNOWN)
             }
-            None if self.flow_counts.is_full() => None,
-            _ => Some(0),
+            _ => self.get_id_range().contains(&id).then_some(0),
         }
     }
 }
@@ -131,7 +139,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn full_report_says_nothing_of_higher_ids() {
+    fn report_says_nothing_of_ids_outside_its_range() {
         let create_count = |id| RetiredCount { id, flow_count: 3 };
         let mut report = ConfigReport {
             flow_counts: (1..=MAX_RETIRED_COUNTS as u64)
@@ -144,5 +152,7 @@ mod tests {
         assert_eq!(counts, [Some(0), Some(3), None, None]);
         report.flow_counts.pop();
         assert_eq!(report.find_flow_count(25), Some(0));
+        report.first_id = 2;
+        assert_eq!(report.find_flow_count(1), None);
     }
 }

@@ -73,6 +73,8 @@ pub(crate) struct ConfigCopy {
     /// The longest heartbeat period of any gateway since the last retired entry was counted.
     max_period: Duration,
     recount_at: Instant,
+    /// When a report that cannot cover all entries moves on to the next ids.
+    next_range_at: Instant,
 }
 
 impl ConfigCopy {
@@ -181,7 +183,7 @@ impl ConfigCopy {
         self.report.version = header.version;
         self.report.secret_fingerprint = header.secret_fingerprint;
         self.recount_at = now;
-        self.update_flow_counts();
+        self.update_flow_counts(now);
         let matches = select_flows(ordered_selectors.iter(), flows).into_iter();
         let reset_ids = matches.filter(|&(selector, id)| !is_exempt(selector, flows, id));
         Ok(reset_ids.map(|(_, id)| id).collect())
@@ -237,11 +239,13 @@ impl ConfigCopy {
             flows.find_addresses(*id).is_some()
                 && !self.retired.get(entry_id).is_some_and(|own| own.is_final)
         });
-        self.update_flow_counts();
+        self.update_flow_counts(now);
         reset_ids
     }
 
-    fn update_flow_counts(&mut self) {
+    /// If the counts do not fit in one report, each range of ids is reported for long enough that every gateway
+    /// gets a heartbeat with it.
+    fn update_flow_counts(&mut self, now: Instant) {
         let counts = self.retired.iter().map(|(&id, entry)| RetiredCount {
             id,
             flow_count: (entry.flow_ids.as_ref())
@@ -250,6 +254,14 @@ impl ConfigCopy {
                 .unwrap_or(RetiredCount::UNKNOWN),
         });
         let counts = counts.filter(|count| count.flow_count > 0);
+        if counts.clone().nth(MAX_RETIRED_COUNTS - 1).is_none() {
+            self.report.first_id = 0;
+        } else if now >= self.next_range_at {
+            self.report.first_id = self.report.get_id_range().end().wrapping_add(1);
+            self.next_range_at = now + self.max_period * 3 / 2;
+        }
+        let first_id = self.report.first_id;
+        let counts = counts.skip_while(|count| count.id < first_id);
         self.report.flow_counts = counts.take(MAX_RETIRED_COUNTS).collect();
     }
 }

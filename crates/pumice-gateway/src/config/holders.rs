@@ -3,9 +3,9 @@
 use hashbrown::HashMap;
 use pumice_wire::{Claims, ConfigReport, ConfigVersion, ServiceId, ServiceOffer};
 
-use super::RetiredStatus;
 use super::cluster_config::ClusterConfig;
 use super::retired::{Resource, RetiredEntry};
+use super::{PartialReports, RetiredStatus};
 
 const MAX_AWAITED_COUNT: usize = 16;
 
@@ -18,6 +18,8 @@ pub(crate) struct Holder<'a> {
     pub offers: &'a [ServiceOffer],
     /// Absent for an endpoint of version 0.3.1 or earlier.
     pub report: Option<&'a ConfigReport>,
+    /// The counts of the ids that `report` does not cover.
+    pub partial_reports: &'a PartialReports,
 }
 
 impl Holder<'_> {
@@ -113,9 +115,9 @@ impl<'a> HolderSet<'a> {
             })
             .map(|(holder, generation)| {
                 let count = match holder.report {
-                    Some(report) if generation >= entry.generation => {
-                        report.find_flow_count(entry.id)
-                    }
+                    Some(report) if generation >= entry.generation => report
+                        .find_flow_count(entry.id)
+                        .or_else(|| holder.partial_reports.find_flow_count(entry.id)),
                     Some(_) => None,
                     None => (holder.is_leased
                         && holder.compute_max_flow_count(&entry.resource) == 0)

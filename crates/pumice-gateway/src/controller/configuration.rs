@@ -439,6 +439,7 @@ fn list_holders<'a>(view: &ClusterView<'a>) -> Vec<Holder<'a>> {
             flow_count: report.flow_count,
             offers: &report.offers,
             report: report.config.as_ref(),
+            partial_reports: &report.partial_reports,
         },
     ))
 }

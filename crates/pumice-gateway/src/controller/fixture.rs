@@ -126,6 +126,7 @@ impl Fixture {
                 answering_gateway_count: 1,
                 max_leased_count: 0,
                 config: None,
+                partial_reports: Default::default(),
                 flow_count: 0,
                 offers: Vec::new(),
                 backup_counts: Default::default(),

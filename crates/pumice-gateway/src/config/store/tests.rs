@@ -421,6 +421,7 @@ fn entry_is_released_only_on_the_counts_of_all_possible_holders() {
             flow_count,
             offers: &[],
             report,
+            partial_reports: &Default::default(),
         };
         let completeness = if is_complete {
             Completeness::Observed

@@ -85,6 +85,7 @@ impl<'a> HeartbeatSender<'a> {
                 answering_gateway_count: heartbeat.answering_gateway_count,
                 max_leased_count: heartbeat.max_leased_count,
                 config: heartbeat.config.clone(),
+                partial_reports: Default::default(),
                 flow_count: heartbeat.flow_count,
                 offers,
                 backup_counts: BackupCounts::from_heartbeat(heartbeat),
@@ -614,6 +615,9 @@ impl HeartbeatRules<'_> {
                 }
                 report.proven_at = report.proven_at.max(entry.report.proven_at);
             }
+            if report.takeover_count == entry.report.takeover_count {
+                report.partial_reports = std::mem::take(&mut entry.report.partial_reports);
+            }
             old_offers = &entry.report.offers;
             report.first_proven_at = entry.report.first_proven_at;
             report.min_start_millis = report.min_start_millis.max(entry.report.min_start_millis);
@@ -622,6 +626,9 @@ impl HeartbeatRules<'_> {
             is_changed = (old.epoch, old.address, &old.credential)
                 != (endpoint.epoch, endpoint.address, &endpoint.credential)
                 || old.zone != endpoint.zone;
+        }
+        if let Some(config) = &report.config {
+            report.partial_reports.add_report(config);
         }
         let mut is_service_reported = false;
         for (old, new) in iter_offer_changes(old_offers, &report.offers) {

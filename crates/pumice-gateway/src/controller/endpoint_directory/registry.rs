@@ -48,6 +48,7 @@ pub(crate) struct Report {
     pub answering_gateway_count: u8,
     pub max_leased_count: u32,
     pub config: Option<pumice_wire::ConfigReport>,
+    pub partial_reports: crate::config::PartialReports,
     pub flow_count: u32,
     /// The offers as they were reported, with their counts, sorted by service.
     pub offers: Vec<ServiceOffer>,

@@ -73,6 +73,35 @@ fn address_without_flows_is_released_beside_one_of_its_service_that_has_some() {
     site.assert_request_arrives(connection);
 }
 
+/// One heartbeat has room for the counts of only 12 entries.
+#[test]
+fn every_entry_is_counted_if_a_host_has_flows_on_more_than_a_heartbeat_lists() {
+    let addresses = Vec::from_iter((1..=60).map(|offset| InnerAddress {
+        port: SERVICE.port + offset,
+        ..SERVICE
+    }));
+    let mut site = Site::with_config(|cluster| {
+        let service_id = cluster.settings.services[0].service_id;
+        let services = (addresses.iter()).map(|&address| Service::new_public(service_id, address));
+        cluster.settings.services.extend(services);
+    });
+    let ends = [site.peer, site.cluster.add_backend(1)];
+    let mut connections =
+        Vec::from_iter((addresses[..30].iter()).map(|&address| site.connect_ends(ends, address)));
+    site.apply_edit(0, |own| own.services.clear()).unwrap();
+    for flow_count in [30, 24, 13, 12, 0] {
+        (connections.drain(flow_count..)).for_each(|connection| site.cluster.close(connection));
+        // Three reports cover all entries, and each is sent for 1.5 heartbeat periods or a little longer.
+        site.cluster.run_for(RELEASE_TIME + 6 * SECOND);
+        for gateway_index in 0..2 {
+            let retired = site.get_status(gateway_index).retired;
+            let counts = (retired.iter()).map(|own| (own.flow_count, own.awaited_endpoints.len()));
+            assert_eq!(Vec::from_iter(counts), vec![(1, 0); flow_count]);
+        }
+        (connections.iter()).for_each(|&connection| site.assert_request_arrives(connection));
+    }
+}
+
 /// The second gateway hears of the removal only through the backend, whose next heartbeat is not due yet.
 #[test]
 fn flow_that_a_lagging_gateway_opens_keeps_its_entry() {
