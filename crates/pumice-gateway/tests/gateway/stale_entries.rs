@@ -63,8 +63,14 @@ impl CachedFlow {
 
     /// Whether the holder gets a payload that acknowledges `offset` bytes. Otherwise it must get only a query.
     fn is_payload_forwarded(&mut self, offset: i32) -> bool {
+        self.is_segment_forwarded(SequenceNumber(0), offset)
+    }
+
+    /// The same for a payload with `sequence`. The holder expects 0.
+    fn is_segment_forwarded(&mut self, sequence: SequenceNumber, offset: i32) -> bool {
         let header = SegmentHeader {
             flags: TcpFlags::ACK,
+            sequence,
             acknowledgment: INITIAL_NUMBER + offset.cast_unsigned(),
             ..SegmentHeader::default()
         };
@@ -122,6 +128,18 @@ fn payload_that_acknowledges_bytes_in_transit_follows_an_entry_for_a_second_or_u
             [false, false, true]
         );
     }
+}
+
+/// The sequence number shows that the segment is of another connection, but a tag has only acknowledgment numbers.
+#[test]
+#[should_panic(expected = "the former holder got the payload")]
+fn known_issue_payload_with_a_distant_sequence_number_does_not_follow_an_active_entry() {
+    let mut flow = CachedFlow::open_inbound();
+    flow.send_from_holder(TcpFlags::ACK, INITIAL_NUMBER, &[0; 1024]);
+    assert!(
+        !flow.is_segment_forwarded(SequenceNumber(1 << 31), 500),
+        "the former holder got the payload"
+    );
 }
 
 #[test]

@@ -219,6 +219,41 @@ fn new_id_on_a_known_tuple_stays_with_its_backend_and_then_follows_the_client() 
     assert_eq!(site.exchange(0, 9, &connection.build_payload()), None);
 }
 
+/// Returns a connection that has moved to the address 0 just after another backend's client has used it, and the
+/// backend that got its packet.
+fn move_to_active_tuple(site: &mut QuicSite) -> (Connection, usize) {
+    let connections = site.open_connections();
+    let is_elsewhere = |own: &&Connection| own.backend_index != connections[0].backend_index;
+    let connection = *connections.iter().find(is_elsewhere).unwrap();
+    site.assert_delivery(0, 0, connections[0]);
+    let (index, _) = site.exchange(0, 0, &connection.build_payload()).unwrap();
+    (connection, index)
+}
+
+#[test]
+fn id_of_another_backend_follows_a_tuple_in_use_unless_it_names_its_server() {
+    for (layout, expected) in LAYOUTS.into_iter().zip([false, true]) {
+        let (connection, index) = move_to_active_tuple(&mut QuicSite::start(layout, 4));
+        assert_eq!(index == connection.backend_index, expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "another backend has kept the id")]
+fn known_issue_connection_returns_to_its_backend_after_leaving_a_tuple_in_use() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let (connection, _) = move_to_active_tuple(&mut site);
+    for address_index in 1000..1010 {
+        site.site.cluster.run_for(15 * SECOND);
+        let delivery = site.exchange(0, address_index, &connection.build_payload());
+        assert_eq!(
+            delivery.map(|(index, _)| index),
+            Some(connection.backend_index),
+            "another backend has kept the id"
+        );
+    }
+}
+
 #[test]
 fn moved_client_gets_replies_after_a_restart_and_its_errors_reach_the_server() {
     let mut site = QuicSite::start(LAYOUTS[0], 1);
