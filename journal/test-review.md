@@ -182,3 +182,39 @@ Tests that kept their names were compared only in the files on changed restarts,
 
 The tests of a released rule and of a changed credential each failed with a planted fault: grants that ignore the configuration's revision, and a copy that is never restored.
 The test of the signals failed in one of 177 runs, at a load average of about 100: the gateway that had just been restarted was withdrawn too, and no core had paused. That run's logs were not kept, and its cause is unknown.
+
+## From `c2adf38c` to `1378a753`
+
+By a model that wrote none of these changes. A verdict rests on reading unless it names a run.
+
+### New limits
+
+| limit | verdict |
+|---|---|
+| The three on the cluster time | Accepted. Each has two executions with the same inputs at the gateway that must decide. Two of the five tests are seeds, which a change of timing can void. |
+| All gateways lose their state | Accepted. The inputs are those of a new cluster, and the test has a control with saved state. |
+| The successor of a crashed gateway does not end the wait for an RST | Accepted. `restarted_gateway_adopts_no_history_after_a_lost_report` has the other execution, in which an RST would end a live flow. |
+| A wildcard UDP server on an ephemeral port | Accepted. The test gets the same replies from Linux with a default route to a NAT. |
+| A resolver on the inner address | Accepted by analogy: a host whose NAT is gone loses the same queries. No test runs that baseline, and the test no longer looks up a seed. |
+| An unknown connection id within 10 s | **Partly rejected.** A search could tell the two clients apart, so the stated reason was wrong. It stays a limit because nftables also follows the tuple. No test had another backend's id; one now does. A second shows that the wrong backend keeps the id, and gets the client's packets from later ports too. That is a known issue. |
+| A payload with an acknowledgment number of the former connection (`def9b428`) | **Partly rejected.** The old row is closed for an idle entry, and its test is stricter. But for 1.1 s an active entry passes its range whatever the sequence number, so the segment need not be valid for the former connection, and connection tracking checks both numbers. That part is a known issue again. |
+
+### Changed tests
+
+| change | verdict |
+|---|---|
+| `9bd873fd`: no RST is due to a server that `destinations` has lost | **Looser, and accepted.** It needs a released entry and a lost stream. The gateway sees the same if a later generation has restored the server, and an RST would then end a live flow. |
+| `9bd873fd`: no renames in seeds with agents | **Not a bug of the product.** With renames restored, 2 of 15,000 seeds failed again (8000000002343 and 8000000008083). The address had no backend, and the only gateway that the device heard could not know that, so it answered `Unreachable`. The checker wrongly assumed an acceptor. The fault was removed instead of that assumption, so these seeds still lack renames. |
+| `7f40ddb8`: the rebinding ngtcp2 clients lose no datagram, and former ports pass replies | **Looser, and accepted.** A control without Pumice, through a relay that only changes ports, stalled one of eight clients in 139 changes with 10% loss, and none in 152 without. The test still demands one handshake and a `PATH_CHALLENGE`. |
+| `datagram_restarts` | Stricter for mappings, which now pass a real restart. The stream's test gives the successor the saved state, as the fix needs, and demands every reply. The case that remains is a known issue. |
+| `f5414995`: `run_rank_order` | As strict. Two ranks have changed their order in the product, and three new scenarios hold the reason. |
+| `528e1f36`: up to one resend of each flow may go to a dead gateway, where none could | **Looser, and accepted.** It counted a deleted mechanism, and the 2 s test beside it now passes. The removed storm equals the routed one that remains. No seed has a backend that leaves the choice to routers any more, as one of 0.3.1 does during an upgrade; two scripted tests imitate it. |
+| `558ec97a`: sixty downloads for forty | Stricter: forty must now complete, and two known issues pass with more cases. The test of the longer timeout has only an upper bound. |
+| `363b9ba3` | It changes no existing test. |
+
+### Code
+
+| change | verdict |
+|---|---|
+| `363b9ba3`: can a recorded resend move a flow? | Not after its segment is acknowledged, not twice, and not to another IP address. Before that, a copy from another port of that address can, until the device's next segment, as the manual states. The tag has no time, so an unused proof is valid again if the flow has not migrated and the holder expects exactly that sequence number after a wrap. A refused copy still counts as `SessionMigrated`. |
+| `26eb8eb7` | Accepted. Only 0.3.1 writes a plan file. A crash between the copy's write and that file's deletion loses only the saved copy, which a gateway sends again. |
