@@ -49,7 +49,7 @@ enum UdpPath {
     Routers(SocketAddr),
 }
 
-/// The flows of one host. A call with a [`Handle`] does what the [`Stack`]'s call of that name does.
+/// The flows of one host. A call about a flow does what the [`Stack`]'s call of that name does.
 pub struct Transport {
     /// The TCP flows and the agent.
     pub stack: Stack,
