@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pumice::offer::{Offer, ResetPolicy};
@@ -26,8 +27,12 @@ pub(crate) struct Availability {
 struct PortState {
     service_id: Option<ServiceId>,
     offer: Offer,
-    /// The offer that the agent has, and the availability under which it got it.
-    applied: Option<(Offer, Availability)>,
+    /// Whether `offer` is a source's first value with weight 0, which may only mean that it has no result yet.
+    is_provisional: bool,
+    /// The offer that the agent has.
+    applied_offer: Option<Offer>,
+    /// The period of the resets that the agent has scheduled.
+    applied_period: Option<Duration>,
     reset_policy: ResetPolicy,
     /// Whether `offer` still follows the source of its [`TunListener`].
     is_followed: bool,
@@ -66,10 +71,13 @@ impl TunServices {
         mut source: watch::Receiver<Offer>,
     ) -> impl Future<Output = ()> + use<> {
         let (key, services) = ((listener.protocol, listener.port), self.clone());
+        let offer = *source.borrow_and_update();
         let port = PortState {
             service_id: listener.service.as_deref().map(ServiceId::from_name),
-            offer: *source.borrow_and_update(),
-            applied: None,
+            offer,
+            is_provisional: offer.weight == 0,
+            applied_offer: None,
+            applied_period: None,
             reset_policy: ResetPolicy::default(),
             is_followed: true,
         };
@@ -77,7 +85,9 @@ impl TunServices {
         async move {
             while source.changed().await.is_ok() {
                 match services.state.lock().ports.get_mut(&key) {
-                    Some(port) if port.is_followed => port.offer = *source.borrow(),
+                    Some(port) if port.is_followed => {
+                        (port.offer, port.is_provisional) = (*source.borrow(), false)
+                    }
                     _ => return,
                 }
                 services.path.tick_request.notify_one();
@@ -108,7 +118,9 @@ impl TunServices {
         let mut new_state = PortState {
             service_id,
             offer,
-            applied: known.and_then(|own| own.applied),
+            is_provisional: false,
+            applied_offer: known.and_then(|own| own.applied_offer),
+            applied_period: known.and_then(|own| own.applied_period),
             reset_policy: known.map(|own| own.reset_policy).unwrap_or_default(),
             is_followed: false,
         };
@@ -124,7 +136,7 @@ impl TunServices {
         Ok(())
     }
 
-    /// Sets which later changes of the offer on the TCP `port` reset its flows. It does nothing without a service there.
+    /// Sets which states of the offer on the TCP `port` reset its flows. It does nothing without a service there.
     pub fn set_reset_policy(&self, port: u16, policy: ResetPolicy) {
         if let Some(own) = self.state.lock().ports.get_mut(&(Protocol::Tcp, port)) {
             own.reset_policy = policy;
@@ -154,7 +166,9 @@ impl TunServices {
         save_health((state.ports.values()).all(|own| own.offer.is_healthy || !own.is_followed));
         state.availability = availability;
         let mut changed_ports = (state.ports.iter_mut())
-            .filter(|(_, own)| own.applied != Some((own.offer, availability)))
+            .filter(|(_, own)| {
+                own.compute_settings(availability) != (own.applied_offer, own.applied_period)
+            })
             .peekable();
         if changed_ports.peek().is_some() {
             self.path.update_bridge(output, |bridge, now, _| {
@@ -173,6 +187,18 @@ impl TunServices {
 }
 
 impl PortState {
+    /// The values that `applied_offer` and `applied_period` should have.
+    fn compute_settings(&self, availability: Availability) -> (Option<Offer>, Option<Duration>) {
+        let mut offer = self.offer;
+        offer.weight *= u16::from(!availability.is_draining);
+        let period = match self.is_provisional {
+            true => (self.reset_policy.drain_period).filter(|_| availability.is_draining),
+            false => self.reset_policy.get_period(offer),
+        };
+        offer.weight *= u16::from(!availability.has_host_error);
+        (Some(offer), period)
+    }
+
     fn apply_offer(
         &mut self,
         agent: &mut Agent,
@@ -180,21 +206,15 @@ impl PortState {
         key: PortKey,
         availability: Availability,
     ) {
-        let compute_offer = |(offer, availability): (Offer, Availability)| Offer {
-            weight: offer.weight * u16::from(!availability.is_draining),
-            ..offer
-        };
-        let (new, address) = ((self.offer, availability), get_listener_address(key.1));
-        let (old, mut offer) = (self.applied.replace(new), compute_offer(new));
-        if old == Some(new) {
-            return;
-        }
-        if let Some(period) =
-            old.and_then(|old| self.reset_policy.find_schedule(compute_offer(old), offer))
-        {
+        let (offer, period) = self.compute_settings(availability);
+        if std::mem::replace(&mut self.applied_period, period) != period {
             agent.schedule_resets(key.1, period);
         }
-        offer.weight *= u16::from(!availability.has_host_error);
+        let is_changed = std::mem::replace(&mut self.applied_offer, offer) != offer;
+        let Some(offer) = offer.filter(|_| is_changed) else {
+            return;
+        };
+        let address = get_listener_address(key.1);
         if key.0.is_tcp() {
             agent.set_healthy(now, address, offer.is_healthy);
             agent.set_weight(now, address, offer.weight);

@@ -302,6 +302,14 @@ impl Endpoint {
             )),
         }
     }
+
+    /// Resets the connections that the local `port` has accepted, at even intervals over `period`. `None` cancels the
+    /// remaining resets.
+    pub fn schedule_resets(&self, port: u16, period: Option<std::time::Duration>) {
+        let mut state = self.shared.state.lock();
+        state.stack.schedule_resets(port, period);
+        state.wake_driver();
+    }
 }
 
 impl std::fmt::Debug for Endpoint {

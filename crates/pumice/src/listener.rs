@@ -100,13 +100,6 @@ impl Listener {
         state.wake_driver();
     }
 
-    /// Resets the present connections at even intervals over `period`. `None` cancels the remaining resets.
-    pub fn schedule_resets(&self, period: Option<std::time::Duration>) {
-        let mut state = self.shared.state.lock();
-        state.stack.schedule_resets(self.address.port(), period);
-        state.wake_driver();
-    }
-
     /// Sets how many waiting connections stop new ones, which then go to other backends or are
     /// refused until half are accepted. Handshakes in progress still complete. The default is 16,384.
     pub fn set_max_backlog_length(&self, length: NonZeroUsize) {

@@ -21,7 +21,7 @@ pub struct Offer {
     pub is_healthy: bool,
 }
 
-/// Which changes of its [`Offer`] make a backend reset its TCP connections. By default none does.
+/// Which states of its [`Offer`] make a backend reset its TCP connections. By default none does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ResetPolicy {
     /// Whether it resets all when its server becomes unhealthy.
@@ -31,14 +31,13 @@ pub struct ResetPolicy {
 }
 
 impl ResetPolicy {
-    /// The argument of [`Listener::schedule_resets`](crate::Listener::schedule_resets), if the change needs a call.
-    /// Only a change counts, since an offer is unhealthy and has weight 0 before its first check too.
-    pub fn find_schedule(self, old: Offer, new: Offer) -> Option<Option<Duration>> {
-        if self.resets_when_unhealthy && old.is_healthy && !new.is_healthy {
-            return Some(Some(Duration::ZERO));
+    /// The period for [`Endpoint::schedule_resets`](crate::Endpoint::schedule_resets) with `offer`. Call that when the
+    /// result changes.
+    pub fn get_period(self, offer: Offer) -> Option<Duration> {
+        match self.resets_when_unhealthy && !offer.is_healthy {
+            true => Some(Duration::ZERO),
+            false => self.drain_period.filter(|_| offer.weight == 0),
         }
-        let period = (self.drain_period).filter(|_| (old.weight == 0) != (new.weight == 0))?;
-        Some((new.weight == 0).then_some(period))
     }
 }
 
@@ -92,13 +91,18 @@ impl OfferSource {
         }
         tokio::spawn(async move {
             loop {
+                let was_checked = is_checked;
                 tokio::select! {
                     () = sender.closed() => return,
                     Ok(()) = health.changed() => is_checked = true,
                     Ok(()) = weight.changed() => {}
                 }
                 let offer = build_offer(*weight.borrow(), is_checked, *health.borrow());
-                sender.send_if_modified(|old| std::mem::replace(old, offer) != offer);
+                // At weight 0, a failed first check gives the same value as no check.
+                let is_first_failure = is_checked && !was_checked && !offer.is_healthy;
+                sender.send_if_modified(|old| {
+                    std::mem::replace(old, offer) != offer || is_first_failure
+                });
             }
         });
         receiver
@@ -156,26 +160,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_changes_of_health_and_to_or_from_weight_0_affect_resets() {
-        let (period, create_offer) = (Duration::from_secs(9), |(weight, is_healthy)| Offer {
-            weight,
-            is_healthy,
-        });
+    fn failed_health_resets_at_once_and_weight_0_over_the_period() {
+        let period = Duration::from_secs(9);
         let policy = ResetPolicy {
             resets_when_unhealthy: true,
             drain_period: Some(period),
         };
-        for (old, new, expected) in [
-            ((5, true), (5, false), Some(Some(Duration::ZERO))),
-            ((5, true), (0, true), Some(Some(period))),
-            ((0, true), (5, true), Some(None)),
-            ((5, true), (1, true), None),
-            ((0, false), (0, false), None),
-            ((0, false), (0, true), None),
+        for (weight, is_healthy, expected) in [
+            (5, false, Some(Duration::ZERO)),
+            (0, false, Some(Duration::ZERO)),
+            (0, true, Some(period)),
+            (1, true, None),
         ] {
-            let (old, new) = (create_offer(old), create_offer(new));
-            assert_eq!(policy.find_schedule(old, new), expected);
-            assert_eq!(ResetPolicy::default().find_schedule(old, new), None);
+            let offer = Offer { weight, is_healthy };
+            assert_eq!(policy.get_period(offer), expected);
+            assert_eq!(ResetPolicy::default().get_period(offer), None);
         }
     }
 

@@ -58,19 +58,22 @@ fn https_check_verifies_the_certificate_only_with_a_ca_file() {
 
 #[test]
 fn serve_resets_its_connections_when_unhealthy_or_over_a_drain() {
-    for is_drained in [false, true] {
+    for (is_drained, is_unhealthy) in [(false, true), (true, false), (true, true)] {
+        let period = if is_unhealthy { "1h" } else { "500ms" };
         let (mut fixture, server) = (Fixture::start(1), Server::bind());
         let checked = TcpListener::bind("127.0.0.1:0").unwrap();
         let options = format!(
-            "--health-check tcp --health-address {} --health-interval 100ms --on-unhealthy web=reset --close-over 500ms --drain-timeout 1h",
+            "--health-check tcp --health-address {} --health-interval 100ms --on-unhealthy web=reset --close-over {period} --drain-timeout 1h",
             checked.local_addr().unwrap()
         );
         let mut serve = fixture.spawn_serve(server.address, &options);
         let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
         let pairs = [(); 3].map(|()| server.open_connection(proxy));
-        match is_drained {
-            true => serve.send_signal(Signal::TERM),
-            false => drop(checked),
+        if is_drained {
+            serve.send_signal(Signal::TERM);
+        }
+        if is_unhealthy {
+            drop(checked);
         }
         for (client, server) in &pairs {
             assert_eq!([client, server].map(read_until_reset), [[0u8; 0]; 2]);

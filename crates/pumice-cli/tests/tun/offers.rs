@@ -102,3 +102,34 @@ fn health_and_drain_of_one_service_reset_only_its_own_connections() {
     agent.stop();
     assert_reset(2);
 }
+
+#[test]
+fn restarted_agent_at_weight_0_resets_at_a_failed_first_check_and_over_a_drain() {
+    for is_unhealthy in [true, false] {
+        let Some(network) = Network::start(&[]) else {
+            return;
+        };
+        let checked = (network.backend.call(|| TcpListener::bind(("::", 9000)))).unwrap();
+        let (listener, path) = (network.listen(), network.get_path("weight"));
+        let _client_agent = network.start_client_agent("");
+        let period = if is_unhealthy { "1h" } else { "500ms" };
+        let mut agent = network.start_backend_agent(&format!(
+            "--health-check tcp --health-address 127.0.0.1:9000 --health-interval 100ms --on-unhealthy reset \
+             --weight-file {} --close-over {period} --drain-timeout 1h",
+            path.display()
+        ));
+        let mut client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
+        let server = accept_stream(&listener);
+        exchange_messages(&client, &server);
+        agent.process.kill();
+        std::fs::write(&path, "0").unwrap();
+        let _checked = Some(checked).filter(|_| !is_unhealthy);
+        agent.restart(&network.backend);
+        if !is_unhealthy {
+            exchange_messages(&client, &server);
+            agent.stop();
+        }
+        let error = client.read(&mut [0]).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+    }
+}

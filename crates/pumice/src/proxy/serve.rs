@@ -68,7 +68,14 @@ impl ServeProxy {
         policy: ResetPolicy,
         shutdown: impl Future<Output = ()>,
     ) -> io::Result<()> {
-        let mut offer = *self.offer.borrow();
+        let (mut period, port) = (None, self.listener.local_addr()?.port());
+        let endpoint = self.endpoint.clone();
+        let mut schedule_resets = |offer| {
+            let new_period = policy.get_period(offer);
+            if std::mem::replace(&mut period, new_period) != new_period {
+                endpoint.schedule_resets(port, new_period);
+            }
+        };
         self.listener.defer_handshakes();
         let mut connections = Connections::default();
         let probe_header = (self.proxy_protocol).map_or(Vec::new(), |_| encode_local_header());
@@ -80,21 +87,26 @@ impl ServeProxy {
             tokio::select! {
                 stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &server, &overdue),
                 Ok(()) = self.offer.changed() => {
-                    let old_offer = std::mem::replace(&mut offer, *self.offer.borrow());
-                    if let Some(period) = policy.find_schedule(old_offer, offer) {
-                        self.listener.schedule_resets(period);
-                    }
+                    let offer = *self.offer.borrow();
+                    schedule_resets(offer);
                     self.listener.set_healthy(offer.is_healthy);
                     self.listener.set_weight(offer.weight);
                 }
                 () = &mut shutdown => break,
             }
         }
-        if let Some(period) = policy.find_schedule(offer, Offer { weight: 0, ..offer }) {
-            self.listener.schedule_resets(period);
-        }
         drop(self.listener);
-        connections.drain(&self.endpoint, self.drain_timeout).await
+        let mut drain = pin!(connections.drain(&self.endpoint, self.drain_timeout));
+        loop {
+            schedule_resets(Offer {
+                weight: 0,
+                ..*self.offer.borrow()
+            });
+            tokio::select! {
+                result = &mut drain => return result,
+                Ok(()) = self.offer.changed() => {}
+            }
+        }
     }
 
     fn spawn_connection(
