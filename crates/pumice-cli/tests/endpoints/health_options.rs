@@ -26,14 +26,20 @@ fn https_check_verifies_the_certificate_only_with_a_ca_file() {
          -addext basicConstraints=critical,CA:FALSE -out certificate.pem -keyout key.pem",
     )
     .wait_for_success();
+    start_openssl(
+        "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-521 -nodes -subj /CN=test -out p521.pem -keyout p521.key",
+    )
+    .wait_for_success();
     let ca_option = format!(
         "--health-ca-file {}",
         directory.path().join("certificate.pem").display()
     );
-    for version in ["-tls1_2", "-tls1_3"] {
-        let mut server = start_openssl(&format!(
-            "s_server -www -accept 127.0.0.1:0 -cert certificate.pem -key key.pem {version}"
-        ));
+    for (arguments, case_count) in [
+        ("-cert certificate.pem -key key.pem -tls1_2", 3),
+        ("-cert certificate.pem -key key.pem -tls1_3", 3),
+        ("-cert p521.pem -key p521.key", 1),
+    ] {
+        let mut server = start_openssl(&format!("s_server -www -accept 127.0.0.1:0 {arguments}"));
         server.wait_for_output("ACCEPT ");
         let output = server.read_output();
         let address = output
@@ -43,11 +49,12 @@ fn https_check_verifies_the_certificate_only_with_a_ca_file() {
             .trim()
             .parse()
             .unwrap();
-        for (host, option, expected) in [
+        let cases = [
             ("other.test", "", "the server is healthy"),
             ("web.test", ca_option.as_str(), "the server is healthy"),
             ("other.test", ca_option.as_str(), "invalid peer certificate"),
-        ] {
+        ];
+        for (host, option, expected) in &cases[..case_count] {
             let options = format!("--health-check https://{host}/health {option}");
             fixture
                 .spawn_serve(address, &options)

@@ -32,9 +32,11 @@ impl TlsClient {
             reason = "ring builds quickly, and a check sends no secret"
         )]
         let provider = crypto::ring::default_provider();
-        let schemes = provider
+        let mut schemes = provider
             .signature_verification_algorithms
             .supported_schemes();
+        // No signature is verified with this list, so it may have schemes that the provider lacks.
+        schemes.push(SignatureScheme::ECDSA_NISTP521_SHA512);
         let builder = ClientConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .map_err(|error| error.to_string())?;
