@@ -89,6 +89,14 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [udp-tuple-affinity](udp-tuple-affinity.md) | How does a UDP flow get exactly one backend, with no handshake? |
 | [egress-blocks](egress-blocks.md) | How do a rule's hosts change without moving a block of ports? |
 | [egress-port-reuse](egress-port-reuse.md) | How is a public port reused without waiting for TIME-WAIT? |
+| [stale-holder-entries](stale-holder-entries.md) | How does a payload never follow the cache entry of an earlier connection? |
+| [plain-storm-queries](plain-storm-queries.md) | Where does a storm of plain flows wait, and how many queries does it need? |
+| [storm-targets](storm-targets.md) | Which targets do storms between agents meet, and what limits the others? |
+| [plain-site](plain-site.md) | Does a site of plain devices keep the promises at full size? |
+| [udp-connection-ids](udp-connection-ids.md) | How does a DTLS or QUIC client keep its backend on another port? |
+| [udp-in-xdp](udp-in-xdp.md) | How does the XDP program forward UDP, and how does it compare? |
+| [service-tables](service-tables.md) | How does one host offer thousands of services? |
+| [seeing-one-connection](seeing-one-connection.md) | How are flows listed, followed and ended without shared state? |
 
 ## Verification
 
