@@ -58,13 +58,13 @@ A rule here is a condition that changes when or where a segment or a notice is s
 |---|---|---|
 | [one scheduler](one-scheduler.md) | the queues and windows of plain lookups and of XDP (2) | reading a storm first, and its limits on notices, probes and overdue SYNs (4) |
 | [the resend budget](resend-budget.md) | the bucket's capacity, its refill, tokens for first resends, skipped backoffs (4) | the balance of late answers (1) |
-| [inside endpoints choose gateways](inside-steering.md) | the six rules in that file, and the anycast path of UDP (7) | no probe during a first handshake, and a peer that continues the search for a listener (2) |
+| [inside endpoints choose gateways](inside-steering.md) | the six rules in that file, and the anycast path of UDP (7) | no probe during a first handshake, a peer that continues the search for a listener, and a duplicate that counts toward a probe (3) |
 | [the proof in a resend](early-address-proof.md) | | the proof (1) |
 | [a short `user_timeout`](bugs/short-user-timeout-multiplies-a-storm.md) | | a longer wait after `Queued` (1) |
 | [a long queue](bugs/lost-segment-needs-two-passes-through-a-queue.md) | | the longer timeout, the age of a delivery, repeated ACKs as a gap (3) |
-| total | 13 | 12 |
+| total | 13 | 13 |
 
-So the count has barely fallen. The deleted rules were the larger ones, with their own state and timers.
+So the count has not fallen. The storms alone delete 13 and add 9, and the two fixes of timeouts add the rest. The deleted rules were the larger ones, with their own state and timers.
 
 ## Seeds
 
@@ -74,7 +74,7 @@ So the count has barely fallen. The deleted rules were the larger ones, with the
 |---|---|
 | 650054149, 4670003220, and 8 of 10,000 with zones | Gateways end with another directory than the checker expects. |
 | 650000354, 650046583 | A gateway lacks a client's lease for 3 s after a key's retirement; a connect is refused although a backend listens. Neither was traced. |
-| 2710001472, 2000690005671 | A backend's ACKs go to a dead gateway: `known_issue_acks_leave_a_dead_gateway_within_2_s`. |
+| 2710001472, 2000690005671 | A backend's ACKs go to a dead gateway. A duplicate now counts toward probing that gateway, which fixed the first. The second has too few duplicates: `known_issue_acks_leave_a_dead_gateway_within_2_s`. |
 
 Of 111,000 earlier ones, four had a connect that was never answered. Routers had chosen a gateway that reached only the backends that did not listen, and that gateway now relays the last rejection to a peer.
 In 4620033508 an older process wins its identity, which is a known limit. In 4620039114, a device forgets a flow after its NAT has given the port to another, so the backend's end times out. That is a documented limit for which the checker has no waiver, and 0.3.1 fails that seed too.

@@ -76,13 +76,21 @@ impl Agent {
                 gateways.get_target(flow.gateway, flow.flow_key)
             })?;
         if expects_reply {
-            let old_deadline = gateways.deadline;
-            gateways.handle_sent(now, flow.gateway);
-            if gateways.deadline < old_deadline {
-                self.cluster.schedule_host(host_index);
-            }
+            self.expect_gateway_answer(now, index);
         }
         Some(target)
+    }
+
+    /// Makes the host probe the gateway of the flow at `index`, and then suspect it, unless it is heard soon.
+    #[inline]
+    fn expect_gateway_answer(&mut self, now: Instant, index: u32) {
+        let flow = &self.flows[index];
+        let gateways = &mut self.cluster.hosts[flow.host_index as usize].gateways;
+        let old_deadline = gateways.deadline;
+        gateways.handle_sent(now, flow.gateway);
+        if gateways.deadline < old_deadline {
+            self.cluster.schedule_host(flow.host_index);
+        }
     }
 
     /// More duplicates than a queue causes show that the answers of the flow at `index` are lost. So after
@@ -217,6 +225,14 @@ impl Agent {
         let is_unchanged = flow.gateway == arrival.key && is_ready && !observation.is_duplicate;
         if !is_unchanged && self.config.anycast.is_none() && !is_arrival_avoided {
             self.select_reply_gateway(arrival, index, observation, is_ready);
+        }
+        // No answer follows an ACK, so only a duplicate shows that its gateway may be dead.
+        if observation.is_duplicate
+            && observation.has_content
+            && self.config.anycast.is_none()
+            && self.flows[index].gateway != arrival.key
+        {
+            self.expect_gateway_answer(arrival.now, index);
         }
         if is_payload_due && self.flows[index].can_resend() {
             self.resend_lost_content(arrival.now, index, observation.is_loss_proven);

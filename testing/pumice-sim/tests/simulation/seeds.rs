@@ -233,7 +233,7 @@ fn known_issue_resend_is_prompt_after_an_outage_with_long_delays() {
 #[test]
 #[should_panic(expected = "P4 at")]
 fn known_issue_acks_leave_a_dead_gateway_within_2_s() {
-    assert_seeds_pass(&[2_710_001_472, 2_000_690_005_671]);
+    assert_seeds_pass(&[2_000_690_005_671]);
 }
 
 /// Every gateway settles on the older process of one identity, and no promise fails.
