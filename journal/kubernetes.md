@@ -1,0 +1,66 @@
+# Kubernetes
+
+## Problem
+
+In an operator's trial, a Service of type LoadBalancer stayed pending, and every pod needed a sidecar. A TUN agent on the node, in front of kube-proxy's NodePorts, failed in four ways: kube-proxy served no NodePort on the inner address, the pods' replies missed the agent's policy rule, SIGTERM reset 100 of 100 connections, and all pods of a node had one egress identity.
+
+The options below were compared on paper. Only the chosen ones were built and measured.
+
+## From the agent to the pods
+
+| option | for | against |
+|---|---|---|
+| Offer the NodePort, and let kube-proxy translate | No rules of our own | It needs `--nodeport-addresses` and the policy Local on every Service, and a kube-proxy. The agent cannot know when kube-proxy has installed a pod that it offers |
+| A proxy in the agent | No netfilter | Pods lose the client's address, and every flow ends with the process |
+| **An nftables table of the agent's own** | Rules are installed before the offer. Connection tracking outlives the process | It runs `nft`, and needs a CNI plugin whose packets pass netfilter |
+
+A pod's reply is routed before its source is translated back, so a connection mark selects the route. The table's number is fixed, since the TUN device's own table changes with its index. Each has a blackhole route behind the device's, so that an egress flow never falls back to the node's address.
+
+A verdict map leads from the local port to a chain with one rule for each pod. The usual `mod N map {...}` needs one kernel set for each Service, and moves nearly every client of an affine Service when N changes. Here each pod in turn takes 1/k of what remains, by a hash with its own seed, so an added pod changes the other thresholds only slightly. The first version compared with `< 65536` for the last pod, which `nft` rejects as outside the hash's range.
+
+A SYN for a port without a rule would reach the node's own wildcard listeners, such as the kubelet's. The input hook answers it with an RST, which also makes the agent pass it to another node.
+
+## Stopping
+
+The agent exits at SIGTERM as if it were killed, which the TUN agent already survives. It saves its plan before it installs it, and a successor starts from that file, so it needs no API server. Only the node's zone is fetched first, for at most 1 s, since that request also tells an evicted node to stay out.
+
+Starting the new pod before the old one stops would hide the kubelet's delay. It was not built: the new pod would have to report ready before it has the device.
+
+## The controller's state
+
+It has none. An address belongs to the Service whose name the gateways' entry has, and every change carries `If-Match`, so two controllers that both believe they lead cannot give one address twice. The Service's status is only the second source, for gateways that have lost their configuration. No finalizer is needed, since an entry without a Service is removed at the next pass.
+
+`PUT /config` is all or nothing, so one refused Service would hold up all others. The controller bisects a refused batch, which takes 9 requests for one bad Service among 16, and leaves that Service out for 10 s.
+
+Statuses have `ipMode: Proxy`. With the default, kube-proxy translates the address on every node, and would take the packets from a gateway that runs there.
+
+## Egress
+
+Gateways choose a rule by inner address and destination, and an endpoint has one inner address. A rule's identity in the wire format would have needed a new frame and a check at every gateway. Instead each rule is a group credential with a TUN agent of its own on every node, in one process. That costs one endpoint and one device for each node and rule, which is why there are at most 31 rules.
+
+A rule lists the inner addresses of the existing nodes and not the group's whole prefix, which would give each node of a /24 only 252 ports.
+
+The window between a pod's start and its address in the status stays open. Closing it needs a CNI plugin, or holding every unknown pod's connections.
+
+## Measurements
+
+Three runs of `.ci/kubernetes target/release/pumice bench` on a shared AMD EPYC with 32 cores, at load averages of 120 to 165, with the benchmark at a higher priority than the other work. The target was 2 s.
+
+| run | 1,000 Services created; the last answers | new Service: median, max | new endpoints | source range |
+|---|---|---|---|---|
+| 1 | 8.6 s; 8.8 s | 124, 225 ms | 123, 194 ms | 76, 91 ms |
+| 2 | 8.1 s; 9.3 s | 125, 236 ms | 139, 197 ms | 81, 104 ms |
+| 3 | 7.7 s; 7.9 s | 125, 246 ms | 139, 249 ms | 89, 139 ms |
+
+Both programs recompute everything at each change, and the controller sends the whole configuration. At this size that is eight times faster than the target, so nothing is incremental except the nftables script.
+
+In the test, whose agents are unoptimized builds, the longest exchange took 0.7 to 1.5 s while agents were replaced, and 1.5 to 3.2 s while an upgrade replaced agents and gateways together.
+With an agent killed while the API server was stopped, it took 1.5 to 6.6 s. The kubelet's substitute then waits up to 2 s before a restart, and the agent 1 s for its zone. An outage of over 3 s ends at TCP's retransmission after 6.2 s, which fits, but no capture confirms it.
+
+## A wrong guess
+
+The first test put each node in a zone of its own, and waited for a connection to every pod. None but one node's ever came: with `[floating]`, one gateway has all traffic of an address, and it keeps new flows in its zone. That is as designed, and the manual now says to spread an address over the gateways when there are several zones.
+
+## Not tested
+
+A kubelet sets `kernel.panic` and `vm.overcommit_memory` for the whole machine, so the test has a substitute. The image was not built either, for lack of a registry with its base images. Unknown are therefore the containers' access to `/dev/net/tun`, the read-only root, the seccomp profile, the controller's user, the liveness probes, and every real CNI plugin.

@@ -1,0 +1,138 @@
+//! Applying a plan to the node and to the gateways.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use pumice::offer::{Offer, OfferSource};
+use pumice_tun::{TunListener, TunServices};
+
+use super::plan::Plan;
+use super::routing::install_routes;
+use super::ruleset::{TABLE_NAME, format_changes, format_table};
+use crate::files::save_file;
+use crate::programs::{run_nft, run_program};
+use crate::settings::Settings;
+
+/// The plan in force on this node.
+pub struct Host<'a> {
+    settings: &'a Settings,
+    plan_path: PathBuf,
+    plan: Plan,
+}
+
+impl<'a> Host<'a> {
+    /// Installs the predecessor's plan from `plan_path`, or an empty one.
+    pub fn restore(settings: &'a Settings, plan_path: PathBuf) -> anyhow::Result<Self> {
+        let plan = match std::fs::read(&plan_path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Plan::default(),
+            result => (result.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)))
+                .with_context(|| format!("cannot read {}", plan_path.display()))?,
+        };
+        let host = Self {
+            settings,
+            plan_path,
+            plan,
+        };
+        host.install_all_routes()?;
+        run_nft(&format_table(settings, &host.plan))?;
+        Ok(host)
+    }
+
+    pub fn get_plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// The services with which the agent starts. It restores a UDP flow only for one of these.
+    pub fn list_listeners(&self) -> Vec<TunListener> {
+        let listeners = self
+            .plan
+            .services
+            .iter()
+            .map(|(name, service)| TunListener {
+                port: service.local_port,
+                protocol: service.protocol,
+                service: Some(name.clone()),
+                offer: OfferSource {
+                    weight: service.get_weight(),
+                    weight_file: None,
+                    health_check: None,
+                },
+            });
+        listeners.collect()
+    }
+
+    /// Saves `plan`, installs its rules, and only then offers its services.
+    pub fn apply_plan(&mut self, plan: Plan, offers: &TunServices) -> anyhow::Result<()> {
+        if plan == self.plan {
+            return Ok(());
+        }
+        save_file(&self.plan_path, &serde_json::to_string(&plan)?)?;
+        run_nft(&format_changes(self.settings, &self.plan, &plan)).or_else(|error| {
+            tracing::warn!("replacing the nftables table: {error:#}");
+            run_nft(&format_table(self.settings, &plan))
+        })?;
+        let old_plan = std::mem::replace(&mut self.plan, plan);
+        for (name, service) in &old_plan.services {
+            if !self.plan.services.contains_key(name) {
+                offers.remove_service(service.protocol, service.local_port);
+            }
+        }
+        for (name, service) in &self.plan.services {
+            let offer = Offer {
+                weight: service.get_weight(),
+                is_healthy: true,
+            };
+            if old_plan.services.get(name) != Some(service)
+                && let Err(error) =
+                    offers.set_service(name, service.protocol, service.local_port, offer)
+            {
+                tracing::error!(%error, "cannot offer a service");
+            }
+        }
+        self.delete_stale_udp_entries(&old_plan);
+        Ok(())
+    }
+
+    /// A UDP client that keeps sending would keep its tracking entry, and so its pod, after that is gone.
+    fn delete_stale_udp_entries(&self, old_plan: &Plan) {
+        for (name, service) in old_plan
+            .services
+            .iter()
+            .filter(|(_, own)| !own.protocol.is_tcp())
+        {
+            let new_service = self.plan.services.get(name);
+            for pod in service.pods.keys() {
+                if new_service.is_some_and(|own| own.pods.contains_key(pod)) {
+                    continue;
+                }
+                let command_line = format!(
+                    "conntrack --delete --proto udp --orig-port-dst {} --reply-src {} --reply-port-src {}",
+                    service.local_port,
+                    pod.ip(),
+                    pod.port()
+                );
+                // It also fails if no entry matches.
+                if let Err(error) = run_program(&command_line, "")
+                    && !error.to_string().contains(" 0 flow entries")
+                {
+                    tracing::warn!("{error:#}");
+                }
+            }
+        }
+    }
+
+    /// Restores the routes, and the table if another program has deleted or flushed it.
+    pub fn repair(&self) -> anyhow::Result<()> {
+        self.install_all_routes()?;
+        let listing = run_program(&format!("nft list chain inet {TABLE_NAME} translate"), "");
+        if !listing.is_ok_and(|text| text.contains("@services")) {
+            tracing::warn!("restoring the nftables table");
+            run_nft(&format_table(self.settings, &self.plan))?;
+        }
+        Ok(())
+    }
+
+    fn install_all_routes(&self) -> anyhow::Result<()> {
+        (self.settings.iter_groups()).try_for_each(|group| install_routes(self.settings, group))
+    }
+}

@@ -1,0 +1,223 @@
+//! `pumice-kubernetes agent`: one TUN agent for all Services, one for each egress rule, and the NAT between
+//! them and the node's pods.
+
+mod host;
+mod plan;
+mod routing;
+mod ruleset;
+mod tunnel;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use k8s_openapi::api::core::v1::{Namespace, Pod, Service};
+use k8s_openapi::api::discovery::v1::EndpointSlice;
+use kube::runtime::reflector::Store;
+use pumice::EndpointConfig;
+use pumice_tun::TunConfig;
+use pumice_wire::Protocol;
+
+use self::host::Host;
+use self::plan::Plan;
+use self::tunnel::{Tunnel, build_instance};
+use crate::nodes::NodeArguments;
+use crate::probes::serve_probes;
+use crate::programs::{format_table_deletion, run_nft};
+use crate::settings::{DATA_PORT, MAX_GROUP, SERVICE_GROUP, Settings, format_credential_name};
+use crate::watches::{ApiServer, RESYNC_INTERVAL, Watches, is_synced};
+
+const PLAN_FILE_NAME: &str = "plan.json";
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The chart's settings
+    #[arg(long, value_name = "FILE")]
+    settings: PathBuf,
+    /// The mount point of the Secret that the controller writes
+    #[arg(long, value_name = "DIRECTORY")]
+    credential_directory: PathBuf,
+    /// Where to answer /live and /ready
+    #[arg(long, value_name = "IP:PORT")]
+    probe_address: SocketAddr,
+    #[command(flatten)]
+    state: StateArguments,
+    #[command(flatten)]
+    node: NodeArguments,
+}
+
+#[derive(clap::Args)]
+pub struct StateArguments {
+    /// A directory of the node, for the files with which the next agent continues
+    #[arg(
+        long,
+        value_name = "DIRECTORY",
+        default_value = "/run/pumice-kubernetes"
+    )]
+    state_directory: PathBuf,
+}
+
+pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
+    let settings = Settings::load(&arguments.settings)?;
+    let (node, state_directory) = (&arguments.node, &arguments.state.state_directory);
+    ensure!(
+        settings.node_subnet.0.contains(&node.node_address),
+        "nodeSubnet: {} lacks this node's address {}",
+        settings.node_subnet.0,
+        node.node_address
+    );
+    let server = ApiServer::new()?;
+    server.exit_on_signal(async {})?;
+    let zone = node.load_zone(&server, state_directory)?;
+    let mut host = Host::restore(&settings, state_directory.join(PLAN_FILE_NAME))?;
+    remove_groups(state_directory, |group| {
+        settings.iter_groups().all(|own| own != group)
+    })?;
+
+    let mut tunnels = vec![Tunnel::default()];
+    for rule in &settings.egress {
+        let config = TunConfig {
+            route_protocols: rule.list_protocols(),
+            ..build_config(arguments, &settings, zone.clone(), rule.id)
+        };
+        let (tunnel, settings, group) = (Tunnel::default(), settings.clone(), rule.id);
+        tunnels.push(tunnel.clone());
+        std::thread::spawn(move || tunnel.keep_agent_running(&settings, group, &config));
+    }
+    let config = TunConfig {
+        listeners: host.list_listeners(),
+        accepts_udp: true,
+        ..build_config(arguments, &settings, zone, SERVICE_GROUP)
+    };
+    let (sender, receiver) = mpsc::channel();
+    let (tunnel, thread_settings) = (tunnels[0].clone(), settings.clone());
+    let service_thread = std::thread::spawn(move || {
+        tunnel.run_agent(&thread_settings, SERVICE_GROUP, config, |offers| {
+            _ = sender.send(offers)
+        })
+    });
+
+    let watches = Watches::new();
+    let objects = Objects::watch(&watches, &server, &node.node_name);
+    let probe_objects = objects.clone();
+    serve_probes(arguments.probe_address, move || {
+        tunnels.iter().all(Tunnel::is_ready) && probe_objects.is_synced()
+    })?;
+    if let Ok(offers) = receiver.recv() {
+        let (mut repair_time, mut needs_update) = (Instant::now() + RESYNC_INTERVAL, true);
+        while !service_thread.is_finished() {
+            if needs_update && objects.is_synced() {
+                let plan = objects.build_plan(&settings, host.get_plan());
+                let result = host.apply_plan(plan, &offers);
+                needs_update = result
+                    .inspect_err(|error| tracing::error!("{error:#}"))
+                    .is_err();
+            }
+            if repair_time <= Instant::now() {
+                _ = host
+                    .repair()
+                    .inspect_err(|error| tracing::error!("{error:#}"));
+                repair_time = Instant::now() + RESYNC_INTERVAL;
+            }
+            needs_update |= watches.wait_for_change(RETRY_INTERVAL);
+        }
+    }
+    (service_thread.join()).unwrap_or_else(|cause| std::panic::resume_unwind(cause))
+}
+
+fn build_config(
+    arguments: &Arguments,
+    settings: &Settings,
+    zone: Option<String>,
+    group: u8,
+) -> TunConfig {
+    let gateways =
+        (settings.gateway_addresses.iter()).map(|&ip| SocketAddr::new(ip, DATA_PORT).into());
+    TunConfig {
+        endpoint: EndpointConfig {
+            gateways: gateways.collect(),
+            credential: Some((arguments.credential_directory).join(format_credential_name(group))),
+            zone,
+            bind: Some(SocketAddr::new(arguments.node.node_address, 0)),
+            path_mtu: settings.path_mtu,
+            ..EndpointConfig::default()
+        },
+        instance: build_instance(&arguments.state.state_directory, group),
+        routes: Vec::new(),
+        route_protocols: vec![Protocol::Tcp],
+        listeners: Vec::new(),
+        accepts_udp: false,
+        queue_count: 1,
+        max_batch_delay: Duration::from_millis(1),
+        drain_timeout: Duration::ZERO,
+    }
+}
+
+/// The objects from which the plan derives.
+#[derive(Clone)]
+struct Objects {
+    services: Store<Service>,
+    slices: Store<EndpointSlice>,
+    pods: Store<Pod>,
+    namespaces: Store<Namespace>,
+}
+
+impl Objects {
+    fn watch(watches: &Watches, server: &ApiServer, node_name: &str) -> Self {
+        let own_name = Some(node_name.to_owned());
+        Self {
+            services: watches.add_watch(server, None, |_| {}),
+            slices: watches.add_watch(server, None, move |slice: &mut EndpointSlice| {
+                slice.endpoints.retain(|own| own.node_name == own_name);
+                slice.endpoints.shrink_to_fit();
+            }),
+            pods: watches.add_watch(server, Some(format!("spec.nodeName={node_name}")), |_| {}),
+            namespaces: watches.add_watch(server, None, |_| {}),
+        }
+    }
+
+    fn is_synced(&self) -> bool {
+        is_synced(&self.services)
+            && is_synced(&self.slices)
+            && is_synced(&self.pods)
+            && is_synced(&self.namespaces)
+    }
+
+    fn build_plan(&self, settings: &Settings, former_plan: &Plan) -> Plan {
+        let mut plan = former_plan.clone();
+        plan.update_services(
+            settings,
+            self.services.state().iter().map(Arc::as_ref),
+            self.slices.state().iter().map(Arc::as_ref),
+        );
+        plan.update_egress_pods(
+            settings,
+            self.pods.state().iter().map(Arc::as_ref),
+            self.namespaces.state().iter().map(Arc::as_ref),
+        );
+        plan
+    }
+}
+
+/// Removes what the node has of each group for which `is_removed` holds.
+fn remove_groups(state_directory: &Path, is_removed: impl Fn(u8) -> bool) -> anyhow::Result<()> {
+    for group in (0..=MAX_GROUP).filter(|&group| is_removed(group)) {
+        let instance = build_instance(state_directory, group);
+        if instance.get_state_path().exists() {
+            pumice_tun::remove_instance(&instance)?;
+            routing::remove_routes(group);
+        }
+    }
+    Ok(())
+}
+
+pub fn clean_up(arguments: &StateArguments) -> anyhow::Result<()> {
+    remove_groups(&arguments.state_directory, |_| true)?;
+    run_nft(&format_table_deletion(ruleset::TABLE_NAME))?;
+    // The file is absent if no Service has had a pod here.
+    _ = std::fs::remove_file(arguments.state_directory.join(PLAN_FILE_NAME));
+    Ok(())
+}

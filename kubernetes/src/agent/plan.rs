@@ -1,0 +1,272 @@
+//! What a node should deliver and send, as a function of the API server's objects.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+
+use k8s_openapi::api::core::v1::{Namespace, Pod, Service};
+use k8s_openapi::api::discovery::v1::EndpointSlice;
+use kube::ResourceExt;
+use pumice_wire::Protocol;
+use serde::{Deserialize, Serialize};
+
+use crate::service_spec::BalancedService;
+use crate::settings::Settings;
+
+const EGRESS_ANNOTATION: &str = "pumice/egress";
+const SERVICE_NAME_LABEL: &str = "kubernetes.io/service-name";
+/// Ports of the inner addresses, so they collide with no socket. They end below the NodePorts, and
+/// are as many as an agent may have services.
+const LOCAL_PORTS: RangeInclusive<u16> = 10_000..=26_383;
+
+/// The file `plan.json`, with which a successor continues while the API server is down.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// By the name of the gateways' entry.
+    pub services: BTreeMap<String, LocalService>,
+    /// For each annotated pod, its rule's group, or `None` if it may not use that rule.
+    pub egress_pods: BTreeMap<IpAddr, Option<u8>>,
+    /// Ports are allotted in rotation, so that one is reused long after its flows have ended.
+    last_port: u16,
+}
+
+/// One port and IP version of a Service that has pods on this node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LocalService {
+    pub protocol: Protocol,
+    pub local_port: u16,
+    pub has_affinity: bool,
+    /// Whether each pod takes new flows.
+    pub pods: BTreeMap<SocketAddr, bool>,
+}
+
+impl LocalService {
+    pub fn iter_ready_pods(&self) -> impl Iterator<Item = SocketAddr> {
+        (self.pods.iter()).filter_map(|(&pod, &is_ready)| is_ready.then_some(pod))
+    }
+
+    pub fn get_weight(&self) -> u16 {
+        u16::try_from(self.iter_ready_pods().count()).unwrap_or(u16::MAX)
+    }
+}
+
+impl Plan {
+    /// Replaces the services, which keep their local ports. `slices` have only this node's endpoints.
+    pub fn update_services<'a>(
+        &mut self,
+        settings: &Settings,
+        objects: impl Iterator<Item = &'a Service>,
+        slices: impl Iterator<Item = &'a EndpointSlice>,
+    ) {
+        let mut slices_by_service = HashMap::<_, Vec<_>>::new();
+        for slice in slices {
+            let key = (
+                &slice.metadata.namespace,
+                slice.labels().get(SERVICE_NAME_LABEL),
+            );
+            slices_by_service.entry(key).or_default().push(slice);
+        }
+        let former_services = std::mem::take(&mut self.services);
+        let mut used_ports =
+            BTreeSet::from_iter(former_services.values().map(|own| own.local_port));
+        for service in objects.filter_map(|object| BalancedService::new(settings, object)) {
+            let metadata = &service.object.metadata;
+            let slices = slices_by_service.get(&(&metadata.namespace, metadata.name.as_ref()));
+            for (port, protocol) in service.iter_ports() {
+                let Some((protocol, slices)) = protocol.zip(slices) else {
+                    continue;
+                };
+                for (pod, is_ready) in slices.iter().flat_map(|own| iter_pods(own, &port.name)) {
+                    let name = service.format_entry_name(pod.is_ipv4(), protocol, port.port);
+                    let known_service = self.services.get(&name).or(former_services.get(&name));
+                    let Some(local_port) = (known_service.map(|own| own.local_port))
+                        .or_else(|| self.allot_port(&mut used_ports))
+                    else {
+                        tracing::error!(name, "all local ports are in use");
+                        continue;
+                    };
+                    let local_service = self.services.entry(name).or_insert(LocalService {
+                        protocol,
+                        local_port,
+                        has_affinity: service.has_affinity(),
+                        pods: BTreeMap::new(),
+                    });
+                    // An endpoint can be in two slices while it moves between them.
+                    *local_service.pods.entry(pod).or_default() |= is_ready;
+                }
+            }
+        }
+    }
+
+    fn allot_port(&mut self, used_ports: &mut BTreeSet<u16>) -> Option<u16> {
+        let next_port = (self.last_port + 1).max(*LOCAL_PORTS.start());
+        let mut ports = (next_port..=*LOCAL_PORTS.end()).chain(LOCAL_PORTS);
+        self.last_port = ports.find(|&port| used_ports.insert(port))?;
+        Some(self.last_port)
+    }
+
+    /// Replaces the egress pods with those of this node's `pods`. A pod's annotation overrides its namespace's,
+    /// and an empty one selects no rule.
+    pub fn update_egress_pods<'a>(
+        &mut self,
+        settings: &Settings,
+        pods: impl Iterator<Item = &'a Pod>,
+        namespaces: impl Iterator<Item = &'a Namespace>,
+    ) {
+        let defaults =
+            HashMap::<_, _>::from_iter(namespaces.filter_map(|own| {
+                Some((own.name_any(), own.annotations().get(EGRESS_ANNOTATION)?))
+            }));
+        let former_pods = std::mem::take(&mut self.egress_pods);
+        // The address of a deleted pod can be a newer one's already.
+        let mut pods = Vec::from_iter(pods);
+        pods.sort_by_key(|pod| {
+            (
+                pod.metadata.deletion_timestamp.is_none(),
+                pod.creation_timestamp(),
+            )
+        });
+        for pod in pods {
+            let namespace = pod.namespace().unwrap_or_default();
+            let annotation = pod.annotations().get(EGRESS_ANNOTATION);
+            let name =
+                (annotation.or(defaults.get(&namespace).copied())).map_or("", |own| own.trim());
+            let rule = (settings.egress.iter().find(|rule| rule.name == name)).filter(|rule| {
+                (rule.namespaces.as_ref()).is_none_or(|own| own.contains(&namespace))
+            });
+            for ip in list_pod_addresses(pod) {
+                if name.is_empty() {
+                    self.egress_pods.remove(&ip);
+                    continue;
+                }
+                if rule.is_none() && former_pods.get(&ip) != Some(&None) {
+                    tracing::warn!(
+                        namespace, pod = pod.name_any(), %ip,
+                        "refusing outbound flows: no egress rule {name:?} exists for this namespace"
+                    );
+                }
+                self.egress_pods.insert(ip, rule.map(|rule| rule.id));
+            }
+        }
+    }
+}
+
+/// The address of each endpoint of `slice` for the port `port_name`, and whether it takes new flows.
+fn iter_pods(
+    slice: &EndpointSlice,
+    port_name: &Option<String>,
+) -> impl Iterator<Item = (SocketAddr, bool)> {
+    let port = (slice.ports.iter().flatten())
+        .find(|port| port.name.as_deref().unwrap_or("") == port_name.as_deref().unwrap_or(""))
+        .and_then(|port| u16::try_from(port.port?).ok());
+    slice.endpoints.iter().filter_map(move |endpoint| {
+        let address = SocketAddr::new(endpoint.addresses.first()?.parse().ok()?, port?);
+        let is_ready = (endpoint.conditions.as_ref())
+            .is_none_or(|own| own.ready != Some(false) && own.terminating != Some(true));
+        Some((address, is_ready))
+    })
+}
+
+/// The addresses that belong to `pod` alone. A finished pod's status has some that it has given up.
+fn list_pod_addresses(pod: &Pod) -> Vec<IpAddr> {
+    let has_host_network = pod.spec.as_ref().and_then(|spec| spec.host_network) == Some(true);
+    let status = pod.status.as_ref().filter(|status| {
+        !has_host_network && !matches!(status.phase.as_deref(), Some("Succeeded" | "Failed"))
+    });
+    let entries = status.into_iter().flat_map(|own| &own.pod_ips).flatten();
+    entries.filter_map(|entry| entry.ip.parse().ok()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, from_value, json};
+
+    use super::*;
+    use crate::service_spec::tests::create_service;
+    use crate::settings::tests::create_settings;
+
+    fn create_slice(service_name: &str, conditions: &[Value]) -> EndpointSlice {
+        let endpoints = (conditions.iter().zip(1..))
+            .map(|(own, n)| json!({"addresses": [format!("10.244.0.{n}")], "conditions": own}));
+        from_value(json!({
+            "metadata": {"namespace": "a", "labels": {SERVICE_NAME_LABEL: service_name}},
+            "addressType": "IPv4", "ports": [{"name": "other", "port": 1}, {"name": "", "port": 8080}],
+            "endpoints": Vec::from_iter(endpoints),
+        }))
+        .unwrap()
+    }
+
+    #[test]
+    fn service_keeps_its_port_and_counts_only_ready_pods() {
+        let mut plan = Plan::default();
+        let objects = ["a", "b", "c"].map(|name| create_service("a", name, json!({})));
+        let mut update = |slices: &[EndpointSlice]| {
+            plan.update_services(&create_settings(), objects.iter(), slices.iter());
+            assert!(
+                (plan.services.values().flat_map(|own| own.pods.keys()))
+                    .all(|pod| pod.port() == 8080)
+            );
+            Vec::from_iter(
+                (plan.services.iter())
+                    .map(|(name, own)| format!("{name} {} {}", own.local_port, own.get_weight())),
+            )
+        };
+        let conditions = [
+            json!({}),
+            json!({"ready": false}),
+            json!({"ready": true, "terminating": true}),
+        ];
+        assert_eq!(
+            update(&[
+                create_slice("b", &conditions),
+                create_slice("c", &conditions[1..])
+            ]),
+            ["k8s.a.b:80 10000 1", "k8s.a.c:80 10001 0"]
+        );
+        assert_eq!(
+            update(&[create_slice("c", &conditions)]),
+            ["k8s.a.c:80 10001 1"]
+        );
+        assert_eq!(
+            update(&[create_slice("a", &conditions), create_slice("c", &[])]),
+            ["k8s.a.a:80 10002 1"]
+        );
+    }
+
+    #[test]
+    fn annotation_selects_a_rule_that_the_namespace_may_use() {
+        let metadata = json!({"name": "payments", "annotations": {EGRESS_ANNOTATION: "partner"}});
+        let namespaces: [Namespace; 1] = [from_value(json!({"metadata": metadata})).unwrap()];
+        for (namespace, annotation, phase, has_host_network, expected) in [
+            ("payments", None, "Running", false, Some(Some(3))),
+            ("payments", Some(""), "Running", false, None),
+            ("payments", Some("typo"), "Running", false, Some(None)),
+            ("payments", None, "Succeeded", false, None),
+            ("payments", None, "Running", true, None),
+            ("other", Some("partner"), "Running", false, Some(None)),
+            ("other", None, "Running", false, None),
+        ] {
+            let annotations = annotation.map(|name| json!({EGRESS_ANNOTATION: name}));
+            let pods: [Pod; 1] = [from_value(json!({
+                "metadata": {"name": "a", "namespace": namespace, "annotations": annotations},
+                "spec": {"hostNetwork": has_host_network, "containers": []},
+                "status": {"phase": phase, "podIPs": [{"ip": "10.244.0.1"}]},
+            }))
+            .unwrap()];
+            let mut plan = Plan::default();
+            plan.update_egress_pods(&create_settings(), pods.iter(), namespaces.iter());
+            assert_eq!(plan.egress_pods.into_values().next(), expected, "{pods:?}");
+        }
+    }
+
+    #[test]
+    fn saved_plan_of_the_first_format_loads() {
+        let plan: Plan =
+            serde_json::from_str(include_str!("../../../golden/v3/kubernetes-plan.json")).unwrap();
+        assert_eq!(plan.services["k8s.default.dns:udp/53"].get_weight(), 1);
+        assert_eq!(
+            Vec::from_iter(plan.egress_pods.into_values()),
+            [Some(3), None]
+        );
+    }
+}

@@ -1,0 +1,120 @@
+//! The status and the Events of each Service.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures_util::{StreamExt, stream};
+use k8s_openapi::api::core::v1::Service;
+use kube::api::{Patch, PatchParams};
+use kube::runtime::events::{Event, EventType, Recorder};
+use kube::{Api, Resource, ResourceExt};
+use serde_json::json;
+
+use super::allocation::list_status_addresses;
+use super::update::Entries;
+use super::{CONTROLLER_NAME, REQUEST_TIMEOUT};
+use crate::service_spec::BalancedService;
+use crate::watches::ApiServer;
+
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+/// The API server deletes an Event after an hour.
+const EVENT_INTERVAL: Duration = Duration::from_secs(600);
+/// The API server's limit, in bytes.
+const MAX_NOTE_LENGTH: usize = 1024;
+
+#[derive(Default)]
+pub struct Reports {
+    /// The time of the latest Event, by the Service's UID and the message.
+    event_times: HashMap<(Option<String>, String), Instant>,
+}
+
+impl Reports {
+    /// Tells the `services` that still wait for an address why nothing can be changed.
+    pub fn report_failure(
+        &mut self,
+        server: &ApiServer,
+        services: &[BalancedService],
+        error: &anyhow::Error,
+    ) {
+        for service in services
+            .iter()
+            .filter(|own| list_status_addresses(own).is_empty())
+        {
+            self.publish_warning(server, service, "GatewayError", format!("{error:#}"));
+        }
+    }
+
+    /// Gives each status the addresses that are in force, and publishes the `causes` of refusals by owner.
+    pub fn report_services(
+        &mut self,
+        server: &ApiServer,
+        services: &[BalancedService],
+        entries: &Entries,
+        causes: &BTreeMap<String, String>,
+    ) -> anyhow::Result<()> {
+        let mut requests = Vec::new();
+        for service in services {
+            if let Some(cause) = causes.get(&service.owner) {
+                self.publish_warning(server, service, "Refused", cause.clone());
+            }
+            let entries = entries.get_services(&service.owner).iter();
+            let addresses = BTreeSet::from_iter(entries.map(|entry| entry.address.ip()));
+            if addresses.iter().eq(&list_status_addresses(service)) {
+                continue;
+            }
+            // With the default mode, kube-proxy on a gateway's node would take the address's packets.
+            let ingress = addresses
+                .iter()
+                .map(|ip| json!({"ip": ip, "ipMode": "Proxy"}));
+            let patch = Patch::Merge(json!({
+                "metadata": {"uid": service.object.uid()},
+                "status": {"loadBalancer": {"ingress": Vec::from_iter(ingress)}},
+            }));
+            let namespace = service.object.namespace().unwrap_or_default();
+            let api = Api::<Service>::namespaced(server.client.clone(), &namespace);
+            requests.push(async move {
+                let (name, parameters) = (service.object.name_any(), PatchParams::default());
+                let request = api.patch_status(&name, &parameters, &patch);
+                (async { anyhow::Ok(tokio::time::timeout(REQUEST_TIMEOUT, request).await??) }.await)
+                    .with_context(|| format!("cannot write the status of {namespace}/{name}"))
+            });
+        }
+        let results = stream::iter(requests).buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        let results: Vec<_> = server.runtime.block_on(results.collect());
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    fn publish_warning(
+        &mut self,
+        server: &ApiServer,
+        service: &BalancedService,
+        reason: &str,
+        mut note: String,
+    ) {
+        note.truncate(note.floor_char_boundary(MAX_NOTE_LENGTH));
+        let key = (service.object.uid(), note.clone());
+        let is_recent = |time: &Instant| time.elapsed() < EVENT_INTERVAL;
+        if self.event_times.get(&key).is_some_and(is_recent) {
+            return;
+        }
+        self.event_times.retain(|_, time| is_recent(time));
+        self.event_times.insert(key, Instant::now());
+        tracing::warn!(service = service.owner, reason, note);
+        let event = Event {
+            type_: EventType::Warning,
+            reason: reason.to_owned(),
+            note: Some(note),
+            action: "Balance".to_owned(),
+            secondary: None,
+        };
+        // A shared recorder would count the Event as a repeat of one with another note.
+        let recorder = Recorder::new(server.client.clone(), CONTROLLER_NAME.into());
+        let reference = service.object.object_ref(&());
+        server.runtime.spawn(async move {
+            if let Err(error) = recorder.publish(&event, &reference).await {
+                tracing::warn!(%error, "cannot publish an Event");
+            }
+        });
+    }
+}
