@@ -905,7 +905,12 @@ impl Controller {
                         .directory
                         .get(heartbeat.claims.endpoint_id))
                     .ok_or(DropReason::StaleAnswer)?;
-                    let page = HolderPage::parse(&self.policy, holder, entries, next_cursor)?;
+                    let page = HolderPage::parse(
+                        (&self.policy, &self.directory.registry.directory),
+                        holder,
+                        entries,
+                        next_cursor,
+                    )?;
                     self.holder_pages.push((token, page));
                     Ok(())
                 }

@@ -44,7 +44,7 @@ wire_struct! {
         pub ip_range: Option<(IpAddr, IpAddr)>,
         /// The same one has this port.
         pub port: Option<u16>,
-        /// One of its ends is this endpoint.
+        /// One of its ends is this endpoint. It applies only to TCP.
         pub endpoint_id: Option<EndpointId>,
     }
 }

@@ -80,8 +80,8 @@ impl Agent {
             let flow = is_match.then(|| self.describe_connection(now, rank as u32));
             (cursor, flow)
         });
-        let datagram_flows = (self.datagrams.iter().filter(|_| is_own_id))
-            .flat_map(|table| table.iter_held_flows(now, start));
+        let datagram_flows =
+            (self.datagrams.iter()).flat_map(|table| table.iter_held_flows(now, start));
         let mut entries = Vec::new();
         for (scan_length, (cursor, flow)) in connections.chain(datagram_flows).enumerate() {
             let bytes = flow

@@ -131,3 +131,46 @@ fn udp_flows_with_and_without_affinity_and_outbound_flows_are_listed_and_ended()
         assert_echo(&socket, 1);
     }
 }
+
+#[test]
+fn udp_flow_of_an_inside_host_is_listed_once_with_both_its_endpoints() {
+    let Some(site) = Site::start_edited(&[], "", |config| set_affinity(config, "")) else {
+        return;
+    };
+    let (_backend, host) = (
+        add_echo_backend(&site, 1, ""),
+        add_agent(&site, 2, ALL_ROUTES),
+    );
+    assert_echo(&connect_socket(&host.namespace, UDP_SERVICES[0]), 1);
+    for options in ["--service udp", "--endpoint 1", "--endpoint 2"] {
+        let flows = list_flows(&site, options);
+        let ends = flows
+            .iter()
+            .map(|own| format!("{} to {}", own.flow.opener, own.flow.acceptor));
+        assert_eq!(
+            Vec::from_iter(ends),
+            ["endpoint 2 to endpoint 1"],
+            "{options}"
+        );
+    }
+}
+
+#[test]
+fn service_is_found_by_its_base_name_and_after_its_port_is_retired() {
+    const PORT_ENTRY: &str =
+        "{ name = 'web', addresses = ['192.0.2.9'], ports = [8883], access = 'public' },";
+    let add_entry =
+        |config: String| config.replace("services = [", &format!("services = [{PORT_ENTRY}"));
+    let Some(site) = Site::start_edited(&[], "", add_entry) else {
+        return;
+    };
+    let host = add_agent(&site, 1, &format!("--service web:8883={SERVER_PORT}"));
+    start_echo_server(&host.namespace, 1);
+    let connection = site.connect("192.0.2.9:8883");
+    let expected = [connection.stream.local_addr().unwrap()];
+    assert_eq!(list_sources(&site, "--service web"), expected);
+    assert!(site.reload_gateway(0, PORT_ENTRY, "").0);
+    for options in ["--service web", "--service WEB:8883"] {
+        assert_eq!(list_sources(&site, options), expected);
+    }
+}

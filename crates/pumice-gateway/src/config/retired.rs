@@ -416,6 +416,12 @@ impl RetiredIndex {
         (services.map(|&(id, is_reset)| (Owner::Service(id), is_reset))).chain(hosts)
     }
 
+    /// The addresses of the retired TCP services.
+    pub fn iter_services(&self) -> impl Iterator<Item = (InnerAddress, ServiceId)> {
+        (self.services.iter())
+            .flat_map(|(&address, owners)| owners.iter().map(move |&(id, _)| (address, id)))
+    }
+
     /// The ports around `address` from which one entry lets the host `inner_ip` hold flows with `peer`.
     pub fn find_host_ports(
         &self,

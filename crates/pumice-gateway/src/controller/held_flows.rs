@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{FlowCursor, FlowFilter, FlowHandle, Frame, HeldFlow};
 
-use crate::directory::Endpoint;
+use crate::directory::{Directory, Endpoint};
 use crate::policy::Policy;
 use crate::{DropReason, Session};
 
@@ -56,7 +56,7 @@ pub struct HolderPage {
 
 impl HolderPage {
     pub(super) fn parse(
-        policy: &Policy,
+        (policy, directory): (&Policy, &Directory),
         holder: &Endpoint,
         mut entries: &[u8],
         next_cursor: Option<FlowCursor>,
@@ -64,7 +64,18 @@ impl HolderPage {
         let mut flows = Vec::new();
         while !entries.is_empty() {
             let flow = HeldFlow::read(&mut entries)?;
-            let session = Session::from_held_flow(policy, holder, &flow);
+            let (mut session, key) = (
+                Session::from_held_flow(policy, holder, &flow),
+                flow.handle.key,
+            );
+            if key.protocol == pumice_wire::Protocol::Udp {
+                // The backend lists an inside host's flow to a service, as for TCP.
+                match directory.find_by_inner_address(session.opener_tuple.source.ip) {
+                    _ if flow.is_opener && policy.datagrams.is_internal(&key) => continue,
+                    Some(client) if !flow.is_opener => session.opener = client.get_locator(),
+                    _ => {}
+                }
+            }
             flows.push((flow, session));
         }
         Ok(Self { flows, next_cursor })

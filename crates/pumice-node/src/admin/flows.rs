@@ -88,24 +88,21 @@ impl AdminClient {
 
 impl FlowQuery {
     /// The addresses of `service`, which are none without that filter.
-    pub(super) fn find_service_addresses(
+    pub(super) async fn find_service_addresses(
         &self,
         node: &Node,
     ) -> Result<Vec<(Protocol, SocketAddr)>, ApiError> {
-        let mut service_addresses = Vec::new();
-        if let Some(name) = &self.service {
-            let config = node.get_config();
-            let services =
-                (config.services.iter()).filter(|service| service.name.eq_ignore_ascii_case(name));
-            service_addresses.extend(services.map(|service| (service.protocol, service.address)));
-            if service_addresses.is_empty() {
-                return Err(ApiError::new(
-                    StatusCode::BAD_REQUEST,
-                    format_args!("no service is named {name:?}"),
-                ));
-            }
-        }
-        Ok(service_addresses)
+        let Some(name) = self.service.clone() else {
+            return Ok(Vec::new());
+        };
+        let error = ApiError::new(
+            StatusCode::BAD_REQUEST,
+            format_args!("no service is named {name:?}"),
+        );
+        let addresses = (node.control)
+            .call(move |control| control.controller.inspect().list_service_addresses(&name))
+            .await?;
+        (!addresses.is_empty()).then_some(addresses).ok_or(error)
     }
 
     pub(super) fn is_match(
@@ -166,7 +163,7 @@ pub(super) async fn get_flows(
         })?,
         None => (0, ScanCursor::START),
     };
-    let service_addresses = query.find_service_addresses(&node)?;
+    let service_addresses = query.find_service_addresses(&node).await?;
     let mut flows = Vec::new();
     for _ in 0..MAX_STEP_COUNT {
         let Some(handle) = node

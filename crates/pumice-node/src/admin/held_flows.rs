@@ -99,7 +99,7 @@ pub(super) async fn get_held_flows(
         Some(text) => decode_hex(text, "the `next_cursor` of a page")?,
         None => (List(Vec::new()), EndpointId::OUTSIDE),
     };
-    let service_addresses = query.find_service_addresses(&node)?;
+    let service_addresses = query.find_service_addresses(&node).await?;
     let prefix = (query.address).or(query.underlay.filter(|_| query.port.is_none()));
     let filter = FlowFilter {
         ip_range: (prefix.map(|own| own.to_canonical()))
