@@ -21,9 +21,28 @@ Both chosen ways share one frame and the reply record of services without affini
 
 The gateway's cache stays keyed by tuple, and the backend returns a packet whose id it lacks. A cache keyed by id would miss at every change of id, which some QUIC clients make regularly, and a bulk flow would lose all but 16 datagrams during each search.
 
-So an unknown id on a known tuple is either a client that has changed its id, or another client on a reused port. The backend takes it for the former if that tuple's client has sent within 10 s, which is below any NAT's timeout. Otherwise the gateway first asks every backend. Ids are a table of their own: as a field of the tuple's record, a sleeping device's id would end when another device got its port.
+So an unknown id on a known tuple is either a client that has changed its id, or another client on a reused port. Only a search can tell, so the gateway asks every backend. If all deny the id, it goes to the one whose flow of the tuple has the least idle time. The first id after a handshake's datagram needs no search, so new connections spend no budget. Ids are a table of their own: as a field of the tuple's record, a sleeping device's id would end when another device got its port.
 
 A search is a lookup with a longer list of candidates. It always widens in stages, so the tuple's likely holders come first and a flow that has not moved costs what it does with tuple affinity. It pays from a budget when it reaches the others.
+
+## Ports that are reused at once
+
+The first version took any unknown id for the tuple's own if that tuple had sent within 10 s, "below any NAT's timeout". That was wrong for a NAT that has lost its table. With real processes, 10 of 10 packets on a reused port reached the port's former backend, which claimed their ids. 12 s later, 5 to 7 of 10 from unused ports still did, and each renewed the false claim. A search also gave up on a silent backend after 200 ms, so a short pause had the same effect on a port that had been idle.
+
+| option | result |
+|---|---|
+| Search for every id | Every new connection asks all backends, and forged ids or one silent backend stop new connections |
+| Keep the 10 s for QUIC only | QUIC keeps the wrong backend |
+| Deliver at once, and verify the claim afterwards | The packet still reaches the wrong server, and claims need a state and a frame that ends them |
+| **Search unless the tuple's latest datagram was a handshake's** | Chosen. The first byte tells, so a DTLS client without ids exposes its port only until its first data |
+
+It costs a search at each change of a QUIC id, during which 16 datagrams wait and further ones are lost. That loss is not measured. A search also needs every backend's denial: with real processes, 40 clients that changed their ids just after a restart of all gateways lost 520 of 800 datagrams within 3.5 s, and none before this change. Delivering without a claim meanwhile would remove that delay, but would send some packets to the wrong server. Two backends can have a flow of one tuple, one of them stale, so their answers carry the idle time.
+
+## Counting moved clients
+
+Only the handshake's record counts as a flow, and it ended `idle_timeout` after the client had moved: 40 active connections showed as 0. Counting reply records instead counts each port that a client has had (399 for 80 connections), and `limits` would then refuse new clients. Counting ids overcounts QUIC. So a packet with an id prolongs the record of its handshake, and a changed id inherits that tuple. The saved id has the tuple already, so this survives a restart. The price is that a new client on that port goes to the same backend, and shares the count.
+
+With `server_id` the backend sees no id, since nobody is told its length, and cannot relate two ports. That case is a known issue.
 
 ## Tests
 

@@ -20,9 +20,14 @@ wire_struct! {
         pub idle_seconds: u32,
         /// It is absent if the id names the backend, which then need not remember it.
         pub id: Option<ConnectionId>,
-        /// Whether a search has found no backend with `id`, so that it may belong to an idle flow of its tuple.
+        /// Whether a search has found no backend with `id`, so that it may belong to the latest flow of its tuple.
         pub is_unclaimed: bool,
     }
+}
+
+/// Whether a datagram begins with a long header of QUIC, or with a `ChangeCipherSpec` or handshake record of DTLS.
+pub fn is_handshake_datagram(payload: &[u8]) -> bool {
+    matches!(payload.first(), Some(20 | 22 | 0x80..))
 }
 
 /// The bytes of a QUIC datagram from its destination connection id on, if it has a short header (RFC 8999). A long
@@ -58,6 +63,14 @@ mod tests {
         assert_eq!(find_quic_id(b"\x41id"), Some(&b"id"[..]));
         assert_eq!(find_quic_id(b"\x01id"), Some(&b"id"[..]));
         assert_eq!([find_quic_id(b"\xc0id"), find_quic_id(b"")], [None; 2]);
+    }
+
+    #[test]
+    fn application_data_is_no_handshake() {
+        let first_bytes = [0xc0, 20, 22, 0x41, 23, 25, 0x2f];
+        let results = first_bytes.map(|byte| is_handshake_datagram(&[byte]));
+        assert_eq!(results, [true, true, true, false, false, false, false]);
+        assert!(!is_handshake_datagram(b""));
     }
 
     #[test]

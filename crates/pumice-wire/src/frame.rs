@@ -464,7 +464,8 @@ frames! {
         packet: &'a [u8],
     }
     /// Gateway to backend: would you take a packet with this `id` and `tuple`? A [`Frame::DatagramAnswer`] says
-    /// *confirmed* if so, and *provisional* if the backend has only an idle flow of `tuple`.
+    /// *confirmed* if so, and *provisional* if the backend has only a flow of `tuple`. Its `reservation` is then
+    /// the microseconds since that flow's client has sent.
     ConnectionQuery = 164 { lookup_id: u64, tuple: crate::Tuple, service_id: crate::ServiceId, id: crate::ConnectionId }
 }
 

@@ -75,7 +75,9 @@ pub use config_report::{
     ConfigReport, ConfigSummary, ConfigVersion, MAX_AWAITED_IDS, MAX_RETIRED_COUNTS, PageHeader,
     RetiredCount,
 };
-pub use connection_id::{ConnectionId, ConnectionOffer, find_dtls_id, find_quic_id};
+pub use connection_id::{
+    ConnectionId, ConnectionOffer, find_dtls_id, find_quic_id, is_handshake_datagram,
+};
 pub use control::{
     Claims, DirectoryEntry, EndpointHint, GatewayInfo, GatewayState, HANDOVER_MARK, Heartbeat,
     HeartbeatAck, KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH,

@@ -25,7 +25,7 @@ wire_struct! {
         pub service_id: ServiceId,
         /// The id.
         pub id: ConnectionId,
-        /// That of the first packet with the id.
+        /// That of its connection's handshake, or else of the first packet with the id.
         pub tuple: Tuple,
         /// How long it lasts without a packet of the client.
         pub idle_seconds: u32,
@@ -50,6 +50,8 @@ impl SavedConnectionId {
 #[derive(Debug)]
 struct Claim {
     saved: SavedConnectionId,
+    /// That of the latest packet with the id.
+    latest_tuple: Tuple,
     end_time: Instant,
     /// Its time in [`ConnectionIds::timers`], which is not after `end_time`.
     check_time: Instant,
@@ -62,6 +64,8 @@ pub(super) struct ConnectionIds {
     claims: HashMap<Key, Claim>,
     /// The oldest first.
     keys_by_tuple: HashMap<Tuple, Vec<Key>>,
+    /// The saved tuple of the id that each tuple has last carried, if that is another tuple.
+    first_tuples: HashMap<Tuple, Tuple>,
     timers: BTreeSet<(Instant, Key)>,
 }
 
@@ -70,18 +74,34 @@ impl ConnectionIds {
         self.claims.contains_key(&(service_id, id))
     }
 
-    /// Records a client's packet with the id of `saved`, and claims that id if it is new.
+    /// Records a client's packet with the id and the tuple of `saved`, and claims that id if it is new. Unless it
+    /// `follows_handshake`, a new id continues the connection that has last used the tuple. Returns the tuple of the
+    /// connection's handshake, or `None` if there is no room for the id.
     pub fn record_packet(
         &mut self,
         now: Instant,
-        saved: SavedConnectionId,
+        mut saved: SavedConnectionId,
+        follows_handshake: bool,
         thresholds: &mut Thresholds,
-    ) {
-        if let Some(claim) = self.claims.get_mut(&(saved.service_id, saved.id)) {
-            claim.end_time = now + claim.saved.get_idle_timeout();
-        } else if self.insert_id(now, saved, thresholds) {
-            (self.notices).push_back(DatagramNotice::Save(SavedEntry::ConnectionId(saved)));
+    ) -> Option<Tuple> {
+        let (key, tuple) = ((saved.service_id, saved.id), saved.tuple);
+        if !self.claims.contains_key(&key) {
+            let first_tuple = (self.first_tuples.get(&tuple)).filter(|_| !follows_handshake);
+            saved.tuple = *first_tuple.unwrap_or(&tuple);
+            if self.insert_id(now, saved, thresholds) {
+                (self.notices).push_back(DatagramNotice::Save(SavedEntry::ConnectionId(saved)));
+            }
         }
+        let claim = self.claims.get_mut(&key)?;
+        claim.end_time = now + claim.saved.get_idle_timeout();
+        if claim.latest_tuple != tuple {
+            (self.first_tuples).remove(&std::mem::replace(&mut claim.latest_tuple, tuple));
+        }
+        match claim.saved.tuple == tuple {
+            true => self.first_tuples.remove(&tuple),
+            false => self.first_tuples.insert(tuple, claim.saved.tuple),
+        };
+        Some(claim.saved.tuple)
     }
 
     /// Adds a new or a restored id, unless it is present or there is no room.
@@ -104,6 +124,7 @@ impl ConnectionIds {
         }
         let claim = Claim {
             saved,
+            latest_tuple: saved.tuple,
             end_time,
             check_time: end_time,
         };
@@ -136,6 +157,7 @@ impl ConnectionIds {
             return;
         };
         self.timers.remove(&(claim.check_time, key));
+        self.first_tuples.remove(&claim.latest_tuple);
         thresholds.remove_flow(claim.saved.get_threshold());
         if let Entry::Occupied(mut entry) = self.keys_by_tuple.entry(claim.saved.tuple) {
             entry.get_mut().retain(|own| *own != key);
@@ -169,11 +191,16 @@ mod tests {
                 idle_seconds: 100,
             }
         };
-        ids.record_packet(create_instant(0), create_id(1, 0), &mut thresholds);
+        ids.record_packet(create_instant(0), create_id(1, 0), true, &mut thresholds);
         for number in 1..=200 {
-            ids.record_packet(create_instant(0), create_id(2, number), &mut thresholds);
+            ids.record_packet(
+                create_instant(0),
+                create_id(2, number),
+                false,
+                &mut thresholds,
+            );
         }
-        ids.record_packet(create_instant(50), create_id(3, 0), &mut thresholds);
+        ids.record_packet(create_instant(50), create_id(3, 0), false, &mut thresholds);
         for (seconds, expected_count) in [(99, 17), (100, 1), (149, 1), (150, 0)] {
             ids.remove_expired(create_instant(seconds), &mut thresholds);
             let numbers = (0..=200).filter(|&number| ids.has_id(ServiceId(1), [number; 16]));
@@ -181,6 +208,7 @@ mod tests {
             let report = thresholds.build_report(create_instant(seconds), ServiceId(1));
             assert_eq!(report.iter().flatten().count(), expected_count.min(1));
         }
+        assert!(ids.first_tuples.is_empty());
         assert!(ids.keys_by_tuple.is_empty() && ids.notices.len() == 2 * 201);
     }
 }

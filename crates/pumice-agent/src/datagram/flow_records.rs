@@ -59,6 +59,8 @@ pub(super) struct Record {
     pub stage: Stage,
     /// When the client has last sent a datagram to this process.
     pub requested_at: Option<Instant>,
+    /// Whether that datagram was part of a handshake, or had a connection id for which there was no room.
+    pub expects_id: bool,
     end_time: Instant,
     /// Its key in [`FlowRecords::timers`], which is not after `end_time`.
     check_time: Instant,
@@ -195,6 +197,7 @@ impl FlowRecords {
             gateway: GatewayKey::NONE,
             stage,
             requested_at: None,
+            expects_id: false,
             end_time,
             check_time: end_time,
             recheck_time: now + RECHECK_INTERVAL,
@@ -260,7 +263,21 @@ impl FlowRecords {
         record.stage != Stage::Unanswered && self.renew_record(now, tuple, Stage::Established)
     }
 
-    /// The same for a datagram of the server.
+    pub fn set_expects_id(&mut self, tuple: &Tuple, expects_id: bool) {
+        if let Some(record) = self.records.get_mut(tuple) {
+            record.expects_id = expects_id;
+        }
+    }
+
+    /// Restarts the idle timeout of an answered flow whose client has sent from another address.
+    pub fn prolong_record(&mut self, now: Instant, tuple: &Tuple) {
+        let record = self.records.get_mut(tuple);
+        if let Some(record) = record.filter(|own| own.stage != Stage::Unanswered) {
+            record.end_time = now + record.saved.offer.get_idle_timeout();
+        }
+    }
+
+    /// Records a datagram of the server, as [`Self::record_request`] does for the client.
     pub fn record_reply(&mut self, now: Instant, tuple: &Tuple) -> bool {
         let Some(record) = self.records.get_mut(tuple) else {
             return false;

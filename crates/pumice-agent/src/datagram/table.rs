@@ -8,7 +8,8 @@ use pumice_wire::{
     FlowKey, FlowSection, FragmentKey, Frame, FrameParts, HeartbeatAck, InnerAddress, Instant,
     IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
     REASSEMBLY_TIMEOUT, Reassembler, RecordState, ServiceId, ServiceOffer, Tuple, Unreachable,
-    Verdict, build_datagram_packet, hash_tuple, join_fragments, set_identification,
+    Verdict, build_datagram_packet, hash_tuple, is_handshake_datagram, join_fragments,
+    set_identification,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,9 +33,8 @@ use crate::plain::Thresholds;
 
 /// A draining backend stays this long after its latest datagram, for the reply and for lagging gateways.
 const DRAIN_DELAY: Duration = Duration::from_secs(2);
-/// A new connection id on a tuple that its client has used this recently belongs to that client. No NAT gives a port
-/// to another client so soon.
-const TUPLE_REUSE_DELAY: Duration = Duration::from_secs(10);
+/// The first connection id that follows a handshake's datagram within this time needs no search.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer packet of [`DatagramTable::send_payload`] leaves as fragments.
 const ETHERNET_MTU: u16 = 1500;
 /// A packet goes through its first choice if this many gateways are all silent.
@@ -386,6 +386,7 @@ impl DatagramTable {
         };
         if packet.kind == PacketKind::Udp {
             self.drain_end = self.drain_end.max(uplink.now + DRAIN_DELAY);
+            records.set_expects_id(tuple, is_handshake_datagram(packet.get_payload()));
             if records.record_request(uplink.now, tuple, arrival.key, info.is_internal) {
                 self.request_recheck(uplink, tuple);
             }
@@ -409,32 +410,37 @@ impl DatagramTable {
         self.replies.find_inner_tuple(uplink.now, tuple, server)
     }
 
-    /// The answer to a [`Frame::ConnectionQuery`].
+    /// Whether the flow of `tuple` has an answered handshake, and no id has followed it yet.
+    fn expects_id(&self, now: Instant, tuple: &Tuple, service_id: ServiceId) -> bool {
+        (self.affinity.records.get_for_service(tuple, service_id))
+            .filter(|own| own.expects_id && own.stage != Stage::Unanswered)
+            .and_then(|own| own.requested_at)
+            .is_some_and(|time| now - time < HANDSHAKE_TIMEOUT)
+    }
+
+    /// The answer to a [`Frame::ConnectionQuery`]: its state, and the idle time of a provisional flow in microseconds.
     fn get_connection_state(
         &self,
         uplink: &Uplink<'_>,
         tuple: &Tuple,
         service_id: ServiceId,
         id: ConnectionId,
-    ) -> RecordState {
-        if self.connection_ids.has_id(service_id, id) {
-            return RecordState::Confirmed;
+    ) -> (RecordState, u64) {
+        let now = uplink.now;
+        if self.connection_ids.has_id(service_id, id) || self.expects_id(now, tuple, service_id) {
+            return (RecordState::Confirmed, 0);
         }
         let record = self.affinity.records.get_for_service(tuple, service_id);
         let requested_at = (record.filter(|own| own.stage != Stage::Unanswered))
             .map(|own| own.requested_at)
             .or_else(|| {
                 let inner_tuple = self.find_reply_tuple(uplink, tuple, service_id)?;
-                Some(
-                    self.replies
-                        .get_placement(uplink.now, &inner_tuple)?
-                        .identified_at,
-                )
+                Some(self.replies.get_placement(now, &inner_tuple)?.identified_at)
             });
         match requested_at {
-            Some(Some(time)) if uplink.now - time < TUPLE_REUSE_DELAY => RecordState::Confirmed,
-            Some(_) => RecordState::Provisional,
-            None => RecordState::Absent,
+            Some(Some(time)) => (RecordState::Provisional, (now - time).as_micros() as u64),
+            Some(None) => (RecordState::Provisional, u64::MAX),
+            None => (RecordState::Absent, 0),
         }
     }
 
@@ -456,8 +462,9 @@ impl DatagramTable {
         let Some(port) = (self.listeners.find_port(service_id)).filter(|_| idle_seconds > 0) else {
             return Ok(false);
         };
+        let mut lacks_room = false;
         if let Some(id) = offer.id {
-            match self.get_connection_state(uplink, &tuple, service_id, id) {
+            match self.get_connection_state(uplink, &tuple, service_id, id).0 {
                 RecordState::Confirmed => {}
                 RecordState::Provisional if offer.is_unclaimed => {}
                 _ => return Ok(false),
@@ -468,7 +475,12 @@ impl DatagramTable {
                 tuple,
                 idle_seconds,
             };
-            (self.connection_ids).record_packet(now, saved, &mut self.affinity.records.thresholds);
+            let follows_handshake = self.expects_id(now, &tuple, service_id);
+            let (ids, records) = (&mut self.connection_ids, &mut self.affinity.records);
+            match ids.record_packet(now, saved, follows_handshake, &mut records.thresholds) {
+                Some(first_tuple) => records.prolong_record(now, &first_tuple),
+                None => lacks_room = true,
+            }
         }
         self.drain_end = (self.drain_end).max(now + Duration::from_secs(idle_seconds.into()));
         if !self.receive_held_packet(uplink, arrival, service_id, info, bytes)? {
@@ -483,6 +495,7 @@ impl DatagramTable {
             };
             self.receive_packet(uplink, bytes, info.fragment_length, Some(placement))?;
         }
+        self.affinity.records.set_expects_id(&tuple, lacks_room);
         Ok(true)
     }
 
@@ -602,11 +615,13 @@ impl DatagramTable {
                 service_id,
                 id,
             } => {
+                let (state, idle_micros) =
+                    self.get_connection_state(uplink, &tuple, service_id, id);
                 let answer = Frame::DatagramAnswer {
                     lookup_id,
                     tuple,
-                    state: self.get_connection_state(uplink, &tuple, service_id, id),
-                    reservation: 0,
+                    state,
+                    reservation: idle_micros,
                 };
                 uplink.cluster.link.push_frame(arrival.sender, &answer);
             }

@@ -98,6 +98,8 @@ pub(crate) struct FlowLookup {
     /// The latest id that had been allocated when its last query was sent.
     pub sent_after_id: u64,
     provisional_id: Option<EndpointId>,
+    /// In a search, the backend whose flow of the tuple has the least idle time, and that time in microseconds.
+    latest_holder: Option<(u64, EndpointId)>,
     tick_count: u8,
 }
 
@@ -151,11 +153,17 @@ impl FlowLookup {
         sender_id: EndpointId,
         query_id: u64,
         state: RecordState,
-        reservation: u64,
+        mut reservation: u64,
     ) -> Step {
         let is_target = query_id == self.id && self.get_target_id() == Some(sender_id);
         let is_pending = self.round_id == Some(query_id) && self.pending_ids.contains(&sender_id);
         let is_guess = query_id == self.id && self.guessed_id == Some(sender_id);
+        if self.connection_id.is_some() {
+            let holder = (std::mem::take(&mut reservation), sender_id);
+            if state == RecordState::Provisional && (is_target || is_pending) {
+                self.latest_holder = Some(self.latest_holder.unwrap_or(holder).min(holder));
+            }
+        }
         if state == RecordState::Confirmed && (is_target || is_pending || is_guess) {
             return Step::UseConfirmed(sender_id);
         } else if is_guess && !self.has_asked_target {
@@ -181,26 +189,30 @@ impl FlowLookup {
     }
 
     fn find_provisional_holder(&self) -> Option<EndpointId> {
+        if self.connection_id.is_some() {
+            return self.latest_holder.map(|(_, id)| id);
+        }
         (self.get_target_id())
             .filter(|_| self.target_state == Some(RecordState::Provisional))
             .or(self.provisional_id)
     }
 
     fn evaluate_round(&self, query_count: usize) -> Step {
+        let awaits_target = self.target.is_some() && self.target_state.is_none();
         match self.find_provisional_holder() {
             _ if !self.remaining_ids.is_empty() => Step::Widen(query_count),
             _ if !self.pending_ids.is_empty() => Step::Wait,
+            _ if self.connection_id.is_some() && awaits_target => Step::Wait,
             Some(holder_id) => Step::UseProvisional(holder_id),
             None => Step::Place,
         }
     }
 
-    /// A silent target or candidate delays only a new flow.
+    /// A silent target or candidate delays only a new flow or a new connection id.
     pub fn handle_tick(&mut self) -> Step {
         self.tick_count += 1;
-        // A connection id may belong to any backend that has not been asked.
-        let has_asked_all = self.connection_id.is_none() || self.remaining_ids.is_empty();
-        match self.find_provisional_holder().filter(|_| has_asked_all) {
+        // A connection id may belong to any backend that has not answered.
+        match (self.find_provisional_holder()).filter(|_| self.connection_id.is_none()) {
             Some(holder_id) if self.tick_count > 1 && !self.packets.is_empty() => {
                 self.is_complete = false;
                 Step::UseProvisional(holder_id)

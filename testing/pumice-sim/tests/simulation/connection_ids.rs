@@ -140,6 +140,15 @@ impl QuicSite {
     fn count_events(&self, event: Event) -> u64 {
         self.site.cluster.sum_counters().get_event(event)
     }
+
+    /// The flows of each backend, as `status` shows them.
+    fn count_flows(&self) -> Vec<u32> {
+        let now = pumice_wire::Instant::from_micros(self.site.cluster.now());
+        let gateway = self.site.cluster.get_gateway(self.gateways[0]).unwrap();
+        let mut endpoints = Vec::from_iter(gateway.controller.inspect().iter_endpoints(now));
+        endpoints.sort_by_key(|own| own.endpoint_id);
+        endpoints.iter().map(|own| own.udp_flow_count).collect()
+    }
 }
 
 #[test]
@@ -200,6 +209,103 @@ fn sleeping_clients_keep_their_backends_when_their_nat_reuses_their_ports() {
     }
 }
 
+/// As after the restart of a NAT, each client gets the port on which another one has just sent.
+#[test]
+fn connections_keep_their_backends_on_ports_that_others_have_just_used() {
+    // The former users of the ports have their handshakes' ports, have moved, or negotiate no id.
+    for (first_index, has_ids) in [(0, true), (100, true), (200, false)] {
+        let mut site = QuicSite::start(LAYOUTS[0], 4);
+        let connections = site.open_connections();
+        for (address_index, &connection) in (first_index..).zip(&connections) {
+            if has_ids {
+                site.assert_delivery(0, address_index, connection);
+            } else {
+                site.exchange(0, address_index, LONG_HEADER).unwrap();
+                site.exchange(0, address_index, b"\x17no id").unwrap();
+            }
+        }
+        for (index, &connection) in (0..).zip(&connections) {
+            let address_index = first_index + (index + 1) % CLIENT_COUNT;
+            site.assert_delivery(index as usize % 2, address_index, connection);
+        }
+        for (address_index, &connection) in (1000..).zip(&connections) {
+            site.assert_delivery(0, address_index, connection);
+        }
+    }
+}
+
+#[test]
+fn paused_backend_keeps_its_id_on_a_port_that_another_backend_knows() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let connections = site.open_connections();
+    for (address_index, former) in (0..).zip(&connections[..8]) {
+        let is_elsewhere = |own: &&Connection| own.backend_index != former.backend_index;
+        let connection = *connections.iter().find(is_elsewhere).unwrap();
+        let backend = site.backends[connection.backend_index];
+        site.site.cluster.set_paused(backend, true);
+        let flow = create_flow(address_index);
+        site.send_packet(
+            0,
+            &build_datagram_packet(&flow, &connection.build_payload()),
+        );
+        site.site.cluster.run_for(SECOND / 2);
+        site.site.cluster.set_paused(backend, false);
+        site.site.cluster.run_for(SECOND);
+        let counts = [former, &connection].map(|own| {
+            (site
+                .site
+                .receive_packets(Some(site.backends[own.backend_index])))
+            .len()
+        });
+        assert_eq!(counts, [0, 1]);
+    }
+}
+
+#[test]
+fn new_id_belongs_to_the_latest_user_of_its_tuple() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let connections = site.open_connections();
+    for (index, mut connection) in (0..).zip(connections) {
+        let address_index = (index + 1) % CLIENT_COUNT;
+        site.assert_delivery(0, address_index, connection);
+        connection.number += 1000;
+        site.assert_delivery(index as usize % 2, address_index, connection);
+    }
+}
+
+/// Each client changes its port every 90 s, and its id with every second change.
+fn check_flow_counts_of_moved_clients(layout: IdLayout) {
+    let mut site = QuicSite::start(layout, 4);
+    let mut connections = site.open_connections();
+    let mut expected_counts = [0; 4];
+    (connections.iter()).for_each(|own| expected_counts[own.backend_index] += 1);
+    for round in 1..=7 {
+        for (address_index, connection) in (round * 1000..).zip(&mut connections) {
+            site.assert_delivery(0, address_index, *connection);
+            connection.number += round % 2 * 1000;
+            site.assert_delivery(0, address_index, *connection);
+        }
+        if round == 3 {
+            site.backends[0] = site.site.restart_host(site.backends[0], 1);
+        }
+        site.site.cluster.run_for(90 * SECOND);
+        assert_eq!(site.count_flows(), expected_counts, "the flow counts");
+    }
+    site.site.cluster.run_for(120 * SECOND);
+    assert_eq!(site.count_flows(), [0; 4]);
+}
+
+#[test]
+fn moved_client_counts_as_one_flow_until_it_is_idle() {
+    check_flow_counts_of_moved_clients(LAYOUTS[0]);
+}
+
+#[test]
+#[should_panic(expected = "the flow counts")]
+fn known_issue_moved_client_with_a_server_id_counts_as_one_flow() {
+    check_flow_counts_of_moved_clients(LAYOUTS[1]);
+}
+
 #[test]
 fn new_id_on_a_known_tuple_stays_with_its_backend_and_then_follows_the_client() {
     let mut site = QuicSite::start(LAYOUTS[0], 4);
@@ -209,40 +315,74 @@ fn new_id_on_a_known_tuple_stays_with_its_backend_and_then_follows_the_client() 
         connection.number += 1;
         let query_count = site.count_events(Event::QuerySent);
         site.assert_delivery(0, index, connection);
-        assert_eq!(
-            site.count_events(Event::QuerySent) > query_count,
-            idle_duration > 0
-        );
+        assert!(site.count_events(Event::QuerySent) > query_count);
+        let query_count = site.count_events(Event::QuerySent);
+        site.assert_delivery(0, index, connection);
+        assert_eq!(site.count_events(Event::QuerySent), query_count);
         site.assert_delivery(0, index + 1, connection);
     }
     site.site.cluster.run_for(200 * SECOND);
     assert_eq!(site.exchange(0, 9, &connection.build_payload()), None);
 }
 
-/// Returns a connection that has moved to the address 0 just after another backend's client has used it, and the
-/// backend that got its packet.
-fn move_to_active_tuple(site: &mut QuicSite) -> (Connection, usize) {
+/// Returns a connection that has moved to the address 0 just after another backend's client has used it, for a
+/// handshake if `is_handshake`, and the backend that got its packet.
+fn move_to_active_tuple(site: &mut QuicSite, is_handshake: bool) -> (Connection, usize) {
     let connections = site.open_connections();
     let is_elsewhere = |own: &&Connection| own.backend_index != connections[0].backend_index;
     let connection = *connections.iter().find(is_elsewhere).unwrap();
     site.assert_delivery(0, 0, connections[0]);
+    if is_handshake {
+        site.exchange(0, 0, LONG_HEADER).unwrap();
+    }
     let (index, _) = site.exchange(0, 0, &connection.build_payload()).unwrap();
     (connection, index)
 }
 
 #[test]
-fn id_of_another_backend_follows_a_tuple_in_use_unless_it_names_its_server() {
-    for (layout, expected) in LAYOUTS.into_iter().zip([false, true]) {
-        let (connection, index) = move_to_active_tuple(&mut QuicSite::start(layout, 4));
-        assert_eq!(index == connection.backend_index, expected);
+fn id_of_another_backend_follows_only_a_handshake_in_progress() {
+    for (layout, is_handshake) in LAYOUTS
+        .into_iter()
+        .flat_map(|own| [(own, false), (own, true)])
+    {
+        let (connection, index) =
+            move_to_active_tuple(&mut QuicSite::start(layout, 4), is_handshake);
+        assert_eq!(
+            index != connection.backend_index,
+            is_handshake && layout == LAYOUTS[0]
+        );
     }
 }
 
 #[test]
-#[should_panic(expected = "another backend has kept the id")]
-fn known_issue_connection_returns_to_its_backend_after_leaving_a_tuple_in_use() {
+#[should_panic(expected = "the changed id is dropped")]
+fn known_issue_changed_id_is_delivered_within_2_s_of_a_restart_of_all_gateways() {
     let mut site = QuicSite::start(LAYOUTS[0], 4);
-    let (connection, _) = move_to_active_tuple(&mut site);
+    let mut connection = site.open_connection(0, 0);
+    site.gateways = site
+        .gateways
+        .map(|id| site.site.cluster.restart_gateway(id));
+    site.site.cluster.run_for(2 * SECOND);
+    site.assert_delivery(0, 0, connection);
+    connection.number += 1;
+    let delivery = site.exchange(0, 0, &connection.build_payload());
+    assert!(delivery.is_some(), "the changed id is dropped");
+}
+
+#[test]
+fn connection_returns_to_its_backend_after_leaving_a_tuple_in_use() {
+    check_return_from_active_tuple(false);
+}
+
+#[test]
+#[should_panic(expected = "another backend has kept the id")]
+fn known_issue_connection_returns_to_its_backend_after_leaving_the_tuple_of_a_handshake() {
+    check_return_from_active_tuple(true);
+}
+
+fn check_return_from_active_tuple(is_handshake: bool) {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let (connection, _) = move_to_active_tuple(&mut site, is_handshake);
     for address_index in 1000..1010 {
         site.site.cluster.run_for(15 * SECOND);
         let delivery = site.exchange(0, address_index, &connection.build_payload());
