@@ -74,3 +74,7 @@ The push storm's receive threads were 88% busy at its peak, and 5.6 µs for 300,
 
 **The storm of Linux clients is far slower than before recovery moved into the program,** when it took 1,577 ms and 9.0 s of the gateways' CPU on another VM. It now takes 21 s, and the hosts' time has doubled. No run shows which change did that.
 The likely cause is that a TUN agent bundles its answers in a storm. The program then sends each query alone and with no window, and a worker must still handle every answer.
+On a loaded machine, a build from before this entry's changes took 3,843 ms, and one with them 4,160.
+
+One attempt suspends the program's queries for 5 s once most claims arrive bundled. On that machine, unoptimized, it took 3,865 and 4,349 ms against 5,374 and 4,944, and gained nothing with 100,000 clients.
+That is too noisy and too small to confirm the cause, so it is not in the product. The next step is a profile of this storm on an idle machine, beside version 0.3.1.
