@@ -57,9 +57,11 @@ Both programs recompute everything at each change, and the controller sends the 
 In the test, whose agents are unoptimized builds, the longest exchange took 0.7 to 1.5 s while agents were replaced, and 1.5 to 3.2 s while an upgrade replaced agents and gateways together.
 With an agent killed while the API server was stopped, it took 1.5 to 6.6 s. The kubelet's substitute then waits up to 2 s before a restart, and the agent 1 s for its zone. An outage of over 3 s ends at TCP's retransmission after 6.2 s, which fits, but no capture confirms it.
 
-## A wrong guess
+## Wrong guesses
 
 The first test put each node in a zone of its own, and waited for a connection to every pod. None but one node's ever came: with `[floating]`, one gateway has all traffic of an address, and it keeps new flows in its zone. That is as designed, and the manual now says to spread an address over the gateways when there are several zones.
+
+The test also passed without the gateway's `notrack` rules at first, since nothing on its nodes dropped invalid packets; kube-proxy had been expected to. Its nodes now have such a rule, and without `notrack` the flows stall at the first replacement of a gateway.
 
 ## Not tested
 

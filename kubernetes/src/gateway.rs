@@ -97,7 +97,7 @@ pub fn clean_up() -> anyhow::Result<()> {
 }
 
 /// A gateway sees flows in midstream and in one direction. Connection tracking would call their packets
-/// invalid, which kube-proxy drops.
+/// invalid, which many nodes' firewalls drop.
 fn format_untracked_rules(settings: &Settings, device: &str) -> String {
     let rules = String::from_iter(settings.iter_public_prefixes().map(|prefix| {
         format!(

@@ -167,7 +167,7 @@ impl Site {
     }
 }
 
-/// A node with the routes and the masquerading of a simple CNI plugin. Its pods are in `10.(244+index).0.0/16`.
+/// A node with the routes, the masquerading and the filter of a simple CNI plugin. Its pods are in `10.(244+index).0.0/16`.
 fn create_node(router: &Namespace, index: usize) -> Node {
     let (name, host) = (format!("node{index}"), 11 + index);
     let (namespace, address) = (Namespace::create(&name), format!("10.1.0.{host}"));
@@ -187,7 +187,8 @@ fn create_node(router: &Namespace, index: usize) -> Node {
     namespace.run(
         "nft table inet cni { chain postrouting { type nat hook postrouting priority srcnat; \
          ip saddr 10.244.0.0/14 ip daddr != 10.244.0.0/14 masquerade; \
-         ip6 saddr fd44::/16 ip6 daddr != fd44::/16 masquerade; }; }",
+         ip6 saddr fd44::/16 ip6 daddr != fd44::/16 masquerade; }; \
+         chain filter { type filter hook forward priority filter; ct state invalid drop; }; }",
     );
     Node {
         name,
