@@ -271,8 +271,8 @@ fn resend_is_prompt_if_another_gateway_has_just_died() {
     );
 }
 
-#[test]
-fn resends_for_lost_acks_soon_avoid_the_dead_gateway() {
+/// Pushes on each flow 1 s after the kill. Returns the number of the backend's packets to the dead gateway, and of flows.
+fn count_packets_to_dead_gateway() -> (usize, usize) {
     let (mut cluster, _router, [live, dead], flows) = kill_gateway_of_acks();
     let [live_address, dead_address, backend_address] =
         [live, dead, flows[0].acceptor.process].map(|id| cluster.get_address(id));
@@ -286,9 +286,22 @@ fn resends_for_lost_acks_soon_avoid_the_dead_gateway() {
                 && frame.get_packet().is_some()
         })
     });
-    // Each flow tries it about once, which makes the backend suspect it.
-    assert!(dead_count <= flows.len() + 1, "dead_count = {dead_count}");
     assert!(live_count >= flows.len(), "live_count = {live_count}");
+    (dead_count, flows.len())
+}
+
+#[test]
+fn resends_for_lost_acks_soon_avoid_the_dead_gateway() {
+    let (dead_count, flow_count) = count_packets_to_dead_gateway();
+    // Each flow tries it about once, which makes the backend suspect it.
+    assert!(dead_count <= flow_count + 1, "dead_count = {dead_count}");
+}
+
+#[test]
+#[should_panic(expected = "packets went to the dead gateway")]
+fn known_issue_resend_skips_a_gateway_that_has_missed_a_heartbeat() {
+    let (dead_count, _) = count_packets_to_dead_gateway();
+    assert_eq!(dead_count, 0, "packets went to the dead gateway");
 }
 
 #[test]

@@ -243,7 +243,7 @@ fn forty_downloads_complete_behind_a_queue_of_over_a_minute() {
 
 #[test]
 fn slow_path_ends_its_flow_a_user_timeout_after_the_last_answer_or_two_without_progress() {
-    for (max_length, is_answering) in [(0, false), (1000, true)] {
+    for (max_length, expected_seconds) in [(0, 120), (1000, 240)] {
         let mut cluster = TestCluster::new();
         cluster.network.is_recording = false;
         cluster.add_gateways::<2>();
@@ -256,9 +256,27 @@ fn slow_path_ends_its_flow_a_user_timeout_after_the_last_answer_or_two_without_p
             datagram.destination.ip() == ip && datagram.bytes.len() > max_length
         });
         // The queue drains within a minute.
-        cluster.run_for(SECOND * if is_answering { 300 } else { 180 });
+        let mut stall_seconds = 0;
+        for _ in 0..expected_seconds + 60 {
+            let length = cluster.get_flow(flow.opener).received.len();
+            cluster.run_for(SECOND);
+            let has_progress = cluster.get_flow(flow.opener).received.len() > length;
+            stall_seconds = if has_progress { 0 } else { stall_seconds + 1 };
+            if cluster.get_flow(flow.acceptor).error.is_some() {
+                break;
+            }
+        }
+        // Queued segments behind a gap draw answers for a few seconds after the last progress.
+        assert!(
+            (expected_seconds..expected_seconds + 5).contains(&stall_seconds),
+            "max_length = {max_length}, stall_seconds = {stall_seconds}"
+        );
         let error = cluster.get_flow(flow.acceptor).error;
-        assert_eq!(error, Some(FlowError::TimedOut), "{is_answering}");
+        assert_eq!(
+            error,
+            Some(FlowError::TimedOut),
+            "max_length = {max_length}"
+        );
     }
 }
 
