@@ -218,3 +218,21 @@ By a model that wrote none of these changes. A verdict rests on reading unless i
 |---|---|
 | `363b9ba3`: can a recorded resend move a flow? | Not after its segment is acknowledged, not twice, and not to another IP address. Before that, a copy from another port of that address can, until the device's next segment, as the manual states. The tag has no time, so an unused proof is valid again if the flow has not migrated and the holder expects exactly that sequence number after a wrap. A refused copy still counts as `SessionMigrated`. |
 | `26eb8eb7` | Accepted. Only 0.3.1 writes a plan file. A crash between the copy's write and that file's deletion loses only the saved copy, which a gateway sends again. |
+
+## From `c2adf38c` to `105a86e4`, read again
+
+By another model that wrote none of these changes. A verdict rests on reading unless it names a run.
+
+| change | verdict |
+|---|---|
+| `528e1f36`: `detour_skips_a_gateway_that_has_missed_a_heartbeat` allows a packet of each flow to the dead gateway | **Weaker, and restored as a known issue,** which overrules the verdict above. The scenario is unchanged and the count is visible on the wire: 17 packets for 16 flows, where there were none. The new limit is exactly that result. |
+| `528e1f36`: `shedding_gateways_keep_p4_if_only_devices_use_anycast` is gone | As strict. The routed case of `shedding_gateways_keep_p4_with_either_steering` is now that storm, with the same limits and a minimum of connections. It passed. |
+| `528e1f36`: `anycast_is_suspended_while_that_path_has_another_source` is gone | Accepted. Its mechanism is gone, and `anycast_backend_works_behind_every_kind_of_nat` keeps the outcome and its limit. |
+| `f84a3baa`, `7422536a`, `597b733b` | The first two add a regression seed each, and the other seed of `7422536a` stays a known issue. The third changes the product and no test, so nothing holds its rule. |
+| `d2545226`: the test of source affinity waits for a mapping that repeats | **Weaker, and it hid a bug.** In the simulator, a new gateway that hears one of three backends 300 ms late gives that backend's source to another, with 4 of 4 seeds. At 100 ms it never did. That is now a known issue, beside a passing test of the prompt case. The wait stays, since real processes meet the bug only by chance. Nothing proves that the original failure had this cause. |
+| `announcement_delay` of 2 s in `plain-site` and `plain-site-quarter` | Accepted. The former 0.5 s sent flows to a gateway that was not ready, which `[announce]` does not do. But a gateway is ready after about 1 s, so its first second now has no traffic. |
+| `announcement_delay` of 4 s in `udp-faults` | **Looser, and accepted** for the same reason: with 0.5 s, the verdict depends on how fast the machine loads an XDP program. At a load average of about 50, two runs passed with 0.5 s and two with 2 s. `flows_follow_weights_and_stay_through_a_doubling_a_drain_and_new_gateways` holds inbound UDP at a gateway that has just become ready. Routers that wait for readiness would be the strict replacement. `plain-site-tiny` still has the race. |
+| `user_timeout = "45s"` in `plain-site-quarter` | Accepted. Flows time out sooner, and resets are due within the run. It removes the case of a cluster younger than `holder_timeout`, a documented limit. The run that failed is no more a pass for it. |
+| `0bfdd52b`: the unit test of `ResetPolicy` | Accepted with a gap. An unchecked offer must reset nothing, which the new test of a restart holds. The case of a weight that returns and cancels the resets moved into the two callers, and had no test there. |
+| `558ec97a`: sixty downloads for forty | Stricter. Forty must now complete, and sixty must still complete with a timeout of 300 s. Both passed. Linux was measured only with forty, so the comparison does not show that it fails sixty. |
+| `558ec97a`: `user_timeout` can last twice as long | Accepted as a documented change of the product, for a slow path whose peer answers. **Its test also passed if the flow ended at once.** It now demands 120 to 124 s after the last progress for a silent peer, and 240 to 244 s for one that answers. |
