@@ -96,6 +96,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [udp-connection-ids](udp-connection-ids.md) | How does a DTLS or QUIC client keep its backend on another port? |
 | [udp-in-xdp](udp-in-xdp.md) | How does the XDP program forward UDP, and how does it compare? |
 | [service-tables](service-tables.md) | How does one host offer thousands of services? |
+| [kubernetes](kubernetes.md) | How do Services and pod egress survive a gateway, with no change to pods? |
 | [seeing-one-connection](seeing-one-connection.md) | How are flows listed, followed and ended without shared state? |
 
 ## Verification
