@@ -233,6 +233,6 @@ By another model that wrote none of these changes. A verdict rests on reading un
 | `announcement_delay` of 2 s in `plain-site` and `plain-site-quarter` | Accepted. The former 0.5 s sent flows to a gateway that was not ready, which `[announce]` does not do. But a gateway is ready after about 1 s, so its first second now has no traffic. |
 | `announcement_delay` of 4 s in `udp-faults` | **Looser, and accepted** for the same reason: with 0.5 s, the verdict depends on how fast the machine loads an XDP program. At a load average of about 50, two runs passed with 0.5 s and two with 2 s. `flows_follow_weights_and_stay_through_a_doubling_a_drain_and_new_gateways` holds inbound UDP at a gateway that has just become ready. Routers that wait for readiness would be the strict replacement. `plain-site-tiny` still has the race. |
 | `user_timeout = "45s"` in `plain-site-quarter` | Accepted. Flows time out sooner, and resets are due within the run. It removes the case of a cluster younger than `holder_timeout`, a documented limit. The run that failed is no more a pass for it. |
-| `0bfdd52b`: the unit test of `ResetPolicy` | Accepted with a gap. An unchecked offer must reset nothing, which the new test of a restart holds. The case of a weight that returns and cancels the resets moved into the two callers, and had no test there. |
+| `0bfdd52b`: the unit test of `ResetPolicy` | Accepted with a gap. An unchecked offer must reset nothing, which the new test of a restart holds. The case of a weight that returns and cancels the resets moved into the two callers, and had no test there. `serve` now has one, which passes. The TUN agent has none. |
 | `558ec97a`: sixty downloads for forty | Stricter. Forty must now complete, and sixty must still complete with a timeout of 300 s. Both passed. Linux was measured only with forty, so the comparison does not show that it fails sixty. |
 | `558ec97a`: `user_timeout` can last twice as long | Accepted as a documented change of the product, for a slow path whose peer answers. **Its test also passed if the flow ended at once.** It now demands 120 to 124 s after the last progress for a silent peer, and 240 to 244 s for one that answers. |

@@ -1,10 +1,12 @@
 //! The HTTPS checks of `serve`, and its resets of an unhealthy or draining server's connections.
 
+use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::process::Command;
+use std::time::Duration;
 
 use pumice_io::Signal;
-use pumice_testbed::{Process, check_requirements};
+use pumice_testbed::{Process, check_requirements, wait_until};
 
 use crate::fixture::*;
 
@@ -86,4 +88,31 @@ fn serve_resets_its_connections_when_unhealthy_or_over_a_drain() {
             assert_eq!([client, server].map(read_until_reset), [[0u8; 0]; 2]);
         }
     }
+}
+
+#[test]
+fn weight_above_0_cancels_the_remaining_resets_of_serve() {
+    let period = Duration::from_secs(10);
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let weight_path = fixture.cluster.get_config_path(0).with_file_name("weight");
+    let options = format!(
+        "--weight-file {} --close-over {}s",
+        weight_path.display(),
+        period.as_secs()
+    );
+    let _serve = fixture.spawn_serve(server.address, &options);
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let mut pairs = Vec::from([(); 20].map(|()| server.open_connection(proxy)));
+    let mut count_open_connections = || {
+        pairs.retain(|(client, _)| {
+            client.set_nonblocking(true).unwrap();
+            (client.peek(&mut [0])).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        });
+        pairs.len()
+    };
+    std::fs::write(&weight_path, "0").unwrap();
+    wait_until("the first reset", || count_open_connections() < 20);
+    std::fs::write(&weight_path, "1").unwrap();
+    std::thread::sleep(period + Duration::from_secs(1));
+    assert!(count_open_connections() > 0, "every connection was reset");
 }
