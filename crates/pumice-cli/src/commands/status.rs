@@ -190,7 +190,12 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
         writeln!(output)?;
     }
     if !cluster.retired_entries.is_empty() {
-        write_retired_entries(&mut output, &cluster.retired_entries, arguments.limit)?;
+        write_retired_entries(
+            &mut output,
+            &cluster.retired_entries,
+            arguments.limit,
+            "FLOWS",
+        )?;
         writeln!(output)?;
     }
     (cluster.endpoints).sort_by_key(|entry| {

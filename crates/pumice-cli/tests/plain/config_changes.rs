@@ -76,7 +76,7 @@ fn check_removed_address(replaces_gateways: bool) {
     assert_result(
         apply_edit(&site, "--dry-run", remove_second_address),
         0,
-        "RETIRED",
+        "FLOWS AT MOST",
     );
     assert_result(
         apply_edit(&site, "", remove_second_address),

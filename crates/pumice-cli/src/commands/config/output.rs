@@ -93,11 +93,12 @@ pub fn write_history(output: &mut impl Write, history: &[GenerationSummary]) -> 
     write_rows(output, rows)
 }
 
-/// Writes the `limit` entries with the most flows.
+/// Writes the `limit` entries with the most flows. `count_header` names the column of their flows.
 pub fn write_retired_entries(
     output: &mut impl Write,
     entries: &[RetiredStatus],
     limit: usize,
+    count_header: &str,
 ) -> io::Result<()> {
     let mut entries = Vec::from_iter(entries);
     entries.sort_by_key(|entry| Reverse(entry.flow_count));
@@ -110,7 +111,7 @@ pub fn write_retired_entries(
             format_list(&entry.awaited_endpoints),
         ]
     });
-    let header = ["RETIRED", "GENERATION", "STATE", "FLOWS", "AWAITED"];
+    let header = ["RETIRED", "GENERATION", "STATE", count_header, "AWAITED"];
     write_table(output, header, rows)?;
     if let hidden_count @ 1.. = entries.len().saturating_sub(limit) {
         writeln!(output, "and {hidden_count} more")?;

@@ -136,7 +136,7 @@ pub fn release_entries(arguments: ReleaseArguments) -> anyhow::Result<ExitCode> 
     let mut stdout = io::stdout().lock();
     match status.retired.is_empty() {
         true => writeln!(stdout, "No entry is retired.")?,
-        false => write_retired_entries(&mut stdout, &status.retired, usize::MAX)?,
+        false => write_retired_entries(&mut stdout, &status.retired, usize::MAX, "FLOWS")?,
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -237,7 +237,8 @@ fn write_outcome(
     let effects = &outcome.effects;
     write_changes(output, &effects.changes)?;
     if !effects.retired.is_empty() {
-        write_retired_entries(output, &effects.retired, usize::MAX)?;
+        // No holder has counted its flows on an entry that this update retires.
+        write_retired_entries(output, &effects.retired, usize::MAX, "FLOWS AT MOST")?;
     } else if is_release {
         writeln!(output, "No retired entry has flows.")?;
     } else if effects.changes.is_empty() {
