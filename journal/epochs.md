@@ -88,7 +88,7 @@ These still failed. The [next section](#the-last-two-cases) has the first and th
 | 620033508 | The first survivor that a restarted gateway hears has missed the jump, and ends the wait. |
 | 4000890200205, 2000890301988 | Only with the real wait, which the other seeds skip while no endpoint has a copy. The gateways end before they have offered one, and their successor defers a backend without flows for 2 s, although that backend must deny a lost flow. Real clusters can reach this state, since endpoints register before the first copy exists, and those of 0.3.1 have none. |
 | 891010712 | The two processes start 22 ms apart. The bound on the holder's uptime comes from its nonce, so it is up to a period too high. Seed 4000891212001 has the same symptom, and was not traced. |
-| 4000891201470, 4000891210406, 4000891214494 | An eviction covers epochs up to 100 ms above the evicted one, but not beyond the order. The replacement starts at the order with a clock that is behind, and rounding and the path's delay put its epoch just before it. Three more of these 15,000 seeds with zones have such a schedule. |
+| 4000891201470, 4000891210406, 4000891214494 | An eviction covers epochs up to 100 ms above the evicted one, but not beyond the order. The replacement starts at the order with a clock that is behind, and rounding and the path's delay put its epoch just before it. Three more of these 15,000 seeds with zones have such a schedule. It is [fixed](bugs/eviction-fences-a-replacement.md). |
 | 4000891202555 | A gateway with an unset clock replaces an evicted one, is paused for 1.7 s, and then counts as evicted. Probably it computes its start from a cluster time that has waited in its socket. |
 
 ## The last two cases

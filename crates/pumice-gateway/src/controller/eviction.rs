@@ -21,6 +21,8 @@ use super::placement::Placement;
 
 /// An incarnation may have fixed its epoch this far above the one in its first accepted heartbeat.
 const EPOCH_SLACK_MILLIS: u64 = 100;
+/// An epoch and a gateway's estimate of the same start are differences of times that are truncated to milliseconds.
+const ROUNDING_MILLIS: u64 = 1;
 /// A peer that was heard this soon after an order may still be the evicted process, since readings of the
 /// cluster time differ.
 const CLOCK_MARGIN: Duration = Duration::from_millis(100);
@@ -152,9 +154,7 @@ impl Evictor {
         let ids = iter_entries(&directory.registry, target).map(|own| own.endpoint.get_id());
         let cluster_time_millis = directory.read_cluster_time(now);
         let is_evicted = |entry: &Entry| {
-            let age =
-                now - entry.report.arrived_at + Duration::from_millis(entry.report.uptime_millis);
-            let start_millis = cluster_time_millis.saturating_sub(age.as_millis() as u64);
+            let start_millis = compute_max_start_millis(entry, now, cluster_time_millis);
             let (epoch, changed_at_millis) =
                 (entry.endpoint.epoch, entry.report.zone_changed_at_millis);
             epoch < compute_min_epoch(&eviction, (epoch, start_millis), changed_at_millis)
@@ -214,9 +214,12 @@ pub(super) fn create_eviction(
     let ordered_at_millis = directory.read_cluster_time(now);
     let known_bound = iter_entries(&directory.registry, target)
         .flat_map(|entry| entry.silent_successors.iter().chain([entry]))
-        .map(|entry| entry.endpoint.epoch)
-        .map(|epoch| {
+        .map(|entry| {
+            // An epoch does not exceed its process's start, and a replacement's may precede the order by a path's delay.
+            let epoch = entry.endpoint.epoch;
+            let max_start_millis = compute_max_start_millis(entry, now, ordered_at_millis);
             (epoch + EPOCH_SLACK_MILLIS)
+                .min(max_start_millis + ROUNDING_MILLIS + 1)
                 .min(ordered_at_millis)
                 .max(epoch + 1)
         })
@@ -226,6 +229,12 @@ pub(super) fn create_eviction(
         ordered_at_millis,
         min_epoch: known_bound.unwrap_or(0),
     }
+}
+
+/// The latest start that the last heartbeat of `entry` allows, if the cluster time is `cluster_time_millis` at `now`.
+fn compute_max_start_millis(entry: &Entry, now: Instant, cluster_time_millis: u64) -> u64 {
+    let age = now - entry.report.arrived_at + Duration::from_millis(entry.report.uptime_millis);
+    cluster_time_millis.saturating_sub(age.as_millis() as u64)
 }
 
 fn is_own_target(context: &Context<'_>, target: EvictionTarget) -> bool {

@@ -2,7 +2,7 @@
 
 use pumice_agent::{AgentState, FlowError};
 use pumice_gateway::{Event, EvictionPreview};
-use pumice_sim::{Connection, End, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
+use pumice_sim::{Connection, End, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{EndpointId, EvictionTarget, GatewayState};
 
 use crate::fixtures::{assert_no_reset, clear_caches};
@@ -204,6 +204,35 @@ fn endpoint_that_has_just_registered_is_evicted() {
     cluster.evict(first, EvictionTarget::Endpoint(EndpointId(2)));
     cluster.run_for(2 * SECOND);
     assert_eq!(get_state(&cluster, successor), AgentState::Fenced);
+}
+
+/// Evicts a backend 50 ms after its start, and starts a replacement whose wall clock is behind and whose
+/// answers take `delay`. Returns the final states of both.
+fn replace_young_backend(delay: u64) -> [AgentState; 2] {
+    let (mut cluster, [first, _], _) = create_agent_flow();
+    let predecessor = cluster.add_backend(2);
+    cluster.run_for(SECOND / 20);
+    assert_eq!(get_state(&cluster, predecessor), AgentState::Ready);
+    cluster.evict(first, EvictionTarget::Endpoint(EndpointId(2)));
+    cluster.wall_clock_millis -= 5000;
+    let replacement = cluster.add_backend(2);
+    let address = cluster.get_address(replacement);
+    (cluster.network).add_filter(FilterAction::Delay(delay), move |sent| {
+        sent.destination == address
+    });
+    cluster.run_for(10 * SECOND);
+    [predecessor, replacement].map(|process| get_state(&cluster, process))
+}
+
+#[test]
+fn eviction_spares_a_replacement_whose_epoch_precedes_the_order() {
+    let states = replace_young_backend(SECOND / 50);
+    assert_eq!(states, [AgentState::Fenced, AgentState::Ready]);
+}
+
+#[test]
+fn eviction_can_fence_a_replacement_that_starts_within_a_round_trip_of_its_predecessor() {
+    assert_eq!(replace_young_backend(SECOND / 10), [AgentState::Fenced; 2]);
 }
 
 #[test]

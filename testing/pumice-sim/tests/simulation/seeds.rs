@@ -263,11 +263,51 @@ fn older_process_can_win_after_a_jump_if_both_start_within_a_round_trip() {
     assert_older_process_wins(891_010_712);
 }
 
-/// `journal/epochs.md` has the causes of these two.
+// journal/bugs/eviction-fences-a-replacement.md has the causes of the seeds below.
+
 #[test]
-#[should_panic(expected = "gateway:0 is Ready and serves [], not")]
-fn known_issue_eviction_of_a_young_endpoint_spares_a_replacement_whose_clock_is_behind() {
+fn eviction_of_a_young_endpoint_spares_a_replacement_whose_clock_is_behind() {
     assert_seeds_pass(&[4_000_891_201_470]);
+}
+
+/// The only gateway restarts, and a backend that has missed the jump ends its wait for the cluster time.
+#[test]
+fn older_client_wins_if_the_first_survivor_has_missed_a_jump_of_the_cluster_time() {
+    assert_older_process_wins(650_054_149);
+}
+
+/// As above. The simulator closes no flow of the older process, so a device keeps one with it.
+#[test]
+fn older_backend_wins_with_its_flow_if_the_first_survivor_has_missed_a_jump() {
+    let failures = run_seed(4_670_003_220).failures;
+    let expected_prefixes = [
+        "leak: device:0 still holds 1 flows",
+        "leak: gateway:0 still has WorkerGauges { cached_flow_count: 1,",
+        "divergence: gateway:0 is Ready and serves [(EndpointId(1), 10.1.0.0:7001, true)]",
+        "divergence: a superseded backend:0 is Ready",
+    ];
+    assert_eq!(failures.len(), expected_prefixes.len(), "{failures:#?}");
+    for (failure, prefix) in failures.iter().zip(expected_prefixes) {
+        assert!(failure.starts_with(prefix), "{failure}");
+    }
+}
+
+/// A restarted gateway hears an old process first, gives it a flow, and then fences it. The checker
+/// holds that process's own request to P4, although no gateway may forward it.
+#[test]
+fn only_the_request_of_a_fenced_process_waits_after_a_gateway_restart() {
+    let failures = run_seed(650_000_354).failures;
+    let [failure] = &failures[..] else {
+        panic!("{failures:#?}");
+    };
+    let expected = "the acceptor (backend:0, session 0xb4734c431e605759) waited";
+    assert!(failure.contains(expected), "{failure}");
+}
+
+#[test]
+#[should_panic(expected = "gateway:3 is Draining")]
+fn known_issue_eviction_spares_a_paused_gateway_after_a_jump_of_the_cluster_time() {
+    assert_seeds_pass(&[4_000_700_009_376]);
 }
 
 #[test]

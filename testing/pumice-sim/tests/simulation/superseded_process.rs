@@ -824,6 +824,25 @@ fn first_backend_waits_one_lease_at_a_gateway_with_an_unset_clock() {
     );
 }
 
+#[test]
+fn gateway_with_an_unset_clock_refuses_no_connect_before_its_first_backend_registers() {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_wall_clock_millis -= UNSET_LAG_MILLIS;
+    cluster.add_gateways::<1>();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.run_for(5 * SECOND / 2);
+    let openers = Vec::from_iter((0..100).map(|_| {
+        cluster.run_for(SECOND / 100);
+        cluster.start_connect(device, 0, SERVICE)
+    }));
+    cluster.run_for(5 * SECOND);
+    for opener in openers {
+        assert_eq!(cluster.get_flow(opener).error, None);
+        assert!(cluster.find_acceptor(opener).is_some());
+    }
+}
+
 /// The backend has had one acceptance, and has neither a flow nor a lease when the gateway returns.
 #[test]
 fn gateway_with_an_unset_clock_registers_a_young_survivor_at_once() {

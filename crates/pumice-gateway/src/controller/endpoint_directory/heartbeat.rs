@@ -404,6 +404,7 @@ impl HeartbeatRules<'_> {
             };
         }
         if self.cluster_clock.is_provisional(now) {
+            self.registry.deferred_at = Some(now);
             return None;
         }
         // A verdict would raise the sender's epoch and then fix it, above the one that gateways have recorded.

@@ -251,6 +251,8 @@ pub(crate) struct Registry {
     is_directory_changed: bool,
     /// The identifiers whose entry or lease changed since the last [`Self::take_snapshot_change`].
     pub changed_ids: Vec<EndpointId>,
+    /// When a provisional cluster time last kept an endpoint from registering, until the next pass takes it.
+    pub deferred_at: Option<Instant>,
 }
 
 impl Registry {

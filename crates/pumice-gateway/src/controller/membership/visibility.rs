@@ -147,6 +147,12 @@ impl Visibility {
             self.first_lease_end += delay;
             is_changed = true;
         }
+        // The directory starts to fill only when heartbeats get verdicts.
+        if let Some(deferred_at) = registry.deferred_at.take() {
+            let lease_end = deferred_at + context.leases.get_lease_duration();
+            self.first_lease_end = self.first_lease_end.max(lease_end);
+            is_changed = true;
+        }
         let is_standalone = peers.is_standalone();
         let contact_timeout = context.config.heartbeat_period * CONTACT_PERIOD_COUNT;
         let heard_count = 1 + peers.count_heard(now, contact_timeout);
