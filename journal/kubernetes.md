@@ -63,6 +63,16 @@ The first test put each node in a zone of its own, and waited for a connection t
 
 The test also passed without the gateway's `notrack` rules at first, since nothing on its nodes dropped invalid packets; kube-proxy had been expected to. Its nodes now have such a rule, and without `notrack` the flows stall at the first replacement of a gateway.
 
+## Tracking entries
+
+The kernel's entries had lifetimes of their own, which were wrong in both directions.
+
+**They outlived their pod.** The next pod with a deleted pod's address inherited the mark and the NAT of its UDP egress, and received the server's datagrams. Deleting the entries of each address that leaves `egress_pods` would miss a successor with the same rule, and would end the connections of a running pod whose annotation is removed. So the plan records the UID of each address's pod and the groups that it has used, and the agent deletes their entries when the UID changes. It does so before it saves the plan, so that a kill cannot skip the deletion, and again once the rules have changed.
+
+An agent that is down cannot know of a new pod. Holding the traffic of unknown addresses would stop every new pod of the node, and would not notice a reused address, so the manual states this limit. Only a CNI plugin could close it.
+
+**They expired before their flow.** A UDP entry lasts 30 s, or 120 s for a stream, and a flow 5 minutes. A later datagram of the pod left with the node's address, and a terminating pod's client was refused. A `ct timeout` object now gives marked entries 5 minutes. It is in a table of its own, since the kernel detaches a deleted object from its entries, and each start of the agent replaces the main table. The test lowers the timeouts of the node's network namespace to 1 s, so that it need not wait.
+
 ## Not tested
 
 A kubelet sets `kernel.panic` and `vm.overcommit_memory` for the whole machine, so the test has a substitute. The image was not built either, for lack of a registry with its base images. Unknown are therefore the containers' access to `/dev/net/tun`, the read-only root, the seccomp profile, the controller's user, the liveness probes, and every real CNI plugin.

@@ -1,5 +1,6 @@
 //! Applying a plan to the node and to the gateways.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -7,7 +8,7 @@ use pumice::offer::{Offer, OfferSource};
 use pumice_tun::{TunListener, TunServices};
 
 use super::plan::Plan;
-use super::routing::install_routes;
+use super::routing::{MARK_MASK, get_mark, install_routes};
 use super::ruleset::{TABLE_NAME, format_changes, format_table};
 use crate::files::save_file;
 use crate::programs::{run_nft, run_program};
@@ -66,11 +67,16 @@ impl<'a> Host<'a> {
         if plan == self.plan {
             return Ok(());
         }
+        // Once `plan` is saved, a successor no longer knows these addresses.
+        let released_egress = self.plan.list_released_egress(&plan);
+        delete_egress_entries(&released_egress);
         save_file(&self.plan_path, &serde_json::to_string(&plan)?)?;
         run_nft(&format_changes(self.settings, &self.plan, &plan)).or_else(|error| {
             tracing::warn!("replacing the nftables table: {error:#}");
             run_nft(&format_table(self.settings, &plan))
         })?;
+        // Until now, the former rules could mark the flows of an address's next pod.
+        delete_egress_entries(&released_egress);
         let old_plan = std::mem::replace(&mut self.plan, plan);
         for (name, service) in &old_plan.services {
             if !self.plan.services.contains_key(name) {
@@ -105,18 +111,12 @@ impl<'a> Host<'a> {
                 if new_service.is_some_and(|own| own.pods.contains_key(pod)) {
                     continue;
                 }
-                let command_line = format!(
-                    "conntrack --delete --proto udp --orig-port-dst {} --reply-src {} --reply-port-src {}",
+                delete_tracking_entries(&format!(
+                    "--proto udp --orig-port-dst {} --reply-src {} --reply-port-src {}",
                     service.local_port,
                     pod.ip(),
                     pod.port()
-                );
-                // It also fails if no entry matches.
-                if let Err(error) = run_program(&command_line, "")
-                    && !error.to_string().contains(" 0 flow entries")
-                {
-                    tracing::warn!("{error:#}");
-                }
+                ));
             }
         }
     }
@@ -134,5 +134,23 @@ impl<'a> Host<'a> {
 
     fn install_all_routes(&self) -> anyhow::Result<()> {
         (self.settings.iter_groups()).try_for_each(|group| install_routes(self.settings, group))
+    }
+}
+
+/// Deletes the tracking entries of each source address and group, whose NAT the address's next pod would inherit.
+fn delete_egress_entries(sources: &[(IpAddr, u8)]) {
+    for &(ip, group) in sources {
+        let mark = get_mark(group);
+        delete_tracking_entries(&format!("--orig-src {ip} --mark {mark}/{MARK_MASK}"));
+    }
+}
+
+/// Deletes the entries that match the `conntrack` options in `filter`.
+fn delete_tracking_entries(filter: &str) {
+    // It also fails if no entry matches.
+    if let Err(error) = run_program(&format!("conntrack --delete {filter}"), "")
+        && !error.to_string().contains(" 0 flow entries")
+    {
+        tracing::warn!("{error:#}");
     }
 }

@@ -216,7 +216,9 @@ fn remove_groups(state_directory: &Path, is_removed: impl Fn(u8) -> bool) -> any
 
 pub fn clean_up(arguments: &StateArguments) -> anyhow::Result<()> {
     remove_groups(&arguments.state_directory, |_| true)?;
-    run_nft(&format_table_deletion(ruleset::TABLE_NAME))?;
+    for name in [ruleset::TABLE_NAME, ruleset::TIMEOUT_TABLE_NAME] {
+        run_nft(&format_table_deletion(name))?;
+    }
     // The file is absent if no Service has had a pod here.
     _ = std::fs::remove_file(arguments.state_directory.join(PLAN_FILE_NAME));
     Ok(())

@@ -26,8 +26,19 @@ pub struct Plan {
     pub services: BTreeMap<String, LocalService>,
     /// For each annotated pod, its rule's group, or `None` if it may not use that rule.
     pub egress_pods: BTreeMap<IpAddr, Option<u8>>,
+    /// For each address whose pod has used an egress rule, that pod.
+    #[serde(default)]
+    egress_owners: BTreeMap<IpAddr, EgressOwner>,
     /// Ports are allotted in rotation, so that one is reused long after its flows have ended.
     last_port: u16,
+}
+
+/// A pod whose address can have marked tracking entries. They outlast a change of its annotation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct EgressOwner {
+    uid: Option<String>,
+    /// The groups of all rules that it has used.
+    groups: BTreeSet<u8>,
 }
 
 /// One port and IP version of a Service that has pods on this node.
@@ -98,6 +109,16 @@ impl Plan {
         }
     }
 
+    /// The address and each group of the egress pods that no longer have that address in `new_plan`.
+    pub fn list_released_egress(&self, new_plan: &Self) -> Vec<(IpAddr, u8)> {
+        let released_owners = self.egress_owners.iter().filter(|(ip, owner)| {
+            (new_plan.egress_owners.get(ip)).is_none_or(|own| own.uid != owner.uid)
+        });
+        released_owners
+            .flat_map(|(&ip, owner)| owner.groups.iter().map(move |&group| (ip, group)))
+            .collect()
+    }
+
     fn allot_port(&mut self, used_ports: &mut BTreeSet<u16>) -> Option<u16> {
         let next_port = (self.last_port + 1).max(*LOCAL_PORTS.start());
         let mut ports = (next_port..=*LOCAL_PORTS.end()).chain(LOCAL_PORTS);
@@ -118,6 +139,7 @@ impl Plan {
                 Some((own.name_any(), own.annotations().get(EGRESS_ANNOTATION)?))
             }));
         let former_pods = std::mem::take(&mut self.egress_pods);
+        let former_owners = std::mem::take(&mut self.egress_owners);
         // The address of a deleted pod can be a newer one's already.
         let mut pods = Vec::from_iter(pods);
         pods.sort_by_key(|pod| {
@@ -135,6 +157,15 @@ impl Plan {
                 (rule.namespaces.as_ref()).is_none_or(|own| own.contains(&namespace))
             });
             for ip in list_pod_addresses(pod) {
+                let uid = pod.uid();
+                let former_owner = former_owners.get(&ip).filter(|own| own.uid == uid);
+                let mut groups = former_owner.map_or_else(BTreeSet::new, |own| own.groups.clone());
+                groups.extend(rule.map(|rule| rule.id));
+                if groups.is_empty() {
+                    self.egress_owners.remove(&ip);
+                } else {
+                    self.egress_owners.insert(ip, EgressOwner { uid, groups });
+                }
                 if name.is_empty() {
                     self.egress_pods.remove(&ip);
                     continue;
@@ -257,6 +288,43 @@ mod tests {
             plan.update_egress_pods(&create_settings(), pods.iter(), namespaces.iter());
             assert_eq!(plan.egress_pods.into_values().next(), expected, "{pods:?}");
         }
+    }
+
+    #[test]
+    fn egress_is_released_when_the_address_changes_its_pod() {
+        let mut plan = Plan::default();
+        for (uid, annotation, is_released) in [
+            ("a", "partner", false),
+            ("a", "", false),
+            ("b", "partner", true),
+            ("c", "partner", true),
+            ("d", "", true),
+            ("e", "", false),
+        ] {
+            let pods: [Pod; 1] = [from_value(json!({
+                "metadata": {"uid": uid, "namespace": "payments", "annotations": {EGRESS_ANNOTATION: annotation}},
+                "status": {"podIPs": [{"ip": "10.244.0.1"}]},
+            }))
+            .unwrap()];
+            let old_plan = plan.clone();
+            plan.update_egress_pods(&create_settings(), pods.iter(), [].iter());
+            let expected =
+                Vec::from_iter(is_released.then_some((IpAddr::from([10, 244, 0, 1]), 3)));
+            assert_eq!(old_plan.list_released_egress(&plan), expected, "{uid}");
+        }
+    }
+
+    #[test]
+    fn saved_plan_keeps_the_egress_owners() {
+        let text = include_str!("../../../golden/v3/kubernetes-plan-owners.json");
+        let (plan, ip): (Plan, _) = (
+            serde_json::from_str(text).unwrap(),
+            IpAddr::from([10, 244, 0, 4]),
+        );
+        assert_eq!(
+            plan.list_released_egress(&Plan::default()),
+            [(ip, 3), (ip, 7)]
+        );
     }
 
     #[test]

@@ -14,6 +14,9 @@ use crate::programs::{format_family, format_table_deletion};
 use crate::settings::{EgressRule, SERVICE_GROUP, Settings, is_ipv4};
 
 pub const TABLE_NAME: &str = "pumice";
+pub const TIMEOUT_TABLE_NAME: &str = "pumice-timeouts";
+/// A service's default `idle_timeout`, which exceeds an outbound flow's. The kernel's own timeouts are 30 s and 120 s.
+const UDP_TIMEOUT_SECONDS: u32 = 300;
 const HASH_RANGE: usize = 1 << 16;
 
 /// The script that replaces the whole table.
@@ -103,7 +106,26 @@ pub fn format_table(settings: &Settings, plan: &Plan) -> String {
             }}
         }}\n"
     );
-    table + &format_changes(settings, &Plan::default(), plan)
+    table + &format_timeout_table() + &format_changes(settings, &Plan::default(), plan)
+}
+
+/// The script that makes the tracking entry of each marked UDP flow last as long as the flow. This table is
+/// never replaced, since existing entries lose a timeout policy that is deleted.
+fn format_timeout_table() -> String {
+    format!(
+        "add table inet {TIMEOUT_TABLE_NAME}
+        flush table inet {TIMEOUT_TABLE_NAME}
+        table inet {TIMEOUT_TABLE_NAME} {{
+            ct timeout udp-flow {{
+                protocol udp;
+                policy = {{ unreplied: {UDP_TIMEOUT_SECONDS}, replied: {UDP_TIMEOUT_SECONDS} }};
+            }}
+            chain set-timeout {{
+                type filter hook prerouting priority dstnat + 20;
+                meta l4proto udp ct state new ct mark & {MARK_MASK} != 0 ct timeout set \"udp-flow\"
+            }}
+        }}\n"
+    )
 }
 
 /// The script that turns the table of `old` into that of `new`. It is empty if they have the same.

@@ -1,6 +1,7 @@
 //! The chart and its programs in a Kubernetes cluster. It takes long to start, so one test has all the steps.
 
 mod site;
+mod tracking;
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;

@@ -1,0 +1,214 @@
+//! The lifetime of a node's connection tracking entries.
+
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use pumice_io::Signal;
+use pumice_testbed::{Namespace, expect_failure, wait_for_value, wait_until};
+use serde_json::json;
+
+use crate::site::echo::{Connection, EchoServer};
+use crate::site::{OUTSIDE_IPS, Site};
+use crate::{EGRESS_IPS, build_pod, list_outside_addresses, parse_ip, wait_for_addresses};
+
+const NODE_INDEX: usize = 1;
+const UDP_PORT: u16 = 5060;
+const RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Outage {
+    None,
+    /// The agent is down during the pod's deletion.
+    Agent,
+    /// The API server is also down from the agent's restart on.
+    AgentAndApiServer,
+}
+
+#[test]
+fn tracking_entries_last_as_long_as_their_flows_and_pods() {
+    let Some((mut site, _server)) = start_site() else {
+        return;
+    };
+    check_address_reuse(&mut site, "first", Outage::None);
+    check_address_reuse(&mut site, "second", Outage::Agent);
+    check_idle_udp_flows(&site);
+}
+
+#[test]
+fn known_issue_pod_inherits_no_egress_before_the_agent_has_read_the_api_server() {
+    let Some((mut site, _server)) = start_site() else {
+        return;
+    };
+    expect_failure("got a datagram for first", || {
+        check_address_reuse(&mut site, "first", Outage::AgentAndApiServer);
+    });
+}
+
+/// A site with an outside server, the egress pods `first` and `second`, and the pod `other`.
+fn start_site() -> Option<(Site, EchoServer)> {
+    let site = Site::start()?;
+    let server = EchoServer::start(&site.outside, "outside");
+    site.install_chart(json!({
+        "pool": ["10.1.0.128/29"],
+        "egress": [{"name": "partner", "id": 1, "public": EGRESS_IPS, "protocols": ["tcp", "udp"]}],
+    }));
+    for (name, rule) in [("other", ""), ("first", "partner"), ("second", "partner")] {
+        create_pod(&site, name, rule);
+    }
+    Some((site, server))
+}
+
+fn create_pod(site: &Site, name: &str, rule: &str) {
+    wait_until("the namespace has a service account", || {
+        site.run_kubectl("get serviceaccounts").contains("default")
+    });
+    let mut pod = build_pod(json!({"app": name}));
+    (pod["apiVersion"], pod["kind"]) = (json!("v1"), json!("Pod"));
+    pod["metadata"]["name"] = json!(name);
+    pod["metadata"]["annotations"] = json!({"pumice/egress": rule});
+    pod["spec"]["nodeName"] = json!(site.nodes[NODE_INDEX].name);
+    site.control_plane.apply_object(pod);
+    wait_until("the pod runs", || !site.list_pods(name).is_empty());
+    if !rule.is_empty() {
+        wait_for_egress(site, name);
+    }
+}
+
+fn wait_for_egress(site: &Site, name: &str) {
+    for (address, ip) in list_outside_addresses().into_iter().zip(EGRESS_IPS) {
+        Connection::wait_for(&site.get_pod_namespace(name), address, |own| {
+            own.client_ip == parse_ip(ip)
+        });
+    }
+}
+
+fn get_pod_ip(site: &Site, name: &str, family: usize) -> IpAddr {
+    parse_ip(&site.pods.lock().unwrap()[name].addresses[family])
+}
+
+fn bind_socket(namespace: &Namespace, ip: IpAddr, port: u16) -> UdpSocket {
+    let socket = namespace.call(|| UdpSocket::bind((ip, port))).unwrap();
+    socket.set_read_timeout(Some(RECEIVE_TIMEOUT)).unwrap();
+    socket
+}
+
+/// Repeats a datagram with `payload` until `receiver` has one, and returns its source address.
+#[track_caller]
+fn deliver_datagram(
+    sender: &UdpSocket,
+    destination: SocketAddr,
+    receiver: &UdpSocket,
+    payload: &str,
+) -> SocketAddr {
+    wait_for_value("the datagram arrives", || {
+        sender.send_to(payload.as_bytes(), destination).unwrap();
+        let mut buffer = [0; 32];
+        loop {
+            let (length, source) = receiver.recv_from(&mut buffer).ok()?;
+            if buffer[..length] == *payload.as_bytes() {
+                return Some(source);
+            }
+        }
+    })
+}
+
+/// Deletes the egress pod `name`, and gives its addresses to the pod `other`, which has no rule.
+fn check_address_reuse(site: &mut Site, name: &str, outage: Outage) {
+    let flows = [0, 1].map(|family| {
+        let server = bind_socket(&site.outside, parse_ip(OUTSIDE_IPS[family]), 0);
+        let ip = get_pod_ip(site, name, family);
+        let client = bind_socket(&site.get_pod_namespace(name), ip, UDP_PORT);
+        let public_address =
+            deliver_datagram(&client, server.local_addr().unwrap(), &server, "request");
+        assert_eq!(public_address.ip(), parse_ip(EGRESS_IPS[family]));
+        deliver_datagram(&server, public_address, &client, "reply");
+        (server, ip, public_address)
+    });
+    let (node, agent) = (
+        &site.nodes[NODE_INDEX].namespace,
+        &site.list_pods("pumice-agent")[NODE_INDEX],
+    );
+    if outage != Outage::None {
+        site.kill_pod(agent);
+    }
+    site.run_kubectl(&format!("delete pod {name}"));
+    if outage == Outage::AgentAndApiServer {
+        site.control_plane.api_server.send_signal(Signal::STOP);
+        site.pods.lock().unwrap().get_mut(agent).unwrap().is_held = false;
+        wait_for_egress(site, "second");
+    } else {
+        if outage == Outage::Agent {
+            site.restart_pod(agent);
+        }
+        wait_until("the table lacks the deleted pod", || {
+            !node
+                .run("nft list map inet pumice egress-ip")
+                .contains(&flows[0].1.to_string())
+        });
+        // The agent applies plans in order, so it has finished the deletion once a later pod has its rule.
+        create_pod(site, &format!("after-{name}"), "partner");
+    }
+
+    let other = site.get_pod_namespace("other");
+    for (family, (server, ip, public_address)) in flows.into_iter().enumerate() {
+        let (next_hop, flags) = (get_pod_ip(site, "other", family), ["", " nodad"][family]);
+        other.run(&format!("ip address add {ip} dev eth0{flags}"));
+        node.run(&format!("ip route add {ip} via {next_hop}"));
+        let client = bind_socket(&other, ip, UDP_PORT);
+        server
+            .send_to(b"for the deleted pod", public_address)
+            .unwrap();
+        assert!(
+            client.recv(&mut [0; 32]).is_err(),
+            "the next pod with {ip} got a datagram for {name}"
+        );
+        let source = deliver_datagram(
+            &client,
+            server.local_addr().unwrap(),
+            &server,
+            "next request",
+        );
+        assert_eq!(
+            source.ip(),
+            parse_ip([&site.nodes[NODE_INDEX].address, "fd01::12"][family])
+        );
+    }
+}
+
+/// Pauses an inbound and an outbound flow for longer than the node's own UDP timeouts, after an agent's restart.
+fn check_idle_udp_flows(site: &Site) {
+    let name = "after-first";
+    site.run_kubectl(&format!(
+        "expose pod {name} --type LoadBalancer --protocol UDP --port 80 --target-port {UDP_PORT}"
+    ));
+    let service_address = wait_for_addresses(site, name)[0];
+    let node = &site.nodes[NODE_INDEX].namespace;
+    // Each network namespace has its own values.
+    for key in ["udp_timeout", "udp_timeout_stream"] {
+        node.call(|| std::fs::write(format!("/proc/sys/net/netfilter/nf_conntrack_{key}"), "1"))
+            .unwrap();
+    }
+    let pod = bind_socket(
+        &site.get_pod_namespace(name),
+        get_pod_ip(site, name, 0),
+        UDP_PORT,
+    );
+    let [client, server] =
+        [(); 2].map(|()| bind_socket(&site.outside, parse_ip(OUTSIDE_IPS[0]), 0));
+    let client_address = deliver_datagram(&client, service_address, &pod, "inbound");
+    let public_address = deliver_datagram(&pod, server.local_addr().unwrap(), &server, "outbound");
+    let check_replies = |payload| {
+        assert_eq!(
+            deliver_datagram(&pod, client_address, &client, payload),
+            service_address
+        );
+        deliver_datagram(&server, public_address, &pod, payload);
+    };
+    check_replies("first reply");
+    let agent = &site.list_pods("pumice-agent")[NODE_INDEX];
+    site.kill_pod(agent);
+    site.restart_pod(agent);
+    check_replies("reply after the restart");
+    std::thread::sleep(Duration::from_secs(3));
+    check_replies("reply after the pause");
+}
