@@ -73,6 +73,10 @@ An agent that is down cannot know of a new pod. Holding the traffic of unknown a
 
 **They expired before their flow.** A UDP entry lasts 30 s, or 120 s for a stream, and a flow 5 minutes. A later datagram of the pod left with the node's address, and a terminating pod's client was refused. A `ct timeout` object now gives marked entries 5 minutes. It is in a table of its own, since the kernel detaches a deleted object from its entries, and each start of the agent replaces the main table. The test lowers the timeouts of the node's network namespace to 1 s, so that it need not wait.
 
+## Refused edits
+
+The agents first took a Service's ports from its spec. After a refused edit that also changed a port, the gateways kept the former port, and no agent offered it. The controller now writes the accepted ports to a status condition, which the agents follow. The standard `ingress[].ports` lacks the port's name and `targetPort`, which an agent needs to find the pods; an agent's own former plan lacks a Service whose first pod arrives after the edit; and `kubectl replace` drops an annotation.
+
 ## Not tested
 
 A kubelet sets `kernel.panic` and `vm.overcommit_memory` for the whole machine, so the test has a substitute. The image was not built either, for lack of a registry with its base images. Unknown are therefore the containers' access to `/dev/net/tun`, the read-only root, the seccomp profile, the controller's user, the liveness probes, and every real CNI plugin.

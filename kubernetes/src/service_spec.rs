@@ -3,13 +3,33 @@
 use k8s_openapi::api::core::v1::{Service, ServicePort, ServiceSpec};
 use kube::ResourceExt;
 use pumice_wire::{Protocol, ServiceId};
+use serde::{Deserialize, Serialize};
 
 use crate::settings::Settings;
 
 const LOAD_BALANCER_CLASS: &str = "pumice/load-balancer";
+/// The type of the status condition whose message is the JSON of the latest accepted [`PortSettings`].
+pub const ACCEPTED_CONDITION: &str = "pumice/Accepted";
 const IPV6_SUFFIX: &str = ".v6";
 /// Pumice's limit for a name, less the suffix.
 const MAX_OWNER_LENGTH: usize = 63 - IPV6_SUFFIX.len();
+
+/// The fields of a Service's spec on which the gateways and the agents must agree.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct PortSettings {
+    pub ports: Vec<ServicePort>,
+    pub has_affinity: bool,
+}
+
+/// The protocol of `port`, or `None` if Pumice does not carry it.
+pub fn parse_protocol(port: &ServicePort) -> Option<Protocol> {
+    match port.protocol.as_deref() {
+        None | Some("TCP") => Some(Protocol::Tcp),
+        Some("UDP") => Some(Protocol::Udp),
+        Some(_) => None,
+    }
+}
 
 /// A Service that Pumice balances.
 #[derive(Clone)]
@@ -43,18 +63,22 @@ impl<'a> BalancedService<'a> {
         })
     }
 
-    /// Each port with its protocol, which is `None` if Pumice does not carry it.
-    pub fn iter_ports(
-        &self,
-    ) -> impl Iterator<Item = (&'a ServicePort, Option<Protocol>)> + use<'a> {
-        self.spec.ports.iter().flatten().map(|port| {
-            let protocol = match port.protocol.as_deref() {
-                None | Some("TCP") => Some(Protocol::Tcp),
-                Some("UDP") => Some(Protocol::Udp),
-                Some(_) => None,
-            };
-            (port, protocol)
-        })
+    pub fn iter_ports(&self) -> impl Iterator<Item = &'a ServicePort> + use<'a> {
+        self.spec.ports.iter().flatten()
+    }
+
+    pub fn build_requested_settings(&self) -> PortSettings {
+        PortSettings {
+            ports: self.iter_ports().cloned().collect(),
+            has_affinity: self.has_affinity(),
+        }
+    }
+
+    /// The settings that are in force at the gateways, or `None` until the controller has reported some.
+    pub fn parse_accepted_settings(&self) -> Option<PortSettings> {
+        let conditions = self.object.status.as_ref()?.conditions.as_ref()?;
+        let condition = (conditions.iter()).find(|own| own.type_ == ACCEPTED_CONDITION)?;
+        serde_json::from_str(&condition.message).ok()
     }
 
     pub fn has_affinity(&self) -> bool {

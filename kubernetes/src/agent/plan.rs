@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 
-use k8s_openapi::api::core::v1::{Namespace, Pod, Service};
+use k8s_openapi::api::core::v1::{Namespace, Pod, Service, ServicePort};
 use k8s_openapi::api::discovery::v1::EndpointSlice;
+use k8s_openapi::apimachinery::pkg::util::intstr::IntOrString;
 use kube::ResourceExt;
 use pumice_wire::Protocol;
 use serde::{Deserialize, Serialize};
 
-use crate::service_spec::BalancedService;
+use crate::service_spec::{BalancedService, parse_protocol};
 use crate::settings::Settings;
 
 const EGRESS_ANNOTATION: &str = "pumice/egress";
@@ -63,6 +64,7 @@ impl LocalService {
 
 impl Plan {
     /// Replaces the services, which keep their local ports. `slices` have only this node's endpoints.
+    /// The ports are those that the gateways have accepted, so a refused edit withdraws none.
     pub fn update_services<'a>(
         &mut self,
         settings: &Settings,
@@ -83,11 +85,16 @@ impl Plan {
         for service in objects.filter_map(|object| BalancedService::new(settings, object)) {
             let metadata = &service.object.metadata;
             let slices = slices_by_service.get(&(&metadata.namespace, metadata.name.as_ref()));
-            for (port, protocol) in service.iter_ports() {
-                let Some((protocol, slices)) = protocol.zip(slices) else {
+            let port_settings = (service.parse_accepted_settings())
+                .unwrap_or_else(|| service.build_requested_settings());
+            for port in &port_settings.ports {
+                let Some((protocol, slices)) = parse_protocol(port).zip(slices) else {
                     continue;
                 };
-                for (pod, is_ready) in slices.iter().flat_map(|own| iter_pods(own, &port.name)) {
+                let pods = slices
+                    .iter()
+                    .flat_map(|slice| iter_pods(slice, find_target_port(&service, port, slice)));
+                for (pod, is_ready) in pods {
                     let name = service.format_entry_name(pod.is_ipv4(), protocol, port.port);
                     let known_service = self.services.get(&name).or(former_services.get(&name));
                     let Some(local_port) = (known_service.map(|own| own.local_port))
@@ -99,7 +106,7 @@ impl Plan {
                     let local_service = self.services.entry(name).or_insert(LocalService {
                         protocol,
                         local_port,
-                        has_affinity: service.has_affinity(),
+                        has_affinity: port_settings.has_affinity,
                         pods: BTreeMap::new(),
                     });
                     // An endpoint can be in two slices while it moves between them.
@@ -182,14 +189,29 @@ impl Plan {
     }
 }
 
-/// The address of each endpoint of `slice` for the port `port_name`, and whether it takes new flows.
-fn iter_pods(
+/// The port on which the endpoints of `slice` serve the accepted `port`. Slices follow the spec, so a numeric
+/// `targetPort` takes precedence once the spec differs. Without a selector, `targetPort` has no effect.
+fn find_target_port(
+    service: &BalancedService,
+    port: &ServicePort,
     slice: &EndpointSlice,
-    port_name: &Option<String>,
-) -> impl Iterator<Item = (SocketAddr, bool)> {
-    let port = (slice.ports.iter().flatten())
-        .find(|port| port.name.as_deref().unwrap_or("") == port_name.as_deref().unwrap_or(""))
-        .and_then(|port| u16::try_from(port.port?).ok());
+) -> Option<u16> {
+    let is_in_spec = service.iter_ports().any(|own| own == port);
+    let number = match port.target_port {
+        Some(IntOrString::Int(number)) if !is_in_spec && service.spec.selector.is_some() => number,
+        _ => {
+            (slice.ports.iter().flatten())
+                .find(|own| {
+                    own.name.as_deref().unwrap_or("") == port.name.as_deref().unwrap_or("")
+                })?
+                .port?
+        }
+    };
+    u16::try_from(number).ok()
+}
+
+/// The address of each endpoint of `slice` with `port`, and whether it takes new flows.
+fn iter_pods(slice: &EndpointSlice, port: Option<u16>) -> impl Iterator<Item = (SocketAddr, bool)> {
     slice.endpoints.iter().filter_map(move |endpoint| {
         let address = SocketAddr::new(endpoint.addresses.first()?.parse().ok()?, port?);
         let is_ready = (endpoint.conditions.as_ref())
@@ -262,6 +284,39 @@ mod tests {
             update(&[create_slice("a", &conditions), create_slice("c", &[])]),
             ["k8s.a.a:80 10002 1"]
         );
+    }
+
+    #[test]
+    fn accepted_settings_take_precedence_over_the_spec() {
+        for (name, target_port, selector, expected_port) in [
+            ("", json!(7070), json!({"app": "a"}), 7070),
+            ("removed", json!(7070), json!({"app": "a"}), 7070),
+            ("", json!("http"), json!({"app": "a"}), 8080),
+            ("", json!(7070), Value::Null, 8080),
+        ] {
+            let spec = json!({"ports": [{"port": 81}], "selector": selector});
+            let mut object = create_service("a", "b", spec);
+            let port = json!({"name": name, "port": 80, "targetPort": target_port});
+            object.status = from_value(json!({"conditions": [{
+                "type": "pumice/Accepted", "status": "True", "reason": "Accepted",
+                "message": json!({"ports": [port], "hasAffinity": true}).to_string(),
+                "lastTransitionTime": "2026-01-01T00:00:00Z",
+            }]}))
+            .unwrap();
+            let (mut plan, slice) = (Plan::default(), create_slice("b", &[json!({})]));
+            plan.update_services(
+                &create_settings(),
+                [&object].into_iter(),
+                [&slice].into_iter(),
+            );
+            assert_eq!(Vec::from_iter(plan.services.keys()), ["k8s.a.b:80"]);
+            let service = &plan.services["k8s.a.b:80"];
+            assert!(service.has_affinity);
+            assert_eq!(
+                Vec::from_iter(service.iter_ready_pods().map(|pod| pod.port())),
+                [expected_port]
+            );
+        }
     }
 
     #[test]

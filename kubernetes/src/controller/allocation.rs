@@ -9,7 +9,7 @@ use pumice_gateway::{Affinity, Algorithm};
 use pumice_node::config::{Prefix, ServiceConfig, SharedKeys};
 
 use super::update::{Entries, Owner, OwnerEntries};
-use crate::service_spec::BalancedService;
+use crate::service_spec::{BalancedService, parse_protocol};
 use crate::settings::{Settings, is_ipv4};
 
 const ADDRESS_ANNOTATION: &str = "pumice/addresses";
@@ -106,9 +106,9 @@ fn build_entries<'a>(
 ) -> Result<Vec<ServiceConfig>, String> {
     let allowed_sources = parse_source_ranges(service)?;
     let mut ports = Vec::new();
-    for (port, protocol) in service.iter_ports() {
+    for port in service.iter_ports() {
         let build_error = || format!("port {}: expected the protocol TCP or UDP", port.port);
-        ports.push((port.port, protocol.ok_or_else(build_error)?));
+        ports.push((port.port, parse_protocol(port).ok_or_else(build_error)?));
     }
     let mut entries = Vec::new();
     for ip in choose_addresses(service, former_entries, pool)? {

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
 use k8s_openapi::api::core::v1::Service;
+use k8s_openapi::apimachinery::pkg::apis::meta::v1::Time;
+use k8s_openapi::jiff::Timestamp;
 use kube::api::{Patch, PatchParams};
 use kube::runtime::events::{Event, EventType, Recorder};
 use kube::{Api, Resource, ResourceExt};
@@ -14,7 +16,7 @@ use serde_json::json;
 use super::allocation::list_status_addresses;
 use super::update::Entries;
 use super::{CONTROLLER_NAME, REQUEST_TIMEOUT};
-use crate::service_spec::BalancedService;
+use crate::service_spec::{ACCEPTED_CONDITION, BalancedService};
 use crate::watches::ApiServer;
 
 const MAX_CONCURRENT_REQUESTS: usize = 16;
@@ -45,7 +47,7 @@ impl Reports {
         }
     }
 
-    /// Gives each status the addresses that are in force, and publishes the `causes` of refusals by owner.
+    /// Gives each status the addresses and ports in force, and publishes the `causes` of refusals by owner.
     pub fn report_services(
         &mut self,
         server: &ApiServer,
@@ -55,21 +57,35 @@ impl Reports {
     ) -> anyhow::Result<()> {
         let mut requests = Vec::new();
         for service in services {
+            let mut status = serde_json::Map::new();
+            let requested_settings = service.build_requested_settings();
             if let Some(cause) = causes.get(&service.owner) {
                 self.publish_warning(server, service, "Refused", cause.clone());
+            } else if service.parse_accepted_settings().as_ref() != Some(&requested_settings) {
+                let condition = json!({
+                    "type": ACCEPTED_CONDITION, "status": "True", "reason": "Accepted",
+                    "message": serde_json::to_string(&requested_settings)?,
+                    "lastTransitionTime": Time(Timestamp::now()),
+                });
+                status.insert("conditions".into(), json!([condition]));
             }
             let entries = entries.get_services(&service.owner).iter();
             let addresses = BTreeSet::from_iter(entries.map(|entry| entry.address.ip()));
-            if addresses.iter().eq(&list_status_addresses(service)) {
+            if status.is_empty() && addresses.iter().eq(&list_status_addresses(service)) {
                 continue;
             }
             // With the default mode, kube-proxy on a gateway's node would take the address's packets.
             let ingress = addresses
                 .iter()
                 .map(|ip| json!({"ip": ip, "ipMode": "Proxy"}));
-            let patch = Patch::Merge(json!({
+            status.insert(
+                "loadBalancer".into(),
+                json!({"ingress": Vec::from_iter(ingress)}),
+            );
+            // A strategic merge keeps the conditions of other controllers.
+            let patch = Patch::Strategic(json!({
                 "metadata": {"uid": service.object.uid()},
-                "status": {"loadBalancer": {"ingress": Vec::from_iter(ingress)}},
+                "status": status,
             }));
             let namespace = service.object.namespace().unwrap_or_default();
             let api = Api::<Service>::namespaced(server.client.clone(), &namespace);

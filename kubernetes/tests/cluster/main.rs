@@ -42,6 +42,7 @@ fn flows_survive_rollouts_and_kills() {
     let service_addresses = create_dual_stack_service(&site);
     check_service_options(&site, service_addresses[0].ip());
     check_balance_within_a_node(&site);
+    check_refused_edit(&site);
     log_step("egress");
     check_egress_selection(&site);
     let mut flows = Flows::open(&site, &service_addresses);
@@ -241,6 +242,39 @@ fn check_service_options(site: &Site, taken_ip: IpAddr) {
     let mut connection =
         Connection::wait_for(&site.outside, address, |own| own.server_name == "host");
     connection.exchange_bytes().unwrap();
+}
+
+/// A refused edit leaves the former port in force, also for new endpoints, until the edit is corrected.
+fn check_refused_edit(site: &Site) {
+    site.run_kubectl(
+        "expose deployment trio --name edited --type LoadBalancer --port 80 --target-port 8080",
+    );
+    let address = wait_for_addresses(site, "edited")[0];
+    let mut connection = Connection::wait_for(&site.outside, address, |_| true);
+    let patch_spec = |spec: Value| {
+        site.run_kubectl(&format!(
+            "patch service edited --type merge --patch {}",
+            json!({"spec": spec})
+        ))
+    };
+    let ports = json!([{"name": "renamed", "port": 81, "targetPort": SERVER_PORT}]);
+    patch_spec(json!({"loadBalancerIP": "10.1.0.99", "ports": ports}));
+    wait_until("the Service has an Event", || {
+        (site.run_kubectl("events --for service/edited")).contains("10.1.0.99 is not in the pool")
+    });
+    // An agent that offers these pods has seen the edit.
+    patch_spec(json!({"selector": {"app": "web"}}));
+    wait_for_each_pod(site, address, &site.list_pods("web-"), &[]);
+    connection.exchange_bytes().unwrap();
+
+    patch_spec(json!({"loadBalancerIP": null}));
+    wait_for_each_pod(
+        site,
+        SocketAddr::new(address.ip(), 81),
+        &site.list_pods("web-"),
+        &[],
+    );
+    site.run_kubectl("delete service edited");
 }
 
 fn check_balance_within_a_node(site: &Site) {
