@@ -128,6 +128,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 
 [Known issues](../docs/known-issues.md) lists those that are still open.
 
+- [The audit misses some resets of a restarted device](bugs/audit-misses-resets-of-a-restarted-device.md), which is open
 - [The TUN agent assumed that it had the host to itself](bugs/tun-host-assumptions.md)
 - [After a pause of a month, a cache entry looked new](bugs/cache-entry-from-the-future.md)
 - [Conflict retries cycled through full addresses](bugs/conflict-retries-cycle.md)
