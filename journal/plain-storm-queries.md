@@ -77,4 +77,30 @@ The likely cause is that a TUN agent bundles its answers in a storm. The program
 On a loaded machine, a build from before this entry's changes took 3,843 ms, and one with them 4,160.
 
 One attempt suspends the program's queries for 5 s once most claims arrive bundled. On that machine, unoptimized, it took 3,865 and 4,349 ms against 5,374 and 4,944, and gained nothing with 100,000 clients.
-That is too noisy and too small to confirm the cause, so it is not in the product. The next step is a profile of this storm on an idle machine, beside version 0.3.1.
+That is too noisy and too small to confirm the cause, so it is not in the product.
+
+## The causes in the storm of Linux clients
+
+One build with switches ran on an idle 32-core VM with Linux 6.18, and the survivor's counters were read after each storm. Each figure is one run, and counts are in thousands.
+
+| variant | stall p99.9, ms | gateway CPU, s | the program's queries | packets that found their ring full | failed lookups | backends' retransmissions |
+|---|---|---|---|---|---|---|
+| unchanged | 3,281; 4,117 | 18.4; 22.5 | 40; 73 | 461; 476 | 27; 49 | 129; 236 |
+| without XDP | 1,788; 2,102 | 10.6; 12.1 | | | 1; 0 | 6; 6 |
+| version 0.3.1 | 1,920; 2,044 | 10.3; 11.1 | | 13; 33 | 0; 0 | 45; 52 |
+| its gateway with today's agents | 1,362 | 8.1 | | 0 | 0 | 0 |
+| 4,096 transmit chunks | 2,941 | 17.4 | 57 | 441 | 8 | 121 |
+| agents do not bundle; also with those chunks | 1,911; 1,932 | 11.0; 11.3 | 49; 44 | 278; 346 | 0; 0 | 29; 56 |
+| the program does not query | 1,559 | 9.5 | 0 | 135 | 11 | 0 |
+| and those chunks; and agents do not bundle | 2,647; 1,554 | 13.0; 9.2 | 0 | 320; 80 | 32; 1 | 36; 3 |
+| and instead a ring's plain packets take 1/32 of their work units, as in 0.3.1 | 2,440 | 13.7 | 0 | 210 | 34 | 76 |
+| **that, with rings of eight times the size**; also with the chunks; also with a window of 256 | 1,493; 1,493; 1,530 | 8.7; 9.0; 9.2 | 0 | 0 | 0 | 0 |
+| the second of those, with eight times a ring's budget | 2,886 | 15.5 | 0 | 0 | 0 | 86 |
+
+The gateway is the cause, and the cost of single queries is not: the program asks about only a fifth to a third of the flows. The counters show two other effects.
+
+- **The program's queries bypass the worker's window.** The responses of those flows come back in bundles, which wait for a worker. Both ends then retransmit, and each copy is now a hit, which is forwarded and answered. The gateway forwards 1.3 to 1.8 million packets instead of 0.65.
+- **The rings overflow.** A miss then takes the TUN device, whose queue the kernel selects, so two workers probably hold copies of one segment. The later copy has an old acknowledgment, which its holder does not claim, and its lookup widens and fails. That chain is inferred from the code and the failed lookups.
+
+**A first fix failed.** It combined the suspension above with outside rings of 16 MiB, and took 3,112, 3,258 and 2,555 ms, alternating with 1,888, 1,870 and 2,132 without XDP.
+The program still sent 54,000 to 70,000 queries, so a worker notices the bundles too late. And without the lower work units the larger ring became the queue, in which no repeat is dropped: 52,000 to 84,000 were, against 410,000.
