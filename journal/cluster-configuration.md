@@ -11,7 +11,7 @@ In 0.3.1 each gateway had its own file, and no history. At a start or a reload i
 
 ## Design
 
-The history travels with the configuration. What a change removes becomes a *retired entry*, so the check of a change is a pure function of the old value and the new keys, whoever is silent. `docs/protocol.md` has the rules.
+The history travels with the configuration. What a change removes becomes a *retired entry*, so the check of a change is a pure function of the old value and the new keys, whoever is silent. `docs/development/protocol.md` has the rules.
 
 The check has one rule. Each egress rule and route table is a *reservation*: sources, ports, and for each destination the endpoint that arbitrates the tuple. A change is refused if a current and a retired reservation give one tuple two arbiters.
 The four special checks of 0.3.1 (changed layout, narrowed destinations, changed `via`, pool over a rule) follow from it, and a narrowed rule or a renamed service is no longer refused.

@@ -49,7 +49,7 @@ Three tests failed once each at `4939075`, beside builds, fuzzers and the simula
 |---|---|---|
 | `outside_agent_looks_up_its_seeds_only_after_its_gateways_fail` | A late answer left a gateway suspected, which permits lookups until the next list refresh, 3 min later. With a paused gateway, 5 of 20 runs failed so. | The test now pauses each gateway, and refreshes every second. All 20 runs pass. |
 | `gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key` | It asked for the status before the admin socket existed. | It waits for that socket. |
-| `trunk_carries_a_run_between_hosts_in_fewer_datagrams_than_frames` | It counted 109 stalls for the burst's 101, on two cores that it shared with that load. Not traced. | None: [lab tests need about one core](../docs/testing.md#continuous-integration). |
+| `trunk_carries_a_run_between_hosts_in_fewer_datagrams_than_frames` | It counted 109 stalls for the burst's 101, on two cores that it shared with that load. Not traced. | None: [lab tests need about one core](../docs/development/testing.md#continuous-integration). |
 
 At `c2fbd64`, `drained_backend_keeps_its_flows_and_gets_no_new_ones` failed once beside a release build and the simulator: a connection was refused as overloaded. The test allows no refusal, and is unchanged.
 

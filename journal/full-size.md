@@ -209,7 +209,7 @@ I then guessed that 40 busy VMs simply share hosts. At `47b70b6`, eight separate
 But that control still differed in the test bed: a gateway had 3 endpoint VMs as peers in place of 24, and so an eighth of the trunk's datagrams. The VM's tunnel took 3% of its CPU time in place of 7 to 9.
 
 Both sizes **collapsed** when they were offered more. The 40 fell to 5,900 each, and four of the small clusters to under 9,000.
-[Refusing SYNs on arrival](../docs/architecture.md#failover-and-overload) cured it. At `882651b`, one run each on five gateways:
+[Refusing SYNs on arrival](../docs/development/architecture.md#failover-and-overload) cured it. At `882651b`, one run each on five gateways:
 
 | limit | offered to each, in thousands a second | established | connect max, ms |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 The lab and the simulator share one checker and one workload, so a wrong assumption there hides from both. This check was written from the promises
 and the user docs, without reading that checker or workload first. It is `crates/pumice-cli/tests/audit`, and uses only the documented commands, the
-namespace and process helpers of `pumice-testbed`, and the signal names of `pumice-io`. [Testing](../docs/testing.md#the-independent-check) has the command.
+namespace and process helpers of `pumice-testbed`, and the signal names of `pumice-io`. [Testing](../docs/development/testing.md#the-independent-check) has the command.
 
 ## What is promised, and how it is checked
 

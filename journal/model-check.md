@@ -10,7 +10,7 @@ to explore completely, and both could be checked before any gateway code existed
 ## Method
 
 `testing/pumice-sim/tests/model_check` holds two `stateright` models, written from
-`docs/protocol.md`. The network is a set that only grows, so loss, duplication, reordering, delay
+`docs/development/protocol.md`. The network is a set that only grows, so loss, duplication, reordering, delay
 and partitions need no actions of their own.
 
 | model | size | unique states |

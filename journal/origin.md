@@ -60,7 +60,7 @@ rehashing; we cannot say how.
 
 Nothing that we read covers these. The drafts' bodies may.
 
-| problem | our answer ([protocol](../docs/protocol.md)) |
+| problem | our answer ([protocol](../docs/development/protocol.md)) |
 |---|---|
 | Message formats | Our own frames. |
 | An endpoint could forge a backup and redirect a flow | Backups are sealed under a cluster key. |

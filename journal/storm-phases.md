@@ -11,7 +11,7 @@ The smallest cluster that carries the load is that of the [earlier runs](full-si
 
 Version 0.3.1 with XDP ran `full-size-storm` and `full-size-storm-plain` once each, behind the lab's trunk: 40 gateways, 3,000 backends, 13.0 million flows and 400,000 connections a second. A gateway is killed, and 300,000 of its flows send within 200 ms: half requests and half pushes.
 The round trip to a device is 20 ms. In the plain run, emulated routers notice the death after 150 ms, as BFD at 3 x 50 ms would. Version 0.3.1's packaged files took 13.5 s for that, so the run shows what remains once they are replaced.
-[`storm_phases`](../docs/lab.md#where-the-time-of-a-storm-goes) made the tables from each exchange's record, and from each thread's CPU time every 20 ms. The VMs' processors can differ by a factor of two. Both runs cost 44 core-hours.
+[`storm_phases`](../docs/development/lab.md#where-the-time-of-a-storm-goes) made the tables from each exchange's record, and from each thread's CPU time every 20 ms. The VMs' processors can differ by a factor of two. Both runs cost 44 core-hours.
 
 ## The limit
 

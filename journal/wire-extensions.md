@@ -43,4 +43,4 @@ Keeping the groups would have given equal bytes, at the price of a third kind of
 | Paths and NATs | | 15 | 170 to 179 | The answer counts the failures of the gateway's host. 170 binds a flow to its device's key, and 171 lists former gateways for waking a device. 172 and 173 are the proof in a resend. |
 | An operator's view of flows | | 16 | 180 to 189 | [Listing, closing and tracing](seeing-one-connection.md). |
 
-Only the rows of built features are in `docs/protocol.md`.
+Only the rows of built features are in `docs/development/protocol.md`.

@@ -7,7 +7,7 @@ Four of 40 gateways get twice their capacity for 140 s, behind 5 s of queue. The
 | build | flows broken | longest stall | connections completed |
 |---|---|---|---|
 | before | 5; 9 | 119 s; 104 s | 263,762; 259,795 |
-| with [detours](../../docs/architecture.md#failover-and-overload) after three timeouts | 1; 0 | 118 s; 89 s | 263,602; 260,306 |
+| with [detours](../../docs/development/architecture.md#failover-and-overload) after three timeouts | 1; 0 | 118 s; 89 s | 263,602; 260,306 |
 | with this fix | 0; 0 | 7.5 s; 7.2 s | 261,626; 266,273 |
 
 At four times the capacity, with the scaled threshold, 4 flows broke before and none with the fix, whose longest stall was 8.8 s. Real processes did not show it: with one of four gateways stopped for 99.5% of the time, no flow broke, and the longest wait was 16 s.

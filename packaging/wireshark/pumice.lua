@@ -1,4 +1,4 @@
--- A Wireshark dissector for version 3 of the Pumice protocol, which docs/protocol.md specifies.
+-- A Wireshark dissector for version 3 of the Pumice protocol, which docs/development/protocol.md specifies.
 
 local protocol = Proto("pumice", "Pumice")
 protocol.prefs.ports = Pref.range("UDP ports", "7400-7401", "The data and control ports", 65535)

@@ -1,5 +1,5 @@
 //! The mechanisms that take flows off a failed gateway without overloading the others. Each is a
-//! plain type with no access to the agent. `docs/architecture.md` describes how they combine.
+//! plain type with no access to the agent. `docs/development/architecture.md` describes how they combine.
 
 mod connect_limiter;
 mod destination_delays;

@@ -1,6 +1,6 @@
 //! The cluster configuration: the shared keys, their history, and the entries that only flows still use.
 //!
-//! `docs/protocol.md` has the rules, and `journal/cluster-configuration.md` the reasons.
+//! `docs/development/protocol.md` has the rules, and `journal/cluster-configuration.md` the reasons.
 
 mod cluster_config;
 mod entries;

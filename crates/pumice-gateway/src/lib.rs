@@ -1,4 +1,4 @@
-//! The sans-I/O Pumice gateway, which follows `docs/protocol.md`.
+//! The sans-I/O Pumice gateway, which follows `docs/development/protocol.md`.
 //!
 //! A gateway is one [`Controller`], on the control socket, and one [`Worker`] for each thread on
 //! the data address. The controller keeps the directory and publishes it as an immutable snapshot.

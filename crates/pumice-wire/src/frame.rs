@@ -1,4 +1,4 @@
-//! The frames of a datagram. `docs/protocol.md` says who sends each one and when.
+//! The frames of a datagram. `docs/development/protocol.md` says who sends each one and when.
 
 use core::net::SocketAddr;
 

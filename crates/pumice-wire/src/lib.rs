@@ -1,4 +1,4 @@
-//! Wire formats of the Pumice protocol, as specified in `docs/protocol.md`.
+//! Wire formats of the Pumice protocol, as specified in `docs/development/protocol.md`.
 //!
 //! A UDP payload is a [`Datagram`] of [`Frame`]s. Most frames carry an inner [`Packet`], which is
 //! real IP and TCP. Parsers return a [`ParseError`] for any input and never panic.

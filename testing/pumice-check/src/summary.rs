@@ -17,7 +17,7 @@ pub(crate) const MAX_EXAMPLES: usize = 5;
 /// two hosts may be counted twice.
 const MAX_LISTED_FLOWS: usize = 5000;
 
-/// A promise of the product; see `docs/lab.md`.
+/// A promise of the product; see `docs/development/lab.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// Established flows survive gateway faults, with their bytes intact.

@@ -1,4 +1,4 @@
-//! Runs a scenario on real processes and UDP sockets. `docs/lab.md` is the user's reference.
+//! Runs a scenario on real processes and UDP sockets. `docs/development/lab.md` is the user's reference.
 //!
 //! A run is a [`Placement`] of roles on machines, which is a pure function of the scenario and the
 //! machine list, and a start time. The supervisor of each machine starts that machine's gateway and

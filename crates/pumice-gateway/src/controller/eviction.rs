@@ -1,6 +1,6 @@
 //! Connects the evictions to operators, peers, the directory and the waits for lost gateways.
 //!
-//! `docs/protocol.md` has the rules, and `journal/evictions.md` the reasons.
+//! `docs/development/protocol.md` has the rules, and `journal/evictions.md` the reasons.
 
 mod exchange;
 mod log;

@@ -1,6 +1,6 @@
 //! Reads the plaintext of a backup as a flow entry, at offsets that are constants for the verifier.
 //!
-//! `docs/protocol.md` has the layout. A gateway has sealed the record, so it needs no validation.
+//! `docs/development/protocol.md` has the layout. A gateway has sealed the record, so it needs no validation.
 
 use core::net::IpAddr;
 

@@ -1,4 +1,4 @@
-//! Shows where the time of a lab run's storm goes, on one host or many. `docs/lab.md` has the steps.
+//! Shows where the time of a lab run's storm goes, on one host or many. `docs/development/lab.md` has the steps.
 
 mod cpu;
 mod table;

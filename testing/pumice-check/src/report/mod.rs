@@ -1,4 +1,4 @@
-//! The report of a run. `docs/lab.md` is the reference for every key.
+//! The report of a run. `docs/development/lab.md` is the reference for every key.
 
 mod html;
 mod merge;

@@ -1,4 +1,4 @@
-//! The scenario file. `docs/lab.md` is the reference for every key.
+//! The scenario file. `docs/development/lab.md` is the reference for every key.
 
 mod event;
 mod network;

@@ -1,4 +1,4 @@
-//! Exhaustive checks of small models of `docs/protocol.md`.
+//! Exhaustive checks of small models of `docs/development/protocol.md`.
 //!
 //! In each, the network is a set that only grows. Any message in it can be delivered at any time,
 //! or never, which covers loss, duplication, reordering, delay and partitions.
