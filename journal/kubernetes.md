@@ -69,7 +69,17 @@ The kernel's entries had lifetimes of their own, which were wrong in both direct
 
 **They outlived their pod.** The next pod with a deleted pod's address inherited the mark and the NAT of its UDP egress, and received the server's datagrams. Deleting the entries of each address that leaves `egress_pods` would miss a successor with the same rule, and would end the connections of a running pod whose annotation is removed. So the plan records the UID of each address's pod and the groups that it has used, and the agent deletes their entries when the UID changes. It does so before it saves the plan, so that a kill cannot skip the deletion, and again once the rules have changed.
 
-An agent that is down cannot know of a new pod. Holding the traffic of unknown addresses would stop every new pod of the node, and would not notice a reused address, so the manual states this limit. Only a CNI plugin could close it.
+An agent that is down cannot know of a new pod. Holding the traffic of unknown addresses would stop every new pod of the node, so the manual states this limit. I first thought that only a CNI plugin could notice a reused address, and a successor applied its saved rules to the address's next pod until it had read the API server.
+
+| option | result |
+|---|---|
+| No new flows under a saved rule until the API server answers | The loss of the API server then changes traffic, and the old UDP flows still reach the new pod |
+| The input interface or the source MAC address in the nftables key | It needs no running agent. But behind a bridge all pods have one interface, some plugins derive the MAC address from the IP address, and a reply has no destination MAC address at that hook |
+| The kubelet's directory or the cgroup of the pod's UID | A further host mount, and both outlive the pod's address |
+| **The name and index of the node's end of the pod's veth pair** | The plugin deletes it with the pod. Behind a Linux bridge, the neighbour entry and the forwarding database lead to it |
+
+A successor checks the saved interfaces before it opens a device, and a running agent each second, so a stale watch is covered too. A pod keeps its UID and may keep its address when its sandbox is recreated, so a later version of its object binds the rule to the new interface.
+A plugin without a veth device for each pod, or with Open vSwitch, yields no interface, and its pods are still known only by address. None of this has run with a real plugin.
 
 **They expired before their flow.** A UDP entry lasts 30 s, or 120 s for a stream, and a flow 5 minutes. A later datagram of the pod left with the node's address, and a terminating pod's client was refused. A `ct timeout` object now gives marked entries 5 minutes. It is in a table of its own, since the kernel detaches a deleted object from its entries, and each start of the agent replaces the main table. The test lowers the timeouts of the node's network namespace to 1 s, so that it need not wait.
 

@@ -8,6 +8,7 @@ use pumice::offer::{Offer, OfferSource};
 use pumice_tun::{TunListener, TunServices};
 
 use super::plan::Plan;
+use super::pod_interface::PodInterface;
 use super::routing::{MARK_MASK, get_mark, install_routes};
 use super::ruleset::{TABLE_NAME, format_changes, format_table};
 use crate::files::save_file;
@@ -22,20 +23,25 @@ pub struct Host<'a> {
 }
 
 impl<'a> Host<'a> {
-    /// Installs the predecessor's plan from `plan_path`, or an empty one.
+    /// Installs the predecessor's plan from `plan_path` without the rules of deleted pods, or an empty one.
     pub fn restore(settings: &'a Settings, plan_path: PathBuf) -> anyhow::Result<Self> {
         let plan = match std::fs::read(&plan_path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Plan::default(),
             result => (result.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)))
                 .with_context(|| format!("cannot read {}", plan_path.display()))?,
         };
-        let host = Self {
+        let mut host = Self {
             settings,
             plan_path,
             plan,
         };
         host.install_all_routes()?;
         run_nft(&format_table(settings, &host.plan))?;
+        let mut plan = host.plan.clone();
+        plan.verify_egress_pods(false, PodInterface::is_deleted, PodInterface::find);
+        if plan != host.plan {
+            host.install_rules(plan)?;
+        }
         Ok(host)
     }
 
@@ -62,11 +68,8 @@ impl<'a> Host<'a> {
         listeners.collect()
     }
 
-    /// Saves `plan`, installs its rules, and only then offers its services.
-    pub fn apply_plan(&mut self, plan: Plan, offers: &TunServices) -> anyhow::Result<()> {
-        if plan == self.plan {
-            return Ok(());
-        }
+    /// Saves `plan` and installs its rules. Returns the former plan.
+    fn install_rules(&mut self, plan: Plan) -> anyhow::Result<Plan> {
         // Once `plan` is saved, a successor no longer knows these addresses.
         let released_egress = self.plan.list_released_egress(&plan);
         delete_egress_entries(&released_egress);
@@ -77,7 +80,15 @@ impl<'a> Host<'a> {
         })?;
         // Until now, the former rules could mark the flows of an address's next pod.
         delete_egress_entries(&released_egress);
-        let old_plan = std::mem::replace(&mut self.plan, plan);
+        Ok(std::mem::replace(&mut self.plan, plan))
+    }
+
+    /// Saves `plan`, installs its rules, and only then offers its services.
+    pub fn apply_plan(&mut self, plan: Plan, offers: &TunServices) -> anyhow::Result<()> {
+        if plan == self.plan {
+            return Ok(());
+        }
+        let old_plan = self.install_rules(plan)?;
         for (name, service) in &old_plan.services {
             if !self.plan.services.contains_key(name) {
                 offers.remove_service(service.protocol, service.local_port);

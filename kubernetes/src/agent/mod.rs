@@ -3,6 +3,7 @@
 
 mod host;
 mod plan;
+mod pod_interface;
 mod routing;
 mod ruleset;
 mod tunnel;
@@ -22,6 +23,7 @@ use pumice_wire::Protocol;
 
 use self::host::Host;
 use self::plan::Plan;
+use self::pod_interface::PodInterface;
 use self::tunnel::{Tunnel, build_instance};
 use crate::nodes::NodeArguments;
 use crate::probes::serve_probes;
@@ -109,14 +111,18 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     if let Ok(offers) = receiver.recv() {
         let (mut repair_time, mut needs_update) = (Instant::now() + RESYNC_INTERVAL, true);
         while !service_thread.is_finished() {
+            let mut plan = host.get_plan().clone();
             if needs_update && objects.is_synced() {
-                let plan = objects.build_plan(&settings, host.get_plan());
-                let result = host.apply_plan(plan, &offers);
-                needs_update = result
-                    .inspect_err(|error| tracing::error!("{error:#}"))
-                    .is_err();
+                objects.update_plan(&settings, &mut plan);
+                needs_update = false;
             }
-            if repair_time <= Instant::now() {
+            let is_repair_due = repair_time <= Instant::now();
+            plan.verify_egress_pods(is_repair_due, PodInterface::is_deleted, PodInterface::find);
+            if let Err(error) = host.apply_plan(plan, &offers) {
+                tracing::error!("{error:#}");
+                needs_update = true;
+            }
+            if is_repair_due {
                 _ = host
                     .repair()
                     .inspect_err(|error| tracing::error!("{error:#}"));
@@ -186,8 +192,7 @@ impl Objects {
             && is_synced(&self.namespaces)
     }
 
-    fn build_plan(&self, settings: &Settings, former_plan: &Plan) -> Plan {
-        let mut plan = former_plan.clone();
+    fn update_plan(&self, settings: &Settings, plan: &mut Plan) {
         plan.update_services(
             settings,
             self.services.state().iter().map(Arc::as_ref),
@@ -198,7 +203,6 @@ impl Objects {
             self.pods.state().iter().map(Arc::as_ref),
             self.namespaces.state().iter().map(Arc::as_ref),
         );
-        plan
     }
 }
 

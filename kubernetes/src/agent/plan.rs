@@ -11,6 +11,7 @@ use kube::ResourceExt;
 use pumice_wire::Protocol;
 use serde::{Deserialize, Serialize};
 
+use super::pod_interface::PodInterface;
 use crate::service_spec::{BalancedService, parse_protocol};
 use crate::settings::Settings;
 
@@ -27,7 +28,7 @@ pub struct Plan {
     pub services: BTreeMap<String, LocalService>,
     /// For each annotated pod, its rule's group, or `None` if it may not use that rule.
     pub egress_pods: BTreeMap<IpAddr, Option<u8>>,
-    /// For each address whose pod has used an egress rule, that pod.
+    /// For each address whose pod has or had an egress annotation, that pod.
     #[serde(default)]
     egress_owners: BTreeMap<IpAddr, EgressOwner>,
     /// Ports are allotted in rotation, so that one is reused long after its flows have ended.
@@ -35,11 +36,18 @@ pub struct Plan {
 }
 
 /// A pod whose address can have marked tracking entries. They outlast a change of its annotation.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct EgressOwner {
     uid: Option<String>,
     /// The groups of all rules that it has used.
     groups: BTreeSet<u8>,
+    /// The pod has the address for as long as this exists.
+    interface: Option<PodInterface>,
+    /// The `resourceVersion` of the pod's latest object that was not terminating.
+    version: Option<String>,
+    /// Whether `version` has changed since [`Plan::verify_egress_pods`].
+    #[serde(skip)]
+    is_updated: bool,
 }
 
 /// One port and IP version of a Service that has pods on this node.
@@ -118,12 +126,36 @@ impl Plan {
 
     /// The address and each group of the egress pods that no longer have that address in `new_plan`.
     pub fn list_released_egress(&self, new_plan: &Self) -> Vec<(IpAddr, u8)> {
-        let released_owners = self.egress_owners.iter().filter(|(ip, owner)| {
-            (new_plan.egress_owners.get(ip)).is_none_or(|own| own.uid != owner.uid)
+        let sources = self.egress_owners.iter().flat_map(|(&ip, owner)| {
+            let new_owner = (new_plan.egress_owners.get(&ip)).filter(|own| own.uid == owner.uid);
+            (owner.groups.iter())
+                .filter(move |group| new_owner.is_none_or(|own| !own.groups.contains(group)))
+                .map(move |&group| (ip, group))
         });
-        released_owners
-            .flat_map(|(&ip, owner)| owner.groups.iter().map(move |&group| (ip, group)))
-            .collect()
+        sources.collect()
+    }
+
+    /// Takes the rule from each address whose pod's interface has been deleted, whatever the last known object says.
+    /// Only a later version of that object binds the address to another interface, as after a restart of the pod's
+    /// sandbox. If `is_retry`, it also looks for the interfaces that it has not found before.
+    pub fn verify_egress_pods(
+        &mut self,
+        is_retry: bool,
+        is_deleted: impl Fn(&PodInterface) -> bool,
+        find_interface: impl Fn(IpAddr) -> Option<PodInterface>,
+    ) {
+        for (&ip, owner) in &mut self.egress_owners {
+            let is_updated = std::mem::take(&mut owner.is_updated);
+            match owner.interface.as_ref().map(&is_deleted) {
+                Some(true) | None if is_updated => owner.interface = find_interface(ip),
+                None if is_retry => owner.interface = find_interface(ip),
+                Some(true) => {
+                    self.egress_pods.remove(&ip);
+                    owner.groups.clear();
+                }
+                Some(false) | None => {}
+            }
+        }
     }
 
     fn allot_port(&mut self, used_ports: &mut BTreeSet<u16>) -> Option<u16> {
@@ -166,12 +198,17 @@ impl Plan {
             for ip in list_pod_addresses(pod) {
                 let uid = pod.uid();
                 let former_owner = former_owners.get(&ip).filter(|own| own.uid == uid);
-                let mut groups = former_owner.map_or_else(BTreeSet::new, |own| own.groups.clone());
-                groups.extend(rule.map(|rule| rule.id));
-                if groups.is_empty() {
+                let mut owner = former_owner.cloned().unwrap_or_default();
+                owner.uid = uid;
+                owner.groups.extend(rule.map(|rule| rule.id));
+                let version = pod.resource_version();
+                if pod.metadata.deletion_timestamp.is_none() && owner.version != version {
+                    (owner.version, owner.is_updated) = (version, true);
+                }
+                if name.is_empty() && owner.groups.is_empty() {
                     self.egress_owners.remove(&ip);
                 } else {
-                    self.egress_owners.insert(ip, EgressOwner { uid, groups });
+                    self.egress_owners.insert(ip, owner);
                 }
                 if name.is_empty() {
                     self.egress_pods.remove(&ip);
@@ -367,6 +404,50 @@ mod tests {
                 Vec::from_iter(is_released.then_some((IpAddr::from([10, 244, 0, 1]), 3)));
             assert_eq!(old_plan.list_released_egress(&plan), expected, "{uid}");
         }
+    }
+
+    #[test]
+    fn only_a_later_object_restores_the_rule_of_a_deleted_interface() {
+        let mut plan = Plan::default();
+        for (version, is_terminating, index, has_rule, is_released) in [
+            ("1", false, 10, true, false),
+            ("2", false, 10, true, false),
+            ("2", false, 11, false, true),
+            ("2", false, 11, false, false),
+            ("3", false, 11, true, false),
+            ("4", true, 11, true, false),
+            ("5", true, 12, false, true),
+        ] {
+            let pods: [Pod; 1] = [from_value(json!({
+                "metadata": {
+                    "uid": "a", "resourceVersion": version, "namespace": "payments",
+                    "deletionTimestamp": is_terminating.then_some("2026-01-01T00:00:00Z"),
+                    "annotations": {EGRESS_ANNOTATION: "partner"},
+                },
+                "status": {"podIPs": [{"ip": "10.244.0.1"}]},
+            }))
+            .unwrap()];
+            let (old_plan, name) = (plan.clone(), "pod".to_owned());
+            let interface = PodInterface { name, index };
+            plan.update_egress_pods(&create_settings(), pods.iter(), [].iter());
+            plan.verify_egress_pods(false, |own| *own != interface, |_| Some(interface.clone()));
+            assert_eq!(
+                (
+                    plan.egress_pods.len(),
+                    old_plan.list_released_egress(&plan).len()
+                ),
+                (has_rule.into(), is_released.into()),
+                "version {version}, index {index}"
+            );
+        }
+    }
+
+    #[test]
+    fn saved_plan_keeps_the_interfaces() {
+        let text = include_str!("../../../golden/v3/kubernetes-plan-interfaces.json");
+        let mut plan: Plan = serde_json::from_str(text).unwrap();
+        plan.verify_egress_pods(false, |own| own.name == "pod1" && own.index == 7, |_| None);
+        assert_eq!(Vec::from_iter(plan.egress_pods.into_values()), [None]);
     }
 
     #[test]

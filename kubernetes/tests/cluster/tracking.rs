@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use pumice_io::Signal;
-use pumice_testbed::{Namespace, expect_failure, wait_for_value, wait_until};
+use pumice_testbed::{Namespace, wait_for_value, wait_until};
 use serde_json::json;
 
 use crate::site::echo::{Connection, EchoServer};
@@ -35,13 +35,11 @@ fn tracking_entries_last_as_long_as_their_flows_and_pods() {
 }
 
 #[test]
-fn known_issue_pod_inherits_no_egress_before_the_agent_has_read_the_api_server() {
+fn pod_inherits_no_egress_before_the_agent_has_read_the_api_server() {
     let Some((mut site, _server)) = start_site() else {
         return;
     };
-    expect_failure("got a datagram for first", || {
-        check_address_reuse(&mut site, "first", Outage::AgentAndApiServer);
-    });
+    check_address_reuse(&mut site, "first", Outage::AgentAndApiServer);
 }
 
 /// A site with an outside server, the egress pods `first` and `second`, and the pod `other`.

@@ -38,6 +38,8 @@ pub struct RunningPod {
     /// `None` on the host's network.
     pub namespace: Option<Arc<Namespace>>,
     pub addresses: Vec<String>,
+    /// The node's end of the veth pair, or `None` on the host's network.
+    device: Option<String>,
     pub is_ready: bool,
     /// Whether a test has killed the process, and it must not start yet.
     pub is_held: bool,
@@ -201,7 +203,11 @@ impl State {
         let api = Api::<Pod>::namespaced(self.client.clone(), &pod.namespace().unwrap());
         if pod.metadata.deletion_timestamp.is_some() {
             if (self.pods.lock().unwrap().get_mut(&name)).is_none_or(RunningPod::terminate) {
-                self.pods.lock().unwrap().remove(&name);
+                let running_pod = self.pods.lock().unwrap().remove(&name);
+                // A CNI plugin deletes it at once, whereas the kernel destroys a namespace asynchronously.
+                if let Some(device) = running_pod.as_ref().and_then(|own| own.device.as_ref()) {
+                    (self.nodes[node_index].namespace).run(&format!("ip link delete {device}"));
+                }
                 api.delete(&name, &DeleteParams::default().grace_period(0))
                     .await?;
             }
@@ -278,6 +284,7 @@ impl State {
             namespace.run(&format!("ip route add default via {ipv6}1"));
             running_pod.addresses = vec![format!("{ipv4}2"), format!("{ipv6}2")];
             running_pod.namespace = Some(Arc::new(namespace));
+            running_pod.device = Some(device);
         }
         if let Some(substitutions) = substitutions {
             let pod_directory = self.directory.join("pods").join(pod.name_any());
