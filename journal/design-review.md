@@ -1,6 +1,6 @@
 # Review of the seal, migration, group keys and SYN cookies
 
-By a reader that wrote none of them, from the code at `6c7ac2c` and against the [trust model](../docs/guarantees.md#trust). It is a reading, not a proof or an outside audit.
+By a reader that wrote none of them, from the code at `6c7ac2c` and against the [trust model](../docs/security.md#trust). It is a reading, not a proof or an outside audit.
 
 ## The backup's seal
 

@@ -9,7 +9,7 @@ Unless a row says otherwise, a trial used real processes of `7dca984`, once, on 
 |---|---|---|
 | Under CPU starvation a soak lost 9,415 flows. | 130 s of `scenarios/soak.toml` without its pauses, on one core. For 75 s every process ran for 5% of each second, and in a second run for 1%. | Did not show: 0 of 77,000 and 0 of 74,978 broke P1. Recoveries took up to 9.0 s, and 58 and 39 flows missed P5. |
 | A starved device host lost 37 flows. | The devices' process ran for 3% of the time for 30 s, while it opened 86,000 long flows and a gateway died. `user_timeout` was 30 s. | Did not show: 0 of 122,719 broke P1. It refused 113,281, and the longest stall was 23.5 s. Not tried with 860,000 flows. |
-| A fleet replacement on 3 cores lost 16 flows. | The scenario of `promises_hold_while_a_group_of_three_thousand_is_replaced`, on 3 shared cores. | **Reproduced, not fixed.** With its `user_timeout` of 10 s, 12, 3,839 and 3,856 flows timed out in three runs. With the default of 120 s none did, and the longest stall was 14.4 s. This is the [limit beyond capacity](../docs/guarantees.md#beyond-capacity). |
+| A fleet replacement on 3 cores lost 16 flows. | The scenario of `promises_hold_while_a_group_of_three_thousand_is_replaced`, on 3 shared cores. | **Reproduced, not fixed.** With its `user_timeout` of 10 s, 12, 3,839 and 3,856 flows timed out in three runs. With the default of 120 s none did, and the longest stall was 14.4 s. This is the [limit beyond capacity](../docs/overload.md). |
 | Segments reached a drained host's address late. | The same runs, two of them with a capture. Also a single `serve` that drained under traffic, six times each with a normal gateway and with one that ran for 5% of each second. | The lab counted 35,597 to 91,515 such segments. In the captures the last segment left at most 3.4 and 4.2 s after a backend's last datagram, within the lease of about 5 s (one longer gap in each: in the second it was the killed gateway's, and in the first it was not identified). The lab times a segment when it reads it, and by reading, a late lab thread can end a host before it sends its goodbye. The single backend got no segment after its exit. |
 | A segment reached a crashed address after 6.4 s. | A backend crashed under traffic, six times each with a normal gateway, the starved one, and a 30 kbit/s queue on the backend's link. Both ends of the path were captured. | The last segment left the gateway at most 2.9 s after the crash, within the lease of 3 s. Behind the queue it arrived after 7.4 to 10.0 s, so a queue explains such a time. The case of a paused gateway was [already fixed](bugs/resumed-gateway-sends-after-the-lease.md). |
 | Flows break behind routers when a gateway gets more SYN-ACKs than it can read. | The overload model, and the lab with one of four gateways starved. | **Reproduced in the model, and [fixed](bugs/return-traffic-starves-a-slow-gateway.md).** |

@@ -18,7 +18,7 @@ In the model, a burst that needs under 3 s of the gateways' CPUs broke 236 flows
 
 In that seed, 1030088718, a lost flow was reset 1.7 s after its deadline. Another failed in all four runs for [an unrelated cause](denied-session-waits-behind-a-lossy-path.md), and is not counted. Only the second row saves the burst, and it makes every cluster with a short `user_timeout` and a long horizon later, overloaded or not. A flow cannot tell a datagram that a full socket drops from one that is lost.
 
-**The replacement itself** is also beyond its cores. In two more runs, 373 and 4,020 flows broke. In the first, the gateways and endpoints used 89 CPU-s, which is all that three cores have in 30 s, and only 26,164 of 60,000 long flows were opened. That is the [limit beyond capacity](../../docs/guarantees.md#beyond-capacity).
+**The replacement itself** is also beyond its cores. In two more runs, 373 and 4,020 flows broke. In the first, the gateways and endpoints used 89 CPU-s, which is all that three cores have in 30 s, and only 26,164 of 60,000 long flows were opened. That is the [limit beyond capacity](../../docs/overload.md).
 
 **Test.** `known_issue_burst_that_needs_a_quarter_of_a_short_user_timeout_breaks_no_flow`.
 
