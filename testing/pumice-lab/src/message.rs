@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum Instruction {
     /// The load starts at this reading of the machine's monotonic clock.
     Start { clock_micros: u64 },
+    /// The gateway that the event has started has become ready.
+    Announce(Notice),
     /// Write every record and exit.
     Finish,
 }

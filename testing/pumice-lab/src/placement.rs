@@ -119,7 +119,13 @@ impl Placement {
             device_shard_count: device_shard_count.max(1) as u32,
             sweep_rate: hosts.sweep_rate,
         };
-        let plan = Plan::new(schedule, options);
+        let mut plan = Plan::new(schedule, options);
+        // No supervisor sees an external gateway become ready.
+        for (&index, &machine) in &gateway_machines {
+            if !machines[machine].is_external {
+                plan.routes.require_readiness(index as u16);
+            }
+        }
         let mut sockets = BTreeMap::new();
         for group in &groups {
             let allocator = &mut allocators[group.machine];

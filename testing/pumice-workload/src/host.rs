@@ -323,9 +323,9 @@ impl<'a> Host<'a> {
         let (plan, time) = (self.plan, self.application.get_time(now));
         let is_inside = (plan.find_lifetime(self.id.endpoint))
             .is_some_and(|lifetime| lifetime.endpoint_id.is_inside());
-        let gateways = plan.routes.get_announced_gateways(time).iter();
+        let gateways = plan.routes.iter_announced_gateways(time);
         let live_count = gateways
-            .filter(|&&gateway| plan.routes.is_live(gateway, time))
+            .filter(|&gateway| plan.routes.is_live(gateway, time))
             .count();
         !is_inside || self.transport.stack.get_status().accepted_gateway_count >= live_count.max(1)
     }

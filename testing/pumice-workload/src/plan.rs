@@ -217,8 +217,8 @@ impl Plan {
 
     /// Returns the data addresses that DNS gives at `time`.
     pub fn get_seeds(&self, time: Micros) -> Vec<SocketAddr> {
-        let indices = self.routes.get_announced_gateways(time).iter();
-        (indices.map(|&index| self.options.gateways[&index.into()].data)).collect()
+        let indices = self.routes.iter_announced_gateways(time);
+        (indices.map(|index| self.options.gateways[&index.into()].data)).collect()
     }
 
     /// Returns what the credential of `endpoint` must claim, or `None` if it is outside.

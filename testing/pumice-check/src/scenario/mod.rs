@@ -110,8 +110,6 @@ pub struct Cluster {
     pub steering: Steering,
     /// How long emulated routers keep using a failed gateway.
     pub detection_delay: ConfigDuration,
-    /// The time from the start of a later gateway process until routers and DNS name it.
-    pub announcement_delay: ConfigDuration,
     /// The number of zones; see [`Self::find_zone`].
     pub zones: u32,
     /// Inside acceptors at the start; see [`Self::find_service`].
@@ -156,7 +154,6 @@ impl Default for Cluster {
             gateway_cores: None,
             steering: Steering::Endpoint,
             detection_delay: Duration::from_secs(1).into(),
-            announcement_delay: Duration::from_millis(500).into(),
             zones: 1,
             backends: 0,
             large_service_backends: 0,

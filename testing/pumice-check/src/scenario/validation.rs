@@ -154,7 +154,6 @@ fn validate_cluster(Scenario { cluster, .. }: &Scenario) -> Validation {
     table.require(has_service, "services", "backends need at least 1 service")?;
     table.require_range("cache_capacity", cluster.cache_capacity, 1..=1_u64 << 32)?;
     table.require_duration("detection_delay", cluster.detection_delay)?;
-    table.require_duration("announcement_delay", cluster.announcement_delay)?;
     table.require_period("cache_idle_timeout", cluster.cache_idle_timeout)?;
     table.require_period("user_timeout", cluster.user_timeout)
 }

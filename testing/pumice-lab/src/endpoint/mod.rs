@@ -17,7 +17,7 @@ use anyhow::Context;
 use pumice_check::{NEVER, Record, StreamWriter};
 use pumice_io::{Waker, get_resource_usage};
 use pumice_wire::Instant;
-use pumice_workload::Traffic;
+use pumice_workload::{Notice, Traffic};
 
 use self::worker::Worker;
 use crate::Placement;
@@ -40,7 +40,7 @@ struct Control {
 
 /// What the threads of a process share.
 struct Process {
-    placement: Placement,
+    placement: Arc<Placement>,
     tally: FileTally,
     secrets: CredentialSecrets,
     run_directory: std::path::PathBuf,
@@ -60,7 +60,7 @@ pub fn run_endpoint_process(
     generation: u32,
 ) -> anyhow::Result<()> {
     let spec = RunSpec::load(run_directory)?;
-    let placement = spec.compute_placement()?;
+    let placement = Arc::new(spec.compute_placement()?);
     let members = (placement.groups.get(group).cloned())
         .with_context(|| format!("the run has no process group {group}"))?;
     let file_name = get_stream_file_name(&get_process_name(&members.get_name(), generation));
@@ -69,12 +69,12 @@ pub fn run_endpoint_process(
     let keys = pumice_node::keys::load_keys(&spec.key_file)?;
     let process = Process {
         secrets: CredentialSecrets::new(&placement.plan.schedule, keys),
-        placement,
+        placement: Arc::clone(&placement),
         tally: FileTally::new(run_directory, spec.machine_index),
         run_directory: run_directory.into(),
         group,
         generation,
-        control: follow_instructions(members.worker_count)?,
+        control: follow_instructions(placement, members.worker_count)?,
     };
     let (sender, receiver) = sync_channel(MAX_QUEUED_BATCH_COUNT);
     let mut traffic = Traffic::default();
@@ -130,7 +130,7 @@ impl Control {
 
 /// Starts the thread that reads the supervisor's instructions. It also makes a panic in any thread
 /// end the process, so that the supervisor sees it at once.
-fn follow_instructions(worker_count: usize) -> io::Result<Arc<Control>> {
+fn follow_instructions(placement: Arc<Placement>, worker_count: usize) -> io::Result<Arc<Control>> {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
@@ -145,12 +145,17 @@ fn follow_instructions(worker_count: usize) -> io::Result<Arc<Control>> {
     });
     let shared = Arc::clone(&control);
     thread::spawn(move || {
-        let mut instructions = read_messages(io::stdin());
-        while let Some(Instruction::Start { clock_micros }) = instructions.next() {
-            shared
-                .load_start
-                .get_or_init(|| Instant::from_micros(clock_micros));
-            shared.wakers.iter().for_each(Waker::wake);
+        for instruction in read_messages(io::stdin()) {
+            match instruction {
+                Instruction::Start { clock_micros } => {
+                    (shared.load_start).get_or_init(|| Instant::from_micros(clock_micros));
+                    shared.wakers.iter().for_each(Waker::wake);
+                }
+                Instruction::Announce(Notice { event, at }) => {
+                    placement.plan.routes.record_readiness(event, at)
+                }
+                Instruction::Finish => break,
+            }
         }
         shared.finish_run();
     });

@@ -11,7 +11,7 @@ use anyhow::Context as _;
 use pumice_check::{Action, Micros, NEVER, SECOND, Scenario, StreamEntry};
 use pumice_io::{ReceiveBatch, Signal, SocketOptions, UdpSocket, Waker, read_clock, wait_readable};
 use pumice_testbed::Process;
-use pumice_workload::{Lifetime, SocketId, StrayDetector};
+use pumice_workload::{Lifetime, Notice, SocketId, StrayDetector};
 
 use super::child::{create_error, spawn_child};
 use super::{Context, Input};
@@ -70,6 +70,13 @@ impl EndpointSlot {
         if let Some(running) = &mut self.running {
             write_instruction(&running.process, instruction);
             running.process.send_signal(Signal::CONT);
+        }
+    }
+
+    /// Tells the process that a gateway has become ready. A stopped process reads that when it continues.
+    pub fn announce_gateway(&self, notice: Notice) {
+        if let Some(running) = &self.running {
+            write_instruction(&running.process, Instruction::Announce(notice));
         }
     }
 
@@ -175,6 +182,9 @@ impl EndpointSlot {
             file_name,
             was_killed: false,
         });
+        for (&event, &at) in &context.ready_times {
+            write_instruction(&process, Instruction::Announce(Notice { event, at }));
+        }
         if let Some(load_start) = context.load_start {
             write_instruction(
                 &process,

@@ -132,6 +132,8 @@ struct Context {
     applied_event_count: usize,
     is_finishing: bool,
     fault_log: FaultLog,
+    /// When each gateway of any machine became ready, by the event that started it.
+    ready_times: BTreeMap<usize, Micros>,
     log: RunLog,
 }
 
@@ -256,6 +258,7 @@ pub fn run_scenario(
         load_start: None,
         applied_event_count: 0,
         is_finishing: false,
+        ready_times: BTreeMap::new(),
         fault_log: FaultLog::new(&placement.plan),
         log,
         placement,

@@ -176,9 +176,8 @@ impl Operator {
     /// Yields the gateways that are announced at `time`, and neither killed nor paused.
     fn iter_serving_gateways(&self, time: Micros) -> impl Iterator<Item = u32> {
         let routes = &self.placement.plan.routes;
-        let gateways = routes.get_announced_gateways(time).iter();
-        (gateways.filter(move |&&gateway| routes.is_live(gateway, time)))
-            .map(|&gateway| gateway.into())
+        let gateways = routes.iter_announced_gateways(time);
+        (gateways.filter(move |&gateway| routes.is_live(gateway, time))).map(u32::from)
     }
 
     fn is_local(&self, gateway: u32) -> bool {

@@ -11,6 +11,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context as _;
+use pumice_check::Micros;
 use pumice_wire::Instant;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ use crate::spec::RunSpec;
 
 const SEND_INTERVAL: Duration = Duration::from_millis(50);
 const REPEAT_COUNT: u8 = 3;
+/// A machine that misses every [`Observation::Ready`] never routes to that gateway, so they last for 10 s.
+const READY_REPEAT_COUNT: u8 = 200;
 /// At about 100 bytes each, they fit the smallest IPv6 MTU.
 const OBSERVATIONS_PER_DATAGRAM: usize = 10;
 const MAX_DATAGRAM_LENGTH: usize = 2048;
@@ -30,6 +33,8 @@ const KEY_CONTEXT: &str = "pumice lab supervisor datagrams v1";
 pub(super) enum Observation {
     /// When an event had its effect there.
     Fault { event: usize, times: Times },
+    /// When the gateway that an event has started there became ready.
+    Ready { event: usize, at: Micros },
     /// How many of its flows match the `via` of a burst.
     Candidates { event: usize, count: u64 },
     /// Whether the run may end as far as its endpoints are concerned.
@@ -101,7 +106,11 @@ impl Peers {
 
     /// Queues `observation` for the next few calls of [`Self::send_observations`].
     pub fn announce(&mut self, observation: Observation) {
-        self.outbox.push((observation, REPEAT_COUNT));
+        let repeat_count = match observation {
+            Observation::Ready { .. } => READY_REPEAT_COUNT,
+            _ => REPEAT_COUNT,
+        };
+        self.outbox.push((observation, repeat_count));
     }
 
     /// Sends the queued observations, and `current` ones once, to every other supervisor.

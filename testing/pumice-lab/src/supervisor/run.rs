@@ -345,12 +345,22 @@ impl<'a> Supervisor<'a> {
         };
         match observation {
             Observation::Fault { event, times } => self.context.fault_log.merge_times(event, times),
+            Observation::Ready { event, at } => self.announce_gateway(Notice { event, at }),
             Observation::Candidates { event, count } => {
                 self.tally.publish_remote_count(event, machine, count)
             }
             Observation::Settled(true) => _ = peers.unsettled_machines.remove(&machine),
             Observation::Settled(false) => _ = peers.unsettled_machines.insert(machine),
             Observation::Finished => peers.has_finished_peer = true,
+        }
+    }
+
+    /// Tells this machine's emulated routers that the gateway which an event has started is ready.
+    fn announce_gateway(&mut self, notice: Notice) {
+        let Notice { event, at } = notice;
+        if self.context.ready_times.insert(event, at).is_none() {
+            (self.context.placement.plan.routes).record_readiness(event, at);
+            (self.endpoints.values()).for_each(|slot| slot.announce_gateway(notice));
         }
     }
 
@@ -440,6 +450,10 @@ impl<'a> Supervisor<'a> {
                 if let Some(event) = lifetime.start_event.filter(|_| was_starting && is_ready) {
                     let at = context.convert_instant(read_at);
                     context.fault_log.record_application(Notice { event, at });
+                    if let Some(peers) = &mut context.peers {
+                        peers.announce(Observation::Ready { event, at });
+                    }
+                    self.announce_gateway(Notice { event, at });
                 }
             }
             Input::Update(Update::Status {

@@ -229,7 +229,7 @@ fn iter_long_blackholes(plan: &Plan, faults: &[Fault]) -> impl Iterator<Item = M
             .filter(|_| cluster.steering != Steering::Endpoint),
     );
     let has_blackhole = move |at: Micros| {
-        (routes.get_announced_gateways(at).iter()).any(|&gateway| {
+        routes.iter_announced_gateways(at).any(|gateway| {
             !routes.is_live(gateway, at)
                 || routes.has_left(gateway, at..at)
                     && (drains

@@ -92,6 +92,7 @@ pub struct EmulatedLink<'a> {
     host_hash: u64,
     /// Routers hash a plain host's packets by their own ports.
     is_plain: bool,
+    is_plain_server: bool,
     /// Present if each flow is a device of its own.
     sorter: Option<OffloadSorter>,
     outbound: DelayQueue,
@@ -121,6 +122,7 @@ impl<'a> EmulatedLink<'a> {
             isolations: plan.timeline.get_isolations(host.endpoint.target),
             random: SmallRng::seed_from_u64(plan.hash_with_seed(("link", host))),
             is_plain: plan.get_link(host).is_plain,
+            is_plain_server: conditions.is_plain && host.endpoint.target.role == Role::Server,
             host_hash: plan.hash_with_seed(plan.get_socket(host)),
             sorter: plan.is_emulating_devices(host).then(OffloadSorter::default),
             outbound: DelayQueue::default(),
@@ -159,8 +161,12 @@ impl<'a> EmulatedLink<'a> {
             0
         };
         let (gateway, destination) = if transmit.destination == plan.options.anycast {
-            let gateway =
-                (plan.routes).select_gateway(self.host_hash ^ token, time + self.delay)?;
+            // A server's SYN-ACK has no `token` yet, and routers hash it like the flow's later segments.
+            let session_id = (self.is_plain_server)
+                .then(|| iter_sessions(transmit.bytes).next())
+                .flatten();
+            let sender_hash = self.host_hash ^ session_id.map_or(token, |id| id.0);
+            let gateway = (plan.routes).select_gateway(sender_hash, time + self.delay)?;
             (gateway, plan.options.gateways[&gateway.into()].data)
         } else {
             // An address of no gateway of this run is never sent to.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use foldhash::quality::FixedState;
 use pumice_check::{Cluster, Micros, NEVER, Role, Steering, Target, to_micros};
@@ -10,8 +11,25 @@ use pumice_check::{Cluster, Micros, NEVER, Role, Steering, Target, to_micros};
 use crate::Timeline;
 use crate::timeline::contains_time;
 
+/// The least time from a gateway's start until its announcement. It is also the shortest withdrawal after a crash,
+/// so a `restart` makes the routers rehash twice.
+const MIN_ANNOUNCEMENT_DELAY: Micros = 500_000;
+/// The time from a gateway's readiness until its announcement, in which every process of the run learns of it.
+const PROPAGATION_DELAY: Micros = 100_000;
+
+/// The start of a gateway process by an event.
+#[derive(Debug)]
+struct Start {
+    event: usize,
+    /// From then on, the gateway's announcement is that of this process.
+    at: Micros,
+    /// When the routers learn that the process is ready, or [`NEVER`] while that is unknown.
+    ready_at: AtomicU64,
+}
+
 #[derive(Debug, Default)]
 struct GatewaySpans {
+    starts: Vec<Start>,
     /// Not started, killed, paused or isolated. A drained gateway may still forward.
     outages: Vec<Range<Micros>>,
     isolations: Vec<Range<Micros>>,
@@ -20,12 +38,12 @@ struct GatewaySpans {
     drains: Vec<Range<Micros>>,
 }
 
-/// The scheduled state of the gateways. A gateway is **announced**, to routers and in DNS, from
-/// `announcement_delay` after it starts until it drains or has been failed for `detection_delay`.
+/// The state of the gateways. A gateway is **announced**, to routers and in DNS, from when it is ready, but at
+/// least 0.5 s after it starts, until it drains or has been failed for `detection_delay`.
 #[derive(Debug)]
 pub struct Routes {
     gateways: Vec<GatewaySpans>,
-    /// The announced gateways from each time on. The last non-empty set outlasts an empty one.
+    /// The gateways that are announced from each time on, if they are ready. The last non-empty set outlasts an empty one.
     announcements: Vec<(Micros, Vec<u16>)>,
     is_modulo: bool,
 }
@@ -85,28 +103,63 @@ impl Routes {
             || (spans.drains.iter()).any(|drain| drain.start <= span.end && span.start < drain.end)
     }
 
-    /// Returns the announced gateways at `time`.
-    pub fn get_announced_gateways(&self, time: Micros) -> &[u16] {
-        let end = self.announcements.partition_point(|&(at, _)| at <= time);
-        (self.announcements.get(end.saturating_sub(1))).map_or(&[], |(_, gateways)| gateways)
+    /// Makes each process of `gateway` that an event starts wait for [`Self::record_readiness`]. Otherwise it
+    /// counts as ready at once.
+    pub fn require_readiness(&mut self, gateway: u16) {
+        (self.gateways[usize::from(gateway)].starts.iter_mut())
+            .for_each(|start| *start.ready_at.get_mut() = NEVER);
     }
 
-    /// Returns the first time after `time` at which the announced gateways change, or [`NEVER`].
+    /// Records that the gateway which `event` has started became ready at `time`.
+    pub fn record_readiness(&self, event: usize, time: Micros) {
+        let mut starts = self.gateways.iter().flat_map(|spans| &spans.starts);
+        if let Some(start) = starts.find(|start| start.event == event) {
+            start.ready_at.fetch_min(time + PROPAGATION_DELAY, Relaxed);
+        }
+    }
+
+    /// Yields the announced gateways at `time`. If none is ready, those are all that the schedule has.
+    pub fn iter_announced_gateways(&self, time: Micros) -> impl Iterator<Item = u16> + Clone {
+        let gateways = self.get_scheduled_gateways(time).iter().copied();
+        let is_ready = move |gateway| self.get_ready_time(gateway, time) <= time;
+        let has_ready_gateway = gateways.clone().any(is_ready);
+        gateways.filter(move |&gateway| !has_ready_gateway || is_ready(gateway))
+    }
+
+    /// Returns the first time after `time` at which the announced gateways may change, or [`NEVER`].
     pub fn get_next_change(&self, time: Micros) -> Micros {
         let index = self.announcements.partition_point(|&(at, _)| at <= time);
-        self.announcements.get(index).map_or(NEVER, |&(at, _)| at)
+        let scheduled_at = self.announcements.get(index).map_or(NEVER, |&(at, _)| at);
+        (self.get_scheduled_gateways(time).iter())
+            .map(|&gateway| self.get_ready_time(gateway, time))
+            .filter(|&ready_at| ready_at > time)
+            .map(|ready_at| ready_at.min(time + PROPAGATION_DELAY))
+            .fold(scheduled_at, Micros::min)
     }
 
     /// Returns the gateway to which the routers send, at `time`, the datagrams of the sender whose
     /// addresses hash to `sender_hash`.
     pub fn select_gateway(&self, sender_hash: u64, time: Micros) -> Option<u16> {
-        let gateways = self.get_announced_gateways(time);
+        let mut gateways = self.iter_announced_gateways(time);
         let hash_with = |gateway: u16| FixedState::default().hash_one((sender_hash, gateway));
         if self.is_modulo {
-            let index = hash_with(u16::MAX).checked_rem(gateways.len() as u64)?;
-            return Some(gateways[index as usize]);
+            let index = hash_with(u16::MAX).checked_rem(gateways.clone().count() as u64)?;
+            return gateways.nth(index as usize);
         }
-        (gateways.iter().copied()).max_by_key(|&gateway| hash_with(gateway))
+        gateways.max_by_key(|&gateway| hash_with(gateway))
+    }
+
+    fn get_scheduled_gateways(&self, time: Micros) -> &[u16] {
+        let end = self.announcements.partition_point(|&(at, _)| at <= time);
+        (self.announcements.get(end.saturating_sub(1))).map_or(&[], |(_, gateways)| gateways)
+    }
+
+    /// The `ready_at` of the process of `gateway` that the routers know of at `time`.
+    #[inline]
+    fn get_ready_time(&self, gateway: u16, time: Micros) -> Micros {
+        (self.gateways[usize::from(gateway)].starts.iter())
+            .rfind(|start| start.at <= time)
+            .map_or(0, |start| start.ready_at.load(Relaxed))
     }
 }
 
@@ -117,8 +170,6 @@ fn build_spans(
     cluster: &Cluster,
 ) -> (GatewaySpans, Vec<Range<Micros>>) {
     let detection_delay = to_micros(cluster.detection_delay);
-    // It is also the shortest withdrawal after a crash, so a `restart` makes the routers rehash twice.
-    let announcement_delay = to_micros(cluster.announcement_delay);
     let isolations = timeline.get_isolations(target).to_vec();
     let mut outages = [timeline.get_pauses(target), &isolations].concat();
     let mut withdrawals: Vec<_> = (outages.iter())
@@ -131,7 +182,7 @@ fn build_spans(
         .filter(|lifetime| lifetime.start_event.is_some())
     {
         outages.push(0..first.start);
-        withdrawals.push(0..first.start + announcement_delay);
+        withdrawals.push(0..first.start + MIN_ANNOUNCEMENT_DELAY);
     }
     for (index, lifetime) in lifetimes.iter().enumerate() {
         let next_start = lifetimes.get(index + 1).map_or(NEVER, |next| next.start);
@@ -141,13 +192,26 @@ fn build_spans(
         };
         spans.push(lifetime.end..next_start);
         let withdrawn_at = lifetime.end + delay;
-        withdrawals.push(withdrawn_at..withdrawn_at.max(next_start) + announcement_delay);
+        withdrawals.push(withdrawn_at..withdrawn_at.max(next_start) + MIN_ANNOUNCEMENT_DELAY);
     }
     let mut failure_times: Vec<_> = (outages.iter().chain(&drains))
         .map(|span| span.start)
         .collect();
     failure_times.sort_unstable();
+    let starts = lifetimes
+        .iter()
+        .enumerate()
+        .filter_map(|(index, lifetime)| {
+            // The routers keep the route of a crashed predecessor until they have detected its end.
+            let crashed = lifetimes[..index].last().filter(|own| !own.is_drained);
+            Some(Start {
+                event: lifetime.start_event?,
+                at: (lifetime.start).max(crashed.map_or(0, |own| own.end + detection_delay)),
+                ready_at: AtomicU64::new(0),
+            })
+        });
     let spans = GatewaySpans {
+        starts: starts.collect(),
         outages: merge_spans(outages),
         isolations,
         failure_times,

@@ -127,7 +127,7 @@ fn announcements_follow_failures_late_and_drains_at_once() {
     ];
     for (millis, expected) in expected_sets {
         assert_eq!(
-            routes.get_announced_gateways(millis * 1000),
+            Vec::from_iter(routes.iter_announced_gateways(millis * 1000)),
             expected,
             "at {millis} ms"
         );
@@ -137,11 +137,16 @@ fn announcements_follow_failures_late_and_drains_at_once() {
 }
 
 #[test]
-fn restarted_gateway_is_announced_after_announcement_delay() {
-    let events = format_events(&[(1, "drain", "gateway:1"), (2, "restart", "gateway:1")]);
-    let routes = create_plan("ecmp', announcement_delay = '3s", &events).routes;
-    let counts = [5 * SECOND - 1, 5 * SECOND].map(|time| routes.get_announced_gateways(time).len());
-    assert_eq!(counts, [3, 4]);
+fn restarted_gateway_is_announced_once_it_is_ready() {
+    let events = format_events(&[(1, "restart", "gateway:1")]);
+    let mut routes = create_plan("ecmp", &events).routes;
+    routes.require_readiness(1);
+    let count_gateways = |millis: u64| routes.iter_announced_gateways(millis * 1000).count();
+    assert_eq!([1999, 2000, 9000].map(count_gateways), [4, 3, 3]);
+    assert_eq!(routes.get_next_change(3 * SECOND), 3_100_000);
+    routes.record_readiness(0, 4 * SECOND);
+    assert_eq!([4099, 4100].map(count_gateways), [3, 4]);
+    assert_eq!(routes.get_next_change(4_050_000), 4_100_000);
 }
 
 #[test]
