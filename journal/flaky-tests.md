@@ -129,3 +129,15 @@ For a while the test accepted a reset, for a cause that was only inferred. The c
 | server | RST | 384.2 | 31.6 |
 
 So it is a limit of TCP, which `second_reset_of_a_rebooted_lwip_client_ends_its_own_connection_as_on_linux` forces for both servers. `lwip_client_that_reboots_before_its_delayed_ack_is_served` forces the unacknowledged greeting, lets only the first RST pass, and requires a whole session.
+
+## A gateway that was ready for one second
+
+`local_resolver_on_the_inner_address_needs_a_known_gateway` failed in CI while its fixture started the first gateway, so any test of `plain` could have failed there. The log shows the cause.
+A gateway that hears none of its configured peers and no endpoint is ready 2 s after its start, and isolated after 3 s. The fixture polled the status for `Ready`, missed that second, and started the second gateway only afterwards.
+It now also accepts the logged isolation. No assertion changed. A further wait until both gateways are ready failed 55 tests: the fixture's third configured peer never starts, so both stay the last resort until a backend registers.
+
+## SIGSTOP is asynchronous
+
+`overdue_handshake_releases_a_server_that_does_not_respond_to_a_later_connection` failed once in three CI runs, and in none of 150 runs alone. It stops `serve` so that no SYN-ACK can arrive while a client sends its SYN.
+But `kill` only wakes one thread, and the others run until that one has a core. The handshake can then complete, and the test waits for a reset that is not due. That cause is inferred from the code.
+`Process::send_signal` now returns from a SIGSTOP only when every thread has stopped, which holds for every test that pauses a process.

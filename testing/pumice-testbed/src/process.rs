@@ -113,6 +113,18 @@ impl Process {
     /// Sends `signal`, unless the process has exited.
     pub fn send_signal(&mut self, signal: Signal) {
         send_signal(&mut self.child, signal).unwrap();
+        if signal == Signal::STOP {
+            // The kernel wakes one thread, and the others keep running until that one gets a core.
+            wait_until("every thread has stopped", || !self.has_runnable_thread());
+        }
+    }
+
+    /// Whether a thread is running or in an interruptible sleep.
+    fn has_runnable_thread(&self) -> bool {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.child.id()));
+        (threads.into_iter().flatten().flatten())
+            .filter_map(|thread| std::fs::read_to_string(thread.path().join("status")).ok())
+            .any(|status| status.contains("State:\tR") || status.contains("State:\tS"))
     }
 
     /// Sends SIGKILL and waits for the exit.

@@ -166,8 +166,10 @@ impl Site {
             &format!("{PROGRAM} gateway --config {index}.toml"),
         );
         self.gateways.insert(index, process);
-        wait_until("the gateway is ready", || {
+        // Without an endpoint, a gateway that lacks a peer is ready for only 1 s, which polling can miss.
+        wait_until("the gateway is ready, or isolated after its start", || {
             self.fetch_status(index).state == GatewayState::Ready
+                || (self.gateways[&index].read_output()).contains("hears no endpoint and no peer")
         });
         self.update_routes();
     }
