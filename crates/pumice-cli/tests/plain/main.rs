@@ -24,6 +24,7 @@ mod programs;
 mod restarts;
 mod restored_sockets;
 mod serve_reconnects;
+mod site_guide;
 mod slow_server;
 #[path = "../tun/streams.rs"]
 #[allow(dead_code, reason = "the TUN agent's tests use the rest")]
