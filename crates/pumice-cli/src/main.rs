@@ -3,6 +3,8 @@
 mod closed_stdout;
 mod commands;
 mod logging;
+#[cfg(all(test, feature = "lab"))]
+mod reference;
 mod table;
 
 use std::process::ExitCode;

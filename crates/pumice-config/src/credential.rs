@@ -54,14 +54,23 @@ pub struct CredentialFile {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Document {
+    /// The format version, `1`.
     version: FormatVersion<1>,
+    /// The identifier, from 1 to 4,294,967,295. One process uses it at a time.
     endpoint_id: NonZero<u32>,
+    /// The inner IPv4 address.
     ipv4: Option<Ipv4Addr>,
+    /// The inner IPv6 address.
     ipv6: Option<Ipv6Addr>,
+    /// Up to 16 services that the endpoint may serve, or `"*"` for all. A client needs none.
     services: Vec<String>,
+    /// Authenticates the endpoint to gateways.
     endpoint_key: Option<SecretBytes<16>>,
+    /// Authenticates gateways to the endpoint.
     gateway_key: Option<SecretBytes<16>>,
+    /// In a group credential, the underlay prefix of the hosts that may use it.
     hosts: Option<IpNet>,
+    /// In a group credential, the key that replaces `endpoint_key` and `gateway_key`.
     group_key: Option<SecretBytes<16>>,
 }
 

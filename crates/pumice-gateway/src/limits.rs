@@ -21,13 +21,19 @@ const SOURCE_BUCKET_COUNT: usize = 1 << 18;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// The connections of the service, over all its backends and addresses.
+    /// The connections of a service over all its backends. It does not apply to outbound flows.
+    ///
+    /// The count comes from heartbeats, so a burst can exceed the limit for about a second. A handshake
+    /// counts once its client has proved its address.
     pub connections: Option<NonZeroU32>,
-    /// The connections of one source at one backend or outside server.
+    /// The connections of one source at each backend, or at the `via` of each route.
+    ///
+    /// A client that withholds its final ACKs can reach twice the limit, and a restarted TUN agent does not
+    /// count the flows that it restores. With `egress`, the host's block of ports is the limit instead.
     pub connections_per_source: Option<NonZeroU32>,
-    /// New connections a second, at each gateway.
+    /// SYNs a second at each gateway, with a burst of one second. Spoofed SYNs count too.
     pub rate: Option<NonZeroU32>,
-    /// New connections a second of one source, at each gateway.
+    /// SYNs a second of one source at each gateway. Sources share 262,144 buckets by a hash.
     pub rate_per_source: Option<NonZeroU32>,
 }
 

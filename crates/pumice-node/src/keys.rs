@@ -20,16 +20,31 @@ const FILE_COMMENT: &str = "\
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Document {
+    /// The format version, `1`.
     version: FormatVersion<1>,
+    /// 64 hexadecimal digits. Credentials, the key that seals backups and the key between gateways derive
+    /// from it.
     cluster_secret: SecretBytes<32>,
+    /// During a rotation, the secret that gateways accept but do not use yet.
     next_cluster_secret: Option<SecretBytes<32>>,
+    /// During a rotation, the former secret, which gateways still accept.
     previous_cluster_secret: Option<SecretBytes<32>>,
-    /// Absent while it equals `cluster_secret`.
+    /// After a rotation, the first cluster secret. Session identifiers and placement keep deriving from it.
+    ///
+    /// Default: `cluster_secret`
     hash_secret: Option<SecretBytes<32>>,
+    /// Written by `pumice key retire`. A reload ignores the keys of endpoints that have been silent for
+    /// this long.
     dead_endpoint_silence: Option<ConfigDuration>,
+    /// The entry of `sealing_keys` with which version 0.3 seals. `pumice key activate` removes this key,
+    /// and version 0.3 then refuses the file.
     sealing_key_id: Option<u16>,
+    /// The numbered keys of version 0.3, each an `id` and a `key`. They open its backups until a rotation
+    /// retires them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     sealing_keys: Vec<SealingKey>,
+    /// Retired keys, in the same form. They only let a gateway reset a device whose backend has ended, and
+    /// recover no flow.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     reset_only_keys: Vec<SealingKey>,
 }

@@ -13,57 +13,76 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Endpoint, HostAddress, StartError};
 
-/// The configuration of an endpoint. `docs/endpoints.md` describes the file.
+/// The configuration of an endpoint. Its doc comments become `docs/reference/configuration.md`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct EndpointConfig {
-    /// Data addresses of gateways. One that is running is enough to find the others.
+    /// Data addresses or DNS names of gateways. One running gateway is enough to find the others.
+    ///
+    /// Default: required
     pub gateways: Vec<HostAddress>,
-    /// The credential file of an inside endpoint. Without it the endpoint is outside. In a file,
-    /// it is relative to that file's directory.
+    /// The credential file of an inside endpoint. An endpoint without a credential is outside.
     pub credential: Option<PathBuf>,
-    /// The zone of an inside endpoint. It prefers that zone's gateways, and they prefer it.
+    /// The zone of an inside endpoint. The endpoint and that zone's gateways prefer each other.
     pub zone: Option<String>,
-    /// An address that routers spread over the gateways. An outside endpoint then sends its flows only
-    /// there. An inside endpoint always chooses gateways itself.
+    /// An address that routers spread over the gateways. An outside endpoint sends only there, and needs no
+    /// `gateways`. An inside endpoint ignores the key.
     pub anycast: Option<SocketAddr>,
-    /// The UDP address to bind. The default is a free port, on loopback if the gateways are there.
+    /// The UDP address to bind.
+    ///
+    /// Default: a free port, on loopback if all gateways are there
     pub bind: Option<SocketAddr>,
-    /// The inner source addresses of an outside endpoint, at most one for each IP version.
+    /// The source addresses of an outside endpoint, at most one for each IP version. They need not be
+    /// unique.
+    ///
+    /// Default: `192.0.0.8` and `100::8`
     pub inner_addresses: Vec<IpAddr>,
-    /// How long a flow's segments may go unanswered before it fails.
+    /// How long a connection or a handshake may go unanswered before it fails.
+    ///
+    /// Behind a queue of over 2 s, a peer that answers has twice as long to acknowledge new data.
     pub user_timeout: ConfigDuration,
-    /// How long a flow may be silent before its peer is probed.
+    /// How long a connection may be silent before its peer is probed.
     pub keepalive_interval: ConfigDuration,
-    /// How often a device that is behind a NAT refreshes its mapping while its flows are idle. The
-    /// default is just below the shortest common NAT timeout. With 0 it sends nothing, and a server's
-    /// push then fails once the mapping has expired.
+    /// How often an idle device behind a NAT refreshes its mapping. With `"0s"` it sends nothing, so a push
+    /// fails once the mapping has expired.
+    // The default is just below the shortest common NAT timeout.
     pub nat_keepalive_interval: ConfigDuration,
-    /// Whether a device sends those keepalives even if its address is not translated. It is off because
-    /// they cost 8 MB a month. Turn it on behind a stateful firewall, if servers push. See `journal/nat.md`.
+    /// Whether a device sends NAT keepalives although its address is not translated. Turn it on behind a
+    /// stateful firewall if servers push.
+    // It is off because the keepalives cost 8 MB a month. See `journal/nat.md`.
     pub assume_nat: bool,
-    /// The time between DNS lookups of the names in `gateways`.
+    /// The time between DNS lookups of the names in `gateways`. A name that fails keeps its last addresses.
+    ///
+    /// An outside endpoint skips the lookups until a gateway times out or a seed leaves the list. A failing
+    /// name delays the start by at most 0.5 s if another address is known.
     pub resolve_interval: ConfigDuration,
-    /// How often an outside endpoint asks one gateway whether the list of gateways has changed, while it is idle.
-    /// The default is 3 min, or 1 h behind a NAT.
+    /// How often an idle outside endpoint asks a gateway for the list of gateways. An inside endpoint
+    /// learns the list from its heartbeats.
+    ///
+    /// Default: 3 min, or 1 h behind a NAT
     pub refresh_interval: Option<ConfigDuration>,
-    /// The largest underlay IP packet that reaches every gateway unfragmented.
+    /// The largest underlay IP packet, from 1,280 to 9,000 bytes. A flow uses the lowest value of both ends
+    /// and the gateway.
     pub path_mtu: u16,
-    /// The longest time to poll for the next datagram instead of sleeping. The endpoint polls only
-    /// while nearly all gaps are shorter, which takes its wake-ups out of a round trip and keeps a
-    /// core busy. The `pumice` commands default to 500 µs. In the library it is off, since it would
-    /// spin the program's own runtime; set it where latency matters and a core is spare. See
-    /// `journal/adaptive-polling.md`.
+    /// How long to poll for the next datagram before sleeping. Polling shortens a fast exchange and keeps a
+    /// core busy.
+    ///
+    /// Default: `"500us"`; in the library `"0s"`
+    // In the library it would spin the program's own runtime; set it where latency matters and a core is
+    // spare. See `journal/adaptive-polling.md`.
     pub busy_poll: Option<ConfigDuration>,
-    /// Whether a flow's backup goes with its retransmissions and with its first segment after 1 s
-    /// of silence. A gateway that lacks the flow then needs no query, which saves one round trip to
-    /// the inside endpoint. It is off because that round trip is usually short, while each such
-    /// segment grows by about 100 bytes and bypasses the XDP path. Turn it on where inside
-    /// endpoints are far from the gateways. See `journal/carrying-the-backup.md`.
+    /// Whether a flow's backup accompanies its retransmissions and its first segment after 1 s of silence,
+    /// which saves the gateway a query.
+    ///
+    /// Each such segment grows by about 100 bytes. Turn it on where inside endpoints are tens of
+    /// milliseconds from the gateways.
+    // It is off because that round trip is usually short. See `journal/carrying-the-backup.md`.
     pub attach_backup: bool,
-    /// The most flows at one time. Further connections are refused.
+    /// The most flows at one time. Further connections are refused. A handshake whose client has not proved
+    /// its address counts for at most 1 s.
     pub max_flows: usize,
-    /// The most memory for TCP buffers, beyond 16 KiB for each direction of a connection.
+    /// Memory for the buffers of the built-in TCP, beyond 16 KiB for each direction of a connection.
+    /// Connections slow down near the limit.
     pub max_buffer_bytes: usize,
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use pumice::{AgentState, Endpoint, FlowError, Statistics, Status};
 use pumice_gateway::{get_refusal_label, get_reset_label};
-use pumice_node::admin::{AdminServer, AdminToken, Scrape};
+use pumice_node::admin::{AdminServer, AdminToken, MetricGroup, Scrape};
 use pumice_node::config::AdminAddress;
 
 use crate::ArgumentError;
@@ -54,7 +54,7 @@ impl MetricsArguments {
 }
 
 fn build_scrape((status, statistics): (Status, Statistics)) -> Scrape {
-    let (mut scrape, counters) = (Scrape::new(find_help), status.counters);
+    let (mut scrape, counters) = (Scrape::new(ENDPOINT_METRICS), status.counters);
     for (name, value) in [
         (
             "agent_ready",
@@ -138,26 +138,28 @@ fn build_scrape((status, statistics): (Status, Statistics)) -> Scrape {
     scrape
 }
 
-fn find_help(name: &str) -> &'static str {
-    match name {
-        "agent_connections" => "Handshakes begun, by the acceptor's inner address.",
-        "agent_datagrams" => "UDP and ICMP packets, by what became of them.",
-        "agent_drops" => "Frames and segments dropped, by reason.",
-        "agent_flows" => "Flows that have not ended.",
-        "agent_gateways" => "Known gateways.",
-        "agent_udp_opens" => "Clients' UDP flows with affinity that have opened here.",
-        "agent_udp_yields" => "Those that have ended because their former backend has returned.",
-        "agent_mappings" => "Outbound flows of UDP and ping.",
-        "agent_migrations" => "Proofs of a new underlay address.",
-        "agent_moves" => "Unanswered flows that left a gateway.",
-        "agent_ready" => "1 while the cluster serves this endpoint.",
-        "agent_received_bytes" => "TCP payload received, with duplicates.",
-        "agent_received_resets" => "RSTs from the peer's TCP.",
-        "agent_refusals" => "Connections of this endpoint that were refused, by reason.",
-        "agent_rejections" => "SYNs that this endpoint rejected, other than for a conflict.",
-        "agent_resends" => "Segments repeated ahead of TCP's own timer.",
-        "agent_resets" => "Flows that a gateway reset or that timed out, by reason.",
-        "agent_sent_bytes" => "TCP payload sent, with retransmissions.",
-        _ => "Segments through a gateway that had no answer in time.",
-    }
-}
+/// Every metric that an endpoint can report. They become part of `docs/reference/metrics.md`.
+#[rustfmt::skip]
+pub const ENDPOINT_METRICS: &[MetricGroup] = &[
+    MetricGroup { title: "Endpoints", metrics: &[
+        ("agent_ready", "1 while the cluster serves this endpoint."),
+        ("agent_gateways", "Known gateways."),
+        ("agent_flows", "Flows that have not ended."),
+        ("agent_connections_total{service}", "Handshakes begun."),
+        ("agent_sent_bytes_total{service}", "TCP payload sent, with retransmissions."),
+        ("agent_received_bytes_total{service}", "TCP payload received, with duplicates."),
+        ("agent_received_resets_total{service}", "RSTs from the peer's TCP."),
+        ("agent_refusals_total{service,reason}", "Connections of this endpoint that were refused."),
+        ("agent_resets_total{service,reason}", "Flows that a gateway reset or that timed out."),
+        ("agent_rejections_total", "SYNs that this endpoint rejected, other than for a conflict of tuples."),
+        ("agent_resends_total", "Segments repeated ahead of TCP's own timer."),
+        ("agent_timeouts_total{gateway}", "Segments through a gateway that had no answer in time."),
+        ("agent_moves_total{gateway}", "Unanswered flows that left a gateway."),
+        ("agent_migrations_total", "Proofs of a new underlay address."),
+        ("agent_drops_total{reason}", "Frames and segments dropped."),
+        ("agent_mappings", "Outbound flows of UDP and ping."),
+        ("agent_datagrams_total{result}", "UDP and ICMP packets: `sent`, `delivered`, `filtered` (no mapping), `unmapped` (late reply or unlisted protocol), `refused` (no rule), `exhausted` (no port) or `incomplete`."),
+        ("agent_udp_opens_total", "UDP flows with affinity that clients have opened here."),
+        ("agent_udp_yields_total", "UDP flows that have returned to their former backend."),
+    ] },
+];

@@ -14,8 +14,8 @@ use crate::table::{escape_controls, format_list};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Declares the present processes dead, at every gateway. The flows of an evicted endpoint are reset at
-once. A process that was only paused or cut off exits when it returns, and a new one starts normally.
+The order reaches every gateway, and applies to the present processes only.
+A process that was only paused or cut off exits when it returns, and a new one starts normally.
 The exit status is 2 if the order is refused, and 1 if a running gateway has not acknowledged it.
 
 Examples:

@@ -7,7 +7,7 @@ mod config;
 mod connect;
 mod credential;
 mod endpoint_arguments;
-mod endpoint_metrics;
+pub mod endpoint_metrics;
 mod endpoint_runtime;
 mod evict;
 mod explain;
@@ -69,7 +69,7 @@ pub enum Command {
     Reload(reload::Arguments),
     /// Declare an endpoint, a gateway or a zone dead, so that its flows are reset at once
     Evict(evict::Arguments),
-    /// Rotate the key that seals backups
+    /// Rotate the cluster secret
     #[command(subcommand)]
     Key(key::Command),
     /// Manage the credentials of inside endpoints

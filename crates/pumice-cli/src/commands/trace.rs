@@ -14,8 +14,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Prints each decision of any gateway about the address: placed, connected, recovered, refused, redirected,
-reset or dropped, with its reason. The packets that an established flow forwards are not printed.
+A decision is one of placed, connected, recovered, refused, redirected,
+reset and dropped, and has a reason. The packets that an established flow forwards are not printed.
 
 Examples:
   pumice trace --config gateway.toml --client 198.51.100.7

@@ -24,7 +24,7 @@ gateways: connections carry on, and the gateway is restarted empty.
 Example:
   pumice up --gateways 3")]
 pub struct Arguments {
-    /// The number of gateway processes
+    /// The number of gateway processes, up to 64
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=64))]
     gateways: u8,
     /// A new or empty directory for keys, configurations and logs [default: a temporary one]

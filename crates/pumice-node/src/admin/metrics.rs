@@ -14,7 +14,7 @@ use axum::extract::State;
 use pumice_wire::DERIVED_KEY_ID;
 use pumice_wire::{GatewayState, ServiceId};
 
-use self::descriptions::find_help;
+pub use self::descriptions::GATEWAY_METRICS;
 use super::cluster::collect_cluster;
 use super::cluster_status::ClusterStatus;
 use super::error::ApiError;
@@ -34,7 +34,7 @@ pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Scrape,
     let offer_counts = node
         .call_workers(|state| Vec::from_iter(state.worker.iter_offer_counts()))
         .await?;
-    let mut scrape = Scrape::new(find_help);
+    let mut scrape = Scrape::new(GATEWAY_METRICS);
     scrape.recovery_latencies = node
         .call_workers(|state| state.worker.get_recovery_latency().clone())
         .await?;

@@ -1,4 +1,4 @@
-//! The admin HTTP API and its client. `docs/monitoring.md` describes each route.
+//! The admin HTTP API and its client. `docs/reference/api.md` describes each route.
 
 mod access;
 mod client;
@@ -27,8 +27,9 @@ pub use eviction::{EvictionOutcome, EvictionRequest};
 pub use explain::{ExplainQuery, Explanation, Outcome};
 pub use flows::{FlowEntry, FlowPage, FlowQuery};
 pub use held_flows::{CloseOutcome, MAX_CLOSE_REQUEST_LENGTH};
+pub use metrics::GATEWAY_METRICS;
 pub use port_owner::PortOwner;
-pub use scrape::Scrape;
+pub use scrape::{MetricGroup, Scrape};
 pub use server::AdminServer;
 pub(crate) use trace::answer_trace_requests;
 pub use trace::{TraceEntry, TracePage, TraceRequest};

@@ -21,10 +21,19 @@ const LATENCY_BOUNDS_MICROS: [u64; 13] = [
 ];
 type Labels = Vec<(&'static str, String)>;
 
+/// The descriptions of related metrics.
+#[derive(Debug)]
+pub struct MetricGroup {
+    /// Their heading in the reference.
+    pub title: &'static str,
+    /// Each series without the prefix `pumice_`, such as `drops_total{reason}`, and its help text.
+    pub metrics: &'static [(&'static str, &'static str)],
+}
+
 /// Metrics by name, without the prefix `pumice_`. No label value may need escaping.
 #[derive(Debug)]
 pub struct Scrape {
-    find_help: fn(&str) -> &'static str,
+    groups: &'static [MetricGroup],
     counters: BTreeMap<String, Vec<(Labels, f64)>>,
     gauges: BTreeMap<String, Vec<(Labels, f64)>>,
     /// One for each worker, in microseconds.
@@ -32,10 +41,10 @@ pub struct Scrape {
 }
 
 impl Scrape {
-    /// `find_help` gives the description of each metric.
-    pub fn new(find_help: fn(&str) -> &'static str) -> Self {
+    /// `groups` must describe every metric that is added.
+    pub fn new(groups: &'static [MetricGroup]) -> Self {
         Self {
-            find_help,
+            groups,
             counters: BTreeMap::new(),
             gauges: BTreeMap::new(),
             recovery_latencies: Vec::new(),
@@ -68,6 +77,22 @@ impl Scrape {
             .push((labels.into(), value));
     }
 
+    fn find_help<'a>(
+        &self,
+        name: &str,
+        suffix: &str,
+        labels: impl Iterator<Item = &'a str>,
+    ) -> &'static str {
+        let series = match Vec::from_iter(labels).join(",").as_str() {
+            "" => format!("{name}{suffix}"),
+            labels => format!("{name}{suffix}{{{labels}}}"),
+        };
+        let mut metrics = self.groups.iter().flat_map(|group| group.metrics);
+        let description = metrics.find(|(described, _)| *described == series);
+        debug_assert!(description.is_some(), "no `MetricGroup` describes {series}");
+        description.map_or("", |(_, help)| help)
+    }
+
     fn encode_recovery_latency(&self, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
         if self.recovery_latencies.is_empty() {
             return Ok(());
@@ -86,20 +111,21 @@ impl Scrape {
             count += histogram.len();
         }
         let name = "recovery_latency_seconds";
-        (encoder.encode_descriptor(name, (self.find_help)(name), None, MetricType::Histogram)?)
+        let help = self.find_help(name, "_bucket", ["le"].into_iter());
+        (encoder.encode_descriptor(name, help, None, MetricType::Histogram)?)
             .encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)
     }
 }
 
 impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        for (families, metric_type) in [
-            (&self.counters, MetricType::Counter),
-            (&self.gauges, MetricType::Gauge),
+        for (families, metric_type, suffix) in [
+            (&self.counters, MetricType::Counter, "_total"),
+            (&self.gauges, MetricType::Gauge, ""),
         ] {
             for (name, series) in families {
-                let mut family =
-                    encoder.encode_descriptor(name, (self.find_help)(name), None, metric_type)?;
+                let help = self.find_help(name, suffix, series[0].0.iter().map(|label| label.0));
+                let mut family = encoder.encode_descriptor(name, help, None, metric_type)?;
                 for (labels, value) in series {
                     let mut metric = family.encode_family(labels)?;
                     match metric_type {

@@ -16,23 +16,35 @@ use super::{Prefix, is_default};
 pub struct EgressConfig {
     /// The inner addresses of the hosts.
     pub inner: PrefixList,
-    /// The real addresses that they share.
+    /// The real addresses that the hosts share, of the same IP version. The public prefixes of two rules
+    /// must not overlap.
     pub public: PrefixList,
-    /// The ports used on each address.
+    /// The ports of each public address, from which each host gets a block.
     #[serde(default = "EgressConfig::get_default_ports")]
     pub ports: PortRange,
-    /// The size of each host's block.
+    /// The size of each block, at least 16.
+    ///
+    /// Without this key, a rule with one prefix each in `inner` and `public` divides all ports equally. A
+    /// rule with a list uses 1,024, halved until the new hosts take at most half of the free blocks.
+    ///
+    /// Default: see below
     #[serde(default, skip_serializing_if = "is_default")]
     pub ports_per_host: Option<u16>,
-    /// If present, the only servers that the rule reaches.
+    /// The only servers that the rule reaches: prefixes with an optional port or range, such as
+    /// `"198.51.100.0/24:443"` or `"[2001:db8::/32]:8000-8099"`.
+    ///
+    /// Default: any
     pub destinations: Option<Vec<DestinationConfig>>,
-    /// Whether the rule keeps its flows but opens no more.
+    /// Whether the rule keeps its flows but opens no new ones.
     #[serde(default)]
     pub draining: bool,
-    /// Whether no later rule takes its flows while it drains.
+    /// Whether the rule refuses new flows while it drains. Otherwise a later rule takes them, with another
+    /// public address.
     #[serde(default, skip_serializing_if = "is_default")]
     pub exclusive: bool,
-    /// If present, the protocols that the rule carries instead of only TCP.
+    /// What the rule carries: any of `"tcp"`, `"udp"` and `"icmp"`.
+    ///
+    /// Default: `["tcp"]`
     #[serde(default, skip_serializing_if = "is_default")]
     pub protocols: Option<Vec<ProtocolName>>,
 }

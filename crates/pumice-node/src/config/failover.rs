@@ -25,12 +25,14 @@ const MAX_FLOATING_ADDRESS_COUNT: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AnnounceConfig {
-    /// The number of the kernel's routing table.
+    /// The number of the kernel routing table.
     pub table: u32,
-    /// If present, these replace the service, egress and anycast addresses.
+    /// What to announce. Packets for unused addresses of these prefixes are not forwarded.
+    ///
+    /// Default: `anycast`, and with `[plain]` the service and egress addresses
     #[serde(deserialize_with = "deserialize_prefixes")]
     pub prefixes: Option<Vec<Prefix>>,
-    /// The routes are withdrawn when the gateway's process has not run for this long.
+    /// The routes are withdrawn when the gateway's process has not run for this long, from 30 ms to 60 s.
     pub timeout: ConfigDuration,
 }
 
@@ -66,10 +68,13 @@ pub fn check_routing_table(table: u32) -> Result<u32, String> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FloatingConfig {
-    /// If present, these float instead of the service and egress addresses.
+    /// Unused addresses in a subnet of the host, which float as next hops of the router.
+    ///
+    /// Default: the service and egress addresses in a subnet of the host
     #[serde(deserialize_with = "deserialize_prefixes")]
     pub next_hops: Option<Vec<Prefix>>,
-    /// The other gateways take over when they have not heard this one for this long.
+    /// The other gateways take over when they have not heard this gateway for this long, from 30 ms to 60
+    /// s.
     pub timeout: ConfigDuration,
 }
 

@@ -1,4 +1,6 @@
-//! The gateway's configuration file. `docs/configuration.md` describes each key.
+//! The gateway's configuration file.
+//!
+//! The fields' doc comments become `docs/reference/configuration.md`.
 
 mod addresses;
 mod admin_token;
@@ -45,69 +47,97 @@ pub const CONFIG_TEMPLATE: &str = include_str!("template.toml");
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeConfig {
-    /// The data address, which identifies this gateway and is the source of all that it forwards.
+    /// The UDP data address, which identifies the gateway: one specific IP address that inside endpoints
+    /// reach without translation. Port 0 picks a free port.
     pub listen: SocketAddr,
-    /// The control address. See [`get_control_address`](Self::get_control_address).
+    /// The UDP address for gossip. Only other gateways need to reach it.
+    ///
+    /// Default: the port after `listen`
     pub control: Option<SocketAddr>,
-    /// Where outside endpoints reach `listen`, if a one-to-one NAT translates it.
+    /// The address at which outside endpoints reach `listen` through a one-to-one NAT.
+    ///
+    /// Default: `listen`
     pub advertise: Option<SocketAddr>,
-    /// An address that all gateways share. Outside endpoints that send to it are answered from it.
+    /// A UDP address of this host that routers spread over all gateways. Outside endpoints that send to it
+    /// are answered from it.
     pub anycast: Option<SocketAddr>,
-    /// Whether this gateway wakes an idle device behind a NAT from the address of its dead gateway.
+    /// Whether to wake an idle device behind a NAT by sending from the address of its dead gateway. Needs
+    /// `CAP_NET_RAW`.
     pub wake_from_peer_address: bool,
     /// The zone whose backends this gateway prefers.
     pub zone: Option<String>,
-    /// Where the admin API listens. Without it there is no admin API.
+    /// Where the admin API listens: `IP:PORT`, or `unix:PATH` for a socket with mode 0600. `pumice init`
+    /// writes `"127.0.0.1:7402"`.
     pub admin: Option<AdminAddress>,
-    /// A file with the bearer token that admin requests must carry.
+    /// A file (mode 0600 or 0640) with the bearer token of the admin API. Required unless `admin` is a
+    /// loopback address or a Unix socket.
     pub admin_token_file: Option<PathBuf>,
-    /// A file with a second token, which allows only requests that change nothing.
+    /// A file with a second token that allows only `GET` requests, for monitoring. Needs
+    /// `admin_token_file`.
     pub admin_read_token_file: Option<PathBuf>,
-    /// Control addresses of gateways to join through. This gateway's own is ignored.
+    /// Control addresses of up to 4,096 gateways to join through. One running peer is enough, and the
+    /// gateway's own address is ignored.
     pub peers: Vec<SocketAddr>,
-    /// The number of forwarding threads.
+    /// The number of forwarding threads, from 1 to 255. Control traffic has one more thread.
     pub workers: usize,
-    /// The cluster's key file. In a file, it is relative to that file's directory.
+    /// The cluster's key file.
     pub key_file: PathBuf,
-    /// Where the cluster configuration is saved. Without it, a start relies on peers, endpoints and the file.
+    /// Where the gateway saves the cluster configuration and the evictions. Each gateway needs its own
+    /// directory.
+    ///
+    /// Default: the value of `--default-state-directory`
     pub state_directory: Option<PathBuf>,
-    /// The largest underlay IP packet that reaches every endpoint unfragmented.
+    /// The largest underlay IP packet that reaches every endpoint unfragmented, from 1,280 to 9,000 bytes.
     pub path_mtu: u16,
-    /// The longest time that a worker polls for the next datagram instead of sleeping, while nearly
-    /// all gaps are shorter. It takes two wake-ups out of a round trip. A worker with many active
-    /// peers never polls, so that its CPU time shows its load, and nor does one with `xdp.raw_receive`.
-    /// See `journal/adaptive-polling.md`.
+    /// How long a worker polls for the next datagram before it sleeps. Polling lowers latency and keeps a
+    /// core busy.
+    ///
+    /// A worker polls only while it has fewer than 8 active peers, and never with `xdp.raw_receive`.
+    // A worker with many peers does not poll, so that its CPU time shows its load. See `journal/adaptive-
+    // polling.md`.
     pub busy_poll: ConfigDuration,
-    /// The longest that a worker with many active peers lets datagrams collect.
+    /// The longest time for which a worker with 8 or more active inside endpoints lets datagrams collect.
+    /// `"0s"` turns the delay off.
+    ///
+    /// The delay saves about a third of the CPU time under load, and lengthens an exchange between inside
+    /// endpoints.
     pub max_batch_delay: ConfigDuration,
-    /// The longest time from SIGTERM to exit.
+    /// The longest time from SIGTERM to exit, up to 24 h.
     pub drain_timeout: ConfigDuration,
-    /// A drain ends after this long without flow traffic. The default exceeds the usual heartbeat
-    /// period, so that idle inside endpoints have also learnt of the drain.
+    /// A drain ends early when no flow has sent through the gateway for this long, up to 24 h.
+    ///
+    /// Default: `"1500ms"`
+    // The default exceeds the usual heartbeat period, so that idle inside endpoints have also learnt of
+    // the drain.
     pub drain_quiet_period: ConfigDuration,
-    /// Endpoint identifiers whose credentials are refused.
+    /// Identifiers of endpoints whose credentials are refused.
     pub revoked_endpoints: Vec<u32>,
-    /// Identifiers of backends that keep their flows but get no new ones.
+    /// Identifiers of backends, or of groups, that keep their flows but get no new ones.
     pub drained_endpoints: Vec<u32>,
-    /// The session cache.
+    /// The cache of flows. Eviction never ends a flow, because the next packet recovers it.
     pub cache: CacheConfig,
-    /// The flow log. Without it there is none.
+    /// With this table, the gateway records who held each public address and port.
     pub flow_log: Option<FlowLogConfig>,
-    /// Peers without an agent. Without it there are none.
+    /// With this table, even an empty one, the gateway serves peers without an agent. UDP services and
+    /// egress rules need it.
     pub plain: Option<PlainConfig>,
-    /// Failover through a routing daemon.
+    /// With this table, the gateway keeps its prefixes in a kernel routing table, which a BGP daemon
+    /// exports.
     pub announce: Option<AnnounceConfig>,
-    /// Failover through ARP and neighbour discovery.
+    /// With this table, the gateways of one link share addresses through ARP and IPv6 neighbour discovery.
     pub floating: Option<FloatingConfig>,
-    /// In-kernel forwarding.
+    /// Forwarding in the network driver. The program must be built with the cargo feature `xdp`, as the
+    /// Debian package is.
     pub xdp: XdpConfig,
-    /// The source addresses and ports of translated flows.
+    /// The source addresses and ports that gateways give to flows between agents.
     pub public: PublicPoolConfig,
-    /// The load-balanced addresses.
+    /// Each entry is a load-balanced address. Backends are not listed, because each registers itself with
+    /// its credential.
     pub services: Vec<ServiceConfig>,
-    /// Where outside servers are.
+    /// Each entry names an outside server that runs an agent. The longest matching prefix wins.
     pub routes: Vec<RouteConfig>,
-    /// The public addresses of flows to plain servers.
+    /// Each entry gives inside hosts public addresses toward plain servers. A new flow uses the first rule
+    /// that matches and is not draining.
     pub egress: Vec<EgressConfig>,
     /// Limits on the flows of `routes` and `egress`.
     pub outbound_limits: Limits,
@@ -117,9 +147,9 @@ pub struct NodeConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CacheConfig {
-    /// The most cached sessions, over all workers.
+    /// The most cached flows over all workers, up to 1,000,000,000.
     pub capacity: usize,
-    /// How long a session stays cached without a packet.
+    /// How long a flow stays cached without a packet, from 1 ms to 24 h.
     pub idle_timeout: ConfigDuration,
 }
 
@@ -127,20 +157,26 @@ pub struct CacheConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FlowLogConfig {
-    /// Where the files go. In a file, it is relative to that file's directory.
+    /// Where the files are written.
     pub directory: PathBuf,
-    /// Whether a record reaches the disk before its SYN-ACK is forwarded, so that it survives a
-    /// power loss and not only a kill. It is off because the worker's other packets wait for the
-    /// disk too. Turn it on where the log is a legal duty; `journal/flow-log.md` has the cost.
+    /// Whether each record reaches the disk before its connection is established, so that the record
+    /// survives a power loss.
+    ///
+    /// The worker's other packets then wait for the disk too. Turn it on where the log is a legal duty.
+    // `journal/flow-log.md` has the cost.
     #[serde(default)]
     pub sync: bool,
-    /// A file is deleted this long after its last record.
+    /// A file is deleted this long after its last record. At least `"1d"`.
+    ///
+    /// Write months as `months`. An ambiguous unit, as in `"1y 6M"`, is read as months with a warning.
+    ///
+    /// Default: `"90d"`
     #[serde(
         default = "FlowLogConfig::get_default_max_age",
         deserialize_with = "pumice_config::deserialize_long_duration"
     )]
     pub max_age: ConfigDuration,
-    /// The oldest files are deleted to keep the directory below this, whatever their age.
+    /// The oldest files are deleted to keep the directory below this size. At least `"1MiB"`.
     #[serde(default = "FlowLogConfig::get_default_max_size")]
     pub max_size: ConfigSize,
 }
@@ -170,9 +206,13 @@ impl FlowLogConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PublicPoolConfig {
-    /// Inner addresses. Every address of a prefix is used.
+    /// The inner source addresses, at most 65,536. Every address of a prefix is used.
+    ///
+    /// Each IP version of a service or route needs an address. A public service with `[plain]` works
+    /// without one, but then refuses agents. All outbound flows of a host use one address until it has no
+    /// port left for a destination.
     pub addresses: Vec<Prefix>,
-    /// The ports used on each address.
+    /// The source ports used on each address.
     pub ports: PortRange,
 }
 
@@ -180,61 +220,99 @@ pub struct PublicPoolConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ServiceConfig {
-    /// The name that credentials use. Entries with one name share their backends.
+    /// 1 to 63 ASCII letters, digits, `-`, `_` or `.`, in any letter case. Entries with the same name share
+    /// their backends.
+    ///
+    /// Entries with the same name must not contradict each other in `algorithm`, `slow_start`, `fail_open`
+    /// or `holder_timeout`.
     pub name: String,
-    /// The inner address (VIP) and port that clients connect to.
+    /// The address and port that clients connect to.
+    ///
+    /// Default: required without `ports`
     #[serde(
         default = "get_absent_address",
         skip_serializing_if = "is_absent_address"
     )]
     pub address: SocketAddr,
-    /// With `ports`, it replaces `address` and `protocol`.
+    /// Several addresses. Together with `ports`, this key replaces `address` and `protocol`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub addresses: Vec<std::net::IpAddr>,
-    /// Each is a service of its own on all of `addresses`, named `NAME:PORT` or `NAME:udp/PORT`.
+    /// Ports and ranges, such as `[443, "8883-8885", "udp/443"]`. Each port is a separate service on all of
+    /// `addresses`.
+    ///
+    /// These services are named `NAME:443` or `NAME:udp/443`, and each has its own backends, health and
+    /// limits. A credential for `NAME` allows them all.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ports: Vec<pumice_config::ServicePorts>,
-    /// TCP or UDP. One address may have a service of each, under two names.
+    /// `"tcp"` or `"udp"`. One address and port can have a service of each protocol, under two names.
+    ///
+    /// Default: `"tcp"`
     #[serde(
         default,
         deserialize_with = "pumice_config::deserialize_ignoring_case",
         skip_serializing_if = "is_default"
     )]
     pub protocol: pumice_wire::Protocol,
-    /// What keeps a UDP client's datagrams at one backend. The default is the tuple.
+    /// What keeps a UDP client at its backend: `"tuple"` (address and port), `"dtls"` or `"quic"` (also the
+    /// connection id), or `"none"`.
+    ///
+    /// Default: `"tuple"`
     #[serde(
         default,
         deserialize_with = "deserialize_option_ignoring_case",
         skip_serializing_if = "is_default"
     )]
     pub affinity: Option<pumice_gateway::Affinity>,
-    /// How long a UDP flow with affinity lasts without a datagram.
+    /// How long a UDP flow with affinity lasts without a datagram, in whole seconds up to 7 days. A change
+    /// applies to new flows.
+    ///
+    /// Default: `"5m"`
     #[serde(default, skip_serializing_if = "is_default")]
     pub idle_timeout: Option<ConfigDuration>,
-    /// With the affinity `dtls` or `quic`: how many leading bytes tell the servers' connection ids apart.
+    /// With `"dtls"` or `"quic"`: how many leading bytes distinguish the servers' connection ids, from 4 to
+    /// 16. A change makes backends learn each id again.
     #[serde(default, skip_serializing_if = "is_default")]
     pub connection_id_length: Option<u8>,
-    /// Instead of that: the bytes of those ids that are their backend's endpoint identifier.
+    /// Replaces `connection_id_length`. `{ offset = 1, length = 2 }` names the 1 to 4 big-endian bytes
+    /// that are the backend's endpoint identifier.
     #[serde(default, skip_serializing_if = "is_default")]
     pub server_id: Option<pumice_gateway::ServerIdField>,
-    /// Who may connect to `address`. Without it, only inside endpoints may, and loading warns.
+    /// Who may open a connection: `"inside"` (endpoints with a credential) or `"public"` (anyone). Pumice
+    /// warns if the key is missing.
+    ///
+    /// Default: `"inside"`
     #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
     pub access: Option<Access>,
-    /// If present, only these may connect: outside clients by the address that their packets come
-    /// from, and inside endpoints by their inner address.
+    /// Only clients in these prefixes may open a connection.
+    ///
+    /// An outside client is matched by the source of its packets, and an inside endpoint by its inner
+    /// address. An IPv4-mapped prefix stands for its IPv4 form.
+    ///
+    /// Default: any
     pub allowed_sources: Option<Vec<Prefix>>,
-    /// Limits on the connections to `address`.
+    /// Limits on the connections to this service.
     #[serde(default, skip_serializing_if = "is_default")]
     pub limits: Limits,
-    /// How backends are picked. It applies to every entry with this name.
+    /// How a backend is picked: `"consistent-hash"`, `"least-connections"` or `"source-affinity"`.
+    ///
+    /// Default: `"consistent-hash"`
     #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
     pub algorithm: Option<Algorithm>,
-    /// The time in which a new backend reaches its weight. It applies to every entry with this name.
+    /// The time in which the weight of a new or recovered backend rises from 0, up to 24 h.
+    ///
+    /// Default: `"0s"`
     pub slow_start: Option<ConfigDuration>,
-    /// Whether unhealthy backends get connections while none is healthy, which is the default. It
-    /// applies to every entry with this name.
+    /// Whether unhealthy backends get connections while no backend is healthy. Turn it off where the health
+    /// check selects a role, such as a database primary.
+    ///
+    /// Default: `true`
     pub fail_open: Option<bool>,
-    /// Replaces `plain.holder_timeout` for this service. It applies to every entry with this name.
+    /// Replaces `plain.holder_timeout` for this service.
+    ///
+    /// A short timeout resets the clients of a dead backend sooner, but also the clients of a backend that
+    /// is paused or cut off for that long.
+    ///
+    /// Default: `plain.holder_timeout`
     pub holder_timeout: Option<ConfigDuration>,
 }
 
@@ -309,7 +387,7 @@ impl ServiceConfig {
 pub struct RouteConfig {
     /// Inner addresses of outside servers.
     pub prefix: Prefix,
-    /// The underlay address of the endpoint that serves them.
+    /// The UDP address of the outside endpoint that serves the prefix.
     pub via: SocketAddr,
 }
 

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 pub struct PlainConfig {
     /// The TUN device to which the gateway routes its service and egress addresses.
     pub device: String,
-    /// How long an endpoint that no gateway hears may still hold flows, so that they are not reset.
+    /// How long the plain flows of an endpoint that no gateway hears are spared a reset, from 1 s to 24 h.
+    ///
+    /// Keep it equal to the endpoints' `user_timeout`.
     pub holder_timeout: ConfigDuration,
 }
 

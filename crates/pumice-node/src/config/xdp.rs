@@ -6,26 +6,38 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct XdpConfig {
-    /// The interfaces on which the program receives and sends. Without any, it is off.
+    /// The Ethernet interfaces on which the program receives and sends. An empty list turns XDP off.
     pub interfaces: Vec<String>,
-    /// Whether the program runs in the kernel's stack instead of the driver. That works on every
-    /// interface but saves less (`journal/xdp.md`), so turn it on only if the driver lacks XDP.
+    /// Whether the program runs in the kernel's stack instead of the driver. This saves less, so use it
+    /// only if the driver lacks XDP.
+    // `journal/xdp.md` has the figures.
     pub generic: bool,
-    /// Hash buckets of 4 bytes, for flows whose inner and underlay addresses are all IPv4.
-    /// Lookups slow down with more flows than this, and the program takes at most four times as many.
+    /// Hash buckets of 4 bytes for flows whose addresses are all IPv4, up to 32,000,000.
+    ///
+    /// Set it to at least the expected flows. Lookups slow down beyond that, and the program takes at most
+    /// four times as many.
     pub ipv4_capacity: u32,
-    /// The same, for all other flows.
+    /// Hash buckets of 4 bytes for all other flows, up to 32,000,000.
     pub ipv6_capacity: u32,
-    /// The UDP flows with affinity whose holders a gateway with `[plain]` caches, at 16 bytes each.
+    /// With `[plain]`, the cache entries for UDP flows with affinity, at 16 bytes each. It replaces
+    /// `cache.capacity` for those flows.
+    ///
+    /// Set it to twice the expected flows, or to 1 without such a service.
     pub udp_capacity: u32,
-    /// The inside endpoints that the program's directory is sized for, at 352 bytes each. Beyond
-    /// twice as many, the workers forward a growing share of them.
+    /// The inside endpoints that the program's directory is sized for, at 352 bytes each, up to 1,000,000.
+    ///
+    /// Beyond twice as many endpoints, the workers forward for a growing share of them.
     pub endpoint_capacity: u32,
-    /// Whether endpoints are asked not to bundle packets, since a bundle goes to a worker.
+    /// Whether endpoints are asked to send one packet in each datagram, because only a worker forwards a
+    /// bundle.
+    ///
+    /// Turn it off if the endpoints' CPU time matters more than the gateway's.
     pub request_unbundled: bool,
-    /// Whether workers send whole frames, as the program does, instead of using their UDP sockets.
+    /// Whether workers send whole frames through AF_XDP. Turn it off if their datagrams must pass netfilter
+    /// or traffic control.
     pub raw_send: bool,
-    /// Whether the program passes datagrams to the workers in shared memory, past netfilter.
+    /// Whether the program passes datagrams to workers in shared memory. Turn it off if netfilter or the
+    /// reverse-path filter must see new connections.
     pub raw_receive: bool,
 }
 

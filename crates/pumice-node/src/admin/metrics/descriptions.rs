@@ -1,151 +1,134 @@
-//! The help text of each metric.
+//! The name, labels and help text of each metric of a gateway. They become `docs/reference/metrics.md`.
 
-/// `name` lacks the prefix and, for a counter, the suffix `_total`.
-pub(super) fn find_help(name: &str) -> &'static str {
-    match name {
-        "backend_pool_use_bound_ratio" => {
-            "Upper bound of the share of the public pool that one of the ten fullest backends uses."
-        }
-        "cache_bytes" => "Memory of the session cache.",
-        "cache_capacity_flows" => "The limit of cached flows.",
-        "cache_flows" => "Flows in the session cache.",
-        "config_conflict" => "1 while two updates of the cluster configuration conflict.",
-        "config_file_outdated" => "1 if another gateway has read a later file than this one's.",
-        "config_generation" => "The generation of the cluster configuration in force.",
-        "config_retired_entries" => {
-            "Removed or changed entries that still serve established flows."
-        }
-        "config_retired_flows" => "The flows that endpoints report on retired entries.",
-        "config_stale" => "1 while the gateway knows of a generation that it lacks.",
-        "config_reload_failed" => "1 if the latest reload failed.",
-        "config_reload_failures" => "Reloads that failed, and so changed nothing.",
-        "config_reloads" => "Successful reloads.",
-        "control_socket_queue_capacity_bytes" | "data_socket_queue_capacity_bytes" => {
-            "Capacity of the receive queues."
-        }
-        "control_socket_queued_bytes" | "data_socket_queued_bytes" => {
-            "Bytes in the receive queues."
-        }
-        "control_socket_receive_overflows" | "data_socket_receive_overflows" => {
-            "Datagrams that the kernel dropped at a full receive queue."
-        }
-        "control_socket_received" | "data_socket_received" => "Datagrams received.",
-        "control_socket_send_failures" | "data_socket_send_failures" => {
-            "Datagrams that the kernel did not take."
-        }
-        "control_socket_sent" | "data_socket_sent" => "Datagrams sent.",
-        "cpu_seconds" => "User and kernel CPU time of the process.",
-        "destination_pool_use_estimate_ratio" => {
-            "Share of recent first offers to a destination whose public tuple was in use."
-        }
-        "destination_pool_use_samples" => {
-            "The offers behind the estimate, halved every 30 seconds."
-        }
-        "directory_departed_endpoints" => "Directory entries that have departed.",
-        "egress_block_use_ratio" => {
-            "Share of an egress rule's fullest block that is in use toward one server."
-        }
-        "egress_ports_in_use" => "Flows of an egress rule, each of which has a public port.",
-        "egress_recent_refusals" => {
-            "Connections of the last minute that found no free port of an egress rule."
-        }
-        "directory_endpoints" => "Directory entries in any state.",
-        "directory_lapsed_endpoints" => {
-            "Directory entries whose lease has ended without a goodbye."
-        }
-        "directory_leased_endpoints" => "Directory entries in lease.",
-        "directory_shedding_endpoints" => {
-            "Inside endpoints that shed new connections because of a standing queue."
-        }
-        "drops" => "Datagrams, frames and packets that the gateway dropped.",
-        "endpoint_flows" => "Flows that the inside endpoints in lease report, idle ones included.",
-        "events" => "Steps of forwarding, handshakes, recoveries and the directory.",
-        "failover_floating_addresses" => "Floating addresses that this gateway owns.",
-        "failover_rank" => {
-            "1 if the gateway is preferred, 2 to 5 if it drains or has a fault, 6 if withdrawn."
-        }
-        "flow_log_blocked_workers" => {
-            "Workers that cannot write the flow log, and so open no flow."
-        }
-        "flow_log_bytes" => "The size of the flow log's files, at most a minute old.",
-        "flow_log_deletion_failures" => "Failed passes of the flow log's retention.",
-        "flow_log_evicted_files" => "Flow log files deleted before max_age, because of max_size.",
-        "flow_log_expired_files" => "Flow log files deleted because of max_age.",
-        "flow_log_records" => "Records for the flow log.",
-        "flow_log_span_seconds" => "How far back the flow log has every record.",
-        "flow_log_write_failures" => "Failed writes to the flow log.",
-        "gateway_info" => "The version and the data address.",
-        "gateway_state" => "1 for the current state of this gateway.",
-        "key_backups" => "Backups under each key id, as inside endpoints report them.",
-        "members" => "Gateways of the cluster in each state, this one included.",
-        "members_with_other_settings" => "Gateways whose shared settings differ from this one's.",
-        "membership_gateways" => "Gateways of the cluster, this one included.",
-        "membership_refused_messages" => "Authenticated gossip that could not be used.",
-        "packets_forwarded" => "Inner packets forwarded.",
-        "peak_resident_bytes" => "The largest resident set of the process.",
-        "pool_tuples" => "Public addresses times ports, which each destination can use in full.",
-        "recovery_waiting_flows" => {
-            "Flows whose segment is remembered until their silent holder returns, times out or is evicted."
-        }
-        "recovery_held_bytes" => "Memory of the packets that wait for a recovery.",
-        "recovery_held_packets" => "Packets that wait for a recovery.",
-        "recovery_latency_seconds" => "Time from a cache miss to the forwarding of its packet.",
-        "recovery_sessions" => "Recoveries in progress.",
-        "refusals" => "Connections refused.",
-        "resets" => "Resets sent to endpoints.",
-        "service_backends" => {
-            "Backends that take new flows (active), and those that are unhealthy, draining or silent."
-        }
-        "service_received_bytes" => {
-            "TCP payload that the backends of a service report having received."
-        }
-        "service_sent_bytes" => "TCP payload that the backends of a service report having sent.",
-        "differing_setting" => {
-            "1 for each shared key that differs, with the gateways that have each value."
-        }
-        "service_datagrams" => "Datagrams of a UDP service's clients: `forwarded`, or why not.",
-        "service_flows" => "Flows that the backends of a service report while in lease.",
-        "uptime_seconds" => "Time since the start.",
-        "workers" => "Forwarding threads.",
-        "workers_congested" => {
-            "Workers that delay or refuse new connections because the network is saturated."
-        }
-        "workers_overloaded" => {
-            "Workers that delay or refuse new connections because of a backlog."
-        }
-        "problem" => "1 for each problem that `pumice status` lists.",
-        "backend_handshake_seconds" => {
-            "Recent median time from a SYN to its answer, rounded down to a power of two of milliseconds, for the 100 slowest backends."
-        }
-        "backend_up" => {
-            "Whether a backend has a lease, and passes the health check of this service."
-        }
-        "backend_flows" => "Flows of a service that a backend reports while in lease.",
-        "backend_received_bytes" => "Payload of a service that a backend reports having received.",
-        "backend_sent_bytes" => "Payload of a service that a backend reports having sent.",
-        "backend_connections" => "Handshakes that a backend has completed through this gateway.",
-        "backends_omitted" => "Pairs of a service and a backend beyond the 1,000 that have series.",
-        "service_connections" => "Completed handshakes, by service.",
-        "service_drops" => "Segments that did not match their record, by service.",
-        "service_refusals" => "Refused connections, by service and reason.",
-        "service_resets" => "Resets sent, by service and reason.",
-        "xdp_bytes" => "Kernel memory of the XDP program's directory and hash buckets.",
-        "xdp_dropped_syns" => "SYNs that the XDP program dropped because a worker's ring was full.",
-        "xdp_endpoints" => "Directory entries that the XDP program has.",
-        "xdp_forwarded" => "Packets that the XDP program forwarded.",
-        "xdp_ipv4_flows" | "xdp_ipv6_flows" => "Entries of a flow table of the XDP program.",
-        "xdp_next_hops" => "Routes and neighbours that the XDP program has.",
-        "xdp_guessed" => {
-            "Bare ACKs that the XDP program sent to their best candidate without a query."
-        }
-        "xdp_queried" => "Misses for which the XDP program sent the query.",
-        "xdp_queued_handshakes" => "An alias of xdp_raw_received.",
-        "xdp_recovered" => {
-            "Backups that the XDP program opened, and claims of plain flows that it handled."
-        }
-        "xdp_raw_received" => "Datagrams that the XDP program copied to a worker's ring.",
-        "xdp_raw_sent" => "Datagrams that workers sent as whole frames.",
-        _ if name.starts_with("xdp_passed_") => "Datagrams that the XDP program left to a worker.",
-        _ => "A value of the gateway's /status.",
-    }
-}
+use crate::admin::MetricGroup;
+
+/// Every metric that a gateway can report.
+#[rustfmt::skip]
+pub const GATEWAY_METRICS: &[MetricGroup] = &[
+    MetricGroup { title: "Traffic", metrics: &[
+        ("packets_forwarded_total", "Inner packets forwarded."),
+        ("events_total{event}", "Steps of forwarding, handshakes, recoveries and the directory. New flows are the event `accept_forwarded`."),
+        ("drops_total{reason}", "Datagrams, frames and packets that the gateway dropped."),
+        ("refusals_total{reason}", "Connections refused."),
+        ("resets_total{reason}", "Resets sent."),
+        ("endpoint_flows", "Flows that the inside endpoints in lease report, idle ones included. Cluster-wide."),
+        ("cache_flows", "Flows in the cache."),
+        ("cache_capacity_flows", "The limit of cached flows."),
+        ("cache_bytes", "Memory of the cache."),
+    ] },
+    MetricGroup { title: "Services", metrics: &[
+        ("service_backends{service,state}", "Backends that take new flows (`active`), and those that are unhealthy, draining or silent (`inactive`). Cluster-wide."),
+        ("service_flows{service}", "Flows that the backends in lease report. Cluster-wide."),
+        ("service_connections_total{service}", "Completed handshakes."),
+        ("service_datagrams_total{service,reason}", "Datagrams from the clients of a UDP service. The reason is `forwarded` or the cause of a refusal."),
+        ("service_received_bytes_total{service}", "Payload that the backends have received, in steps of 1 KiB. Cluster-wide."),
+        ("service_sent_bytes_total{service}", "Payload that the backends have sent, in steps of 1 KiB. Cluster-wide."),
+        ("service_refusals_total{service,reason}", "Connections refused."),
+        ("service_resets_total{service,reason}", "Resets sent."),
+        ("service_drops_total{service,reason}", "Segments that did not match their flow's record."),
+    ] },
+    MetricGroup { title: "Backends", metrics: &[
+        ("backend_up{service,endpoint_id}", "1 while the backend has a lease and passes the service's health check, also in a drain. Cluster-wide."),
+        ("backend_flows{service,endpoint_id}", "Open connections and UDP flows with affinity. Cluster-wide."),
+        ("backend_received_bytes_total{service,endpoint_id}", "Payload received since the backend's start, in steps of 1 KiB and modulo 4 TiB. Cluster-wide."),
+        ("backend_sent_bytes_total{service,endpoint_id}", "Payload sent since the backend's start, in steps of 1 KiB and modulo 4 TiB. Cluster-wide."),
+        ("backend_connections_total{endpoint_id}", "TCP handshakes that the backend has completed through this gateway, for all its services."),
+        ("backend_handshake_seconds{endpoint_id}", "For the 100 slowest backends, the recent median time from a SYN to its answer, rounded down to a power of two of milliseconds."),
+        ("backends_omitted", "Pairs of a service and a backend beyond the 1,000 that have series."),
+    ] },
+    MetricGroup { title: "Public addresses", metrics: &[
+        ("pool_tuples{family}", "Addresses times ports of `[public]`. Each destination can use all of them."),
+        ("backend_pool_use_bound_ratio{endpoint_id}", "For the ten fullest backends, all reported TCP flows divided by `pool_tuples`, which is an upper bound of the pool's use."),
+        ("destination_pool_use_estimate_ratio{destination}", "For the ten fullest destinations, the share of first offers whose tuple was in use. It lags behind a filling pool."),
+        ("destination_pool_use_samples{destination}", "The offers behind that estimate, halved every 30 s. An estimate needs 50."),
+        ("egress_ports_in_use{rule}", "Flows of an egress rule, each of which has a public port. Cluster-wide."),
+        ("egress_block_use_ratio{rule}", "Share of the rule's fullest block that is in use toward one server. At 1, that host's connections to the server are refused. Cluster-wide."),
+        ("egress_recent_refusals{rule}", "Connections of the last minute that found no free port. Cluster-wide."),
+    ] },
+    MetricGroup { title: "Recovery and load", metrics: &[
+        ("recovery_latency_seconds_bucket{le}", "Time from a cache miss to the forwarding of its packet. It excludes the time that the sender took to change gateways."),
+        ("recovery_sessions", "Recoveries in progress."),
+        ("recovery_held_packets", "Packets that wait for a recovery."),
+        ("recovery_held_bytes", "Memory of the packets that wait for a recovery."),
+        ("recovery_waiting_flows", "Flows that wait until their silent holder returns, times out or is evicted."),
+        ("workers", "Forwarding threads."),
+        ("workers_overloaded", "Workers that delay or refuse new connections because of a backlog."),
+        ("workers_congested", "Workers that delay or refuse new connections because the network is saturated."),
+        ("cpu_seconds_total", "User and kernel CPU time of the process."),
+        ("peak_resident_bytes", "The largest resident set of the process."),
+    ] },
+    MetricGroup { title: "Cluster", metrics: &[
+        ("problem{kind,subject}", "1 for each problem that `pumice status` lists, up to 20 of each kind. Cluster-wide."),
+        ("differing_setting{key,sides}", "1 for each key that should be equal on all gateways and is not, with the gateways that have each value."),
+        ("gateway_info{version,gateway}", "The version and the data address."),
+        ("gateway_state{state}", "1 for the current state of this gateway: `starting`, `ready` or `draining`."),
+        ("uptime_seconds", "Time since the start."),
+        ("failover_rank", "With a table for failover: 1 if the gateway is preferred, 2 to 5 if it drains or has a fault, 6 if withdrawn."),
+        ("failover_floating_addresses", "Floating addresses that this gateway owns."),
+        ("members{state}", "Gateways in each state, this one included."),
+        ("members_with_other_settings", "Gateways whose settings differ from this gateway's."),
+        ("membership_gateways", "Gateways of the cluster, this one included."),
+        ("membership_refused_messages_total", "Authenticated gossip that could not be used."),
+        ("directory_endpoints", "Inside endpoints in the directory, in any state."),
+        ("directory_leased_endpoints", "Inside endpoints in lease."),
+        ("directory_lapsed_endpoints", "Inside endpoints whose lease has ended without a goodbye."),
+        ("directory_departed_endpoints", "Inside endpoints that have departed."),
+        ("directory_shedding_endpoints", "Inside endpoints that shed new connections because of a standing queue."),
+        ("key_backups{key_id}", "Backups under each key. Id 0 derives from a cluster secret, and `unknown` counts backups whose key this gateway lacks. Cluster-wide."),
+    ] },
+    MetricGroup { title: "Configuration", metrics: &[
+        ("config_generation", "The generation of the cluster configuration in force."),
+        ("config_stale", "1 while the gateway knows of a generation that it lacks."),
+        ("config_conflict", "1 while two updates of the cluster configuration conflict."),
+        ("config_file_outdated", "1 if another gateway has read a later file than this gateway has."),
+        ("config_retired_entries", "Removed or changed entries that still serve established flows."),
+        ("config_retired_flows", "Flows that endpoints report on retired entries."),
+        ("config_reload_failed", "1 if the latest reload failed."),
+        ("config_reloads_total", "Successful reloads."),
+        ("config_reload_failures_total", "Reloads that failed, and so changed nothing."),
+    ] },
+    MetricGroup { title: "Sockets", metrics: &[
+        ("data_socket_received_total", "Datagrams received."),
+        ("data_socket_sent_total", "Datagrams sent."),
+        ("data_socket_receive_overflows_total", "Datagrams that the kernel dropped at a full receive queue."),
+        ("data_socket_send_failures_total", "Datagrams that the kernel did not take."),
+        ("data_socket_queued_bytes", "Bytes in the receive queues."),
+        ("data_socket_queue_capacity_bytes", "Capacity of the receive queues."),
+        ("control_socket_received_total", "Datagrams received."),
+        ("control_socket_sent_total", "Datagrams sent."),
+        ("control_socket_receive_overflows_total", "Datagrams that the kernel dropped at a full receive queue."),
+        ("control_socket_send_failures_total", "Datagrams that the kernel did not take."),
+        ("control_socket_queued_bytes", "Bytes in the receive queues."),
+        ("control_socket_queue_capacity_bytes", "Capacity of the receive queues."),
+    ] },
+    MetricGroup { title: "Flow log", metrics: &[
+        ("flow_log_records_total", "Records for the flow log."),
+        ("flow_log_write_failures_total", "Failed writes."),
+        ("flow_log_blocked_workers", "Workers that cannot write the flow log, and so open no flow."),
+        ("flow_log_bytes", "The size of the files, at most a minute old."),
+        ("flow_log_span_seconds", "How far back the flow log has every record."),
+        ("flow_log_expired_files_total", "Files deleted because of `max_age`."),
+        ("flow_log_evicted_files_total", "Files deleted early because of `max_size`."),
+        ("flow_log_deletion_failures_total", "Failed attempts to delete old files."),
+    ] },
+    MetricGroup { title: "XDP", metrics: &[
+        ("xdp_forwarded_total", "Packets that the program forwarded. They also count in `packets_forwarded_total`."),
+        ("xdp_queried_total", "Cache misses for which the program sent the query."),
+        ("xdp_recovered_total", "Backups that the program opened, and claims of plain flows that it handled."),
+        ("xdp_guessed_total", "Bare ACKs that the program sent to their best candidate without a query."),
+        ("xdp_passed_not_one_packet_total", "Datagrams left to a worker because they are not a single packet."),
+        ("xdp_passed_control_flag_total", "Packets left to a worker because they open or close a flow."),
+        ("xdp_passed_flow_miss_total", "Packets left to a worker because no cache entry matches."),
+        ("xdp_passed_no_lease_total", "Packets left to a worker because an inside end lacks a lease or a grant."),
+        ("xdp_passed_no_next_hop_total", "Packets left to a worker because they exceed the MTU, or have no route and neighbour on `xdp.interfaces`."),
+        ("xdp_dropped_syns_total", "SYNs dropped because a worker's ring was full."),
+        ("xdp_raw_received_total", "Datagrams that the program copied to a worker's ring."),
+        ("xdp_queued_handshakes_total", "An alias of `xdp_raw_received_total`."),
+        ("xdp_raw_sent_total", "Datagrams that workers sent as whole frames."),
+        ("xdp_ipv4_flows", "Entries of the table for flows whose addresses are all IPv4."),
+        ("xdp_ipv6_flows", "Entries of the table for all other flows."),
+        ("xdp_endpoints", "Entries of the program's directory."),
+        ("xdp_next_hops", "Routes and neighbours that the program has."),
+        ("xdp_bytes", "Kernel memory of the program's directory and hash buckets."),
+    ] },
+];
