@@ -382,6 +382,16 @@ fn cloud_guide_runs_as_written() {
     }
 }
 
+#[test]
+fn egress_guide_runs_as_written() {
+    if check_requirements(&["curl", "python3", "unshare"]) {
+        let output = run_guide("first-egress.md");
+        assert!(output.contains("203.0.113.32 - -"), "{output}");
+        assert_eq!(output.matches("200 1\n").count(), 1, "{output}");
+        assert_eq!(output.matches("200 0\n").count(), 7, "{output}");
+    }
+}
+
 /// Runs the shell blocks of a page under `docs/` in new namespaces, and returns their output.
 fn run_guide(name: &str) -> String {
     let guide_path = Path::new(env!("CARGO_MANIFEST_DIR"))
