@@ -55,7 +55,7 @@ The first million is the argument for long runs: its bugs break P1, and need a g
 ## Scale
 
 At 400 gateways and 30,000 endpoints (one run) a gateway's steady control traffic is 14% above that at 40 and 3,000, because the period grows
-to 9.3 s. The figures are in [Testing](../docs/development/testing.md#scale). The smaller run first exposed [two quadratic costs](bugs/quadratic-cold-start.md). The price of the constant
+to 9.3 s. The figures are in [Testing](#the-directory-at-scale). The smaller run first exposed [two quadratic costs](bugs/quadratic-cold-start.md). The price of the constant
 load is the lease, which grows to 28 s.
 
 ## False alarms
@@ -373,3 +373,20 @@ At `263c9b3`, none of 500,000 seeds from 4,040,000,000 failed, and two of 500,00
 | 1,000,000 with plain peers from 9,000,000,000,003,000,000 at `4939075` | none |
 | 1,000,000 from 170,000,000 at `438abfb` | 170447719 (P4, 1.0 s; not traced) |
 | 300,000 from 181,000,000, and as many with NATs from 4,071,000,000, at `c2fbd64` | none |
+
+## The directory at scale
+
+
+`cargo run --release -p pumice-sim --example scale -- GATEWAYS ENDPOINTS` starts the endpoints over 10 s and measures the directory, without flows.
+The network has a 1 ms round trip and no loss. Times are virtual, to the next 50 ms, and leave out CPU time. SWIM's traffic is not included.
+
+| | 40 gateways, 3,000 endpoints | 400 gateways, 30,000 endpoints |
+|---|---|---|
+| every directory is complete, after the last endpoint starts | 50 ms | 50 ms |
+| heartbeat period | 1.5 s | 15 s |
+| control datagrams a second for each gateway, in and out, while endpoints start | 4,100 | 16,800 |
+| the same in steady state | 4,600 (0.48 MB/s) | 5,000 (0.55 MB/s) |
+| a cold gateway is ready, with every endpoint | 50 ms | 350 ms |
+| cost of the simulation, on one core | 20 s, 0.4 GB | 37 min, 35 GB |
+
+A lease is three periods, so at 30,000 endpoints P6's bound after a silent crash is 45 s.
