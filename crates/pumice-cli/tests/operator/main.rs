@@ -6,6 +6,7 @@ mod gateway;
 mod golden;
 mod lab;
 mod lab_hosts;
+mod links;
 mod reload;
 mod setup;
 
