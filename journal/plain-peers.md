@@ -28,7 +28,7 @@ It is [measured below](#storms). Outbound flows need no search: a port block nam
 
 ## When to reset
 
-The [five rules](../docs/plain-peers.md#when-a-flow-is-reset) come from a small model. Removing any one gives a counterexample.
+The [five rules](../docs/development/protocol.md#when-a-plain-flow-is-reset) come from a small model. Removing any one gives a counterexample.
 
 **Wrong guess.** The first version kept a silent backend's last threshold, multiplied by four, so that most lost flows could still be reset. The model and one seed both refuted it:
 while silent to this gateway, the backend can accept a flow with any draw through another. A silent backend then vetoed every RST of its service until `holder_timeout`.

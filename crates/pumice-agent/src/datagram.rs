@@ -1,4 +1,4 @@
-//! The tables behind UDP and ping. `docs/udp.md` describes the design.
+//! The tables behind UDP and ping. `docs/development/protocol.md` has the rules.
 //!
 //! The inside endpoint translates each packet, so that any gateway can forward it without state.
 

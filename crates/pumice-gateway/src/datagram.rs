@@ -1,4 +1,4 @@
-//! The settings and tables behind UDP and ping. `docs/udp.md` describes the design.
+//! The settings and tables behind UDP and ping. `docs/development/protocol.md` has the rules.
 //!
 //! The inside endpoint translates each packet, and a gateway finds that endpoint from the packet alone, or by
 //! asking the backends that may hold its flow.

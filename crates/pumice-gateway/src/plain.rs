@@ -1,4 +1,4 @@
-//! The tables behind flows with plain TCP peers. `docs/plain-peers.md` describes the design.
+//! The tables behind flows with plain TCP peers. `docs/development/protocol.md` has the rules.
 //!
 //! The inside endpoint translates such a flow itself, so a gateway needs only its holder.
 

@@ -1,4 +1,4 @@
-//! What gateways and inside endpoints exchange about UDP and ping. `docs/udp.md` describes the design.
+//! What gateways and inside endpoints exchange about UDP and ping. `docs/development/protocol.md` has the rules.
 
 use core::fmt;
 use core::net::IpAddr;

@@ -2,7 +2,7 @@
 //!
 //! For the host this crate is only the layout, and needs no special toolchain. The program is
 //! compiled for `bpfel-unknown-none` by the build script of `pumice-io`, with the feature `xdp`.
-//! `docs/xdp.md` describes the whole path.
+//! `docs/development/architecture.md` describes the whole path.
 #![no_std]
 #![cfg_attr(target_arch = "bpf", feature(asm_experimental_arch))]
 #![allow(unsafe_code)]

@@ -1,4 +1,4 @@
-//! The rows of the table in `docs/nat.md`, with Linux's NAT.
+//! The cases of `docs/nat.md`, with Linux's NAT.
 
 use std::time::Duration;
 

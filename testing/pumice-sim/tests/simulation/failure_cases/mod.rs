@@ -1,4 +1,4 @@
-//! Faults that break other gateways. `docs/guarantees.md` lists them with the promises they test.
+//! Faults that break other gateways. `docs/development/testing.md` lists them with the promises they test.
 
 mod address_reuse;
 mod departures;

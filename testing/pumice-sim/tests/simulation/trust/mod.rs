@@ -1,4 +1,4 @@
-//! The trust model of `docs/guarantees.md`, against forged input on the virtual network.
+//! The trust model of `docs/security.md`, against forged input on the virtual network.
 
 mod amplification;
 mod floods;
