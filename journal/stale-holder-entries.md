@@ -31,3 +31,29 @@ A tag grew from 4 to 8 bytes, so a cache line has four entries instead of five, 
 An outbound payload at a gateway that has seen none of its flow's segments needs a query, which the XDP program sends to the port's owner.
 
 My first version of that let the program query for a grant that was not yet exclusive. No packet then reached a worker, so the grant never became exclusive, and bare ACKs were queries for good.
+
+## The peer's sequence number
+
+The range still passed up to one later connection in 1,000, whose sequence number showed that it was another. An entry now also has the **region** of the peer's latest sequence number, in units of 4 MiB. A segment that does not acknowledge the exact number must be in that region or an adjacent one, and moves the region along. So an upload costs no query, nor does a retransmission of Linux's whole default send buffer.
+
+| where the 10 bits could come from | result |
+|---|---|
+| A hash of the region added to the tag's number, like the incarnation | It needs no bit and passes the test, but only permutes the numbers: a random segment matches as often as before |
+| The tag's time | An idle entry's range would reopen 1,000 times as often, and lwIP's repeated sequence numbers would pass it |
+| A third word, with three entries in a cache line | A third more memory. By calculation, a half-full table would evict 6% of its flows instead of 4% |
+| A second table | Another cache miss for each segment of a duplex stream |
+| **The fingerprint, which keeps 22 bits** | Chosen. By calculation, one pair in two million flows of a full table shares an entry, and costs queries. Its payloads must still match the numbers. UDP has no numbers, and keeps 32 bits |
+
+The gateway's check alone would have changed little while the former connection lives: its holder claimed any segment that acknowledged bytes in flight, so the query would have released the payload. It now needs a sequence number within 32 MiB, as it did for restored flows.
+
+What still passes has both numbers near those of a connection that was active in the last 1.1 s. With random initial numbers that is 3 in 1,024 of the former cases: at most 3 flows in a million, and 1 in 20 million with 64 KiB in transit. The former connection could send such a segment itself, as far as a gateway can know without the windows' scale. A client that repeats its initial sequence number, and has sent less than 4 to 8 MiB, gains nothing.
+
+| instructions for one packet | before | after |
+|---|---|---|
+| worker, from the peer | 1,498 | 1,509 |
+| worker, to the peer | 1,474 | 1,482 |
+| XDP, `record_received` | 76 | 94 |
+| XDP, `record_sent` | 73 | 86 |
+
+The worker's are from one run of Cachegrind on a variant of `plain_cost` with 10,000 flows. The program's are BPF instructions in an interpreter, for the second slot of a bucket. The functions on those paths have about 1,400 and 1,000 in all, not all of which run, and the program's time was not measured.
+My first version took 108 and 115 in `record_received`, since it rebuilt the entry for every segment and spilled registers. An unchanged region is now a branch of its own.

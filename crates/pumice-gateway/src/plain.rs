@@ -20,6 +20,7 @@ pub use egress::{
 pub(crate) use egress::{
     EgressTable, intersect_ports, summarize_egress, validate_egress, validate_egress_rules,
 };
+pub(crate) use holder_cache::UdpHolderCache;
 pub use holder_cache::{HolderCache, HolderSlots};
 pub(crate) use holder_index::{FlowHashes, HolderIndex, classify_backend};
 pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Pass, Step, add_denier};

@@ -1,11 +1,21 @@
 //! The table in which workers and the XDP program cache the holders of plain flows.
 
-use crate::{EndpointId, Packet, TcpFlags, Tuple, hash_tuple};
+use crate::{
+    EndpointId, Packet, SequenceNumber, SequenceTag, TaggedEntry, TcpFlags, Tuple, hash_tuple,
+};
 
 /// The slots of a [`HolderBucket`].
 pub const HOLDER_BUCKET_LENGTH: usize = 4;
 /// A bucket allows one guess in this time. A repeated segment follows sooner than that.
 const GUESS_INTERVAL_NANOS: u64 = 2_400_000_000;
+
+/// The bits of a TCP entry's fingerprint. A payload of another tuple must match the entry's numbers too.
+pub const TCP_KEY_LENGTH: u32 = 22;
+/// The bits of a UDP entry's fingerprint.
+pub const UDP_KEY_LENGTH: u32 = 32;
+/// The base-2 logarithm of a region of sequence numbers: 4 MiB, which is Linux's default limit of a send buffer.
+const REGION_SHIFT: u32 = TCP_KEY_LENGTH;
+const REGION_MASK: u32 = u32::MAX >> REGION_SHIFT;
 
 /// An atomic integer with relaxed access. BPF cannot compile those of the standard library.
 pub trait SharedInteger<T> {
@@ -42,30 +52,59 @@ implement_shared_integer!(AtomicU64, u64);
 pub struct HolderBucket<Word> {
     /// Each is a [`HolderEntry`]. At most one has no holder, and records a guess.
     pub entries: [Word; HOLDER_BUCKET_LENGTH],
-    /// The [`SequenceTag`](crate::SequenceTag) of each entry, or the time of the guess in nanoseconds.
+    /// The [`SequenceTag`] of each entry, or the time of the guess in nanoseconds.
     pub tags: [Word; HOLDER_BUCKET_LENGTH],
 }
 
 impl<Word: SharedInteger<u64>> HolderBucket<Word> {
     /// The index of the entry that has `key`.
     #[inline(always)]
-    pub fn find_index(&self, key: HolderEntry) -> Option<usize> {
+    pub fn find_index<const N: u32>(&self, key: HolderEntry<N>) -> Option<usize> {
         (self.entries.iter()).position(|slot| HolderEntry(slot.get()).has_key(key))
+    }
+
+    /// The index of the entry that has the key and the holder of `entry`.
+    #[inline(always)]
+    pub fn find_holder_index(&self, entry: HolderEntry) -> Option<usize> {
+        (self.entries.iter()).position(|slot| HolderEntry(slot.get()).has_key_and_holder(entry))
+    }
+
+    /// Stores what `update` returns for the entry at `index`. It writes no unchanged word, since cores share the
+    /// cache line.
+    #[inline(always)]
+    pub fn update_entry(
+        &self,
+        index: usize,
+        update: impl FnOnce(TaggedEntry) -> Option<TaggedEntry>,
+    ) -> Option<()> {
+        let (entry_slot, tag_slot) = (self.entries.get(index)?, self.tags.get(index)?);
+        let old = TaggedEntry {
+            entry: HolderEntry(entry_slot.get()),
+            tag: SequenceTag(tag_slot.get()),
+        };
+        let new = update(old)?;
+        if new.entry != old.entry {
+            entry_slot.set(new.entry.0);
+        }
+        if new.tag != old.tag {
+            tag_slot.set(new.tag.0);
+        }
+        Some(())
     }
 
     /// The index for an entry with `key`: its own, a vacant one, or else one that `rotation` selects.
     #[inline(always)]
-    pub fn select_index(&self, key: HolderEntry, rotation: usize) -> usize {
+    pub fn select_index<const N: u32>(&self, key: HolderEntry<N>, rotation: usize) -> usize {
         (self.find_index(key))
             .or_else(|| self.entries.iter().position(|slot| slot.get() == 0))
             .unwrap_or(rotation % HOLDER_BUCKET_LENGTH)
     }
 
-    /// Stores `entry` at `index`. A changed entry loses its tag.
+    /// Stores `entry` at `index`. Another tuple or holder loses the tag.
     #[inline(always)]
-    pub fn store_entry(&self, index: usize, entry: HolderEntry) {
+    pub fn store_entry<const N: u32>(&self, index: usize, entry: HolderEntry<N>) {
         if let (Some(slot), Some(tag)) = (self.entries.get(index), self.tags.get(index))
-            && slot.get() != entry.0
+            && !HolderEntry(slot.get()).has_key_and_holder(entry)
         {
             tag.set(0);
             slot.set(entry.0);
@@ -80,7 +119,7 @@ impl<Word: SharedInteger<u64>> HolderBucket<Word> {
     #[inline(always)]
     pub fn select_guess_index(&self, key: HolderEntry, now_nanos: u64) -> Option<usize> {
         for (index, (slot, time)) in self.entries.iter().zip(&self.tags).enumerate() {
-            let entry = HolderEntry(slot.get());
+            let entry: HolderEntry = HolderEntry(slot.get());
             if entry.0 != 0 && !entry.get_holder_id().is_inside() {
                 let is_due = now_nanos.saturating_sub(time.get()) >= GUESS_INTERVAL_NANOS;
                 return (is_due && !entry.has_key(key)).then_some(index);
@@ -106,12 +145,33 @@ pub fn allows_guess(packet: &Packet<'_>) -> bool {
     packet.payload.is_empty() && packet.get_flags() & control_flags == TcpFlags::ACK
 }
 
-/// A 32-bit fingerprint of a plain peer's tuple, and the identifier of its holder. 0 is empty.
+/// The holder of a plain peer's tuple, or 0 for none.
+///
+/// | bits | field |
+/// |---|---|
+/// | 0 to 31 | the identifier of the holder |
+/// | 32 to 41, for TCP | the region of the peer's latest sequence number |
+/// | the highest `KEY_LENGTH` | a fingerprint of the tuple |
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct HolderEntry(pub u64);
+pub struct HolderEntry<const KEY_LENGTH: u32 = TCP_KEY_LENGTH>(pub u64);
 
 impl HolderEntry {
-    const KEY_MASK: u64 = u64::MAX << 32;
+    /// The distance from the entry's region to that of `sequence`.
+    #[inline(always)]
+    pub(crate) fn count_regions_to(self, sequence: SequenceNumber) -> i32 {
+        let start = ((self.0 >> 32) as u32) << REGION_SHIFT;
+        sequence.0.wrapping_sub(start).cast_signed() >> REGION_SHIFT
+    }
+
+    /// The entry with the region of `sequence`.
+    #[inline(always)]
+    pub(crate) fn with_region(self, sequence: SequenceNumber) -> Self {
+        Self(self.0 & !(u64::from(REGION_MASK) << 32) | u64::from(sequence.0 >> REGION_SHIFT) << 32)
+    }
+}
+
+impl<const KEY_LENGTH: u32> HolderEntry<KEY_LENGTH> {
+    const KEY_MASK: u64 = u64::MAX << (64 - KEY_LENGTH);
 
     /// The index of the bucket of `tuple`, and its key, which is an entry without a holder.
     #[inline(always)]
@@ -130,6 +190,12 @@ impl HolderEntry {
     #[inline(always)]
     pub fn has_key(self, key: Self) -> bool {
         (self.0 ^ key.0) & Self::KEY_MASK == 0 && self.0 != 0
+    }
+
+    /// Whether the entries differ at most in their regions.
+    #[inline(always)]
+    pub fn has_key_and_holder(self, other: Self) -> bool {
+        (self.0 ^ other.0) & (Self::KEY_MASK | u64::from(u32::MAX)) == 0
     }
 
     /// The entry with this one's key and another holder.
@@ -155,7 +221,8 @@ mod tests {
     #[test]
     fn entry_replaces_that_of_its_tuple_and_no_other() {
         let bucket = HolderBucket::<AtomicU64>::default();
-        let create_entry = |key: u64, id| HolderEntry(key << 32).with_holder(EndpointId(id));
+        let create_entry =
+            |key: u64, id| <HolderEntry>::with_holder(HolderEntry(key << 48), EndpointId(id));
         for (rotation, (key, id)) in [(1, 1), (2, 1), (2, 1), (1, 2)].into_iter().enumerate() {
             let entry = create_entry(key, id);
             bucket.store_entry(bucket.select_index(entry, rotation), entry);

@@ -121,7 +121,8 @@ pub use held_flows::{
     EndCause, FlowCursor, FlowFilter, FlowHandle, FlowSection, FlowUsage, HeldFlow,
 };
 pub use holder_table::{
-    HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, SharedInteger, allows_guess,
+    HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, SharedInteger, TCP_KEY_LENGTH, UDP_KEY_LENGTH,
+    allows_guess,
 };
 pub use horizon::Horizon;
 pub use icmp::IcmpError;
@@ -161,7 +162,7 @@ pub use segment::{
     MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,
     Timestamps,
 };
-pub use sequence_tag::{SentRange, SequenceTag, TagContext};
+pub use sequence_tag::{SegmentNumbers, SequenceTag, TagContext, TaggedEntry};
 #[cfg(feature = "std")]
 pub use service_table::{MAX_HOST_SERVICES, ServiceRow, ServiceTable, ServiceTableCopy};
 pub use time::Instant;

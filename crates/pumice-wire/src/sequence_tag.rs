@@ -1,10 +1,11 @@
 //! Decides whether a plain peer's payload may follow a cached entry, which outlives its connection.
 //!
 //! A payload passes if it acknowledges exactly the number that the holder's process has last sent or claimed,
-//! which is as selective as a claim. Other numbers pass only while that connection is active, and only within
-//! the range that it has in transit. So an idle or ended connection's entry passes one number in 2^32.
+//! which is as selective as a claim. Other numbers pass only while that connection is active, only within
+//! the range that it has in transit, and only with a sequence number near the peer's latest.
+//! So an idle or ended connection's entry passes one number in 2^32.
 
-use crate::{Incarnation, Packet, SequenceNumber, TcpFlags};
+use crate::{HolderEntry, Incarnation, Packet, SequenceNumber, TcpFlags};
 
 /// The base-2 logarithm of the unit of a range's length, in bytes.
 const LENGTH_SHIFT: u32 = 10;
@@ -58,23 +59,88 @@ impl TagContext {
     }
 }
 
-/// What a [`SequenceTag`] needs of a holder's segment.
+/// What a [`TaggedEntry`] needs of a segment.
 #[derive(Clone, Copy, Debug)]
 #[repr(C)]
-pub struct SentRange {
+pub struct SegmentNumbers {
     start: SequenceNumber,
     end: SequenceNumber,
+    acknowledgment: SequenceNumber,
     flags: TcpFlags,
 }
 
-impl From<&Packet<'_>> for SentRange {
+impl SegmentNumbers {
+    /// The sequence and acknowledgment numbers.
+    #[inline(always)]
+    pub fn get_pair(self) -> [SequenceNumber; 2] {
+        [self.start, self.acknowledgment]
+    }
+}
+
+impl From<&Packet<'_>> for SegmentNumbers {
     #[inline(always)]
     fn from(packet: &Packet<'_>) -> Self {
         Self {
             start: packet.get_sequence(),
             end: packet.get_end_sequence(),
+            acknowledgment: packet.get_acknowledgment(),
             flags: packet.get_flags(),
         }
+    }
+}
+
+/// An entry and its tag, which together have the numbers of both directions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaggedEntry {
+    /// It has the region of the peer's sequence numbers.
+    pub entry: HolderEntry,
+    /// It has the holder's sequence numbers.
+    pub tag: SequenceTag,
+}
+
+impl TaggedEntry {
+    /// The values after a peer's `segment`, if that is of the connection that they describe.
+    #[inline(always)]
+    pub fn record_received(self, context: TagContext, segment: SegmentNumbers) -> Option<Self> {
+        let number = segment.acknowledgment;
+        let update_tag = |entry| {
+            (segment.flags.contains(TcpFlags::ACK) && self.tag.covers(context, number)).then(|| {
+                let tag = self.tag.record_received(context, number);
+                Self { entry, tag }
+            })
+        };
+        match self.entry.count_regions_to(segment.start) {
+            0 => update_tag(self.entry),
+            ..=-2 | 2.. if self.tag.get_number() != context.shift_number(number) => None,
+            _ => update_tag(self.entry.with_region(segment.start)),
+        }
+    }
+
+    /// The values after the holder has claimed a segment with `sequence` and `acknowledgment`.
+    #[inline(always)]
+    #[must_use]
+    pub fn record_claim(
+        self,
+        context: TagContext,
+        [sequence, acknowledgment]: [SequenceNumber; 2],
+    ) -> Self {
+        Self {
+            entry: self.entry.with_region(sequence),
+            tag: self.tag.record_claim(context, acknowledgment),
+        }
+    }
+
+    /// The values after the holder has sent `segment`. Its acknowledgment lags behind the peer's sequence number, so
+    /// it sets only the region of a new entry or connection.
+    #[inline(always)]
+    #[must_use]
+    pub fn record_sent(self, context: TagContext, segment: SegmentNumbers) -> Self {
+        let entry = match self.tag.0 == 0 || segment.flags.contains(TcpFlags::SYN) {
+            true => self.entry.with_region(segment.acknowledgment),
+            false => self.entry,
+        };
+        let tag = self.tag.record_sent(context, segment);
+        Self { entry, tag }
     }
 }
 
@@ -87,17 +153,17 @@ fn convert_to_length(byte_count: u32) -> u32 {
 impl SequenceTag {
     /// Whether a segment with `acknowledgment` is of the connection that the tag describes.
     #[inline(always)]
-    pub fn covers(self, context: TagContext, acknowledgment: SequenceNumber) -> bool {
+    fn covers(self, context: TagContext, acknowledgment: SequenceNumber) -> bool {
         let distance = (self.get_number()).wrapping_sub(context.shift_number(acknowledgment));
         let behind = self.get_active_length(context) << LENGTH_SHIFT;
         let ahead = if self.is_one_way() { behind } else { 0 };
         self.0 != 0 && distance.wrapping_add(ahead) <= behind + ahead
     }
 
-    /// The tag after a peer's segment with `acknowledgment`, which it [covers](Self::covers).
+    /// The tag after a peer's segment with `acknowledgment`, which it covers.
     #[inline(always)]
     #[must_use]
-    pub fn record_received(self, context: TagContext, acknowledgment: SequenceNumber) -> Self {
+    fn record_received(self, context: TagContext, acknowledgment: SequenceNumber) -> Self {
         let number = context.shift_number(acknowledgment);
         let distance = self.get_number().wrapping_sub(number);
         if self.is_one_way() {
@@ -118,7 +184,7 @@ impl SequenceTag {
     /// The tag after the holder has claimed a segment with `acknowledgment`.
     #[inline(always)]
     #[must_use]
-    pub fn record_claim(self, context: TagContext, acknowledgment: SequenceNumber) -> Self {
+    fn record_claim(self, context: TagContext, acknowledgment: SequenceNumber) -> Self {
         let number = context.shift_number(acknowledgment);
         let distance = self.get_number().wrapping_sub(number).cast_signed();
         let length = convert_to_length(distance.unsigned_abs());
@@ -139,7 +205,7 @@ impl SequenceTag {
     /// The tag after the holder has sent `range`.
     #[inline(always)]
     #[must_use]
-    pub fn record_sent(self, context: TagContext, range: SentRange) -> Self {
+    fn record_sent(self, context: TagContext, range: SegmentNumbers) -> Self {
         let [start, end] = [range.start, range.end].map(|number| context.shift_number(number));
         let length = match self.is_one_way() {
             true => 0,
@@ -208,9 +274,10 @@ mod tests {
     }
 
     fn send_bytes(tag: SequenceTag, now_millis: u64, start: u32, end: u32) -> SequenceTag {
-        let range = SentRange {
+        let range = SegmentNumbers {
             start: INITIAL_NUMBER + start,
             end: INITIAL_NUMBER + end,
+            acknowledgment: SequenceNumber(0),
             flags: TcpFlags::ACK,
         };
         tag.record_sent(create_context(now_millis), range)
@@ -243,6 +310,36 @@ mod tests {
         assert_eq!(find_covered_offsets(resent, 5000), (1_021_952, 1_024_000));
         let claimed = tag.record_claim(create_context(5000), INITIAL_NUMBER + 1024);
         assert_eq!(find_covered_offsets(claimed, 5000), (1024, 1_024_000));
+    }
+
+    #[test]
+    fn region_follows_an_upload_and_its_retransmissions_and_excludes_distant_numbers() {
+        let context = create_context(0);
+        let receive_segment = |entry: TaggedEntry, offset: u32| {
+            let segment = SegmentNumbers {
+                start: INITIAL_NUMBER + offset,
+                end: INITIAL_NUMBER + offset + 1,
+                acknowledgment: INITIAL_NUMBER + 500,
+                flags: TcpFlags::ACK,
+            };
+            entry.record_received(context, segment)
+        };
+        let mut entry = TaggedEntry {
+            entry: HolderEntry(u64::MAX).with_region(INITIAL_NUMBER),
+            tag: send_bytes(SequenceTag(0), 0, 0, 1024),
+        };
+        for offset in (0..5000_u32).map(|index| index.wrapping_mul(1_000_003)) {
+            for offset in [offset, offset.wrapping_sub(4 << 20), offset] {
+                entry = receive_segment(entry, offset).unwrap();
+            }
+            for distance in [8 << 20, -8 << 20, i32::MIN] {
+                assert_eq!(
+                    receive_segment(entry, offset.wrapping_add_signed(distance)),
+                    None
+                );
+            }
+            assert!(entry.entry.has_key_and_holder(HolderEntry(u64::MAX)));
+        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! A gateway answers an unclaimed segment with an RST whose sequence number is that segment's
 //! acknowledgment. The peer accepts it only if that is its `RCV.NXT`, which lies between this end's
-//! `SND.UNA` and `SND.NXT`. So a connection that claims that range is never reset by mistake.
+//! `SND.UNA` and `SND.NXT`. So a connection that denies no number of that range is never reset by mistake.
 
 use std::ops::Range;
 
@@ -35,6 +35,8 @@ pub(crate) struct SequenceWindow {
     history_length: u32,
     pub send_next: SequenceNumber,
     pub last_acknowledgment: SequenceNumber,
+    /// Whether `last_acknowledgment` is set. An opener's SYN has none.
+    has_acknowledged: bool,
     /// The end of the highest segment received, which may not be acknowledged yet.
     receive_next: SequenceNumber,
     /// Until the local TCP has sent a segment, only it can judge.
@@ -57,6 +59,7 @@ impl SequenceWindow {
                 last_acknowledgment: receive_next,
                 receive_next,
                 is_known: true,
+                has_acknowledged: true,
                 ..*self
             };
         }
@@ -95,10 +98,10 @@ impl SequenceWindow {
             _ if !self.is_known && !self.is_restored => Match::Foreign,
             Some(_) if !self.is_known => Match::Current,
             None if !self.is_known => Match::Distant,
-            // The peer of a restored connection may have opened another on the tuple, so the sequence
-            // number must fit too. The summary of an ICMP error has none, and gives 0.
+            // The peer may have opened another connection on the tuple, so the sequence number must fit too.
+            // The summary of an ICMP error has none, and gives 0.
             Some(number) if is_within(number, oldest, newest) => {
-                match !self.is_restored || segment.sequence == 0 || is_sequence_near() {
+                match !self.has_acknowledged || segment.sequence == 0 || is_sequence_near() {
                     true => Match::Current,
                     false => Match::Distant,
                 }
@@ -143,7 +146,7 @@ impl SequenceWindow {
             self.send_unacknowledged = header.sequence;
         }
         if header.flags.contains(TcpFlags::ACK) {
-            self.last_acknowledgment = header.acknowledgment;
+            (self.last_acknowledgment, self.has_acknowledged) = (header.acknowledgment, true);
             if self.receive_next - header.acknowledgment > MAX_FLIGHT {
                 self.receive_next = header.acknowledgment;
             }
@@ -206,6 +209,28 @@ mod tests {
             ..SegmentHeader::default()
         };
         window.classify_segment(&SegmentSummary::new(tuple, &header))
+    }
+
+    #[test]
+    fn distant_sequence_number_is_claimed_only_before_the_first_acknowledgment() {
+        let mut window = SequenceWindow::default();
+        for (flags, expected) in [
+            (TcpFlags::SYN, Match::Current),
+            (TcpFlags::ACK, Match::Distant),
+        ] {
+            let header = SegmentHeader {
+                sequence: SequenceNumber(SEND_START),
+                acknowledgment: SequenceNumber(RECEIVE_NEXT),
+                flags,
+                ..SegmentHeader::default()
+            };
+            window.handle_sent(&header, 600);
+            assert_eq!(classify_acknowledgment(&window, 1, 1 << 31), expected);
+            assert_eq!(
+                classify_acknowledgment(&window, 1, RECEIVE_NEXT),
+                Match::Current
+            );
+        }
     }
 
     #[test]

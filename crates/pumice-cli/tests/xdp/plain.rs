@@ -337,3 +337,30 @@ fn payload_of_another_connection_or_for_a_successor_does_not_follow_an_entry() {
     fixture.forward_to_peer(fixture.create_inbound_tuple(1));
     claim_packet(&fixture, &other_packet.to_vec());
 }
+
+#[test]
+fn payload_with_a_distant_sequence_number_does_not_follow_an_active_entry() {
+    let Some(fixture) = PlainFixture::start(Options::default()) else {
+        return;
+    };
+    let tuple = fixture.create_inbound_tuple(1000);
+    // Two claims give the entry a range of acknowledgment numbers, which has the third one.
+    for (sequence, acknowledgment) in [(1, 1000), (1, 2000), (1 << 31, 1500)] {
+        let header = SegmentHeader {
+            flags: TcpFlags::ACK,
+            sequence: SequenceNumber(sequence),
+            acknowledgment: SequenceNumber(acknowledgment),
+            ..SegmentHeader::default()
+        };
+        let segment = PacketBuilder {
+            payload: [b"secret", &[]],
+            ..PacketBuilder::for_plain_header(tuple, &header)
+        };
+        let packet = segment.to_vec();
+        fixture.base.renew_lease(0);
+        fixture.send_from_peer(&packet);
+        let answer = fixture.encode_answer(fixture.receive_query(&packet), SegmentClaim::Held);
+        fixture.base.send(End::Backend, 0, &answer);
+        fixture.expect_packet(&packet);
+    }
+}

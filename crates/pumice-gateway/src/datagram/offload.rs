@@ -13,7 +13,7 @@ use pumice_wire::{
 
 use crate::balancer::Balancer;
 use crate::directory::Directory;
-use crate::plain::{HolderCache, HolderSlots, ProgramTable, ProgramTableMemory};
+use crate::plain::{HolderSlots, ProgramTable, ProgramTableMemory, UdpHolderCache};
 use crate::snapshot::{BalancerKey, Snapshot};
 use crate::{Access, Affinity, DatagramService};
 
@@ -27,7 +27,7 @@ type TableMemory = Arc<dyn AsRef<DatagramTable<AtomicU64>> + Send + Sync>;
 pub struct DatagramOffload {
     memory: TableMemory,
     pub(crate) grants: ProgramTable,
-    pub(crate) holders: HolderCache,
+    pub(crate) holders: UdpHolderCache,
     seed: u64,
     revision: Option<u64>,
     balancers: Weak<HashMap<BalancerKey, Arc<Balancer>>>,
@@ -48,7 +48,7 @@ impl DatagramOffload {
         Self {
             memory,
             grants: ProgramTable::new(grants, seed),
-            holders: HolderCache::from_slots(holders, seed),
+            holders: UdpHolderCache::from_slots(holders, seed),
             seed,
             revision: None,
             balancers: Weak::new(),

@@ -21,7 +21,7 @@ use crate::datagram::{
 };
 use crate::directory::Endpoint;
 use crate::limits::Client;
-use crate::plain::HolderCache;
+use crate::plain::UdpHolderCache;
 use crate::scheduler::{Class, Entry};
 use crate::snapshot::BalancerKey;
 use crate::{DropReason, Event};
@@ -652,7 +652,7 @@ impl<'a> Turn<'a> {
         let (config, state) = (&self.state.config, &mut self.state.datagrams);
         if state.holders.is_none() {
             let capacity = config.get_worker_share(config.cache_capacity);
-            state.holders = HolderCache::try_new(capacity, state.holder_seed);
+            state.holders = UdpHolderCache::try_new(capacity, state.holder_seed);
         }
         if let Some(cache) = &mut state.holders {
             cache.insert(tuple, holder_id);

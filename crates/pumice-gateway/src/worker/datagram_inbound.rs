@@ -16,7 +16,7 @@ use crate::counters::REFUSAL_LABELS;
 use crate::datagram::{DatagramServicePolicy, FlowLookups, Fragments, PacketOrigin};
 use crate::directory::Endpoint;
 use crate::limits::Client;
-use crate::plain::HolderCache;
+use crate::plain::UdpHolderCache;
 use crate::snapshot::BalancerKey;
 use crate::statistics::DATAGRAM_FAMILY;
 use crate::token_bucket::TokenBucket;
@@ -41,7 +41,7 @@ pub(super) struct DatagramState {
     pub fragment_counter: u64,
     pub lookups: FlowLookups,
     /// The likely holders of flows with affinity. It is allocated for the first of them.
-    pub holders: Option<HolderCache>,
+    pub holders: Option<UdpHolderCache>,
     pub holder_seed: u64,
     pub lookup_budget: TokenBucket,
     pub search_budget: TokenBucket,

@@ -130,16 +130,17 @@ fn payload_that_acknowledges_bytes_in_transit_follows_an_entry_for_a_second_or_u
     }
 }
 
-/// The sequence number shows that the segment is of another connection, but a tag has only acknowledgment numbers.
 #[test]
-#[should_panic(expected = "the former holder got the payload")]
-fn known_issue_payload_with_a_distant_sequence_number_does_not_follow_an_active_entry() {
+fn payload_with_a_distant_sequence_number_does_not_follow_an_active_entry() {
     let mut flow = CachedFlow::open_inbound();
     flow.send_from_holder(TcpFlags::ACK, INITIAL_NUMBER, &[0; 1024]);
     assert!(
         !flow.is_segment_forwarded(SequenceNumber(1 << 31), 500),
         "the former holder got the payload"
     );
+    for index in 0..2000_u32 {
+        assert!(flow.is_segment_forwarded(SequenceNumber(index.wrapping_mul(3 << 20)), 500));
+    }
 }
 
 #[test]

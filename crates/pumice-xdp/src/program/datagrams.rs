@@ -15,8 +15,9 @@ use pumice_wire::{
     AddressKey, BackendList, DATAGRAM_FORWARD_FRAME_TYPE, DatagramFlags, DatagramHeader,
     DatagramPacket, DatagramTable, DirectOffer, EndpointId, Frame, GrantScope, HEADER_LENGTH,
     HolderEntry, LinkToken, MAX_LISTED_BACKEND_COUNT, PacketInfo, Protocol, REPLY_SECONDS,
-    ServiceId, ServiceRoute, SharedInteger, derive_datagram_seed, get_datagram_limit,
-    hash_inner_prefix, hash_service_address, hash_tuple, is_routable, write_hop_limit,
+    ServiceId, ServiceRoute, SharedInteger, UDP_KEY_LENGTH, derive_datagram_seed,
+    get_datagram_limit, hash_inner_prefix, hash_service_address, hash_tuple, is_routable,
+    write_hop_limit,
 };
 
 use super::atomic::AtomicU64;
@@ -354,7 +355,10 @@ fn send_held_frame<const IS_IPV4: bool>(context: &XdpContext, state: &mut State)
 
 #[inline(never)]
 fn find_cached_holder(state: &State) -> EndpointId {
-    let (index, key) = HolderEntry::split_hash(state.tuple_hash, get_parameters().udp_bucket_count);
+    let (index, key) = HolderEntry::<UDP_KEY_LENGTH>::split_hash(
+        state.tuple_hash,
+        get_parameters().udp_bucket_count,
+    );
     tunnel::find_holder(UDP_HOLDERS.get(index), key)
 }
 

@@ -11,8 +11,8 @@ use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     AddressKey, DatagramFlags, DatagramHeader, EndpointId, Frame, GrantScope, HOLDER_BUCKET_LENGTH,
-    HolderEntry, Incarnation, LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet, SentRange,
-    SequenceNumber, SequenceTag, SharedInteger, TagContext, TcpFlags, sum_valid_packet,
+    HolderEntry, Incarnation, LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet,
+    SegmentNumbers, SharedInteger, TagContext, TaggedEntry, TcpFlags, sum_valid_packet,
 };
 
 use super::maps::{self, get_parameters};
@@ -47,8 +47,7 @@ pub(super) struct Segment {
     pub length: u16,
     sum: u16,
     has_payload: bool,
-    sent_range: SentRange,
-    acknowledgment: SequenceNumber,
+    numbers: SegmentNumbers,
     pub bucket_index: u32,
     /// With `destination`, it is a [`Key`] of [`PLAIN_PREFIXES`].
     prefix_bit_count: u32,
@@ -183,8 +182,7 @@ fn parse_packet<const IS_INNER_IPV4: bool>(
     segment.destination = PrefixKey::from(packet.tuple.destination.ip);
     segment.sum = sum_valid_packet(packet.as_bytes(), IS_INNER_IPV4);
     segment.flags = packet.get_flags();
-    segment.sent_range = (&packet).into();
-    segment.acknowledgment = packet.get_acknowledgment();
+    segment.numbers = (&packet).into();
     segment.has_payload = !packet.payload.is_empty();
     let (parameters, revision) = (get_parameters(), maps::get_plain_table()?.revision.get());
     let seed = u64::from_ne_bytes(parameters.holder_seed);
@@ -380,46 +378,38 @@ fn insert_entry(segment: &Segment) {
 #[inline(always)]
 fn update_tag(
     segment: &Segment,
-    update: impl FnOnce(SequenceTag, TagContext) -> Option<SequenceTag>,
+    update: impl FnOnce(TaggedEntry, TagContext) -> Option<TaggedEntry>,
 ) -> Option<()> {
     let bucket = maps::get_holder_bucket(segment.bucket_index)?;
-    let index = (bucket.entries.iter()).position(|slot| slot.get() == segment.entry.0)?;
-    let slot = (bucket.tags).get(bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index)))?;
+    let index = bucket.find_holder_index(segment.entry)?;
+    let index = bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index));
     let context = TagContext {
         now_nanos: segment.now_nanos,
         incarnation: Incarnation(segment.holder.incarnation),
     };
-    let old_tag = SequenceTag(slot.get());
-    let new_tag = update(old_tag, context)?;
-    if new_tag != old_tag {
-        slot.set(new_tag.0);
-    }
-    Some(())
+    bucket.update_entry(index, |entry| update(entry, context))
 }
 
 /// Records a peer's `segment`, and returns whether its payload may follow its entry.
 #[inline(never)]
 fn record_received(segment: &Segment) -> bool {
-    let number = segment.acknowledgment;
-    let update = |tag: SequenceTag, context| {
-        (tag.covers(context, number)).then(|| tag.record_received(context, number))
-    };
-    segment.flags.contains(TcpFlags::ACK) && update_tag(segment, update).is_some()
+    let update = |entry: TaggedEntry, context| entry.record_received(context, segment.numbers);
+    update_tag(segment, update).is_some()
 }
 
 /// Records that the inside end has claimed a peer's `segment`.
 #[inline(never)]
 fn record_claim(segment: &Segment) {
-    update_tag(segment, |tag, context| {
-        Some(tag.record_claim(context, segment.acknowledgment))
+    update_tag(segment, |entry, context| {
+        Some(entry.record_claim(context, segment.numbers.get_pair()))
     });
 }
 
 /// Records that the inside end has sent `segment`.
 #[inline(never)]
 fn record_sent(segment: &Segment) {
-    update_tag(segment, |tag, context| {
-        Some(tag.record_sent(context, segment.sent_range))
+    update_tag(segment, |entry, context| {
+        Some(entry.record_sent(context, segment.numbers))
     });
 }
 

@@ -75,7 +75,10 @@ pub(super) fn remove_headers(
 
 /// The holder that the entry for `key` in `bucket` names, or 0.
 #[inline(always)]
-pub(super) fn find_holder(bucket: Option<&Bucket>, key: HolderEntry) -> EndpointId {
+pub(super) fn find_holder<const N: u32>(
+    bucket: Option<&Bucket>,
+    key: HolderEntry<N>,
+) -> EndpointId {
     let entries = bucket.into_iter().flat_map(|bucket| &bucket.entries);
     let entry = (entries.map(|slot| HolderEntry(slot.get()))).find(|own| own.has_key(key));
     EndpointId(erase_bounds(entry.map_or(0, |entry| entry.get_holder_id().0 as usize)) as u32)
