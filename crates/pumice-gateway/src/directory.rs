@@ -66,8 +66,6 @@ pub(crate) struct Endpoint {
     /// Whether it has departed by an eviction. It may still run, and none of its packets is forwarded.
     pub is_evicted: AtomicBool,
     pub zone: ZoneId,
-    /// Whether it knows `CookieSyn`, which version 0.3.0 skips.
-    pub supports_handover: bool,
     /// Zero once departed.
     pub lease_end: AtomicInstant,
     /// From then on, new flows prefer other backends.
@@ -112,7 +110,6 @@ impl Endpoint {
             is_departed: false,
             is_evicted: AtomicBool::new(false),
             zone: ZoneId::NONE,
-            supports_handover: false,
             lease_end: AtomicInstant::default(),
             overdue_at: AtomicInstant::default(),
             saturated_until: AtomicInstant::default(),

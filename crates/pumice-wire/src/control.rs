@@ -210,7 +210,7 @@ wire_message! {
         pub max_leased_count: u32,
         /// Zeros, and ignored.
         pub reserved_filter: [u8; 16],
-        /// Not 0 if the sender handles [`CookieSyn`](crate::Frame::CookieSyn). See [`HANDOVER_MARK`].
+        /// Always [`HANDOVER_MARK`]. Only a gateway of version 0.3.1 reads it.
         pub handover_mark: u64,
         /// Always 0, which tells a gateway of version 0.3.1 not to rely on `uptime_millis` alone.
         pub reserved: u64,
@@ -239,7 +239,8 @@ wire_message! {
     }
 }
 
-/// The `handover_mark` that senders use. A 0.3.1 gateway requests no address plan from a sender of this value.
+/// The `handover_mark` that senders use. A 0.3.1 gateway sends such a sender
+/// [`CookieSyn`](crate::Frame::CookieSyn), and requests no address plan from it.
 pub const HANDOVER_MARK: u64 = 1;
 
 impl Heartbeat {

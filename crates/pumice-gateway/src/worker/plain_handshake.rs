@@ -85,7 +85,7 @@ impl<'a> Turn<'a> {
             }),
             _ => self.admit_plain_syn(&tuple, Some(rejection)).ok(),
         };
-        if let Some((backend, offer)) = placement.filter(|(backend, _)| backend.supports_handover) {
+        if let Some((backend, offer)) = placement {
             self.state.plain.holders.insert(&tuple, backend.get_id());
             // The new holder sends no SYN-ACK.
             self.record_accepted_flow(backend, &tuple);

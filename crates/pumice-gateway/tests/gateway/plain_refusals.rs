@@ -42,15 +42,12 @@ fn client_on_the_host_of_every_backend_is_reset() {
     }
 }
 
-/// The fixture's heartbeats have only the fields of version 0.3.0, which skips a `CookieSyn`.
 #[test]
-fn client_with_a_cookie_is_reset_if_the_next_backend_is_of_an_earlier_release() {
+fn client_with_a_cookie_is_reset_if_its_only_backend_rejects_it() {
     let mut gateway = Gateway::new(10, |config| config.holder_timeout = Some(SECOND * 120));
     gateway.advance(SECOND * 4);
-    let mut backends = [1, 2].map(Peer::create_inside);
-    for backend in &mut backends {
-        gateway.register(backend);
-    }
+    let mut backend = Peer::create_inside(1);
+    gateway.register(&mut backend);
     gateway.advance(SECOND / 2);
     let tuple = Tuple {
         source: parse_inner("198.51.100.1:5000"),
@@ -61,12 +58,12 @@ fn client_with_a_cookie_is_reset_if_the_next_backend_is_of_an_earlier_release() 
         ..SegmentHeader::default()
     };
     let rejection = Frame::CookieReject {
-        reason: RejectReason::Overloaded,
+        reason: RejectReason::NotListening,
         attempt: 0,
         cookie: 70,
         packet: &PacketBuilder::for_plain_header(tuple, &header).to_vec(),
     };
-    gateway.send_frame(&backends[0], rejection);
+    gateway.send_frame(&backend, rejection);
     let mut replies = Vec::new();
     gateway.worker.drain_plain_packets(
         || gateway.now,

@@ -599,7 +599,6 @@ impl HeartbeatRules<'_> {
             sender.address,
         );
         // The release that added the frame also added this field, which is never 0.
-        endpoint.supports_handover = heartbeat.handover_mark != 0;
         endpoint.zone = heartbeat.zone;
         let (mut is_changed, mut old_offers) = (true, &[][..]);
         if let Some(entry) = self.registry.entries.get_mut(&endpoint_id)

@@ -200,7 +200,6 @@ impl Entry {
         let old = &self.endpoint;
         let credential = old.credential.clone();
         Endpoint {
-            supports_handover: old.supports_handover,
             zone: old.zone,
             ..Endpoint::new(credential, old.get_incarnation(), old.epoch, old.address)
         }
