@@ -102,6 +102,27 @@ impl FlowTable {
         }
     }
 
+    /// `flow_count` established flows of [`LOCAL_HOST`](crate::cluster::host::LOCAL_HOST), idle since time zero.
+    #[cfg(test)]
+    pub fn with_idle_flows(flow_count: u16) -> Self {
+        let mut flows = Self::new(1);
+        for port in 1..=flow_count {
+            let address = std::net::SocketAddr::from(([10, 0, 0, 1], port)).into();
+            let tuple = Tuple {
+                source: address,
+                destination: address,
+            };
+            let session_id = SessionId(port.into());
+            flows.insert(Flow::new(
+                Instant::ZERO,
+                Phase::Established,
+                tuple,
+                session_id,
+            ));
+        }
+        flows
+    }
+
     pub fn len(&self) -> usize {
         self.flows.len()
     }

@@ -10,6 +10,8 @@ mod cluster;
 mod config;
 mod datagram;
 mod device_bindings;
+mod device_flows;
+mod download_watch;
 mod error;
 mod failover;
 mod flow;

@@ -33,41 +33,19 @@ impl Scan {
 mod tests {
     use std::time::Duration;
 
-    use pumice_wire::{InnerAddress, SessionId, Tuple};
-
     use super::*;
     use crate::cluster::host::Host;
-    use crate::flow::{Flow, Phase};
     use crate::flow_table::FlowTable;
     use crate::plain::PlainTable;
 
     const INTERVAL: Duration = Duration::from_secs(80);
 
-    /// 300 established flows, which have been idle since time zero.
-    fn create_flows() -> FlowTable {
-        let mut flows = FlowTable::new(1);
-        for port in 1..=300 {
-            let address = InnerAddress {
-                ip: [10, 0, 0, 1].into(),
-                port,
-            };
-            let tuple = Tuple {
-                source: address,
-                destination: address,
-            };
-            flows.insert(Flow::new(
-                Instant::ZERO,
-                Phase::Established,
-                tuple,
-                SessionId(port.into()),
-            ));
-        }
-        flows
-    }
-
     #[test]
     fn keepalive_scan_returns_each_flow_once_it_has_been_idle_for_the_interval() {
-        let (mut scan, mut flows) = (KeepaliveScan::new(INTERVAL), create_flows());
+        let (mut scan, mut flows) = (
+            KeepaliveScan::new(INTERVAL),
+            FlowTable::with_idle_flows(300),
+        );
         let hosts = slab::Slab::from_iter([(0, Host::new(Default::default()))]);
         scan.start(Instant::ZERO, flows.index_limit);
         let (mut ids, mut now) = (Vec::new(), Instant::ZERO);
@@ -83,7 +61,10 @@ mod tests {
 
     #[test]
     fn only_a_quick_replacement_of_all_gateways_starts_one_pass() {
-        let (mut scan, flows) = (ReplacementScan::new(INTERVAL), create_flows());
+        let (mut scan, flows) = (
+            ReplacementScan::new(INTERVAL),
+            FlowTable::with_idle_flows(300),
+        );
         let (host, plain) = (
             Host::new(Default::default()),
             PlainTable::new(None, pumice_wire::MacKey([0; 16])),

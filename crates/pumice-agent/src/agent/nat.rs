@@ -6,28 +6,21 @@
 //! way to reach the device. No flow probes before a reply, so an outage of any length starts no
 //! `user_timeout`.
 
-mod downloads;
-
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::codec::encode;
 use pumice_wire::{DatagramToken, Frame, Instant, hash_underlay_address};
 use rand::Rng;
 
 use super::Agent;
 use crate::FlowId;
+use crate::cluster::discovery::GatewayKey;
 use crate::cluster::host::LOCAL_HOST;
 use crate::cluster::nat_keepalive::NatPresence;
+use crate::device_flows::DeviceFlows;
 use crate::failover::DestinationDelays;
-use crate::flow::{Flow, Phase};
+use crate::flow::Phase;
 
-/// With the interval below, a host probes at most 25,600 flows a second.
-const PROBE_BATCH_LENGTH: u32 = 256;
-const PROBE_INTERVAL: Duration = Duration::from_millis(10);
-/// The most holders that one keepalive names. A host with more probes its flows instead.
-const MAX_HOLDER_COUNT: usize = 256;
 /// More sends than ever precede an answer on a working path, except in a burst.
 const MIN_UNANSWERED_FLUSH_COUNT: u8 = 6;
 
@@ -68,9 +61,8 @@ impl Agent {
             && self.listeners.is_empty()
             && (0..self.flows.index_limit)
                 .filter_map(|index| self.flows.get(index))
-                .all(|flow| {
-                    !is_device_flow(flow, LOCAL_HOST) || flow.return_path.get_nonce().is_some()
-                })
+                .filter(|flow| flow.host_index == LOCAL_HOST && DeviceFlows::needs_mapping(flow))
+                .all(|flow| flow.return_path.get_nonce().is_some())
     }
 
     /// The latest time at which a gateway is known to have been running. A peer's resends do not
@@ -88,6 +80,16 @@ impl Agent {
         flow.is_opener
             && (self.cluster.nat_monitor.can_detect_nat() || nat.deadline != Instant::MAX)
             && nat.presence != NatPresence::Absent
+    }
+
+    fn open_device_flows(&mut self, now: Instant, host_index: u32) -> DeviceFlows<'_> {
+        DeviceFlows {
+            now,
+            flows: &mut self.flows,
+            host: &mut self.cluster.hosts[host_index as usize],
+            host_index,
+            is_steered: self.config.anycast.is_none(),
+        }
     }
 
     pub(super) fn handle_nat_timeout(&mut self, now: Instant, host_index: u32) {
@@ -139,7 +141,9 @@ impl Agent {
         {
             // An outside endpoint's incarnation is random, and is sent nowhere else.
             let token = DatagramToken(self.incarnation.0 ^ host_index);
-            let holder_ids = self.encode_unchecked_holders(host_index);
+            let holder_ids = self
+                .open_device_flows(now, host_index)
+                .encode_unchecked_holders();
             self.cluster
                 .link
                 .push_nat_keepalive(target, token, &holder_ids);
@@ -160,39 +164,11 @@ impl Agent {
         if host_index != LOCAL_HOST || self.config.anycast.is_some() {
             return;
         }
-        let nat = &mut self.cluster.hosts[host_index as usize].nat;
-        let mut used_gateways = (0..self.flows.index_limit)
-            .filter_map(|index| self.flows.get(index))
-            .filter(|flow| is_device_flow(flow, host_index))
-            .map(|flow| flow.gateway);
-        if !used_gateways.clone().any(|key| key == nat.gateway)
-            && let Some(gateway) = used_gateways.next()
-        {
-            nat.gateway = gateway;
-            nat.forget_mapping();
-        }
+        self.open_device_flows(now, host_index)
+            .follow_used_gateway();
         (self.cluster)
             .open_keepalive(now, host_index)
             .renew_watch(self.flows.active_count > 0);
-    }
-
-    /// The holders of the host's flows, if the gateway must be asked for their leases. Behind routers
-    /// every gateway passes the NAT, so none is asked.
-    fn encode_unchecked_holders(&mut self, host_index: u32) -> Vec<u8> {
-        let host = &mut self.cluster.hosts[host_index as usize];
-        if host.nat.lapse_counter.is_some() || self.config.anycast.is_some() {
-            return Vec::new();
-        }
-        let indexes = host.flow_indexes.start..host.flow_indexes.end.min(self.flows.index_limit);
-        let holder_ids = BTreeSet::from_iter(indexes.filter_map(|index| {
-            let flow = self.flows.get_mut(index)?;
-            is_device_flow(flow, host_index).then_some(flow.peer_id)
-        }));
-        if holder_ids.len() > MAX_HOLDER_COUNT {
-            host.nat.forget_mapping();
-            return Vec::new();
-        }
-        holder_ids.iter().flat_map(encode).collect()
     }
 
     /// A peer that is paused for any time must not lose a flow that only its device's NAT makes send.
@@ -205,44 +181,12 @@ impl Agent {
 
     /// Returns whether any flow is idle. Otherwise it sets the timer to when one will be.
     fn select_keepalive_gateway(&mut self, now: Instant, host_index: u32) -> bool {
-        let min_idle_time = self
-            .cluster
-            .open_keepalive(now, host_index)
-            .get_min_idle_time();
-        let interval = self.cluster.open_keepalive(now, host_index).get_interval();
-        let host = &mut self.cluster.hosts[host_index as usize];
-        let (mut max_idle_time, mut other_gateway, mut is_gateway_used) = (None, None, false);
-        host.nat.mapping_expiry = Instant::MAX;
-        for index in host.flow_indexes.start..host.flow_indexes.end.min(self.flows.index_limit) {
-            let Some(flow) =
-                (self.flows.get_mut(index)).filter(|flow| is_device_flow(flow, host_index))
-            else {
-                continue;
-            };
-            // A flow that awaits an answer has an `idle_time` of 0, because its resend timer handles a
-            // failure.
-            let idle_time =
-                flow.sequences.get_idle_time(now) * u32::from(!flow.sequences.is_waiting());
-            max_idle_time = max_idle_time.max(Some(idle_time));
-            match (idle_time >= min_idle_time, flow.gateway == host.nat.gateway) {
-                _ if self.config.anycast.is_some() => {}
-                (true, true) => is_gateway_used = true,
-                (true, false) => other_gateway = Some(flow.gateway),
-                (false, true) => {}
-                (false, false) => {
-                    let expiry = now + (interval - idle_time);
-                    host.nat.mapping_expiry = host.nat.mapping_expiry.min(expiry);
-                }
-            }
-        }
-        if let Some(gateway) = other_gateway {
-            host.nat.forget_mapping();
-            if !is_gateway_used {
-                host.nat.gateway = gateway;
-            }
-        }
+        let keepalive = self.cluster.open_keepalive(now, host_index);
+        let (min_idle_time, interval) = (keepalive.get_min_idle_time(), keepalive.get_interval());
+        let max_idle_time = (self.open_device_flows(now, host_index))
+            .select_keepalive_gateway(min_idle_time, interval);
         match max_idle_time {
-            None => host.nat.deadline = Instant::MAX,
+            None => self.cluster.hosts[host_index as usize].nat.deadline = Instant::MAX,
             Some(idle_time) if idle_time < min_idle_time => self
                 .cluster
                 .open_keepalive(now - idle_time, host_index)
@@ -265,45 +209,60 @@ impl Agent {
 
     /// Probes the host's flows from `first_index` on, the idle ones through the keepalive's gateway.
     fn probe_batch(&mut self, now: Instant, host_index: u32, first_index: u32) {
-        let index_limit =
-            (self.cluster.hosts[host_index as usize].flow_indexes.end).min(self.flows.index_limit);
-        let end_index = index_limit.min(first_index.saturating_add(PROBE_BATCH_LENGTH));
-        let min_idle_time = self
-            .cluster
-            .open_keepalive(now, host_index)
-            .get_min_idle_time();
-        for index in first_index..end_index {
-            let host = &self.cluster.hosts[host_index as usize];
-            if let Some(flow) = self.flows.get_mut(index)
-                && is_device_flow(flow, host_index)
-                && !flow.sequences.is_waiting()
-            {
-                if (flow.sequences.get_idle_time(now) >= min_idle_time
-                    || !host.gateways.is_usable(flow.gateway))
-                    && host.gateways.is_usable(host.nat.gateway)
-                {
-                    (flow.gateway, flow.gateway_epoch) = (host.nat.gateway, host.gateways.epoch);
-                }
-                let id = flow.get_id(index);
+        let min_idle_time = (self.cluster.open_keepalive(now, host_index)).get_min_idle_time();
+        for id in
+            (self.open_device_flows(now, host_index)).take_probe_batch(first_index, min_idle_time)
+        {
+            self.probe_path(now, id);
+        }
+        let mut keepalive = self.cluster.open_keepalive(now, host_index);
+        if keepalive.host.nat.probe_cursor.is_some() {
+            return self.cluster.schedule_host(host_index);
+        }
+        keepalive.restart_timer();
+        keepalive.schedule_download_check();
+    }
+
+    /// Records that the device's flow at `index` has received a full segment.
+    #[inline]
+    pub(super) fn watch_download(&mut self, now: Instant, index: u32) {
+        let flow = &mut self.flows[index];
+        let host_index = flow.host_index;
+        let nat = &mut self.cluster.hosts[host_index as usize].nat;
+        if nat.deadline != Instant::MAX && nat.downloads.record_segment(flow, index) {
+            (self.cluster.open_keepalive(now, host_index)).schedule_download_check();
+        }
+    }
+
+    fn check_downloads(&mut self, now: Instant, host_index: u32) {
+        let probes = self.open_device_flows(now, host_index).check_downloads();
+        if probes.is_link_probe_due {
+            let gateways = &self.cluster.hosts[host_index as usize].gateways;
+            let answer_time = gateways.heard_time - Duration::from_millis(1);
+            let key = gateways.select_next(self.rng.random(), GatewayKey::NONE, 1, answer_time);
+            if let Some(address) = self.config.anycast.or(gateways.get_address(key)) {
+                self.cluster.send_probe(now, host_index, address);
+            }
+        }
+        self.probe_downloads(now, probes.stalled_ids);
+    }
+
+    /// Takes a gateway's answer to a probe from `send_time`.
+    pub(super) fn probe_downloads_on_idle_link(
+        &mut self,
+        now: Instant,
+        host_index: u32,
+        send_time: Instant,
+    ) {
+        let stalled_ids = (self.open_device_flows(now, host_index)).handle_probe_reply(send_time);
+        self.probe_downloads(now, stalled_ids);
+    }
+
+    fn probe_downloads(&mut self, now: Instant, stalled_ids: Vec<FlowId>) {
+        for id in stalled_ids {
+            if !self.is_awaiting_answer(id) {
                 self.probe_path(now, id);
             }
         }
-        let nat = &mut self.cluster.hosts[host_index as usize].nat;
-        nat.probe_cursor = Some(end_index).filter(|&index| index < index_limit);
-        nat.deadline = now + PROBE_INTERVAL;
-        match nat.probe_cursor {
-            Some(_) => self.cluster.schedule_host(host_index),
-            None => {
-                self.cluster.open_keepalive(now, host_index).restart_timer();
-                self.cluster
-                    .open_keepalive(now, host_index)
-                    .schedule_download_check();
-            }
-        }
     }
-}
-
-/// A flow without a nonce cannot migrate, but needs its mapping all the more.
-fn is_device_flow(flow: &Flow, host_index: u32) -> bool {
-    flow.host_index == host_index && matches!(flow.phase, Phase::Established) && flow.is_opener
 }

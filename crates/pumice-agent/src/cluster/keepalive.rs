@@ -9,8 +9,9 @@ use rand::Rng;
 use super::discovery::{GatewayKey, Prober};
 use super::host::{Host, LOCAL_HOST};
 use super::link::Target;
-use super::nat_keepalive::{NatPresence, STALL_TIMEOUT};
+use super::nat_keepalive::NatPresence;
 use super::nat_monitor::{ListWatch, NatMonitor};
+use crate::download_watch::STALL_TIMEOUT;
 use crate::timer_queue::TimerQueue;
 
 /// A watch is not acknowledged, so a lost one is missing for this long.
@@ -67,8 +68,8 @@ impl Keepalive<'_> {
     pub fn schedule_download_check(&mut self) {
         let nat = &mut self.host.nat;
         if nat.deadline == Instant::MAX {
-            nat.download = None;
-        } else if nat.download.is_some() {
+            nat.downloads.cancel_check();
+        } else if nat.downloads.is_check_needed() {
             nat.deadline = nat.deadline.min(self.now + STALL_TIMEOUT);
             self.schedule_host();
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pumice_wire::Instant;
 
 use super::discovery::GatewayKey;
-use crate::FlowId;
+use crate::download_watch::DownloadWatch;
 
 /// The wait for the first reply is the keepalive interval divided by this, or 2 s by default. It
 /// doubles up to that interval, so that retries do not sustain an overload.
@@ -20,9 +20,6 @@ const MOVE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const FAST_MOVE_ATTEMPT_COUNT: u8 = 16;
 /// Far more lapses than a gateway has between two keepalives. Its counter starts at a random value.
 const MAX_LAPSE_COUNT: u16 = 256;
-
-/// The interval between checks for a download that has stalled.
-pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a host knows about a NAT between it and the gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,12 +42,7 @@ pub(crate) struct NatKeepalive {
     pub presence: NatPresence,
     /// The next flow index to probe, while a pass over the flows is in progress.
     pub probe_cursor: Option<u32>,
-    /// The flow that last received a full segment, until every download has been checked for a stall.
-    pub download: Option<FlowId>,
-    /// The full segments since the last check for a stall.
-    pub segment_count: u16,
-    /// The full segments between two recent checks.
-    segment_rate: u16,
+    pub downloads: DownloadWatch,
     /// The gateway's `lapse_counter` when the idle flows' holders were last checked there. While it is
     /// `None`, keepalives name those holders.
     pub lapse_counter: Option<u16>,
@@ -73,9 +65,7 @@ impl NatKeepalive {
         gateway: GatewayKey::NONE,
         presence: NatPresence::Unknown,
         probe_cursor: None,
-        download: None,
-        segment_count: 0,
-        segment_rate: 0,
+        downloads: DownloadWatch::IDLE,
         lapse_counter: None,
         address_hash: None,
         attempt_count: 0,
@@ -132,16 +122,6 @@ impl NatKeepalive {
         std::mem::take(&mut self.is_confirmed)
             && self.address_hash.is_some()
             && self.lapse_counter.is_some()
-    }
-
-    /// Ends an interval between checks for a stall, and returns `segment_rate`. A stall shortens one interval
-    /// and empties the next, so the former lowers the rate by at most an eighth, and the latter keeps it.
-    pub fn update_segment_rate(&mut self) -> u16 {
-        if self.segment_count > 0 {
-            self.segment_rate = std::mem::take(&mut self.segment_count)
-                .max(self.segment_rate - self.segment_rate.div_ceil(8));
-        }
-        self.segment_rate
     }
 
     pub fn is_awaiting_reply(&self) -> bool {
