@@ -4,7 +4,6 @@ mod acceptor;
 mod backups;
 mod closing;
 mod cluster;
-mod config_exchange;
 mod datagrams;
 mod discovery;
 mod flows;
@@ -19,7 +18,6 @@ mod plain_segments;
 mod prefetch;
 mod resends;
 mod restore;
-mod saved_cookies;
 mod steering;
 mod timers;
 
@@ -32,13 +30,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::restore::{Identity, SavedFlow, SavedOrder, SavedPhase};
-pub use self::saved_cookies::CookieOffer;
 use crate::backup_store::KeyUsages;
 use crate::cluster::host::LOCAL_HOST;
 use crate::cluster::{Arrival, ClusterClient};
 use crate::datagram::DatagramTable;
 use crate::failover::{DestinationDelays, ResendBudget};
 use crate::flow_table::FlowTable;
+use crate::flow_view::FlowView;
 use crate::former_sessions::FormerSessions;
 use crate::listeners::Listeners;
 use crate::plain::{PlainTable, RefreshAcks};
@@ -300,6 +298,10 @@ impl Agent {
     /// Passes the pending datagrams to `send`, unless there are none.
     pub fn flush(&mut self, send: impl FnOnce(&mut dyn Iterator<Item = Transmit<'_>>)) {
         self.cluster.link.flush(send);
+    }
+
+    fn view_flows(&self) -> FlowView<'_> {
+        FlowView::new(&self.flows, &self.plain, &self.datagrams)
     }
 
     #[inline]

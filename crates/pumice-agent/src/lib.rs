@@ -17,6 +17,7 @@ mod failover;
 mod flow;
 mod flow_table;
 mod flow_usage;
+mod flow_view;
 mod former_sessions;
 mod listeners;
 mod plain;
@@ -32,9 +33,7 @@ mod status;
 mod timer_queue;
 mod tombstones;
 
-pub use agent::{
-    Agent, CookieOffer, Delivery, Identity, Notice, NoticeKind, SavedFlow, SavedOrder, SavedPhase,
-};
+pub use agent::{Agent, Delivery, Identity, Notice, NoticeKind, SavedFlow, SavedOrder, SavedPhase};
 pub use cluster::link::{Trace, Transmit};
 pub use config::AgentConfig;
 pub use datagram::{
@@ -44,7 +43,7 @@ pub use datagram::{
 pub use error::{ConnectError, FlowError, ListenError};
 pub use flow::{Ending, FlowId, FlowInfo};
 pub use listeners::Listener;
-pub use plain::MAX_COOKIE_AGE;
+pub use plain::{CookieOffer, MAX_COOKIE_AGE};
 pub use stack::{Event, EventKind, Stack};
 pub use statistics::{GatewayCounts, ServiceCounts, Statistics};
 pub use status::{AgentState, Counters, Status};

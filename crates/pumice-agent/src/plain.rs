@@ -17,8 +17,8 @@ mod sequence_window;
 mod table;
 mod thresholds;
 
-pub use cookies::MAX_COOKIE_AGE;
 pub(crate) use cookies::{CookieJar, CookieMatch};
+pub use cookies::{CookieOffer, MAX_COOKIE_AGE};
 pub(crate) use duplicate_acks::Direction;
 pub(crate) use first_bytes::{find_copy_deadline, start_expiring_copy};
 pub(crate) use flow::{Handshake, PlainFlow, PlainRecord};

@@ -1,17 +1,20 @@
-//! Connects registration to the flows: heartbeats, their answers, and leaving.
+//! Connects registration to the flows: heartbeats, their answers, the configuration copy, and leaving.
 
 use std::mem::take;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Credential, Heartbeat, HeartbeatAck, InnerAddress, Instant, ServiceId, ServiceRow, Verdict,
+    Credential, Frame, Heartbeat, HeartbeatAck, InnerAddress, Instant, ParseError, ServiceId,
+    ServiceRow, Verdict,
 };
 
 use super::{Agent, Arrival};
 use crate::cluster::DropReason;
 use crate::cluster::host::LOCAL_HOST;
 use crate::flow::Flow;
+use crate::flow_view::FlowView;
 use crate::{AgentState, FlowError, FlowId};
 
 /// Lets the resets of a leaving endpoint's flows pass before its goodbye stops their recovery.
@@ -213,5 +216,49 @@ impl Agent {
         if let Some(age) = (self.cluster).update_inside_list(now, has_flows, &mut self.rng) {
             self.replacement_scan.start(now, age);
         }
+    }
+
+    /// The copy of the cluster configuration, which a successor with this agent's flows needs.
+    pub fn get_config_copy(&self) -> Option<&Arc<[u8]>> {
+        self.cluster.config_copy.get_bytes()
+    }
+
+    /// Takes a gateway's copy, or a predecessor's [`Self::get_config_copy`].
+    pub fn replace_config_copy(&mut self, now: Instant, bytes: &[u8]) -> Result<(), ParseError> {
+        let flows = FlowView::new(&self.flows, &self.plain, &self.datagrams);
+        for id in self.cluster.config_copy.replace_copy(now, bytes, &flows)? {
+            self.fail_flow(id.index, FlowError::Aborted);
+        }
+        Ok(())
+    }
+
+    /// Call it before a heartbeat is built.
+    fn count_retired_flows(&mut self, now: Instant) {
+        let flows = FlowView::new(&self.flows, &self.plain, &self.datagrams);
+        for id in self.cluster.config_copy.count_flows(now, &flows) {
+            self.fail_flow(id.index, FlowError::Aborted);
+        }
+    }
+
+    pub(super) fn handle_config_frame(
+        &mut self,
+        now: Instant,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        if let Frame::CurrentRoute {
+            session_id,
+            entry_ids,
+        } = *frame
+        {
+            let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
+            (self.cluster.config_copy).exclude_flow(self.flows[index].get_id(index), entry_ids);
+            return Ok(());
+        }
+        let credential = self.config.credential.as_ref();
+        if let Some(copy) = self.cluster.handle_config_frame(now, frame, credential)? {
+            self.replace_config_copy(now, &copy)?;
+        }
+        (self.cluster).request_config_pages(now, self.config.credential.as_ref());
+        Ok(())
     }
 }

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use pumice_wire::{
-    Backup, DeviceBinding, DeviceKey, EndpointId, Incarnation, Instant, Nonce, SegmentHeader,
-    SequenceNumber, SessionId, Tuple,
+    Backup, DeviceBinding, DeviceKey, EndpointId, Incarnation, Instant, MacKey, Nonce,
+    SegmentHeader, SequenceNumber, SessionId, Tuple,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -15,7 +15,7 @@ use super::plain_handshake::FIRST_RESEND_INTERVAL;
 use crate::backup_store::check_backup;
 use crate::cluster::host::LOCAL_HOST;
 use crate::flow::{Flow, Phase};
-use crate::plain::{Handshake, PlainFlow, PlainRecord};
+use crate::plain::{CookieOffer, Handshake, PlainFlow, PlainRecord, PlainTable};
 use crate::{AgentConfig, FlowId};
 
 /// What gateways know an incarnation by.
@@ -256,5 +256,42 @@ impl Agent {
         }
         self.plain.insert(id.index, flow);
         self.store_plain_record(id.index);
+    }
+
+    /// The secret of the SYN cookies.
+    pub fn get_cookie_key(&self) -> MacKey {
+        self.plain.cookies.key
+    }
+
+    /// Every address's offer, if a cookie has been issued since the last call.
+    #[inline]
+    pub fn poll_cookie_offers(&mut self) -> Option<Vec<CookieOffer>> {
+        self.plain.cookies.poll_offers()
+    }
+
+    /// The name of the cookie that has opened the flow `id`, from the transport's SYN-ACK until the
+    /// handshake is complete.
+    pub fn get_spent_cookie(&self, id: FlowId) -> Option<SessionId> {
+        self.flows.get_by_id(id)?;
+        self.plain.get_spent_cookie(id.index)
+    }
+
+    /// Accepts the cookies that an earlier process has issued under `key`, except `spent_cookies`, which
+    /// must be complete. The agent must have no flow yet.
+    pub fn restore_cookies(
+        &mut self,
+        now: Instant,
+        key: MacKey,
+        offers: impl Iterator<Item = CookieOffer>,
+        spent_cookies: impl Iterator<Item = SessionId>,
+    ) {
+        self.plain = PlainTable::new(self.plain.token, key);
+        for saved in offers {
+            self.plain.cookies.restore_offer(saved);
+            self.plain.thresholds.reserve(now, saved.offer.threshold);
+        }
+        for cookie in spent_cookies {
+            self.plain.spent_cookies.insert(now, cookie);
+        }
     }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     InnerAddress, Instant, MacKey, PlainOffer, SegmentHeader, SegmentSummary, SequenceNumber,
-    TcpFlags, Timestamps, Tuple,
+    ServiceId, TcpFlags, Timestamps, Tuple,
 };
 
 use super::segment_size_cache::SegmentSizeCache;
@@ -53,6 +53,17 @@ const SEQUENCE_SHIFT: u32 = 30;
 /// The offset from the client's ISN of an ACK that follows its SYN and either a FIN or a probe's byte.
 const MAX_OFFSET: u32 = 2;
 
+/// What the valid cookies of one service address stand for.
+#[derive(Clone, Copy, Debug)]
+pub struct CookieOffer {
+    /// The address to which the clients connect.
+    pub address: InnerAddress,
+    /// The gateway's offer with the highest draw.
+    pub offer: PlainOffer,
+    /// No cookie is accepted from then on.
+    pub expiry_time: Instant,
+}
+
 /// What a segment proves.
 pub(crate) enum CookieMatch {
     /// It is the final ACK or a window probe. The header is that of the SYN, without timestamps.
@@ -65,10 +76,10 @@ pub(crate) enum CookieMatch {
 pub(crate) struct CookieJar {
     pub key: MacKey,
     /// Set whenever a cookie is issued.
-    pub has_issued_cookie: bool,
+    has_issued_cookie: bool,
     /// For each service address, the highest offer that a valid cookie may stand for, and its expiry.
     /// Without an entry no cookie is accepted, so none can be guessed outside a flood.
-    pub offers: BTreeMap<InnerAddress, (PlainOffer, Instant)>,
+    offers: BTreeMap<InnerAddress, (PlainOffer, Instant)>,
     segment_sizes: SegmentSizeCache,
 }
 
@@ -80,6 +91,35 @@ impl CookieJar {
             offers: BTreeMap::new(),
             segment_sizes: SegmentSizeCache::default(),
         }
+    }
+
+    /// Every address's offer, if a cookie has been issued since the last call.
+    #[inline]
+    pub fn poll_offers(&mut self) -> Option<Vec<CookieOffer>> {
+        std::mem::take(&mut self.has_issued_cookie).then(|| {
+            let offers = self.offers.iter();
+            Vec::from_iter(offers.map(|(&address, &(offer, expiry_time))| CookieOffer {
+                address,
+                offer,
+                expiry_time,
+            }))
+        })
+    }
+
+    /// Accepts the cookies that an earlier process with the same key has issued for `saved`.
+    pub fn restore_offer(&mut self, saved: CookieOffer) {
+        (self.offers).insert(saved.address, (saved.offer, saved.expiry_time));
+    }
+
+    pub fn has_valid_cookie(
+        &self,
+        now: Instant,
+        address: InnerAddress,
+        service_id: ServiceId,
+    ) -> bool {
+        (self.offers.get(&address)).is_some_and(|(offer, expiry_time)| {
+            offer.threshold.service_id == service_id && now < *expiry_time
+        })
     }
 
     /// The SYN-ACK for `syn`, whose tuple is `tuple`. `segment_limit` is the MSS of the path.
@@ -229,7 +269,7 @@ fn get_epoch(now: Instant) -> u64 {
 mod tests {
     use std::net::SocketAddr;
 
-    use pumice_wire::{FlowHashKind, ServiceId, Threshold};
+    use pumice_wire::{FlowHashKind, Threshold};
 
     use super::*;
 
@@ -265,6 +305,30 @@ mod tests {
             Some(CookieMatch::First(_, syn)) => syn,
             _ => panic!("cookie {cookie:#x} is not accepted"),
         }
+    }
+
+    #[test]
+    fn successor_accepts_the_cookies_of_a_polled_offer_until_it_expires() {
+        let ((tuple, offer), mut jar) = (create_connection(), CookieJar::new(KEY));
+        assert!(jar.poll_offers().is_none());
+        let syn = SegmentHeader {
+            sequence: SequenceNumber(1000),
+            ..SegmentHeader::default()
+        };
+        let cookie = jar
+            .issue_cookie(Instant::ZERO, offer, &tuple, &syn, 1400)
+            .sequence
+            .0;
+        let [saved] = jar.poll_offers().unwrap()[..] else {
+            panic!("expected one offer");
+        };
+        assert!(jar.poll_offers().is_none());
+        let mut successor = CookieJar::new(KEY);
+        successor.restore_offer(saved);
+        assert_eq!(restore_syn(&successor, cookie).sequence, syn.sequence);
+        let is_valid =
+            |now| successor.has_valid_cookie(now, saved.address, offer.threshold.service_id);
+        assert!(is_valid(Instant::ZERO) && !is_valid(saved.expiry_time));
     }
 
     #[test]

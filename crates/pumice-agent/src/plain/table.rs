@@ -88,6 +88,15 @@ impl PlainTable {
             .find(|(_, flow)| flow.record.outer_tuple == *outer_tuple)
     }
 
+    /// The name of the cookie that has opened the flow at `index`, from the transport's SYN-ACK until the
+    /// handshake is complete.
+    pub fn get_spent_cookie(&self, index: u32) -> Option<SessionId> {
+        let flow = self.get(index)?;
+        let syn_ack = (flow.record.splice).and(flow.handshake.as_ref()?.syn_ack.as_ref())?;
+        let tuple = flow.record.outer_tuple.reverse();
+        Some(self.compute_tombstone_id(&tuple, (syn_ack.sequence + 1).0))
+    }
+
     /// The key of [`Self::guess_indexes`] for the flow with `outer_tuple`.
     #[inline]
     pub fn hash_tuple(&self, outer_tuple: &Tuple) -> u64 {
