@@ -342,10 +342,10 @@ impl Agent {
         address: InnerAddress,
     ) -> Option<RejectReason> {
         // The flows of a process that is being fenced would fail within seconds.
-        let is_contested =
-            (self.cluster.registration.as_ref()).is_some_and(|state| state.is_contested(now));
+        let has_incarnation_conflict = (self.cluster.registration.as_ref())
+            .is_some_and(|state| state.has_incarnation_conflict(now));
         if self.cluster.final_state.is_some()
-            || is_contested
+            || has_incarnation_conflict
             || !self.listeners.is_accepting(address)
         {
             return Some(RejectReason::NotListening);

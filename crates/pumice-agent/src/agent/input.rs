@@ -488,7 +488,7 @@ impl Agent {
     ) {
         let registration = self.cluster.registration.as_ref();
         if reason == DenyReason::Unknown
-            && registration.is_some_and(|state| state.is_contested(arrival.now))
+            && registration.is_some_and(|state| state.has_incarnation_conflict(arrival.now))
         {
             return;
         }

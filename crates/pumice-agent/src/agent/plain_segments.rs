@@ -241,11 +241,11 @@ impl Agent {
         deliver: &mut Deliver<'_>,
     ) {
         let flow = self.plain.find(&segment.tuple.reverse());
-        let is_contested = || {
+        let has_incarnation_conflict = || {
             self.cluster
                 .registration
                 .as_ref()
-                .is_some_and(|state| state.is_contested(arrival.now))
+                .is_some_and(|state| state.has_incarnation_conflict(arrival.now))
         };
         let claim = match flow.map_or(Match::Foreign, |(index, plain)| {
             self.classify_segment(arrival.now, index, plain, segment)
@@ -264,7 +264,7 @@ impl Agent {
             Match::Foreign => match self.check_cookie(arrival.now, segment) {
                 Some(CookieMatch::First(..)) => SegmentClaim::Held,
                 Some(CookieMatch::Later) => SegmentClaim::Uncertain,
-                None if is_contested() => SegmentClaim::Uncertain,
+                None if has_incarnation_conflict() => SegmentClaim::Uncertain,
                 None if self.was_dropped(segment) => SegmentClaim::Closed,
                 None => SegmentClaim::Denied,
             },

@@ -88,7 +88,7 @@ pub(crate) struct Registration {
     /// Whether the incarnation is evicted, and the order does not concern this process.
     is_evicted_from_start: bool,
     resumed_at: Option<Instant>,
-    contested_until: Instant,
+    conflict_end_time: Instant,
     first_accepted_at: Option<Instant>,
     /// Whether it was first accepted at least a lease ago, or has been resumed.
     is_settled: bool,
@@ -119,7 +119,7 @@ impl Registration {
             is_leaving: false,
             is_evicted_from_start: false,
             resumed_at: None,
-            contested_until: Instant::ZERO,
+            conflict_end_time: Instant::ZERO,
             first_accepted_at: None,
             is_settled: false,
             moved_at_millis: 0,
@@ -205,8 +205,8 @@ impl Registration {
 
     /// Whether a gateway has recently reported a younger process with this identity. This one must
     /// then not outrank it, deny its sessions or accept flows.
-    pub fn is_contested(&self, now: Instant) -> bool {
-        now < self.contested_until
+    pub fn has_incarnation_conflict(&self, now: Instant) -> bool {
+        now < self.conflict_end_time
     }
 
     /// Whether the incarnation is evicted, and this process has resumed it after the order or was never accepted.
@@ -464,7 +464,7 @@ impl Registration {
             Verdict::Challenge => lease.expedite_heartbeat(now),
             Verdict::RaiseCounter => {
                 lease.fenced_since = None;
-                if now >= self.contested_until && !ack.is_order_unknown {
+                if now >= self.conflict_end_time && !ack.is_order_unknown {
                     lease.expedite_heartbeat(now);
                 }
             }
@@ -476,7 +476,7 @@ impl Registration {
                 return Some(AgentState::Fenced);
             }
             Verdict::Fenced => {
-                self.contested_until = now + lease.period * 2;
+                self.conflict_end_time = now + lease.period * 2;
                 if !was_fenced {
                     // The answer may have raised the epoch above that of the other process.
                     lease.expedite_heartbeat(now);
@@ -503,11 +503,11 @@ impl Registration {
                 .values()
                 .all(|lease| lease.fenced_since.is_none())
         {
-            self.contested_until = now;
+            self.conflict_end_time = now;
         }
         let must_raise = ack.verdict == Verdict::RaiseCounter
             && !ack.is_order_unknown
-            && (ack.is_original || !self.is_contested(now));
+            && (ack.is_original || !self.has_incarnation_conflict(now));
         if must_raise && !has_cluster_time {
             self.epoch.raise_above(ack.known_counter);
         }
@@ -535,7 +535,7 @@ impl Registration {
             .values()
             .filter(|lease| lease.is_listed)
             .peekable();
-        let is_unopposed = !self.is_contested(now)
+        let is_unopposed = !self.has_incarnation_conflict(now)
             && leases.peek().is_some()
             && leases.all(|lease| lease.is_valid(now));
         self.takeover = match self.takeover {

@@ -191,7 +191,8 @@ impl Query {
             return None;
         }
         let others = flows.iter().filter(|other| !std::ptr::eq(*other, history));
-        let rivals = (others.clone()).filter(|other| other.get_flow().acceptor == flow.acceptor);
+        let same_acceptor_flows =
+            (others.clone()).filter(|other| other.get_flow().acceptor == flow.acceptor);
         // The plain flows of one host need no certain order, since each names that host.
         let is_same_host =
             |other: &FlowHistory| is_plain(flow) && other.get_flow().opener == flow.opener;
@@ -231,7 +232,7 @@ impl Query {
         let Some(opened_at) = opened_at else {
             // Another flow held the tuple then, or between then and a time at which this one did.
             let own_proof_time = last_proof_time.map(|time| subtract_time(time, self.tolerance));
-            let is_excluded = rivals.into_iter().any(|other| {
+            let is_excluded = same_acceptor_flows.into_iter().any(|other| {
                 let proof_times = other
                     .get_first_proof_time()
                     .zip(other.get_last_proof_time());
