@@ -55,7 +55,7 @@ The first million is the argument for long runs: its bugs break P1, and need a g
 ## Scale
 
 At 400 gateways and 30,000 endpoints (one run) a gateway's steady control traffic is 14% above that at 40 and 3,000, because the period grows
-to 9.3 s. The figures are in [Testing](#the-directory-at-scale). The smaller run first exposed [two quadratic costs](bugs/quadratic-cold-start.md). The price of the constant
+to 9.3 s. The figures are [below](#the-directory-at-scale). The smaller run first exposed [two quadratic costs](bugs/quadratic-cold-start.md). The price of the constant
 load is the lease, which grows to 28 s.
 
 ## False alarms

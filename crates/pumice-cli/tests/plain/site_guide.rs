@@ -250,6 +250,8 @@ fn run_guide(skipped_heading: &str) {
     let download_script = steps.pop().unwrap().script;
     assert!(download_script.contains(RATE_OPTION));
     let mut site = Site::create();
+    // Linux could otherwise grow the client's buffer to the size of the file.
+    (site.hosts["outside"].network).set_sysctl("net/ipv4/tcp_rmem", "4096 131072 1048576");
     steps.iter().for_each(|step| site.run_step(step));
 
     let expected = fs::read(site.get_path("backend1", "home/www/file")).unwrap();

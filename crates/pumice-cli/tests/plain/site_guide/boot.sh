@@ -3,6 +3,7 @@
 # the files of the Debian package, in directories that no other host sees.
 # usage: boot.sh HOST_DIRECTORY PACKAGING_DIRECTORY PROGRAM
 set -euo pipefail
+umask 022
 cd "$1"
 mkdir -p etc/{bird,pumice,sysctl.d} home
 for name in alternatives ld.so.cache; do

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Replaces the commands of docs/site.md that need a running systemd or an SSH server.
 PATH=/run/bin:$PATH
+umask 022
 
 # usage: scp FILE HOST:PATH
 scp() {
