@@ -23,3 +23,4 @@ No systemd runs in CI. A stand-in for `systemctl` applies each unit's user and c
 
 The test waits for conditions and never for a time. It reads the download from a FIFO, cuts the power after 4 MiB of 32, and reads on, so a slow machine cannot let the download finish first.
 Both variants together took 9.1 to 12.3 s in 11 runs on a shared 32-core VM, with XDP, and none failed.
+Five runs without XDP on two cores took 7.6 to 8.0 s. Ten more with XDP, on two cores beside six busy loops, took 10.6 to 13.0 s. All passed.
