@@ -250,6 +250,12 @@ impl Flow {
         }
     }
 
+    /// The flow's [`FlowHandle::serial`](pumice_wire::FlowHandle::serial). A restarted agent restores `session_id`,
+    /// and assigns `serial` anew.
+    pub fn compute_handle_serial(&self) -> u32 {
+        pumice_wire::mix_bits(self.session_id.0) as u32
+    }
+
     /// The acceptor's inner address, as this end knows it.
     #[inline]
     pub fn get_service_address(&self) -> InnerAddress {

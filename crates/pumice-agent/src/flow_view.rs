@@ -96,7 +96,7 @@ impl<'a> FlowView<'a> {
                     protocol: Protocol::Tcp,
                     tuple: flow.tuple,
                 },
-                serial: flow.serial,
+                serial: flow.compute_handle_serial(),
             },
             inner_tuple: flow.tuple,
             outer_tuple: plain.map_or(flow.tuple, |plain| plain.record.outer_tuple),

@@ -81,7 +81,7 @@ impl Agent {
         }
         if handle.section == FlowSection::Connections
             && let Some(index) = self.flows.find_by_tuple(&handle.key.tuple)
-            && self.flows[index].serial == handle.serial
+            && self.flows[index].compute_handle_serial() == handle.serial
         {
             self.fail_flow(index, FlowError::Aborted);
         }

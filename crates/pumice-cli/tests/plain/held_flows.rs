@@ -5,7 +5,9 @@ use std::io::{ErrorKind, Read};
 use std::net::{SocketAddr, TcpStream};
 
 use pumice_io::Signal;
-use pumice_node::admin::FlowEntry;
+use pumice_node::admin::{AdminClient, FlowEntry};
+use pumice_node::config::AdminAddress;
+use pumice_testbed::{TIMEOUT, wait_for_value};
 
 use crate::config_changes::run_command;
 use crate::fixture::*;
@@ -173,4 +175,39 @@ fn service_is_found_by_its_base_name_and_after_its_port_is_retired() {
     for options in ["--service web", "--service WEB:8883"] {
         assert_eq!(list_sources(&site, options), expected);
     }
+}
+
+#[test]
+fn handle_closes_its_connection_after_a_restart_of_the_agent() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let mut backend = site.add_echo_backend(1, HostKind::Tun);
+    // The first process has more connections before this one than its successor restores.
+    let earlier_connections = [(); 3].map(|()| site.connect(SERVICES[0]));
+    let connection = site.connect(SERVICES[0]);
+    let source = connection.stream.local_addr().unwrap();
+    drop(earlier_connections);
+    pumice_testbed::wait_until("one connection is left", || {
+        run_command(&site, "flows").1.matches("tcp").count() == 1
+    });
+    // The state file keeps an ended connection briefly.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let find_handle = || {
+        let (_, output) = run_command(&site, "flows --json");
+        (output.lines())
+            .filter_map(|line| serde_json::from_str::<FlowEntry>(line).ok())
+            .find(|entry| entry.flow.source == source)?
+            .handle
+    };
+    let handle = wait_for_value("the connection's handle", find_handle);
+    site.restart_endpoint(&mut backend);
+    assert_eq!(
+        wait_for_value("the restored connection", find_handle),
+        handle
+    );
+    let address = AdminAddress::Unix(site.get_path("0.sock"));
+    let outcome = AdminClient::new(address, TIMEOUT).close_flows(vec![handle]);
+    assert_eq!(outcome.unwrap().closed_count, 1);
+    assert_reset(&connection.stream);
 }
