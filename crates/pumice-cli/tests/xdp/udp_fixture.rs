@@ -25,6 +25,7 @@ pub const PRIVATE_PORT: u16 = 54;
 pub const LIMITED_PORT: u16 = 55;
 /// The endpoint with this index has the ports 2000 to 2999 of each egress rule.
 pub const HOST_INDEX: usize = 0;
+const SERVICE_NAMES: [&str; 2] = ["dns", "coap"];
 const ENDPOINT_COUNT: u16 = 3;
 const LAST_PAYLOAD: &[u8] = b"the last packet";
 
@@ -46,7 +47,7 @@ pub enum Input {
 
 pub struct UdpFixture {
     pub plain: PlainFixture,
-    /// Each offers every UDP service, and the last claims every flow with affinity.
+    /// Each offers every UDP service, and the last claims every flow with affinity. Its credential is for `*`.
     pub endpoints: Vec<(ScriptedBackend, UdpSocket)>,
     pub weights: [u16; ENDPOINT_COUNT as usize],
     options: Options,
@@ -94,10 +95,13 @@ impl UdpFixture {
             let mut claims = ScriptedBackend::new(keys, "dns", number, 1)
                 .credential
                 .claims;
-            claims.services = ["dns", "coap"]
-                .map(ServiceId::from_name)
-                .into_iter()
-                .collect();
+            claims.services = match number {
+                ENDPOINT_COUNT => [ServiceId::ANY].into_iter().collect(),
+                _ => SERVICE_NAMES
+                    .map(ServiceId::from_name)
+                    .into_iter()
+                    .collect(),
+            };
             let mut backend = ScriptedBackend::with_claims(keys, claims, 2);
             backend.threshold = (base.backend.threshold).map(|threshold| pumice_wire::Threshold {
                 service_id: ServiceId::from_name("coap"),
@@ -332,10 +336,13 @@ impl UdpFixture {
         for ((backend, socket), weight) in self.endpoints.iter().zip(self.weights) {
             let send_heartbeat = |nonce| {
                 let mut heartbeat = backend.build_heartbeat(nonce, false);
-                heartbeat
-                    .offers
-                    .iter_mut()
-                    .for_each(|offer| offer.weight = weight);
+                let template = heartbeat.offers[0];
+                let create_offer = |name| pumice_wire::ServiceOffer {
+                    service_id: ServiceId::from_name(name),
+                    weight,
+                    ..template
+                };
+                heartbeat.offers = SERVICE_NAMES.map(create_offer).into_iter().collect();
                 socket
                     .send_to(&backend.sign_heartbeat(&heartbeat), address)
                     .unwrap();

@@ -67,7 +67,7 @@ fn find_grant_extent(
         tuple: *tuple,
     };
     if let Some(service) = policy.datagrams.find_service(&flow) {
-        return (claims.services.contains(&service.common.service_id))
+        return (claims.allows_service(service.common.service_id))
             .then_some((GrantScope::Service, [address.port; 2]));
     }
     let inner_ip = (policy.egress.find_owner(address, tuple.source))
