@@ -191,7 +191,7 @@ wire_message! {
         pub cluster_keys: Option<KeySummary>,
         /// Whether this incarnation has ended for good.
         pub is_goodbye: bool,
-        /// The number of flows that the endpoint holds.
+        /// The number of TCP flows that the endpoint holds.
         pub flow_count: u32,
         /// The services that the endpoint listens for.
         pub offers: ArrayVec<ServiceOffer, MAX_SERVICES>,
@@ -236,6 +236,10 @@ wire_message! {
         pub zone_changed_at_millis: u64 = 17,
         /// Unless it is the default, that table replaces `offers` and `thresholds`.
         pub service_table: ServiceTableVersion = 13,
+        /// Bit N is set if `offers[N]` is of UDP.
+        pub udp_offer_mask: u16 = 20,
+        /// The outbound flows of UDP and ping, which `flow_count` omits.
+        pub mapping_count: u32 = 21,
     }
 }
 
@@ -261,6 +265,13 @@ impl Heartbeat {
             }
             index += 1;
         }
+    }
+
+    /// The services of those `offers` that are of UDP.
+    pub fn iter_udp_service_ids(&self) -> impl Iterator<Item = ServiceId> {
+        (self.offers.iter().enumerate())
+            .filter(|(index, _)| self.udp_offer_mask & 1 << index != 0)
+            .map(|(_, offer)| offer.service_id)
     }
 
     /// A lower bound of the cluster time. An endpoint of version 0.3 reports only its start and its uptime.
@@ -308,6 +319,8 @@ impl Heartbeat {
             takeover_count: 0,
             reserved_words: ArrayVec::new(),
             config: None,
+            udp_offer_mask: 0,
+            mapping_count: 0,
             zone: crate::ZoneId::NONE,
             watch_period_millis: 0,
             zone_changed_at_millis: 0,

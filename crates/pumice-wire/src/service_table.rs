@@ -32,6 +32,8 @@ wire_struct! {
         pub offer: Option<ServiceOffer>,
         /// The thresholds of the flows that were placed by tuple and by source.
         pub max_draws: (Option<u32>, Option<u32>),
+        /// Whether `offer` is of UDP.
+        pub is_udp: bool,
     }
 }
 
@@ -187,6 +189,7 @@ mod tests {
 
     fn create_row(id: u64, max_draw: Option<u32>) -> ServiceRow {
         ServiceRow {
+            is_udp: false,
             service_id: ServiceId(id),
             offer: None,
             max_draws: (max_draw, None),

@@ -164,6 +164,7 @@ impl Agent {
         let mut heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
+            mapping_count: (self.datagrams.as_ref()).map_or(0, |own| own.count_mappings() as u32),
             key_usages: self.key_usages.get_report(),
             key_counts: self.key_usages.list_key_counts(),
             egress_uses: self.plain.egress_usage.build_report(now),
@@ -193,11 +194,12 @@ impl Agent {
                 (self.statistics).complete_offer(now, &credential.claims, offer);
             }
             let mut draws = self.plain.thresholds.build_report(now, service_id);
+            let mut is_udp = false;
             if let Some(table) = &mut self.datagrams {
                 // A service may have changed its protocol, and still have flows of the former one.
                 let udp_offer = table.build_offer(service_id);
                 if !self.listeners.has_open_service(service_id) {
-                    offer = udp_offer.or(offer);
+                    (offer, is_udp) = (udp_offer.or(offer), udp_offer.is_some());
                 }
                 let udp_draws = table.get_thresholds_mut().build_report(now, service_id);
                 draws = [0, 1].map(|index| draws[index].max(udp_draws[index]));
@@ -206,6 +208,7 @@ impl Agent {
                 service_id,
                 offer,
                 max_draws: draws.into(),
+                is_udp,
             }
         };
         (self.cluster.service_report).fill_heartbeat(now, heartbeat, changed_ids, build_row);

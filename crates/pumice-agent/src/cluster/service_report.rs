@@ -35,6 +35,9 @@ impl ServiceReport {
         }
         if self.table.is_none() && !needs_table {
             for row in changed_ids.into_iter().map(build_row) {
+                if row.is_udp {
+                    heartbeat.udp_offer_mask |= 1 << heartbeat.offers.len();
+                }
                 heartbeat.offers.extend(row.offer);
                 heartbeat.thresholds.extend(row.iter_thresholds());
             }
@@ -75,6 +78,7 @@ mod tests {
             ServiceRow {
                 service_id,
                 offer: None,
+                is_udp: false,
                 max_draws: ((service_id != ServiceId::ANY).then_some(1), None),
             }
         };

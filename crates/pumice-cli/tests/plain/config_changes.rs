@@ -291,3 +291,42 @@ fn public_service_needs_no_pool_for_plain_clients() {
     site.run_pumice("config apply site.toml --config 0.toml");
     assert_eq!(site.connect(SERVICES[0]).server_id, 1);
 }
+
+#[test]
+fn dry_run_counts_the_flows_of_a_host_with_both_protocols() {
+    use crate::udp_fixture::*;
+
+    let Some(site) = Site::start_edited(&[], "", |config| set_affinity(config, "")) else {
+        return;
+    };
+    let options = format!(
+        "--service web={SERVER_PORT} --service udp=udp/{} {ALL_ROUTES}",
+        UDP_PORT + 1
+    );
+    let host = add_agent(&site, 1, &options);
+    start_echo_server(&host.namespace, 1);
+    EchoServer::start(&host.namespace, &[format!("10.0.0.1:{}", UDP_PORT + 1)]);
+    EchoServer::start(&site.peer, &["10.9.1.2:7000".into()]);
+    let _connections = [(); 3].map(|()| site.connect("192.0.2.2:80"));
+    let inbound = [(); 5].map(|()| connect_socket(&site.peer, "192.0.2.2:80"));
+    let outbound = [(); 7].map(|()| connect_socket(&host.namespace, "10.9.1.2:7000"));
+    wait_until("the dry run has the count of each entry", || {
+        (inbound.iter().chain(&outbound)).for_each(|socket| assert_echo(socket, 1));
+        let (_, output) = apply_edit(&site, "--dry-run", |keys| {
+            remove_second_address(keys);
+            keys.egress.clear();
+        });
+        let find_count = |prefix| {
+            let line = output.lines().find(|line| line.starts_with(prefix))?;
+            line.split_whitespace()
+                .rev()
+                .find_map(|word| word.parse().ok())
+        };
+        let prefixes = [
+            "service address",
+            "UDP service address",
+            "egress rule for 198.51.100.0/31",
+        ];
+        prefixes.map(find_count) == [Some(3), Some(5), Some(7)]
+    });
+}

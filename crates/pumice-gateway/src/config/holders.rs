@@ -1,11 +1,15 @@
 //! What the endpoints' reports show of the flows on retired entries.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
 use hashbrown::HashMap;
 use pumice_wire::{Claims, ConfigReport, ConfigVersion, ServiceId, ServiceOffer};
 
 use super::cluster_config::ClusterConfig;
 use super::retired::{Resource, RetiredEntry};
 use super::{PartialReports, RetiredStatus};
+use crate::Service;
 
 const MAX_AWAITED_COUNT: usize = 16;
 
@@ -14,8 +18,14 @@ const MAX_AWAITED_COUNT: usize = 16;
 pub(crate) struct Holder<'a> {
     pub claims: &'a Claims,
     pub is_leased: bool,
+    /// Its TCP flows.
     pub flow_count: u32,
+    /// Its outbound flows of UDP and ping.
+    pub mapping_count: u32,
+    /// Sorted by service.
     pub offers: &'a [ServiceOffer],
+    /// The services of those `offers` that are of UDP.
+    pub udp_service_ids: &'a BTreeSet<ServiceId>,
     /// Absent for an endpoint of version 0.3.1 or earlier.
     pub report: Option<&'a ConfigReport>,
     /// The counts of the ids that `report` does not cover.
@@ -29,15 +39,24 @@ impl Holder<'_> {
             && (self.report).is_some_and(|own| (1..generation).contains(&own.version.generation))
     }
 
-    /// An offer counts only the flows on its current port, so those that no offer counts may be any.
+    fn find_offer(&self, service_id: ServiceId, is_udp: bool) -> Option<&ServiceOffer> {
+        let index = (self.offers).binary_search_by_key(&service_id, |offer| offer.service_id);
+        (self.offers.get(index.ok()?))
+            .filter(|_| self.udp_service_ids.contains(&service_id) == is_udp)
+    }
+
+    /// An offer counts only the flows on its current port, so the TCP flows that no offer counts may be any.
     fn compute_max_flow_count(&self, resource: &Resource) -> u64 {
-        let is_own = |offer: &ServiceOffer| matches!(resource, Resource::Service { service_id, .. } if *service_id == offer.service_id);
-        let own_port = (self.offers.iter().find(|offer| is_own(offer))).map(|offer| offer.port);
-        let other_offers = (self.offers.iter()).filter(|offer| Some(offer.port) != own_port);
+        let own_offer = (resource.get_service_id()).and_then(|id| self.find_offer(id, false));
+        let other_offers = (self.offers.iter())
+            .filter(|offer| !self.udp_service_ids.contains(&offer.service_id))
+            .filter(|offer| Some(offer.port) != own_offer.map(|own| own.port));
         let port_counts =
             HashMap::<_, _>::from_iter(other_offers.map(|offer| (offer.port, offer.flow_count)));
         let other_count = port_counts.into_values().map(u64::from).sum();
+        let is_egress = matches!(resource, Resource::Outbound(own) if own.get_blocks().is_some());
         u64::from(self.flow_count).saturating_sub(other_count)
+            + u64::from(self.mapping_count) * u64::from(is_egress)
     }
 }
 
@@ -125,6 +144,23 @@ impl<'a> HolderSet<'a> {
                 };
                 (holder, count)
             })
+    }
+
+    /// The flows that end at once when `generation` removes the address of the UDP service `service`. The count is
+    /// that of all its addresses.
+    pub fn describe_udp_removal(&self, service: &Service, generation: u64) -> RetiredStatus {
+        let claims = [service.service_id, ServiceId::ANY];
+        let indexes = claims.map(|claim| self.backend_indexes.get(&claim.get_family()));
+        let offers = (BTreeSet::from_iter(indexes.into_iter().flatten().flatten()).into_iter())
+            .filter_map(|&index| self.holders[index].find_offer(service.service_id, true));
+        RetiredStatus {
+            description: format!("UDP service address {}", SocketAddr::from(service.address)),
+            generation,
+            flow_count: offers.map(|offer| u64::from(offer.flow_count)).sum(),
+            awaited_endpoints: Vec::new(),
+            is_reset: true,
+            is_reserved: false,
+        }
     }
 
     /// With `is_estimate`, a holder without a count contributes the most flows that it can have.

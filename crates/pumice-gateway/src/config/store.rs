@@ -313,6 +313,16 @@ impl ConfigStore {
         let holders = HolderSet::new(&self.config, holders);
         let entries = (transition.config.retired.iter())
             .filter(|entry| entry.is_reserved && (is_reset || entry.generation == generation));
+        let get_key = |own: &crate::DatagramService| (own.service.address, own.service.service_id);
+        let kept_keys = hashbrown::HashSet::<_>::from_iter(
+            transition.shared.datagram_services.iter().map(get_key),
+        );
+        // A service without affinity has no flows to end.
+        let udp_removals = (self.settings.datagram_services.iter())
+            .filter(|own| {
+                own.affinity != crate::Affinity::None && !kept_keys.contains(&get_key(own))
+            })
+            .map(|own| holders.describe_udp_removal(&own.service, generation));
         Ok(UpdatePreview {
             changes,
             refusals: transition
@@ -322,6 +332,7 @@ impl ConfigStore {
                 .collect(),
             retired: entries
                 .map(|entry| holders.describe_entry(entry, true))
+                .chain(udp_removals)
                 .collect(),
         })
     }

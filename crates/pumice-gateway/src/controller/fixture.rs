@@ -129,6 +129,8 @@ impl Fixture {
                 partial_reports: Default::default(),
                 flow_count: 0,
                 offers: Vec::new(),
+                udp_service_ids: Default::default(),
+                mapping_count: 0,
                 backup_counts: Default::default(),
                 egress_uses: Vec::new(),
                 thresholds: Vec::new(),

@@ -390,6 +390,7 @@ fn create_service_row() -> ServiceRow {
             response_times: None,
         }),
         max_draws: (Some(0xffff), None),
+        is_udp: true,
     }
 }
 
@@ -405,7 +406,7 @@ fn service_table_has_its_digest_and_extension_bytes() {
     let text = hex::encode(encode_body(heartbeat));
     assert_eq!(
         &text[text.len() - 36..],
-        "0d100000000000000001df1dfd58d8e28235"
+        "0d100000000000000001e6e7269ceaa71ae0"
     );
 }
 
@@ -511,6 +512,7 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
     (heartbeat.cluster_time_millis, heartbeat.takeover_count) = (1, 1);
     heartbeat.watch_period_millis = 1;
     heartbeat.zone_changed_at_millis = 1;
+    (heartbeat.udp_offer_mask, heartbeat.mapping_count) = (1, 1);
     let ip = std::net::Ipv6Addr::LOCALHOST.into();
     let egress_use = pumice_wire::EgressUse {
         public_ip: ip,

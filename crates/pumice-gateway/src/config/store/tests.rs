@@ -419,7 +419,9 @@ fn entry_is_released_only_on_the_counts_of_all_possible_holders() {
             claims: &claims,
             is_leased,
             flow_count,
+            mapping_count: 0,
             offers: &[],
+            udp_service_ids: &Default::default(),
             report,
             partial_reports: &Default::default(),
         };

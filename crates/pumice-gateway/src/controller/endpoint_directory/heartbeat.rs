@@ -88,6 +88,8 @@ impl<'a> HeartbeatSender<'a> {
                 partial_reports: Default::default(),
                 flow_count: heartbeat.flow_count,
                 offers,
+                udp_service_ids: heartbeat.iter_udp_service_ids().collect(),
+                mapping_count: heartbeat.mapping_count,
                 backup_counts: BackupCounts::from_heartbeat(heartbeat),
                 thresholds,
                 egress_uses: heartbeat.egress_uses.to_vec(),
@@ -107,6 +109,8 @@ impl<'a> HeartbeatSender<'a> {
             let copy = tables.open_copy(now, self.heartbeat.claims.endpoint_id, self.address);
             let rows = copy.match_version(version)?;
             self.report.offers = rows.clone().filter_map(|row| row.offer).collect();
+            let udp_rows = rows.clone().filter(|row| row.is_udp);
+            self.report.udp_service_ids = udp_rows.map(|row| row.service_id).collect();
             self.report.thresholds = rows.flat_map(|row| row.iter_thresholds()).collect();
         }
         Ok(())

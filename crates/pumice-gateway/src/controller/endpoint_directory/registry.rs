@@ -52,6 +52,9 @@ pub(crate) struct Report {
     pub flow_count: u32,
     /// The offers as they were reported, with their counts, sorted by service.
     pub offers: Vec<ServiceOffer>,
+    /// The services of those `offers` that are of UDP.
+    pub udp_service_ids: BTreeSet<pumice_wire::ServiceId>,
+    pub mapping_count: u32,
     pub backup_counts: BackupCounts,
     pub egress_uses: Vec<pumice_wire::EgressUse>,
     /// Sorted.
