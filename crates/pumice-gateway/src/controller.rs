@@ -818,7 +818,8 @@ impl Controller {
         );
         let has_other_keys = policy.settings.keys != self.policy.settings.keys;
         self.policy = Arc::new(policy);
-        self.directory.update_service_ids(&self.policy.settings);
+        self.directory
+            .update_service_protocols(&self.policy.settings);
         if has_other_keys {
             self.configuration.clear_rejections();
             self.membership.clear_rejections();

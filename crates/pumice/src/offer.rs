@@ -149,7 +149,7 @@ pub async fn warn_of_unknown_service(name: String, is_unknown: impl Fn(&str) -> 
         if !std::mem::replace(&mut was_unknown, is_unknown) && is_unknown {
             tracing::warn!(
                 service = name,
-                "no gateway has this service in `services`, so it gets no connections"
+                "no gateway has this service in `services` with this protocol, so it gets no connections"
             );
         }
     }

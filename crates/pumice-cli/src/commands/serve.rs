@@ -33,14 +33,9 @@ pub struct Arguments {
     /// Be the outside server at this inner address, which the gateways must route to --bind
     #[arg(long, value_name = "IP:PORT", conflicts_with = "service")]
     address: Option<SocketAddr>,
-    /// The protocol of the service and of the local server
-    #[arg(
-        long,
-        value_name = "PROTOCOL",
-        ignore_case = true,
-        default_value = "tcp"
-    )]
-    protocol: ServerProtocol,
+    /// The protocol of the service and of the local server [default: udp for NAME:udp/PORT, else tcp]
+    #[arg(long, value_name = "PROTOCOL", ignore_case = true)]
+    protocol: Option<ServerProtocol>,
     /// The local server
     #[arg(long, short, value_name = "HOST:PORT")]
     to: HostAddress,
@@ -74,6 +69,26 @@ enum HeaderSource {
     Underlay,
 }
 
+/// The protocol of `--protocol`, or that of the port in the service's `name`.
+fn select_protocol(
+    name: Option<&str>,
+    option: Option<ServerProtocol>,
+) -> Result<ServerProtocol, ArgumentError> {
+    let Some((name, (_, port))) = name.and_then(|name| Some((name, name.split_once(':')?))) else {
+        return Ok(option.unwrap_or(ServerProtocol::Tcp));
+    };
+    let protocol = match port.starts_with("udp/") {
+        true => ServerProtocol::Udp,
+        false => ServerProtocol::Tcp,
+    };
+    match option.is_none_or(|own| own == protocol) {
+        true => Ok(protocol),
+        false => Err(ArgumentError::from_cause(format!(
+            "--service {name} and --protocol differ in their protocol"
+        ))),
+    }
+}
+
 /// The server of `--protocol udp`. It exits if another option needs TCP.
 fn get_udp_server(arguments: &Arguments) -> SocketAddr {
     let message = match arguments.to.parse_literal() {
@@ -93,8 +108,9 @@ fn describe_listen_error(error: std::io::Error) -> anyhow::Error {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let udp_server =
-        (arguments.protocol == ServerProtocol::Udp).then(|| get_udp_server(&arguments));
+    let name = arguments.service.as_deref().map(str::to_ascii_lowercase);
+    let protocol = select_protocol(name.as_deref(), arguments.protocol)?;
+    let udp_server = (protocol == ServerProtocol::Udp).then(|| get_udp_server(&arguments));
     let config = arguments.endpoint.load_config()?;
     let proxy_protocol = arguments.proxy_protocol.map(|source| match source {
         HeaderSource::Verified => ProxySource::Verified,
@@ -102,7 +118,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         HeaderSource::Underlay => ProxySource::Underlay,
     });
     let preamble = proxy_protocol.map_or(Vec::new(), |_| encode_local_header());
-    let name = arguments.service.as_deref().map(str::to_ascii_lowercase);
     arguments.offer.check_names(name.as_deref().as_slice())?;
     let offer = (arguments.offer).build_offer(name.as_deref(), &arguments.to, preamble)?;
     if arguments.address.is_some() && config.bind.is_none() {

@@ -16,6 +16,7 @@ mod held_flows;
 mod inbound;
 mod ip_fields;
 mod many_services;
+mod offer_protocols;
 mod outbound;
 mod path_mtu;
 mod pauses;

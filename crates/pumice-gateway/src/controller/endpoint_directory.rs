@@ -16,12 +16,12 @@ mod succession;
 mod tests;
 mod watches;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    Claims, Datagram, EndpointId, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant,
-    KeySummary, Outbox, ServiceId, Verdict, ZoneId,
+    Datagram, EndpointId, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, KeySummary,
+    Outbox, Protocol, ServiceId, Verdict, ZoneId,
 };
 
 use self::acks::NonceIssuer;
@@ -53,7 +53,7 @@ pub(super) struct EndpointDirectory {
     pub registry: Registry,
     pub evictions: EvictionLog,
     /// The services that have an address in the settings.
-    service_ids: BTreeSet<ServiceId>,
+    service_protocols: BTreeMap<ServiceId, Protocol>,
     service_bytes: ServiceBytes,
     service_tables: ServiceTables,
     cluster_clock: ClusterClock,
@@ -72,7 +72,7 @@ impl EndpointDirectory {
         Self {
             registry: Registry::default(),
             evictions: EvictionLog::default(),
-            service_ids: collect_service_ids(&context.policy.settings),
+            service_protocols: collect_service_protocols(&context.policy.settings),
             service_bytes: ServiceBytes::default(),
             service_tables: ServiceTables::default(),
             cluster_clock: ClusterClock::new(
@@ -91,8 +91,8 @@ impl EndpointDirectory {
     }
 
     /// Call it when the settings change.
-    pub fn update_service_ids(&mut self, settings: &Settings) {
-        self.service_ids = collect_service_ids(settings);
+    pub fn update_service_protocols(&mut self, settings: &Settings) {
+        self.service_protocols = collect_service_protocols(settings);
     }
 
     /// Returns `None` unless the credential that `heartbeat` describes has signed `datagram`.
@@ -167,7 +167,7 @@ impl EndpointDirectory {
             cluster_clock: &mut self.cluster_clock,
             nonces: &self.nonces,
             evictions: &self.evictions,
-            service_ids: &self.service_ids,
+            service_protocols: &self.service_protocols,
             service_bytes: &mut self.service_bytes,
             counters,
             effects: AdmissionEffects::default(),
@@ -266,18 +266,24 @@ impl EndpointDirectory {
                 key.name,
             ),
             observed_address: receiver.address,
-            unknown_service_mask: heartbeat.map_or(0, |heartbeat| {
-                self.compute_unknown_service_mask(&heartbeat.claims)
-            }),
+            unknown_service_mask: heartbeat
+                .map_or(0, |heartbeat| self.compute_unknown_service_mask(heartbeat)),
             list_version,
             gateway,
         };
         Some(ack)
     }
 
-    fn compute_unknown_service_mask(&self, claims: &Claims) -> u16 {
-        (claims.services.iter().enumerate())
-            .filter(|(_, service_id)| !self.service_ids.contains(*service_id))
+    /// The names of the credential that are not services, or that `heartbeat` offers with the other protocol.
+    fn compute_unknown_service_mask(&self, heartbeat: &Heartbeat) -> u16 {
+        let is_unknown = |service_id: ServiceId| {
+            let is_offered = (heartbeat.offers.iter()).any(|own| own.service_id == service_id);
+            let is_udp = heartbeat.iter_udp_service_ids().any(|id| id == service_id);
+            (self.service_protocols.get(&service_id))
+                .is_none_or(|protocol| is_offered && protocol.is_tcp() == is_udp)
+        };
+        (heartbeat.claims.services.iter().enumerate())
+            .filter(|&(_, &service_id)| is_unknown(service_id))
             .fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
@@ -385,6 +391,11 @@ impl EndpointDirectory {
         entries.into_iter().map(move |entry| {
             let mut status = entry.get_status(now, policy);
             status.is_drained = is_drained(drained_ids, status.endpoint_id, entry.get_group_id());
+            status.has_protocol_mismatch = (entry.report.offers.iter()).any(|offer| {
+                entry
+                    .report
+                    .has_wrong_protocol(offer, &self.service_protocols)
+            });
             if status.is_drained {
                 status.offers.clear();
             }
@@ -393,9 +404,14 @@ impl EndpointDirectory {
     }
 }
 
-fn collect_service_ids(settings: &Settings) -> BTreeSet<ServiceId> {
+/// A service has one protocol on all its addresses.
+fn collect_service_protocols(settings: &Settings) -> BTreeMap<ServiceId, Protocol> {
+    let udp_services =
+        (settings.datagram_services.iter()).map(|own| (own.service.service_id, Protocol::Udp));
     (settings
-        .iter_all_services()
-        .map(|service| service.service_id))
+        .services
+        .iter()
+        .map(|own| (own.service_id, Protocol::Tcp)))
+    .chain(udp_services)
     .collect()
 }

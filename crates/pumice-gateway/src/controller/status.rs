@@ -54,6 +54,8 @@ pub struct EndpointStatus {
     pub state: EndpointState,
     /// Whether `drained_endpoints` names it or its group.
     pub is_drained: bool,
+    /// Whether it offers a TCP service over UDP, or the reverse. Such an offer is not in `offers`.
+    pub has_protocol_mismatch: bool,
     /// The TCP flows in its latest heartbeat.
     pub flow_count: u32,
     /// The UDP flows with affinity in that heartbeat.

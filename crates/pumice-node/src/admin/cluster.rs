@@ -132,9 +132,9 @@ fn describe_endpoint(
         service.inactive_backend_count +=
             usize::from(!is_active && endpoint.state != EndpointState::Departed);
     }
-    let mut has_unknown_service = false;
     let mut response_millis = BTreeMap::new();
     let is_leased = endpoint.state == EndpointState::Leased;
+    let mut has_unknown_service = is_leased && endpoint.has_protocol_mismatch;
     for offer in &endpoint.reported_offers {
         match services.get_mut(&offer.service_id) {
             Some(service) => {

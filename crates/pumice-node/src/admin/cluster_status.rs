@@ -88,7 +88,7 @@ pub struct EndpointEntry {
     pub weights: BTreeMap<String, u16>,
     /// The services whose health check it fails.
     pub unhealthy_services: BTreeSet<String>,
-    /// Whether it offers a service that is not in this gateway's configuration.
+    /// Whether it offers a service that is not in this gateway's configuration, or has the other protocol there.
     pub has_unknown_service: bool,
     /// For each service with enough recent requests, the upper quartile and the maximum of the
     /// application's response times, rounded down to a power of two.

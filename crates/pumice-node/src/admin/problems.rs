@@ -60,7 +60,7 @@ pub(super) fn find_problems(
             ProblemKind::UnknownService,
             first.endpoint_id,
             format!(
-                "it and {} other endpoints offer a service that is not in `services`",
+                "it and {} other endpoints offer a service that is not in `services`, or has the other protocol there",
                 misnamed.count()
             ),
         ));

@@ -98,7 +98,7 @@ fn log_directory_event(event: DirectoryEvent) {
             tracing::warn!(endpoint_id, holder_id, %address, "endpoint fenced: another identifier holds its inner address")
         }
         DirectoryEventKind::UnknownService => {
-            tracing::warn!(endpoint_id, %address, "endpoint offers a service that is not in `services`")
+            tracing::warn!(endpoint_id, %address, "endpoint offers a service that is not in `services`, or has the other protocol there")
         }
         DirectoryEventKind::Revoked => {
             tracing::warn!(endpoint_id, %incarnation, %address, "endpoint revoked")

@@ -32,7 +32,7 @@ pub enum DirectoryEventKind {
     Fenced,
     /// It was fenced because this other endpoint has its inner address. This repeats too.
     InnerAddressInUse(EndpointId),
-    /// It offers a service that has no address in this gateway's configuration.
+    /// It offers a service that has no address of the offer's protocol in this gateway's configuration.
     UnknownService,
     /// It presented a revoked credential. This repeats with each heartbeat.
     Revoked,

@@ -1,6 +1,6 @@
 //! The directory rules: nonces, leases, incarnations, epochs, goodbyes and address takeover.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -225,7 +225,7 @@ pub(super) struct HeartbeatRules<'a> {
     pub cluster_clock: &'a mut ClusterClock,
     pub nonces: &'a NonceIssuer,
     pub evictions: &'a EvictionLog,
-    pub service_ids: &'a BTreeSet<ServiceId>,
+    pub service_protocols: &'a BTreeMap<ServiceId, pumice_wire::Protocol>,
     pub service_bytes: &'a mut ServiceBytes,
     pub counters: &'a mut Counters,
     pub effects: AdmissionEffects,
@@ -634,14 +634,16 @@ impl HeartbeatRules<'_> {
         if let Some(config) = &report.config {
             report.partial_reports.add_report(config);
         }
+        let protocols = self.service_protocols;
         let mut is_service_reported = false;
         for (old, new) in iter_offer_changes(old_offers, &report.offers) {
             match (old, new) {
                 (None, Some(new)) => {
-                    is_service_reported |= !self.service_ids.contains(&new.service_id)
+                    is_service_reported |= !protocols.contains_key(&new.service_id)
+                        || report.has_wrong_protocol(new, protocols)
                 }
                 (Some(old), Some(new))
-                    if self.service_ids.contains(&new.service_id)
+                    if protocols.contains_key(&new.service_id)
                         && heartbeat.claims.allows_service(new.service_id) =>
                 {
                     self.service_bytes.add_increase(old, new);
@@ -649,11 +651,13 @@ impl HeartbeatRules<'_> {
                 _ => {}
             }
         }
+        let mut offers = report.offers.clone();
+        offers.retain(|offer| !report.has_wrong_protocol(offer, protocols));
         match self.registry.entries.get_mut(&endpoint_id) {
             Some(entry) if !is_changed => entry.report = report,
             _ => self.registry.insert(endpoint, report),
         }
-        self.registry.set_offers(endpoint_id, &sender.report.offers);
+        self.registry.set_offers(endpoint_id, &offers);
         if is_service_reported {
             self.report_sender(DirectoryEventKind::UnknownService, sender);
         }

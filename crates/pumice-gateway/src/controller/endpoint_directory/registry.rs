@@ -1,14 +1,14 @@
 //! The controller's side of the directory: entries and their offers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use itertools::{EitherOrBoth, Itertools};
 use pumice_wire::{
-    Claims, EndpointId, Incarnation, Instant, MAX_FORMER_INCARNATIONS, Precedence, ServiceOffer,
-    Threshold,
+    Claims, EndpointId, Incarnation, Instant, MAX_FORMER_INCARNATIONS, Precedence, Protocol,
+    ServiceId, ServiceOffer, Threshold,
 };
 
 use super::entry_table::EntryTable;
@@ -53,7 +53,7 @@ pub(crate) struct Report {
     /// The offers as they were reported, with their counts, sorted by service.
     pub offers: Vec<ServiceOffer>,
     /// The services of those `offers` that are of UDP.
-    pub udp_service_ids: BTreeSet<pumice_wire::ServiceId>,
+    pub udp_service_ids: BTreeSet<ServiceId>,
     pub mapping_count: u32,
     pub backup_counts: BackupCounts,
     pub egress_uses: Vec<pumice_wire::EgressUse>,
@@ -62,6 +62,17 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    /// Whether the service of `offer`, one of `offers`, has the other protocol in `protocols`.
+    pub fn has_wrong_protocol(
+        &self,
+        offer: &ServiceOffer,
+        protocols: &BTreeMap<ServiceId, Protocol>,
+    ) -> bool {
+        (protocols.get(&offer.service_id)).is_some_and(|protocol| {
+            protocol.is_tcp() == self.udp_service_ids.contains(&offer.service_id)
+        })
+    }
+
     /// The UDP flows with affinity, which `flow_count` omits because they need no backup.
     pub fn count_udp_flows(&self, policy: &Policy) -> u32 {
         (self.offers.iter())
@@ -161,6 +172,7 @@ impl Entry {
     pub fn get_status(&self, now: Instant, policy: &Policy) -> EndpointStatus {
         EndpointStatus {
             is_drained: false,
+            has_protocol_mismatch: false,
             endpoint_id: self.endpoint.get_id(),
             incarnation: self.endpoint.get_incarnation(),
             epoch: self.endpoint.epoch,
