@@ -129,8 +129,9 @@ impl TunAgent {
         tasks.spawn(follow_credential(credential_watcher, path.clone()));
         let lookup_trigger = resolver.get_trigger();
         tasks.spawn(follow_seeds(resolver, path.clone()));
+        let mut monitor = pumice::offer::OfferMonitor::new(was_healthy);
         for listener in &config.listeners {
-            let source = listener.offer.clone().spawn_after_restart(was_healthy);
+            let source = monitor.spawn_source(listener.offer.clone());
             tasks.spawn(services.follow_source(listener, source));
             // Gateways say only which of the credential's names they lack.
             let is_named = |name: &String| named_ids.contains(&ServiceId::from_name(name));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pumice::offer::{Offer, ResetPolicy};
+use pumice::offer::{Offer, OfferState, ResetPolicy};
 use pumice_agent::{Agent, Listener};
 use pumice_wire::{InnerAddress, Instant, Protocol, ServiceId};
 use tokio::sync::watch;
@@ -27,6 +27,8 @@ pub(crate) struct Availability {
 struct PortState {
     service_id: Option<ServiceId>,
     offer: Offer,
+    /// See [`OfferState::has_failed`].
+    has_failed: bool,
     /// Whether `offer` is a source's first value with weight 0, which may only mean that it has no result yet.
     is_provisional: bool,
     /// The offer that the agent has.
@@ -68,13 +70,14 @@ impl TunServices {
     pub(crate) fn follow_source(
         &self,
         listener: &TunListener,
-        mut source: watch::Receiver<Offer>,
+        mut source: watch::Receiver<OfferState>,
     ) -> impl Future<Output = ()> + use<> {
         let (key, services) = ((listener.protocol, listener.port), self.clone());
-        let offer = *source.borrow_and_update();
+        let OfferState { offer, has_failed } = *source.borrow_and_update();
         let port = PortState {
             service_id: listener.service.as_deref().map(ServiceId::from_name),
             offer,
+            has_failed,
             is_provisional: offer.weight == 0,
             applied_offer: None,
             applied_period: None,
@@ -86,7 +89,9 @@ impl TunServices {
             while source.changed().await.is_ok() {
                 match services.state.lock().ports.get_mut(&key) {
                     Some(port) if port.is_followed => {
-                        (port.offer, port.is_provisional) = (*source.borrow(), false)
+                        let OfferState { offer, has_failed } = *source.borrow();
+                        (port.offer, port.has_failed, port.is_provisional) =
+                            (offer, has_failed, false)
                     }
                     _ => return,
                 }
@@ -118,6 +123,7 @@ impl TunServices {
         let mut new_state = PortState {
             service_id,
             offer,
+            has_failed: !offer.is_healthy,
             is_provisional: false,
             applied_offer: known.and_then(|own| own.applied_offer),
             applied_period: known.and_then(|own| own.applied_period),
@@ -193,7 +199,10 @@ impl PortState {
         offer.weight *= u16::from(!availability.is_draining);
         let period = match self.is_provisional {
             true => (self.reset_policy.drain_period).filter(|_| availability.is_draining),
-            false => self.reset_policy.get_period(offer),
+            false => self.reset_policy.get_period(Offer {
+                is_healthy: !self.has_failed,
+                ..offer
+            }),
         };
         offer.weight *= u16::from(!availability.has_host_error);
         (Some(offer), period)

@@ -19,9 +19,24 @@ use crate::HostAddress;
 
 /// The most bytes of one line of an HTTP response's head.
 const MAX_LINE_BYTES: u64 = 64 << 10;
+/// The longest delay until a check that this process could not make is repeated.
+const LOCAL_ERROR_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// What the checks so far say of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    /// No check has ended, and the server was not known to be healthy.
+    Unknown,
+    /// It has passed its first check, or `rise_count` consecutive ones.
+    Healthy,
+    /// It has failed its first check. It is unhealthy, but its connections are not reset yet.
+    Suspect,
+    /// It has failed `fall_count` consecutive checks.
+    Failed,
+}
 
 /// A periodic check of one server.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HealthCheck {
     /// The server's TCP address.
     pub address: HostAddress,
@@ -41,7 +56,7 @@ pub struct HealthCheck {
 }
 
 /// The target of an HTTP request: `/`, then visible ASCII.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HttpPath {
     path: String,
     #[cfg(feature = "https")]
@@ -78,34 +93,52 @@ impl std::str::FromStr for HttpPath {
 }
 
 impl HealthCheck {
-    /// Checks the server on a new task until every receiver is dropped, and publishes whether it
-    /// is healthy. The value starts as `false`, and the first check decides alone.
-    pub fn spawn(self) -> watch::Receiver<bool> {
-        let (sender, receiver) = watch::channel(false);
+    /// Checks the server on a new task until every receiver is dropped, and publishes each change from
+    /// `initial_health` on.
+    pub fn spawn(self, initial_health: Health) -> watch::Receiver<Health> {
+        let (sender, receiver) = watch::channel(initial_health);
         tokio::spawn(async move {
             tokio::select! {
                 () = sender.closed() => {}
-                () = self.publish_health(&sender) => {}
+                () = self.publish_health(&sender, || self.probe_server()) => {}
             }
         });
         receiver
     }
 
-    async fn publish_health(&self, sender: &watch::Sender<bool>) {
+    async fn publish_health<F: Future<Output = io::Result<()>>>(
+        &self,
+        sender: &watch::Sender<Health>,
+        probe_server: impl Fn() -> F,
+    ) {
         let mut ticks = tokio::time::interval(self.interval.max(Duration::from_millis(1)));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut tracker = HealthTracker::default();
+        let (mut tracker, mut has_local_error) = (HealthTracker::new(*sender.borrow()), false);
         loop {
             ticks.tick().await;
-            let result = tokio::time::timeout(self.timeout, self.probe_server()).await;
+            let result = tokio::time::timeout(self.timeout, probe_server()).await;
             let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
-            if tracker.record_result(result.is_ok(), self.rise_count, self.fall_count) {
-                sender.send_replace(result.is_ok());
-                match result {
-                    Ok(()) => tracing::info!(server = %self.address, "the server is healthy"),
-                    Err(error) => {
-                        tracing::warn!(server = %self.address, %error, "the server is unhealthy");
-                    }
+            let local_error = result.as_ref().err().filter(|error| is_local_error(error));
+            let had_local_error = std::mem::replace(&mut has_local_error, local_error.is_some());
+            if let Some(error) = local_error {
+                if !had_local_error {
+                    tracing::warn!(server = %self.address, %error, "cannot check the server; keeping its health");
+                }
+                // At the next tick, the same other checks would have the descriptors again.
+                ticks.reset_after(self.interval.min(LOCAL_ERROR_RETRY_DELAY));
+                continue;
+            }
+            let health = tracker.record_result(result.is_ok(), self.rise_count, self.fall_count);
+            let old_health = *sender.borrow();
+            if health == old_health {
+                continue;
+            }
+            sender.send_replace(health);
+            match result {
+                Ok(()) => tracing::info!(server = %self.address, "the server is healthy"),
+                Err(_) if old_health == Health::Suspect => {}
+                Err(error) => {
+                    tracing::warn!(server = %self.address, %error, "the server is unhealthy");
                 }
             }
         }
@@ -180,47 +213,92 @@ async fn read_final_status(reader: &mut (impl AsyncBufRead + Unpin)) -> io::Resu
     }
 }
 
-#[derive(Default)]
+/// Whether `error` is a lack of resources in this process or its kernel, which says nothing of the server.
+fn is_local_error(error: &io::Error) -> bool {
+    matches!(
+        error.raw_os_error(),
+        Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::ENOBUFS)
+    )
+}
+
 struct HealthTracker {
-    is_healthy: Option<bool>,
-    /// The consecutive results that contradict `is_healthy`.
-    mismatch_count: u32,
+    health: Health,
+    has_passed: bool,
+    /// The consecutive results that equal `has_passed`.
+    result_count: u32,
 }
 
 impl HealthTracker {
-    /// Returns whether the health has changed to `has_passed`.
-    fn record_result(&mut self, has_passed: bool, rise: NonZeroU32, fall: NonZeroU32) -> bool {
-        if self.is_healthy == Some(has_passed) {
-            self.mismatch_count = 0;
-            return false;
+    fn new(health: Health) -> Self {
+        Self {
+            health,
+            has_passed: false,
+            result_count: 0,
         }
-        self.mismatch_count += 1;
-        let threshold = if has_passed { rise } else { fall };
-        let has_changed = self.is_healthy.is_none() || self.mismatch_count >= threshold.get();
-        if has_changed {
-            (self.is_healthy, self.mismatch_count) = (Some(has_passed), 0);
+    }
+
+    /// Returns the new health.
+    fn record_result(&mut self, has_passed: bool, rise: NonZeroU32, fall: NonZeroU32) -> Health {
+        if std::mem::replace(&mut self.has_passed, has_passed) != has_passed {
+            self.result_count = 0;
         }
-        has_changed
+        self.result_count = self.result_count.saturating_add(1);
+        self.health = match (self.health, has_passed) {
+            (_, true) if self.result_count >= rise.get() => Health::Healthy,
+            (_, false) if self.result_count >= fall.get() => Health::Failed,
+            (Health::Unknown, true) => Health::Healthy,
+            (Health::Unknown, false) => Health::Suspect,
+            (health, _) => health,
+        };
+        self.health
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
 
     #[test]
     fn health_changes_only_after_consecutive_results() {
         let (rise, fall) = (2.try_into().unwrap(), 3.try_into().unwrap());
-        let mut tracker = HealthTracker::default();
-        let changes: String = ("+--+---+-++".chars())
-            .map(
-                |result| match tracker.record_result(result == '+', rise, fall) {
-                    true => result,
-                    false => ' ',
-                },
-            )
-            .collect();
-        assert_eq!(changes, "+     -   +");
+        for (initial_health, results, expected) in [
+            (Health::Unknown, "+--+---+-++", "HHHHHHFFFFH"),
+            (Health::Unknown, "--+---", "SSSSSF"),
+            (Health::Unknown, "-++", "SSH"),
+            (Health::Healthy, "---", "HHF"),
+        ] {
+            let mut tracker = HealthTracker::new(initial_health);
+            let initials = String::from_iter(results.chars().map(|result| {
+                let health = tracker.record_result(result == '+', rise, fall);
+                format!("{health:?}").remove(0)
+            }));
+            assert_eq!(initials, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn local_error_is_no_verdict_and_is_retried_before_the_interval() {
+        let check = HealthCheck {
+            address: std::net::SocketAddr::from(([127, 0, 0, 1], 1)).into(),
+            http_path: None,
+            preamble: Vec::new(),
+            interval: Duration::from_secs(3600),
+            timeout: Duration::from_secs(3600),
+            rise_count: NonZeroU32::MIN,
+            fall_count: NonZeroU32::MIN,
+        };
+        let ((sender, mut receiver), probe_count) = (watch::channel(Health::Unknown), Cell::new(0));
+        let probe_server = async || match probe_count.replace(probe_count.get() + 1) {
+            0..3 => Err(io::Error::from_raw_os_error(libc::EMFILE)),
+            _ => Ok(()),
+        };
+        tokio::select! {
+            () = check.publish_health(&sender, probe_server) => {}
+            result = receiver.changed() => result.unwrap(),
+        }
+        assert_eq!(*receiver.borrow(), Health::Healthy);
     }
 
     #[tokio::test]

@@ -1,11 +1,12 @@
 //! The weight and the health that a backend reports, which change while it runs.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tokio::sync::watch;
 
-use crate::health::HealthCheck;
+use crate::health::{Health, HealthCheck};
 
 const WEIGHT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The flows of a restarted agent wait for the first read of the weight file.
@@ -56,9 +57,13 @@ impl OfferSource {
     /// The weight before the first health check or poll of `weight_file`. It reads that file, and
     /// is 0 if that blocks. `was_healthy` is the last health that a previous process has seen.
     pub fn read_initial_weight(&self, was_healthy: bool) -> u16 {
-        if self.health_check.is_some() && !was_healthy {
-            return 0;
+        match self.health_check.is_some() && !was_healthy {
+            true => 0,
+            false => self.read_current_weight(),
         }
+    }
+
+    fn read_current_weight(&self) -> u16 {
         let Some(path) = self.weight_file.clone() else {
             return self.weight;
         };
@@ -71,38 +76,86 @@ impl OfferSource {
     /// Follows the sources on a new task until every receiver is dropped. The weight is 0 until the
     /// first health check has ended.
     pub fn spawn(self) -> watch::Receiver<Offer> {
-        self.spawn_after_restart(false)
+        OfferMonitor::new(false).spawn_mapped(self, |state| state.offer)
+    }
+}
+
+/// An offer, and the evidence for a reset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OfferState {
+    /// What gateways are told.
+    pub offer: Offer,
+    /// Whether the server is unhealthy after [`HealthCheck::fall_count`] failures, and not only after a first one.
+    pub has_failed: bool,
+}
+
+/// Follows the sources of many listeners. Equal health checks run once, and so do the reads of one weight file.
+#[derive(Debug)]
+pub struct OfferMonitor {
+    initial_health: Health,
+    checks: HashMap<HealthCheck, watch::Receiver<Health>>,
+    /// By the file and the default weight.
+    weights: HashMap<(Option<PathBuf>, u16), watch::Receiver<u16>>,
+}
+
+impl OfferMonitor {
+    /// With `was_healthy`, the last health that a previous process has seen, each server starts as healthy.
+    pub fn new(was_healthy: bool) -> Self {
+        Self {
+            initial_health: if was_healthy {
+                Health::Healthy
+            } else {
+                Health::Unknown
+            },
+            checks: HashMap::new(),
+            weights: HashMap::new(),
+        }
     }
 
-    /// Like [`spawn`](Self::spawn), but a server that `was_healthy` remains so until the first check has ended.
-    pub fn spawn_after_restart(mut self, was_healthy: bool) -> watch::Receiver<Offer> {
-        let mut is_checked = self.health_check.is_none();
-        let check = self.health_check.take();
-        let mut health = check.map_or_else(|| watch::channel(true).1, HealthCheck::spawn);
-        let (weight_sender, mut weight) = watch::channel(self.read_initial_weight(was_healthy));
-        let build_offer = move |weight, is_checked, is_healthy| Offer {
-            weight: if is_checked || was_healthy { weight } else { 0 },
-            is_healthy: if is_checked { is_healthy } else { was_healthy },
+    /// Like [`OfferSource::spawn`]. The tasks outlive the monitor.
+    pub fn spawn_source(&mut self, source: OfferSource) -> watch::Receiver<OfferState> {
+        self.spawn_mapped(source, |state| state)
+    }
+
+    fn spawn_mapped<T: PartialEq + Copy + Send + Sync + 'static>(
+        &mut self,
+        source: OfferSource,
+        map_state: fn(OfferState) -> T,
+    ) -> watch::Receiver<T> {
+        let weight_key = (source.weight_file.clone(), source.weight);
+        let weight = self.weights.entry(weight_key).or_insert_with(|| {
+            let (sender, receiver) = watch::channel(source.read_current_weight());
+            if let Some(path) = source.weight_file.clone() {
+                tokio::spawn(follow_weight_file(path, source.weight, sender));
+            }
+            receiver
+        });
+        let mut weight = weight.clone();
+        let mut health = match source.health_check {
+            None => watch::channel(Health::Healthy).1,
+            Some(check) => (self.checks.entry(check))
+                .or_insert_with_key(|check| check.clone().spawn(self.initial_health))
+                .clone(),
         };
-        let (sender, receiver) =
-            watch::channel(build_offer(*weight.borrow(), is_checked, *health.borrow()));
-        if let Some(path) = self.weight_file {
-            tokio::spawn(follow_weight_file(path, self.weight, weight_sender));
-        }
+        let build_value = move |weight, health| {
+            map_state(OfferState {
+                offer: Offer {
+                    weight: if health == Health::Unknown { 0 } else { weight },
+                    is_healthy: health == Health::Healthy,
+                },
+                has_failed: health == Health::Failed,
+            })
+        };
+        let (sender, receiver) = watch::channel(build_value(*weight.borrow(), *health.borrow()));
         tokio::spawn(async move {
             loop {
-                let was_checked = is_checked;
                 tokio::select! {
                     () = sender.closed() => return,
-                    Ok(()) = health.changed() => is_checked = true,
+                    Ok(()) = health.changed() => {}
                     Ok(()) = weight.changed() => {}
                 }
-                let offer = build_offer(*weight.borrow(), is_checked, *health.borrow());
-                // At weight 0, a failed first check gives the same value as no check.
-                let is_first_failure = is_checked && !was_checked && !offer.is_healthy;
-                sender.send_if_modified(|old| {
-                    std::mem::replace(old, offer) != offer || is_first_failure
-                });
+                let value = build_value(*weight.borrow(), *health.borrow());
+                sender.send_if_modified(|old| std::mem::replace(old, value) != value);
             }
         });
         receiver

@@ -24,7 +24,7 @@ const START_TIMEOUT: Duration = Duration::from_millis(500);
 const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// An IP address or a DNS name, with a port: `192.0.2.1:80`, `[2001:db8::1]:80` or `example.net:80`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct HostAddress(String);
 

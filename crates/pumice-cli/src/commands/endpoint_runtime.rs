@@ -17,6 +17,8 @@ const READY_WARNING_DELAY: Duration = Duration::from_secs(3);
 pub fn run_with_stop_count(
     command: impl AsyncFnOnce(watch::Receiver<u8>) -> anyhow::Result<()>,
 ) -> anyhow::Result<ExitCode> {
+    // Each proxied connection and each health check has a descriptor.
+    pumice_io::raise_open_file_limit()?;
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(async {
@@ -63,7 +65,6 @@ pub fn run_proxy(
     config: EndpointConfig,
     proxy: impl AsyncFnOnce(Endpoint, watch::Receiver<u8>) -> anyhow::Result<()>,
 ) -> anyhow::Result<ExitCode> {
-    pumice_io::raise_open_file_limit()?;
     run_with_stop_count(async |stop_count| {
         let endpoint = tokio::select! {
             endpoint = start_endpoint(config) => endpoint?,

@@ -1,13 +1,18 @@
 //! The weight and the health of a restarted agent.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 
 use pumice_node::config::ServiceConfig;
 use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::fixture::{Network, SERVICE_IPV4, accept_stream};
 use crate::streams::exchange_messages;
+
+fn answer_check(mut socket: TcpStream, status: u16) -> TcpStream {
+    write!(socket, "HTTP/1.0 {status} X\r\n\r\n").unwrap();
+    socket
+}
 
 #[test]
 fn restarted_agent_keeps_its_health_until_its_first_check_ends() {
@@ -18,22 +23,18 @@ fn restarted_agent_keeps_its_health_until_its_first_check_ends() {
     };
     let listener = network.listen();
     let checked = (network.backend.call(|| TcpListener::bind("127.0.0.1:9000"))).unwrap();
-    let answer_check = |status: u16| {
-        let mut socket = accept_stream(&checked);
-        write!(socket, "HTTP/1.0 {status} X\r\n\r\n").unwrap();
-        socket
-    };
     let _client_agent = network.start_client_agent("");
-    let options = "--health-check /health --health-address 127.0.0.1:9000 --health-interval 1h --health-timeout 1h";
+    let options = "--health-check /health --health-address 127.0.0.1:9000 --health-interval 1h --health-timeout 1h \
+                   --health-fall 1";
     let mut agent = network.start_backend_agent(options);
-    let _first_check = answer_check(200);
+    let _first_check = answer_check(accept_stream(&checked), 200);
     let client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
     let server = accept_stream(&listener);
 
     agent.restart(&network.backend);
     exchange_messages(&client, &server);
     network.open_pair(&listener, SERVICE_IPV4);
-    let _second_check = answer_check(503);
+    let _second_check = answer_check(accept_stream(&checked), 503);
     wait_until("a refusal", || network.connect(SERVICE_IPV4).is_err());
 
     agent.restart(&network.backend);
@@ -132,4 +133,57 @@ fn restarted_agent_at_weight_0_resets_at_a_failed_first_check_and_over_a_drain()
         let error = client.read(&mut [0]).unwrap_err();
         assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     }
+}
+
+#[test]
+fn restarted_agent_resets_only_after_the_failures_of_health_fall() {
+    // A second service that fails its check makes the state file record an unhealthy host.
+    for extra_options in ["", "--service web:81 --health-address web:81=127.0.0.1:1"] {
+        let Some(network) = Network::start(&[]) else {
+            return;
+        };
+        let listener = network.listen();
+        let checked = (network.backend.call(|| TcpListener::bind("127.0.0.1:9000"))).unwrap();
+        let _client_agent = network.start_client_agent("");
+        let mut agent = network.start_backend_agent(&format!(
+            "--health-check /health --health-address 127.0.0.1:9000 --health-interval 10ms --health-timeout 1h \
+             --health-fall 3 --on-unhealthy reset {extra_options}"
+        ));
+        let _first_check = answer_check(accept_stream(&checked), 200);
+        let mut client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
+        let server = accept_stream(&listener);
+        let _pending_check = accept_stream(&checked);
+
+        agent.restart(&network.backend);
+        let mut check = accept_stream(&checked);
+        exchange_messages(&client, &server);
+        for _ in 0..2 {
+            let _failed_check = answer_check(check, 503);
+            check = accept_stream(&checked);
+            // A reset would follow the failure within this time.
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            exchange_messages(&client, &server);
+        }
+        let _last_check = answer_check(check, 503);
+        let error = client.read(&mut [0]).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+    }
+}
+
+#[test]
+fn ports_with_one_health_page_share_one_check() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let checked = (network.backend.call(|| TcpListener::bind("127.0.0.1:9000"))).unwrap();
+    let _listener = network.listen();
+    let _client_agent = network.start_client_agent("");
+    let _agent = network.start_backend_agent(
+        "--service web:1000-1019 --health-check /health --health-address 127.0.0.1:9000 --health-interval 1h \
+         --health-timeout 1h",
+    );
+    let _check = answer_check(accept_stream(&checked), 200);
+    wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
+    checked.set_nonblocking(true).unwrap();
+    assert_eq!(checked.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }

@@ -1,7 +1,8 @@
 //! The TLS client of an HTTPS health check.
 
+use std::hash::{Hash, Hasher};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tokio::net::TcpStream;
@@ -20,7 +21,23 @@ use tokio_rustls::rustls::{
 #[derive(Clone, Debug)]
 pub struct TlsClient {
     server_name: ServerName<'static>,
+    ca_file: Option<PathBuf>,
     config: Arc<ClientConfig>,
+}
+
+/// Clients are equal if the arguments of [`TlsClient::new`] were.
+impl PartialEq for TlsClient {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.server_name, &self.ca_file) == (&other.server_name, &other.ca_file)
+    }
+}
+
+impl Eq for TlsClient {}
+
+impl Hash for TlsClient {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.server_name, &self.ca_file).hash(state);
+    }
 }
 
 impl TlsClient {
@@ -56,6 +73,7 @@ impl TlsClient {
                     "expected a host name or an IP address without a port, found {server_name:?}"
                 )
             })?,
+            ca_file: ca_file.map(Path::to_owned),
             config: Arc::new(config),
         })
     }
