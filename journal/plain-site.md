@@ -105,6 +105,16 @@ All of them violate P4, and those of 300,000 also P1, with a `user_timeout` of 2
 - Skipping the round for a flow whose cached holder is evicted would not help: a zone's lost flows came through its own gateways, so no survivor has an entry.
 - A gateway gives every backend of another zone the weight 1, and its lookups ranked them with that. They now use the weights from before the scaling.
 
+## The question for a second cluster
+
+Since those runs, a gateway agrees with a peer that only lacks leases, a saturated worker asks only each zone's best candidate, and the emulated routers name a restarted gateway when it is ready.
+Each change was tested on two to six gateways. One machine still cannot carry this topology at its rate, so only many can say:
+
+1. whether the promises hold at full size when every gateway has the cores that `docs/sizing.md` asks for;
+2. if they do not, which gateway, machine and second each violation belongs to, which the earlier summaries could not tell.
+
+A gateway needs three cores, and the trunk and the VM's tunnel took 1.3 more, so four were too few even without steal. The gateways' VMs therefore get six.
+
 ## What remains
 
 1. A gateway that cannot carry its share should leave the routers, or drop SYNs before its receive queue. It now loses established flows, and may delay every other gateway's resets.
