@@ -277,7 +277,7 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
             prefixes: Vec::new(),
         },
         rings: match options.has_rings {
-            true => ReceiveRing::create_all(&take_map("RINGS"), options.worker_count, is_ipv4)?,
+            true => ReceiveRing::create_all(&take_map("RINGS"), options)?,
             false => Vec::new(),
         },
         next_hops: NextHopTable::new(

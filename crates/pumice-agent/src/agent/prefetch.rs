@@ -37,7 +37,7 @@ impl Agent {
         }
     }
 
-    /// While `is_forced`, packets are bundled even if an XDP gateway asks for one in each datagram.
+    /// While `is_forced`, packets for other agents are bundled even if an XDP gateway asks for one in each datagram.
     pub fn set_bundling_forced(&mut self, is_forced: bool) {
         self.cluster.link.is_bundling_forced = is_forced;
     }

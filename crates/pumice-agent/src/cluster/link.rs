@@ -67,7 +67,8 @@ pub(crate) struct Link {
     /// Whether the gateway heard last asked for one packet a datagram. Gateways that disagree each
     /// prevail for their share of the traffic, which costs only speed.
     pub is_unbundled_requested: bool,
-    /// Whether that request is ignored.
+    /// Whether that request is ignored, except for plain peers' TCP. A worker would have to send each packet of such a
+    /// bundle by itself, which costs several times as much as in the program.
     pub is_bundling_forced: bool,
     is_tracing: bool,
     /// Each trace with the index of its datagram.
@@ -156,7 +157,8 @@ impl Link {
             signer: self.signer.as_ref(),
             ..self.get_route(target)
         };
-        match self.is_unbundled_requested && !self.is_bundling_forced {
+        let is_plain = matches!(frame, Frame::PlainAnswer { .. });
+        match self.is_unbundled_requested && (is_plain || !self.is_bundling_forced) {
             true => self.outbox.push_single_frame(&route, frame),
             false => self.outbox.push_frame(&route, frame),
         }
@@ -226,9 +228,7 @@ impl Link {
             token.get_length() + packet.get_length(),
         );
         // The XDP program passes each SYN and SYN-ACK to a worker, so a datagram of its own gains nothing.
-        let is_single = self.is_unbundled_requested
-            && !self.is_bundling_forced
-            && !packet.header.flags.contains(TcpFlags::SYN);
+        let is_single = self.is_unbundled_requested && !packet.header.flags.contains(TcpFlags::SYN);
         let mut body = self
             .outbox
             .allocate_body(&route, is_single, PLAIN_FRAME_TYPE, length);
@@ -252,7 +252,7 @@ impl Link {
     ) {
         let mut route = self.get_route(target);
         // An open bundle would leave ahead of the flow's earlier single packets.
-        route.is_bundled &= !self.is_unbundled_requested || self.is_bundling_forced;
+        route.is_bundled &= !self.is_unbundled_requested;
         let (frame, length) = (
             Frame::PlainDeadline { deadline_millis },
             token.get_length() + packet.get_length(),
@@ -318,5 +318,41 @@ impl Link {
         );
         self.outbox.clear();
         self.indexed_traces.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pumice_wire::{EndpointId, SegmentClaim, SegmentHeader, Tuple};
+
+    use super::*;
+
+    #[test]
+    fn forced_bundling_spares_plain_packets_and_claims() {
+        let address = SocketAddr::from(([192, 0, 2, 1], 443));
+        let (target, header) = (Target { address, lane: 0 }, SegmentHeader::default());
+        let tuple = Tuple {
+            source: address.into(),
+            destination: address.into(),
+        };
+        let packet = PacketBuilder::for_plain_header(tuple, &header);
+        let token = LinkToken {
+            endpoint_id: EndpointId(1),
+            secret: 1,
+        };
+        let claim = Frame::PlainAnswer {
+            lookup_id: pumice_wire::OFFLOADED_LOOKUP_BIT,
+            claim: SegmentClaim::Held,
+        };
+        for (is_unbundled_requested, expected_count) in [(false, 1), (true, 5)] {
+            let mut link = Link::new(&crate::AgentConfig::default(), None);
+            (link.is_unbundled_requested, link.is_bundling_forced) = (is_unbundled_requested, true);
+            for _ in 0..2 {
+                link.push_answer(target, &claim);
+                link.push_plain_packet(target, token, IpFields::default(), &packet);
+                link.allocate_packet(target, 40).fill(0);
+            }
+            assert_eq!(link.outbox.finish().count(), expected_count);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pumice_io::Signal;
 use pumice_node::local_cluster::LocalCluster;
 use pumice_testbed::scripted::{ScriptedBackend, encode_datagram};
 use pumice_testbed::{wait_for_value, wait_until};
@@ -363,4 +364,34 @@ fn payload_with_a_distant_sequence_number_does_not_follow_an_active_entry() {
         fixture.base.send(End::Backend, 0, &answer);
         fixture.expect_packet(&packet);
     }
+}
+
+#[test]
+fn ring_holds_a_storm_that_arrives_while_the_worker_does_not_run() {
+    let Some(mut fixture) = PlainFixture::start(Options::default()) else {
+        return;
+    };
+    let read_counts = |fixture: &PlainFixture| {
+        let status = fixture.base.cluster.gateways()[0].fetch_status().unwrap();
+        ["xdp.passed_flow_miss", "xdp.raw_received"].map(|name| status.counters[name])
+    };
+    let old_counts = read_counts(&fixture);
+    fixture
+        .base
+        .cluster
+        .signal_gateway(0, Signal::STOP)
+        .unwrap();
+    for port in 1000..61_000 {
+        let tuple = fixture.create_inbound_tuple(port);
+        fixture.send_from_peer(&encode_segment(tuple, &[7; 150]));
+    }
+    fixture
+        .base
+        .cluster
+        .signal_gateway(0, Signal::CONT)
+        .unwrap();
+    wait_until("every miss has taken the ring", || {
+        let [miss_count, ring_count] = read_counts(&fixture);
+        miss_count > old_counts[0] && ring_count - old_counts[1] >= miss_count - old_counts[0]
+    });
 }

@@ -7,8 +7,8 @@ use aya::maps::{Map, MapData, RingBuf};
 use pumice_xdp::{RingClass, RingHeader};
 use zerocopy::FromBytes;
 
-use super::convert_map;
 use super::map_commands::{create_map, update_map_of_maps};
+use super::{XdpOptions, convert_map};
 use crate::ReceiveBatch;
 
 const MAP_TYPE_RINGBUF: u32 = 27;
@@ -21,14 +21,14 @@ pub struct ReceiveRing {
 }
 
 impl ReceiveRing {
-    /// Creates the rings of `worker_count` workers, by lane and [`RingClass`], and enters them in `rings_map`.
+    /// Creates the rings of all workers, by lane and [`RingClass`], and enters them in `rings_map`.
     pub(super) fn create_all(
         rings_map: &Map,
-        worker_count: u8,
-        is_ipv4: bool,
+        options: &XdpOptions<'_>,
     ) -> io::Result<Vec<[Self; 3]>> {
+        let is_ipv4 = options.data_address.is_ipv4();
         let create_ring = |class: RingClass| {
-            let capacity_bytes = class.get_capacity_bytes();
+            let capacity_bytes = class.get_capacity_bytes(options.holder_capacity > 0);
             let descriptor = create_map(MAP_TYPE_RINGBUF, [0, 0], capacity_bytes, 0)?;
             let data = MapData::from_fd(descriptor).map_err(io::Error::other)?;
             let ring = convert_map(Map::RingBuf(data))?;
@@ -39,7 +39,7 @@ impl ReceiveRing {
             })
         };
         let mut rings = Vec::new();
-        for _ in 0..worker_count {
+        for _ in 0..options.worker_count {
             let [priority, outside, opening] = RingClass::ALL.map(create_ring);
             rings.push([priority?, outside?, opening?]);
         }

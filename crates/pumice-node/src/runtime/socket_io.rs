@@ -18,7 +18,7 @@ const RECEIVE_BATCH_SIZE: usize = 32;
 /// about one small inner packet.
 const BYTES_PER_WORK_UNIT: usize = 128;
 /// A storm arrives several times faster than it is recovered, and its misses must move to the scheduler before
-/// a ring overflows. So a datagram of a ring that was only queued, or dropped as a repeat, takes this fraction of its units.
+/// a ring overflows. So a datagram of a ring that the scheduler paces, or drops as a repeat, takes this fraction of its units.
 const QUEUED_WORK_DIVISOR: usize = 32;
 const SEND_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -86,7 +86,7 @@ impl SocketIo {
         })
     }
 
-    /// Like [`Self::receive`]. `handle_batch` returns how many packets it has only queued or dropped.
+    /// Like [`Self::receive`]. `handle_batch` returns how many packets the scheduler paces instead.
     pub(super) fn receive_and_queue(
         &mut self,
         mut source: impl DatagramSource,

@@ -217,9 +217,7 @@ impl WorkerLoop {
         let has_plain_peers = self.plain_queue.is_some();
         let mut handle = |has_plain_packets, now, batch: &ReceiveBatch| {
             let (worker, recoveries) = (&mut self.worker, &mut self.recoveries);
-            let old_count = count_deferred_packets(worker);
-            handle_batch(worker, recoveries, has_plain_packets, now, batch);
-            (count_deferred_packets(worker) - old_count) as usize
+            handle_batch(worker, recoveries, has_plain_packets, now, batch)
         };
         for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
             if class == OPENING_CLASS && should_drain_syns {
@@ -269,16 +267,21 @@ fn count_deferred_packets(worker: &Worker) -> u64 {
 }
 
 /// `has_plain_packets` is set for a ring's batch, in which source port 0 marks a plain peer's packet.
+///
+/// Returns the number of packets that need no pacing by the turn's work budget. Those include the plain misses whose
+/// lookups have started. They would otherwise end each turn before any is queued, so a storm would wait in the ring,
+/// where no retransmission is dropped.
 fn handle_batch(
     worker: &mut Worker,
     recoveries: &mut Option<ProgramRecoveries>,
     has_plain_packets: bool,
     now: Instant,
     batch: &ReceiveBatch,
-) {
+) -> usize {
     if SendDeadline::is_expired() {
-        return;
+        return 0;
     }
+    let (old_count, mut plain_miss_count) = (count_deferred_packets(worker), 0);
     let (mut upcoming, mut prefetched_count) = (batch.iter(), 0);
     for (index, (source, payload)) in batch.iter().enumerate() {
         if index == prefetched_count {
@@ -294,13 +297,14 @@ fn handle_batch(
         }
         match recoveries {
             Some(recoveries) if has_plain_packets && source.port() == 0 => {
-                recoveries.record_plain_packet(payload);
+                plain_miss_count += usize::from(recoveries.record_plain_packet(payload));
                 handle_plain_packet(worker, payload);
             }
             Some(recoveries) => recoveries.handle_datagram(worker, now, source, payload),
             None => worker.handle_datagram(now, source, payload),
         }
     }
+    plain_miss_count.max((count_deferred_packets(worker) - old_count) as usize)
 }
 
 impl EventLoop for WorkerLoop {

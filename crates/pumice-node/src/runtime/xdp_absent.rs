@@ -85,7 +85,7 @@ impl ProgramRecoveries {
         match *self {}
     }
 
-    pub(super) fn record_plain_packet(&mut self, _: &[u8]) {
+    pub(super) fn record_plain_packet(&mut self, _: &[u8]) -> bool {
         match *self {}
     }
 

@@ -88,10 +88,12 @@ impl ProgramRecoveries {
         self.poll_at
     }
 
-    /// Call it for a plain peer's packet that the program has passed on, which may be a miss.
-    pub fn record_plain_packet(&mut self, packet: &[u8]) {
-        self.has_activity |=
+    /// Call it for a plain peer's packet that the program has passed on. Returns whether that is probably a TCP miss.
+    pub fn record_plain_packet(&mut self, packet: &[u8]) -> bool {
+        let is_miss =
             Packet::parse(packet).is_ok_and(|packet| !packet.get_flags().contains(TcpFlags::SYN));
+        self.has_activity |= is_miss;
+        is_miss
     }
 
     /// Like [`Worker::handle_datagram`], and gives `worker` what the table has of the same sessions.
