@@ -350,7 +350,7 @@ frames! {
     DirectoryDigest = 53 { process_id: u64, digest: u64, history_wait_millis: u32, partial_hashes: &'a [u8] }
     /// Between data addresses: a plain peer's packet, whose holder the sender cannot reach.
     PlainRelay = 55 { packet: &'a [u8] }
-    /// Between control addresses: backends without a lease, each with the highest draw of each kind among
+    /// Between control addresses: endpoints without a lease, each with the highest draw of each kind among
     /// its plain flows that the sender knows of.
     SilentBackends = 56 { process_id: u64, bounds: &'a [u8] }
     /// Device to gateway, and back with the current version when the gateway drains or lists one that the

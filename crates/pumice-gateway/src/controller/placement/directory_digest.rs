@@ -15,7 +15,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, ServiceId};
 
-use super::holder_list::{HolderList, Member};
+use super::holder_list::{HolderList, LapseOffsets, Member};
 use super::peer_agreement::{PeerAgreement, ServiceReport};
 use super::peer_losses::{MAX_LOSS_AGE, PeerLoss, PeerLosses};
 use super::recent_draws::RecentDraws;
@@ -224,6 +224,7 @@ impl DirectoryDigest {
         let peer = self.peers.entry(process_id).or_default();
         (peer.heard_at, peer.history) = (now, None);
         peer.control_address = Some(control_address);
+        peer.lapse_offsets = LapseOffsets::default();
         let (sent_at, own) = (subtract_delay(now, period), self.holders.get_listing(None));
         (peer.agreement).record_report(sent_at, own, digest, partial_hashes);
         self.match_digests();
@@ -239,8 +240,7 @@ impl DirectoryDigest {
     ) {
         if let Some(peer) = self.peers.get_mut(&process_id) {
             for report in reports {
-                let own = self.holders.get_listing(Some(report.service_id));
-                peer.record_service((now, subtract_delay(now, period)), own, &report);
+                peer.record_service((now, subtract_delay(now, period)), &self.holders, &report);
             }
         }
     }
@@ -254,17 +254,15 @@ impl DirectoryDigest {
         }
     }
 
-    /// Each silent backend, with what this gateway alone knows of its highest draw.
+    /// Each silent endpoint, with what this gateway alone knows of its highest draw.
     pub fn iter_silent_bounds(
         &self,
         now: Instant,
     ) -> impl Iterator<Item = (EndpointId, DrawBound)> {
-        let backends = (self.holders.iter())
-            .filter(|member| now >= member.lease_end && !member.services.is_empty());
         let mut bounds = BTreeMap::<_, DrawBound>::new();
-        for backend in backends {
-            let bound = bounds.entry(backend.endpoint_id).or_default();
-            *bound = bound.merge(backend.compute_own_bound());
+        for member in self.holders.iter().filter(|own| now >= own.lease_end) {
+            let bound = bounds.entry(member.endpoint_id).or_default();
+            *bound = bound.merge(member.compute_own_bound());
         }
         bounds.into_iter()
     }
@@ -279,7 +277,12 @@ impl DirectoryDigest {
     ) {
         if let Some(peer) = self.peers.get_mut(&process_id) {
             let sent_at = subtract_delay(now, period);
-            (peer.silent_bounds).extend(bounds.map(|(id, bound)| (id, (bound, sent_at))));
+            for (id, bound) in bounds {
+                peer.silent_bounds.insert(id, (bound, sent_at));
+                self.holders.add_lapse_offsets(id, &mut peer.lapse_offsets);
+            }
+            let digest = (self.holders).compute_lapsed_digest(None, &peer.lapse_offsets);
+            peer.agreement.match_lapsed_digest(digest);
         }
     }
 
@@ -366,6 +369,20 @@ impl DirectoryDigest {
         }
     }
 
+    /// See [`HolderIndex::has_disagreeing_peer`]. A peer that only lacks leases reports each change, but names
+    /// the silent endpoints just once a `period`. That holds until the next such report, or a lapse here.
+    fn has_disagreeing_peer(&self, now: Instant, period: Duration) -> bool {
+        let mut peers = (self.peers.values())
+            .filter(|peer| now - peer.heard_at < period * CONTACT_PERIOD_COUNT)
+            .filter(|peer| !peer.agreement.is_matched());
+        let min_lacking_at = std::cell::LazyCell::new(|| {
+            let lease_ends = self.holders.iter().map(|member| member.lease_end);
+            let oldest_at = subtract_delay(now - period * 5 / 4, period);
+            (lease_ends.filter(|&time| time <= now)).fold(oldest_at, Instant::max)
+        });
+        peers.any(|peer| peer.agreement.lacking_at <= *min_lacking_at)
+    }
+
     /// Builds the index. Call it several times a `period`. `is_isolated` says that this gateway
     /// has lost most of its endpoints or a running peer, so that silence says nothing. At `all_heard_at`
     /// it last heard every gateway that its endpoints do.
@@ -385,8 +402,7 @@ impl DirectoryDigest {
         let mut index = HolderIndex::default();
         index.history_length = (now + self.holder_timeout) - self.get_settled_history_time();
         let get_timeout = |service_id| settings.get_holder_timeout(service_id, self.holder_timeout);
-        index.has_disagreeing_peer = (self.peers.values())
-            .any(|peer| !peer.agreement.is_matched() && now - peer.heard_at < contact_timeout);
+        index.has_disagreeing_peer = self.has_disagreeing_peer(now, period);
         let (mut services, mut reported_at) = (HashMap::<_, ServiceEvidence>::new(), now);
         for member in self.holders.iter() {
             if now >= member.lease_end {

@@ -141,6 +141,10 @@ impl Listing {
     }
 }
 
+/// What the end of some leases adds to the digest of each family's listing, and under `None` to that of all members.
+#[derive(Default)]
+pub(super) struct LapseOffsets(HashMap<Option<u64>, u64>);
+
 /// The listings of all members, and of each service's.
 #[derive(Default)]
 struct Listings {
@@ -193,16 +197,41 @@ impl HolderList {
             partial_hashes: BTreeMap::new(),
             common_digest: 0,
         };
-        let find_listing = |id: ServiceId| {
-            self.listings
-                .services
-                .get(&id.get_family())
-                .unwrap_or(&EMPTY)
-        };
-        match service_id.filter(|_| find_listing(ServiceId::ANY).digest == 0) {
-            Some(service_id) => find_listing(service_id),
+        match self.select_family(service_id) {
+            Some(family) => self.listings.services.get(&family).unwrap_or(&EMPTY),
             None => &self.listings.all,
         }
+    }
+
+    /// The key of the listing for `service_id`, or `None` for that of all members.
+    fn select_family(&self, service_id: Option<ServiceId>) -> Option<u64> {
+        let any_listing = self.listings.services.get(&ServiceId::ANY.get_family());
+        (service_id.map(ServiceId::get_family))
+            .filter(|_| any_listing.is_none_or(|listing| listing.digest == 0))
+    }
+
+    /// Adds to `offsets` how the digests would change if the members with `endpoint_id` lost their leases.
+    pub fn add_lapse_offsets(&self, endpoint_id: EndpointId, offsets: &mut LapseOffsets) {
+        for (member, state) in self.members.get(&endpoint_id).into_iter().flatten() {
+            let [old, new] = [*state, MemberState::Silent].map(|own| member.compute_term(own).hash);
+            let families = member.services.iter().map(|id| Some(id.get_family()));
+            for family in families.chain([None]).filter(|_| old != new) {
+                let offset = offsets.0.entry(family).or_default();
+                *offset = offset.wrapping_add(new.wrapping_sub(old));
+            }
+        }
+    }
+
+    /// The digest of [`Self::get_listing`] after the lapses of `offsets`. A peer that has this digest has the same
+    /// members, and no lease that this gateway lacks.
+    pub fn compute_lapsed_digest(
+        &self,
+        service_id: Option<ServiceId>,
+        offsets: &LapseOffsets,
+    ) -> u64 {
+        let family = self.select_family(service_id);
+        let offset = offsets.0.get(&family).copied().unwrap_or(0);
+        self.get_listing(service_id).digest.wrapping_add(offset)
     }
 
     /// Whether a member with the identifier `endpoint_id` has `threshold` or a higher one.

@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, ServiceId, wire_struct};
 
-use super::holder_list::{Listing, MAX_PARTIAL_COUNT};
+use super::holder_list::{HolderList, LapseOffsets, Listing, MAX_PARTIAL_COUNT};
 use crate::plain::DrawBound;
 
 wire_struct! {
@@ -33,6 +33,8 @@ pub(super) struct Agreement {
     unmatched_digest: Option<u64>,
     /// This gateway has had every endpoint and lease that the peer had at some time after this one.
     pub agreed_at: Instant,
+    /// The latest `agreed_at` of a report that had the same endpoints as this gateway, and fewer leases.
+    pub lacking_at: Instant,
 }
 
 impl Agreement {
@@ -45,6 +47,13 @@ impl Agreement {
         (self.sent_at, self.unmatched_digest) = (sent_at, Some(digest));
         if own.is_superset(digest, hashes) {
             self.agreed_at = sent_at;
+        }
+    }
+
+    /// `digest` is that of this gateway's listing without the leases that the peer has reported as lapsed.
+    pub fn match_lapsed_digest(&mut self, digest: u64) {
+        if self.unmatched_digest == Some(digest) {
+            (self.agreed_at, self.lacking_at) = (self.sent_at, self.sent_at);
         }
     }
 
@@ -79,6 +88,8 @@ pub(super) struct PeerAgreement {
     pub services: HashMap<ServiceId, PeerService>,
     /// The peer's own bound for each silent backend, which it computed after the given time.
     pub silent_bounds: BTreeMap<EndpointId, (DrawBound, Instant)>,
+    /// For the endpoints that the latest report has named as silent.
+    pub lapse_offsets: LapseOffsets,
 }
 
 impl PeerAgreement {
@@ -92,12 +103,16 @@ impl PeerAgreement {
     pub fn record_service(
         &mut self,
         (now, sent_at): (Instant, Instant),
-        own: &Listing,
+        holders: &HolderList,
         report: &ServiceReport,
     ) {
+        let own = holders.get_listing(Some(report.service_id));
+        let lapsed_digest =
+            holders.compute_lapsed_digest(Some(report.service_id), &self.lapse_offsets);
         let service = self.services.entry(report.service_id).or_default();
         (service.agreement).record_report(sent_at, own, report.digest, &report.partial_hashes);
         service.agreement.match_digest(own);
+        service.agreement.match_lapsed_digest(lapsed_digest);
         service.recent_bound = report.recent_bound;
         service.covered_since = now - Duration::from_millis(report.window_millis.into());
     }
