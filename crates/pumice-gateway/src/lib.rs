@@ -21,6 +21,7 @@ mod input_backlog;
 mod keys;
 mod limits;
 mod list_watches;
+mod load_meter;
 mod offload;
 mod plain;
 mod policy;

@@ -5,11 +5,16 @@
 
 use std::collections::VecDeque;
 
+use crate::load_meter::Load;
+
 /// A lookup asks this many candidates without a slot: the best two of each of three zones, and one more.
-pub(super) const SHALLOW_CANDIDATE_COUNT: u8 = 7;
+const SHALLOW_CANDIDATE_COUNT: u8 = 7;
+/// The same at a saturated worker: the best of each zone.
+pub(crate) const BEST_CANDIDATE_COUNT: u8 = 3;
 /// These have about 2,000 queries outstanding, which a slow worker handles within the scheduler's target delay.
 const MAX_ACTIVE_COUNT: usize = 128;
-/// The same while other work waits for the worker. The answers to deep searches would take all of its time.
+/// The same while other work waits for the worker. The answers to deep searches would take all of its time, and
+/// even those to one take most of a saturated worker's.
 const MAX_BUSY_ACTIVE_COUNT: usize = 4;
 /// A slot is free again after 200 ms at most, so an idle worker serves this many within a lookup's 3 s.
 const MAX_QUEUED_COUNT: usize = 1024;
@@ -35,21 +40,46 @@ pub(super) struct DeepSearches {
     queued_ids: VecDeque<u64>,
     /// The recent deep searches that found a holder, less the others. After scaling most do, and none is limited.
     claim_balance: i8,
+    /// The same for the lookups that have gone beyond [`BEST_CANDIDATE_COUNT`]. While most find a holder, a
+    /// saturated worker is treated as only busy.
+    shallow_claim_balance: i8,
 }
 
 impl DeepSearches {
     /// Whether a slot is free and no lookup waits for it.
-    pub fn has_free_slot(&self, is_busy: bool) -> bool {
-        self.active_count < get_slot_count(is_busy) && self.queued_ids.is_empty()
+    pub fn has_free_slot(&self, load: Load) -> bool {
+        self.active_count < self.get_slot_count(load) && self.queued_ids.is_empty()
     }
 
-    fn can_start(&self, is_busy: bool) -> bool {
-        self.active_count < get_slot_count(is_busy) || self.claim_balance > 0
+    /// The candidates that a lookup asks without a slot.
+    pub fn get_shallow_count(&self, load: Load) -> u8 {
+        match load == Load::Saturated && self.shallow_claim_balance < 0 {
+            true => BEST_CANDIDATE_COUNT,
+            false => SHALLOW_CANDIDATE_COUNT,
+        }
+    }
+
+    fn get_slot_count(&self, load: Load) -> usize {
+        match load {
+            Load::Idle => MAX_ACTIVE_COUNT,
+            Load::Saturated if self.shallow_claim_balance < 0 => 0,
+            Load::Busy | Load::Saturated => MAX_BUSY_ACTIVE_COUNT,
+        }
+    }
+
+    /// Records that a lookup without a slot needs another candidate after `asked_count`.
+    pub fn record_widening(&mut self, asked_count: u8) {
+        let is_counted = asked_count == BEST_CANDIDATE_COUNT;
+        self.shallow_claim_balance = self.shallow_claim_balance.saturating_sub(is_counted.into());
+    }
+
+    fn can_start(&self, load: Load) -> bool {
+        self.active_count < self.get_slot_count(load) || self.claim_balance > 0
     }
 
     /// Takes a slot for the lookup `id`, or queues it. The length of the queue limits only one that `can_postpone`.
-    pub fn request_slot(&mut self, id: u64, is_busy: bool, can_postpone: bool) -> Depth {
-        if self.can_start(is_busy) && self.queued_ids.is_empty() {
+    pub fn request_slot(&mut self, id: u64, load: Load, can_postpone: bool) -> Depth {
+        if self.can_start(load) && self.queued_ids.is_empty() {
             self.acquire_slot()
         } else if can_postpone && self.queued_ids.len() >= MAX_QUEUED_COUNT {
             Depth::Postponed
@@ -72,23 +102,20 @@ impl DeepSearches {
         }
     }
 
-    /// Records that a lookup at `depth` has found its holder. That outweighs the release of its slot.
-    pub fn record_claim(&mut self, depth: Depth) {
+    /// Records that a lookup at `depth` has found its holder after `asked_count` queries. That outweighs its
+    /// widening and the release of its slot.
+    pub fn record_claim(&mut self, depth: Depth, asked_count: u8) {
+        if asked_count > BEST_CANDIDATE_COUNT {
+            self.shallow_claim_balance = self.shallow_claim_balance.saturating_add(3);
+        }
         if matches!(depth, Depth::Active(_) | Depth::Overdue) {
             self.claim_balance = self.claim_balance.saturating_add(3);
         }
     }
 
     /// Removes the oldest queued id, if it can have a slot. Its lookup may have ended.
-    pub fn poll_queued_id(&mut self, is_busy: bool) -> Option<u64> {
-        (self.can_start(is_busy)).then(|| self.queued_ids.pop_front())?
-    }
-}
-
-fn get_slot_count(is_busy: bool) -> usize {
-    match is_busy {
-        true => MAX_BUSY_ACTIVE_COUNT,
-        false => MAX_ACTIVE_COUNT,
+    pub fn poll_queued_id(&mut self, load: Load) -> Option<u64> {
+        (self.can_start(load)).then(|| self.queued_ids.pop_front())?
     }
 }
 
@@ -99,17 +126,21 @@ mod tests {
     #[test]
     fn searches_beyond_the_slots_wait_in_order_or_are_postponed() {
         let mut searches = DeepSearches::default();
-        let mut depths = Vec::from_iter((0..2000).map(|id| searches.request_slot(id, false, true)));
+        let mut depths =
+            Vec::from_iter((0..2000).map(|id| searches.request_slot(id, Load::Idle, true)));
         let counts = [Depth::Active(0), Depth::Queued]
             .map(|expected| depths.iter().filter(|&&depth| depth == expected).count());
         assert_eq!(counts, [MAX_ACTIVE_COUNT, MAX_QUEUED_COUNT]);
-        assert_eq!(searches.request_slot(2000, false, false), Depth::Queued);
-        assert_eq!(searches.poll_queued_id(false), None);
-        searches.release_slot(&mut depths[0], Depth::Overdue);
-        assert!(!searches.has_free_slot(false));
-        assert_eq!(searches.poll_queued_id(true), None);
         assert_eq!(
-            searches.poll_queued_id(false),
+            searches.request_slot(2000, Load::Idle, false),
+            Depth::Queued
+        );
+        assert_eq!(searches.poll_queued_id(Load::Idle), None);
+        searches.release_slot(&mut depths[0], Depth::Overdue);
+        assert!(!searches.has_free_slot(Load::Idle));
+        assert_eq!(searches.poll_queued_id(Load::Busy), None);
+        assert_eq!(
+            searches.poll_queued_id(Load::Idle),
             Some(MAX_ACTIVE_COUNT as u64)
         );
     }
@@ -117,9 +148,26 @@ mod tests {
     #[test]
     fn searches_that_find_holders_are_not_limited() {
         let mut searches = DeepSearches::default();
-        let mut depth = searches.request_slot(0, true, true);
-        searches.record_claim(depth);
+        let mut depth = searches.request_slot(0, Load::Busy, true);
+        searches.record_claim(depth, 8);
         searches.release_slot(&mut depth, Depth::Shallow);
-        assert!((1..2000).all(|id| searches.request_slot(id, true, true) == Depth::Active(0)));
+        assert!(
+            (1..2000).all(|id| searches.request_slot(id, Load::Busy, true) == Depth::Active(0))
+        );
+    }
+
+    #[test]
+    fn saturation_shortens_lookups_only_if_most_long_ones_fail() {
+        for (claim_spacing, expected) in [(2, SHALLOW_CANDIDATE_COUNT), (4, BEST_CANDIDATE_COUNT)] {
+            let mut searches = DeepSearches::default();
+            for index in 0..100 {
+                searches.record_widening(BEST_CANDIDATE_COUNT);
+                if index % claim_spacing == 0 {
+                    searches.record_claim(Depth::Shallow, SHALLOW_CANDIDATE_COUNT);
+                }
+            }
+            let counts = [Load::Busy, Load::Saturated].map(|load| searches.get_shallow_count(load));
+            assert_eq!(counts, [SHALLOW_CANDIDATE_COUNT, expected]);
+        }
     }
 }

@@ -18,9 +18,10 @@ use pumice_wire::{
 };
 use slab::Slab;
 
-use super::deep_searches::{DeepSearches, Depth, SHALLOW_CANDIDATE_COUNT};
+use super::deep_searches::{BEST_CANDIDATE_COUNT, DeepSearches, Depth};
 use crate::DropReason;
 use crate::directory::Endpoint;
+use crate::load_meter::Load;
 
 /// A segment that a pause or a queue has held this long is dropped: without timestamps, a flow at
 /// 10 Gbit/s reuses a sequence number after 3.4 s.
@@ -150,6 +151,8 @@ pub(crate) struct Lookup {
     pub silent_id: Option<EndpointId>,
     /// The result of [`add_denier`] for the candidates that have answered in this round.
     pub denier_digest: u64,
+    /// How many of `remaining_ids` are among the [`BEST_CANDIDATE_COUNT`] best.
+    pub remaining_best_count: u8,
     /// Whether `denier_digest` is still that of a round whose pending candidates have lost their lease.
     pub is_resumed: bool,
     /// Whether the segment is among the waiting ones, or joins them, and so needs no last round here.
@@ -161,7 +164,7 @@ pub(crate) struct Lookup {
     stage: Stage,
     depth: Depth,
     /// The candidates that it has asked, in all rounds.
-    asked_count: u8,
+    pub asked_count: u8,
     /// The ticks since its latest query.
     query_age_ticks: u8,
     tick_count: u8,
@@ -196,6 +199,7 @@ impl Lookup {
             is_closed: false,
             silent_id: None,
             denier_digest: 0,
+            remaining_best_count: 0,
             is_resumed: false,
             is_waiting: false,
             search_key: None,
@@ -256,6 +260,8 @@ impl Lookup {
 
     /// Starts a round with `candidate_ids`, the most likely holder last.
     pub fn set_candidates(&mut self, mut candidate_ids: Vec<EndpointId>) {
+        let best_ids = candidate_ids.iter().rev().take(BEST_CANDIDATE_COUNT.into());
+        self.remaining_best_count = best_ids.filter(|&&id| Some(id) != self.first_id).count() as u8;
         candidate_ids.retain(|&id| Some(id) != self.first_id);
         self.remaining_ids = Some(candidate_ids);
     }
@@ -371,28 +377,38 @@ impl LookupTable {
     }
 
     /// Whether a further lookup can ask all of its candidates at once.
-    pub fn can_search_deeply(&self, is_busy: bool) -> bool {
-        self.deep_searches.has_free_slot(is_busy)
+    pub fn can_search_deeply(&self, load: Load) -> bool {
+        self.deep_searches.has_free_slot(load)
+    }
+
+    /// Whether a lookup that was postponed after `asked_count` candidates would get no further under `load`.
+    pub fn is_still_postponed(&self, asked_count: u8, load: Load) -> bool {
+        load != Load::Idle && asked_count >= self.deep_searches.get_shallow_count(load)
     }
 
     /// Whether the lookup `id` may ask another candidate. If not, [`Self::poll_deep_search`] may return it later.
-    pub fn admit_query(&mut self, id: u64, is_busy: bool) -> bool {
+    pub fn admit_query(&mut self, id: u64, load: Load) -> bool {
         let Some(lookup) = self.lookups.get_mut(id as u32 as usize) else {
             return false;
         };
+        let is_best = lookup.remaining_best_count > 0;
+        if lookup.depth == Depth::Shallow {
+            self.deep_searches.record_widening(lookup.asked_count);
+        }
         if matches!(lookup.depth, Depth::Shallow | Depth::Postponed)
-            && (lookup.asked_count >= SHALLOW_CANDIDATE_COUNT || lookup.is_remembered)
+            && (lookup.is_remembered
+                || !is_best && lookup.asked_count >= self.deep_searches.get_shallow_count(load))
         {
             lookup.depth =
-                (self.deep_searches).request_slot(id, is_busy, lookup.stage == Stage::Searching);
+                (self.deep_searches).request_slot(id, load, lookup.stage == Stage::Searching);
         }
         !lookup.is_postponed()
     }
 
     /// The next lookup that has waited in [`Self::admit_query`], and may now continue.
-    pub fn poll_deep_search(&mut self, is_busy: bool) -> Option<u64> {
+    pub fn poll_deep_search(&mut self, load: Load) -> Option<u64> {
         loop {
-            let id = self.deep_searches.poll_queued_id(is_busy)?;
+            let id = self.deep_searches.poll_queued_id(load)?;
             if (self.get_mut(id)).is_some_and(|lookup| lookup.depth == Depth::Queued) {
                 self.lookups[id as u32 as usize].depth = self.deep_searches.acquire_slot();
                 return Some(id);
@@ -479,8 +495,11 @@ impl LookupTable {
 
     /// Records that the lookup `id` has found its holder, however many candidates that took.
     pub fn record_claim_depth(&mut self, id: u64) {
-        if let Some(&mut Lookup { depth, .. }) = self.get_mut(id) {
-            self.deep_searches.record_claim(depth);
+        if let Some(&mut Lookup {
+            depth, asked_count, ..
+        }) = self.get_mut(id)
+        {
+            self.deep_searches.record_claim(depth, asked_count);
         }
     }
 

@@ -13,6 +13,7 @@ use super::{Turn, Worker};
 use crate::config::Owner;
 use crate::directory::Endpoint;
 use crate::flow_events::DeferredSegment;
+use crate::load_meter::LoadMeter;
 use crate::plain::{Arrival, HolderCache, LookupTable, Preference, ProgramTable, is_routable};
 use crate::record::Side;
 use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Session};
@@ -22,6 +23,7 @@ pub(super) struct PlainState {
     pub holders: HolderCache,
     pub lookups: LookupTable,
     pub preference: Preference,
+    pub load_meter: LoadMeter,
     pub program_table: Option<ProgramTable>,
     output_bytes: Vec<u8>,
     /// The length and the deadline of each packet in `output_bytes`.
@@ -34,6 +36,7 @@ impl PlainState {
             holders,
             lookups,
             preference: Preference::new(own_zone),
+            load_meter: LoadMeter::default(),
             program_table: None,
             output_bytes: Vec::new(),
             output_lengths: Vec::new(),

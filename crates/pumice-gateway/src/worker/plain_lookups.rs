@@ -15,7 +15,10 @@ use super::input::{Input, Sender};
 use super::scheduling::Request;
 use crate::balancer::Balancer;
 use crate::directory::Endpoint;
-use crate::plain::{Arrival, Evidence, Lookup, Pass, Step, classify_backend, interleave_zones};
+use crate::load_meter::Load;
+use crate::plain::{
+    Arrival, BEST_CANDIDATE_COUNT, Evidence, Lookup, Pass, Step, classify_backend, interleave_zones,
+};
 use crate::scheduler::{Class, Entry};
 use crate::snapshot::{BalancerKey, Snapshot};
 use crate::{DropReason, Event};
@@ -51,6 +54,11 @@ impl<'a> Turn<'a> {
                 .has_overdue_copy(segment, bytes.len())
         {
             return Err(DropReason::SpuriousRetransmission);
+        }
+        if self.is_denied_copy(&segment, holder_id) {
+            let id = self.insert_lookup(segment, bytes, holder_id, arrival)?;
+            self.widen_lookup(id, 1);
+            return Ok(());
         }
         let mut candidate_id = (self.find_first_candidate(&packet.tuple, holder_id, arrival))
             .unwrap_or(EndpointId::OUTSIDE);
@@ -211,6 +219,20 @@ impl<'a> Turn<'a> {
         )
     }
 
+    fn insert_lookup(
+        &mut self,
+        segment: SegmentSummary,
+        packet: &[u8],
+        holder_id: Option<EndpointId>,
+        arrival: Arrival,
+    ) -> Result<u64, DropReason> {
+        if arrival.pass != Pass::Second {
+            self.count_event(Event::CacheMiss);
+        }
+        let lookup = Lookup::new(self.now, segment, packet, holder_id, arrival);
+        (self.state.plain.lookups.insert(self.now, lookup)).ok_or(DropReason::HoldFull)
+    }
+
     /// Holds `packet` and queries `holder_id`, or else the best candidate.
     pub(super) fn start_lookup(
         &mut self,
@@ -219,16 +241,7 @@ impl<'a> Turn<'a> {
         holder_id: Option<EndpointId>,
         arrival: Arrival,
     ) -> Result<(), DropReason> {
-        if arrival.pass != Pass::Second {
-            self.count_event(Event::CacheMiss);
-        }
-        let lookup = Lookup::new(self.now, segment, packet, holder_id, arrival);
-        let id = self
-            .state
-            .plain
-            .lookups
-            .insert(self.now, lookup)
-            .ok_or(DropReason::HoldFull)?;
+        let id = self.insert_lookup(segment, packet, holder_id, arrival)?;
         let first_id = (arrival.scheduled_id)
             .or_else(|| self.find_first_candidate(&segment.tuple, holder_id, arrival));
         match first_id.and_then(|first_id| self.snapshot.directory.get_leased(self.now, first_id)) {
@@ -317,16 +330,26 @@ impl<'a> Turn<'a> {
 
     /// Continues the lookups for which a slot has become free. Each asks all of its remaining candidates.
     fn resume_deep_searches(&mut self) {
-        let is_busy = self.is_busy();
-        while let Some(id) = self.state.plain.lookups.poll_deep_search(is_busy) {
+        let load = self.get_load();
+        while let Some(id) = self.state.plain.lookups.poll_deep_search(load) {
             self.widen_lookup(id, usize::MAX);
         }
     }
 
     /// Whether input or the first queries of lookups wait for the worker or its link.
-    pub(super) fn is_busy(&self) -> bool {
+    fn is_busy(&self) -> bool {
         self.state.admission.has_unread_input()
             || (self.state.scheduler.get_oldest_time(Class::Lookup)).is_some()
+    }
+
+    /// Call it at the end of each turn.
+    pub(super) fn record_load(&mut self) {
+        let is_busy = self.is_busy();
+        self.state.plain.load_meter.record_turn(self.now, is_busy);
+    }
+
+    pub(super) fn get_load(&self) -> Load {
+        (self.state.plain.load_meter).get_load(self.now, self.is_busy())
     }
 
     pub(super) fn handle_lookup_tick(&mut self, id: u64) {
@@ -449,7 +472,9 @@ impl<'a> Turn<'a> {
         {
             let mut candidate_ids = self.list_candidates(&segment.tuple, former_holder_id);
             let lookups = &self.state.plain.lookups;
-            candidate_ids.sort_by_key(|&id| !lookups.is_late(id));
+            // A late one stays among the best, or a busy worker would never ask it and learn that it has recovered.
+            let best_index = (candidate_ids.len()).saturating_sub(BEST_CANDIDATE_COUNT.into());
+            candidate_ids[..best_index].sort_by_key(|&id| !lookups.is_late(id));
             if pass == Pass::Prompt {
                 candidate_ids.retain(|&id| Some(id) != returner_id && !lookups.is_late(id));
             } else if let Some(returner_id) = returner_id {
@@ -469,20 +494,22 @@ impl<'a> Turn<'a> {
                 }
                 return;
             };
-            let tuple = lookup.segment.tuple;
+            let (tuple, is_best) = (lookup.segment.tuple, lookup.remaining_best_count > 0);
             let endpoint = self.snapshot.directory.get_leased(self.now, candidate_id);
-            let is_busy = self.is_busy();
-            if endpoint.is_some() && !self.state.plain.lookups.admit_query(id, is_busy) {
+            let load = self.get_load();
+            if endpoint.is_some() && !self.state.plain.lookups.admit_query(id, load) {
                 return;
             }
             let is_silent = self.is_silent_candidate(&tuple, candidate_id);
             if let Some(lookup) = self.state.plain.lookups.get_mut(id) {
                 lookup.remaining_ids.as_mut().map(Vec::pop);
+                lookup.remaining_best_count -= u8::from(is_best);
                 lookup.silent_id = lookup.silent_id.or(is_silent.then_some(candidate_id));
             }
             if let Some(endpoint) = endpoint {
                 self.send_plain_query(id, endpoint);
-                count -= 1;
+                // The next candidates do not wait for the denial of a late one among the best.
+                count -= usize::from(!(is_best && self.state.plain.lookups.is_late(candidate_id)));
             }
         }
     }

@@ -198,6 +198,7 @@ impl Turn<'_> {
                 }
             }
         }
+        self.record_load();
         let state = &mut *self.state;
         state.run = run;
         (state.admission).finish_turn(state.scheduler.has_delayed_packets());

@@ -31,13 +31,31 @@ struct DeniedSegment {
     sequence: u32,
     acknowledgment: u32,
     former_holder_id: Option<EndpointId>,
-    /// See [`Lookup::denier_digest`].
-    denier_digest: u64,
-    /// See [`Lookup::is_denial_final`].
-    is_final: bool,
-    /// See [`Lookup::is_postponed`].
-    is_postponed: bool,
+    denials: Denials,
     wait: Wait,
+}
+
+impl DeniedSegment {
+    fn is_copy(&self, segment: &SegmentSummary) -> bool {
+        (self.sequence, Some(self.acknowledgment)) == (segment.sequence, segment.acknowledgment)
+    }
+}
+
+/// What the candidates have said about a segment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Denials {
+    /// Those of this [`Lookup::denier_digest`] have denied it [for good](Lookup::is_denial_final).
+    Final(u64),
+    /// All have denied it, but one may still get its flow.
+    Provisional,
+    /// Its lookup [was postponed](Lookup::is_postponed) after the best `asked_count` of the candidates in lease,
+    /// which have `candidate_digest`.
+    Postponed {
+        candidate_digest: u64,
+        asked_count: u8,
+        /// Whether all of those have denied it.
+        is_answered: bool,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -111,22 +129,58 @@ impl Turn<'_> {
                 sequence: segment.sequence,
                 acknowledgment,
                 former_holder_id: lookup.former_holder_id,
-                denier_digest: lookup.denier_digest,
-                is_final: lookup.is_denial_final() && !lookup.is_postponed(),
-                is_postponed: lookup.is_postponed(),
+                denials: self.summarize_denials(lookup),
                 wait: lookup.silent_id.map_or(Wait::History, Wait::Holder),
             });
             (self.state.waiting.denied).insert(lookup.arrived_at, segment.tuple, entry);
         }
     }
 
+    fn summarize_denials(&self, lookup: &Lookup) -> Denials {
+        match (lookup.is_postponed(), lookup.is_denial_final()) {
+            (true, _) => Denials::Postponed {
+                candidate_digest: (lookup.remaining_ids.iter().chain([&lookup.pending_ids]))
+                    .map(|ids| self.compute_leased_digest(ids))
+                    .fold(lookup.denier_digest, u64::wrapping_add),
+                asked_count: lookup.asked_count,
+                is_answered: lookup.pending_ids.is_empty(),
+            },
+            (false, true) => Denials::Final(lookup.denier_digest),
+            (false, false) => Denials::Provisional,
+        }
+    }
+
     /// The entry of `segment`, if exactly the endpoints of `digest` have denied it for good.
     fn find_final_denials(&self, segment: &SegmentSummary, digest: u64) -> Option<DeniedSegment> {
-        (self.state.waiting.denied.get(&segment.tuple).copied()).filter(|entry| {
-            entry.is_final
-                && (entry.sequence, entry.denier_digest) == (segment.sequence, digest)
-                && Some(entry.acknowledgment) == segment.acknowledgment
+        (self.find_denied_copy(segment)).filter(|entry| entry.denials == Denials::Final(digest))
+    }
+
+    fn find_denied_copy(&self, segment: &SegmentSummary) -> Option<DeniedSegment> {
+        (self.state.waiting.denied.get(&segment.tuple).copied()).filter(|own| own.is_copy(segment))
+    }
+
+    /// Whether every candidate that a lookup would now ask has denied a copy of `segment`.
+    pub(super) fn is_denied_copy(
+        &self,
+        segment: &SegmentSummary,
+        holder_id: Option<EndpointId>,
+    ) -> bool {
+        let compute_digest =
+            || self.compute_leased_digest(&self.list_candidates(&segment.tuple, holder_id));
+        (self.find_denied_copy(segment)).is_some_and(|entry| match entry.denials {
+            Denials::Final(digest) => digest == compute_digest(),
+            Denials::Provisional => false,
+            Denials::Postponed { is_answered, .. } => {
+                is_answered && self.is_still_postponed(entry.denials, compute_digest())
+            }
         })
+    }
+
+    /// Whether a new lookup among the candidates of `digest` would be postponed with the same `denials`.
+    fn is_still_postponed(&self, denials: Denials, digest: u64) -> bool {
+        matches!(denials, Denials::Postponed { candidate_digest, asked_count, .. }
+            if candidate_digest == digest
+                && self.state.plain.lookups.is_still_postponed(asked_count, self.get_load()))
     }
 
     fn compute_leased_digest(&self, ids: &[EndpointId]) -> u64 {
@@ -145,17 +199,12 @@ impl Turn<'_> {
         let former_digest = std::mem::take(&mut lookup.is_resumed)
             .then(|| std::mem::take(&mut lookup.denier_digest));
         let (is_final, is_answered) = (lookup.is_denial_final(), lookup.pending_ids.is_empty());
-        let is_copy = |entry: &DeniedSegment| {
-            (entry.sequence, Some(entry.acknowledgment))
-                == (segment.sequence, segment.acknowledgment)
-        };
-        if self.is_busy()
-            && (self.state.waiting.denied.get(&segment.tuple))
-                .is_some_and(|entry| entry.is_postponed && is_copy(entry))
+        let digest = self.compute_leased_digest(&candidate_ids);
+        if (self.find_denied_copy(&segment))
+            .is_some_and(|entry| self.is_still_postponed(entry.denials, digest))
         {
             return false;
         }
-        let digest = self.compute_leased_digest(&candidate_ids);
         let is_waiting = is_answered && self.find_final_denials(&segment, digest).is_some();
         let is_denied = is_waiting || former_digest == Some(digest);
         let silent_id =
@@ -275,12 +324,11 @@ impl Turn<'_> {
         candidate_ids: Vec<EndpointId>,
     ) -> Visit {
         let bytes = build_acknowledgment(segment.tuple, entry);
-        if entry.is_final
-            && self.compute_leased_digest(&candidate_ids) == entry.denier_digest
+        if entry.denials == Denials::Final(self.compute_leased_digest(&candidate_ids))
             && let Ok(packet) = Packet::parse(&bytes)
         {
             self.reset_segment(&packet);
-        } else if self.state.plain.lookups.can_search_deeply(self.is_busy()) {
+        } else if self.state.plain.lookups.can_search_deeply(self.get_load()) {
             let mut lookup = Lookup::for_confirmation(self.now, segment, &bytes, time);
             lookup.former_holder_id = entry.former_holder_id;
             lookup.set_candidates(candidate_ids);

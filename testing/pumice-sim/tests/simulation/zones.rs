@@ -1,7 +1,7 @@
 //! Three zones, each with two gateways, backends, a plain peer and a router of its own.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use pumice_sim::{
     BACKEND_PORT, Connection, End, FilterAction, ProcessId, Processor, RuleId, SECOND, SERVICE,
     TestCluster,
 };
-use pumice_wire::{EvictionTarget, InnerAddress, ZoneId};
+use pumice_wire::{EvictionTarget, InnerAddress, ZoneId, mix_bits};
 
 use crate::fixtures::{Router, assert_no_reset, exchange_all, open_flows};
 
@@ -352,7 +352,7 @@ fn evicted_zone_is_fenced_when_it_returns_and_its_new_processes_start() {
 }
 
 #[test]
-fn retransmission_that_waits_on_a_dead_zone_costs_one_query_at_most() {
+fn retransmission_that_waits_on_a_dead_zone_costs_no_query() {
     let mut site = ZonalSite::new([12; 3], |_| {});
     let flows = [0, 1, 2].map(|index| site.open_plain_flows(index, 5 * FLOW_COUNT));
     site.cluster.run_for(70 * SECOND);
@@ -374,7 +374,7 @@ fn retransmission_that_waits_on_a_dead_zone_costs_one_query_at_most() {
     assert!(query_count > 4 * miss_count);
     let [miss_count, query_count] = measure_queries(&mut site.cluster, 30 * SECOND);
     println!("retransmissions: {miss_count} misses, {query_count} queries");
-    assert!(miss_count > 1000 && query_count <= miss_count);
+    assert!(miss_count > 1000 && query_count == 0);
 }
 
 #[test]
@@ -436,18 +436,21 @@ fn assert_one_query_for_each_flow(mut site: ZonalSite) {
 #[test]
 fn lost_flows_of_a_zone_do_not_delay_the_recovery_of_live_ones() {
     // 50,000 datagrams a second.
-    assert_live_flows_pass_lost_ones(16, 100);
+    assert_live_flows_pass_lost_ones(16, 100, 10 * SECOND);
 }
 
 #[test]
-#[should_panic(expected = "live flows wait")]
-fn known_issue_live_flows_keep_p4_at_a_gateway_that_lost_flows_saturate() {
-    // 16,000 datagrams a second, which is eight times what the live flows need.
-    assert_live_flows_pass_lost_ones(50, 2000);
+fn live_flows_keep_p4_at_a_gateway_that_lost_flows_saturate() {
+    // 16,000 datagrams a second, which is eight times what the live flows need. The denials for the resets take about 20 s.
+    assert_live_flows_pass_lost_ones(50, 2000, 30 * SECOND);
 }
 
 /// Each second, 1,000 lost flows and 250 live ones miss at a gateway that needs `datagram_time` for a datagram.
-fn assert_live_flows_pass_lost_ones(datagram_time: Micros, max_wait_millis: usize) {
+fn assert_live_flows_pass_lost_ones(
+    datagram_time: Micros,
+    max_wait_millis: usize,
+    max_reset_time: Micros,
+) {
     let mut site = ZonalSite::new([1; 3], |_| {});
     site.cluster.network.is_recording = false;
     // Flows from the time of few backends raise the thresholds as thousands of flows for each backend would.
@@ -477,22 +480,30 @@ fn assert_live_flows_pass_lost_ones(datagram_time: Micros, max_wait_millis: usiz
     for (index, (&lost, &live)) in lost_openers.iter().zip(&live_openers).enumerate() {
         site.cluster.send(lost, b"request");
         if index % 4 == 0 {
-            site.cluster.send(live, b"request");
+            site.cluster.send(live, &(index as u32).to_be_bytes());
         }
         site.cluster.run_for(1000);
         if index % 200 == 0 {
             let flows = (site.zones[1].backends.iter())
                 .flat_map(|&id| &site.cluster.get_endpoint(id).unwrap().flows);
-            let delivered_count = flows.filter(|flow| !flow.received.is_empty()).count();
-            let waiting_count = index / 4 + 1 - delivered_count;
+            let delivered = BTreeSet::from_iter(
+                flows.filter_map(|flow| Some(u32::from_be_bytes(*flow.received.first_chunk()?))),
+            );
+            let waiting_count = index / 4 + 1 - delivered.len();
             assert!(
                 waiting_count < max_wait_millis / 4,
                 "{waiting_count} live flows wait at {index} ms"
             );
+            let mut due_indexes = (0..index.saturating_sub(2000) as u32).step_by(4);
+            let late_index = due_indexes.find(|own| !delivered.contains(own));
+            assert_eq!(
+                late_index, None,
+                "a live flow has waited for 2 s at {index} ms"
+            );
         }
     }
     (site.cluster).evict(survivor, EvictionTarget::Zone(get_zone_id(0)));
-    site.cluster.run_for(10 * SECOND);
+    site.cluster.run_for(max_reset_time);
     for opener in lost_openers {
         let error = site.cluster.get_flow(opener).error;
         assert_eq!(error, Some(FlowError::ResetByPeer));
@@ -527,4 +538,47 @@ fn queue_that_delays_all_answers_draws_few_retries() {
     send_requests(&mut site.cluster, &openers[3000..3500]);
     let retry_count = send_requests(&mut site.cluster, &openers[3500..]);
     assert!(retry_count < 50, "retry_count = {retry_count}");
+}
+
+#[test]
+fn gateway_that_drops_its_input_neither_delays_nor_multiplies_the_resets_of_others() {
+    let mut site = ZonalSite::new([60; 3], |_| {});
+    site.cluster.network.is_recording = false;
+    site.cluster.run_for(65 * SECOND);
+    let [lost_openers, ..] = [0, 1, 2].map(|zone_index| {
+        Vec::from_iter((0..3000).map(|_| {
+            site.cluster.run_for(100);
+            (site.cluster).start_connect(site.zones[zone_index].peer, 0, SERVICE)
+        }))
+    });
+    // Its full receive queue delays by 250 ms and drops 70%, so its leases keep lapsing.
+    let (ip, mut index) = (site.cluster.get_address(site.zones[1].gateways[1]).ip(), 0);
+    (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        index += 1;
+        datagram.destination.ip() == ip && mix_bits(index) % 100 < 70
+    });
+    (site.cluster.network).add_filter(FilterAction::Delay(SECOND / 4), move |datagram| {
+        datagram.destination.ip() == ip
+    });
+    site.cluster.run_for(20 * SECOND);
+    site.kill_zone(0);
+    let survivor = site.zones[2].gateways[1];
+    site.route_through(0, survivor);
+    for &opener in &lost_openers {
+        site.cluster.send(opener, b"request");
+        site.cluster.run_for(5000 / 3);
+    }
+    (site.cluster).evict(survivor, EvictionTarget::Zone(get_zone_id(0)));
+    site.cluster.run_for(5 * SECOND);
+    for &opener in &lost_openers {
+        let error = site.cluster.get_flow(opener).error;
+        assert_eq!(error, Some(FlowError::ResetByPeer));
+    }
+    let relay_count = (site.cluster.get_gateway(survivor).unwrap().workers.iter())
+        .map(|worker| worker.get_counters().get_event(Event::DatagramRelayed))
+        .sum::<u64>();
+    assert!(
+        relay_count < 3 * lost_openers.len() as u64,
+        "relay_count = {relay_count}"
+    );
 }
