@@ -42,7 +42,11 @@ It costs a search at each change of a QUIC id, during which 16 datagrams wait an
 
 Only the handshake's record counts as a flow, and it ended `idle_timeout` after the client had moved: 40 active connections showed as 0. Counting reply records instead counts each port that a client has had (399 for 80 connections), and `limits` would then refuse new clients. Counting ids overcounts QUIC. So a packet with an id prolongs the record of its handshake, and a changed id inherits that tuple. The saved id has the tuple already, so this survives a restart. The price is that a new client on that port goes to the same backend, and shares the count.
 
-With `server_id` the backend sees no id, since nobody is told its length, and cannot relate two ports. That case is a known issue.
+With `server_id` the backend first saw no id, since nobody was told its length, and could not relate two ports. A default length would take encrypted bytes of a shorter id for a new id in each packet. Learning it needs a parser for each handshake. So `connection_id_length` is required with `server_id` too, which now only replaces the search. The backend then needs as much memory for ids as without it.
+
+Such an id reaches its backend without any proof, so an unknown one is remembered only on a tuple that the server has answered. A connection whose first tuple has no record, as after QUIC's deliberate migration, counts by itself. Its former flow counts too until it is idle: a change of both id and address is designed to look like another connection beside an idle one.
+
+`pumice flows` listed the record and a reply record for each port that the client had had. It now lists what is counted, with the current port. Ending the former port's reply record would have done that too, but a copy of one packet from another address could then stop the replies.
 
 ## Tests
 

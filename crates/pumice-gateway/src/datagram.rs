@@ -14,6 +14,4 @@ pub(crate) use holders::{DatagramHolders, ServiceGaps};
 pub(crate) use lookups::{FlowLookup, FlowLookups, HeldPacket, PacketOrigin, Step};
 pub use offload::DatagramOffload;
 pub use policy::{Affinity, DatagramService, IdLayout, ServerIdField};
-pub(crate) use policy::{
-    DatagramPolicy, DatagramServicePolicy, PacketId, validate_datagram_services,
-};
+pub(crate) use policy::{DatagramPolicy, DatagramServicePolicy, validate_datagram_services};

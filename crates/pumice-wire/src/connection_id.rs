@@ -18,9 +18,9 @@ wire_struct! {
         pub service_id: ServiceId,
         /// The service's `idle_timeout`.
         pub idle_seconds: u32,
-        /// It is absent if the id names the backend, which then need not remember it.
+        /// The id of the packet.
         pub id: Option<ConnectionId>,
-        /// Whether a search has found no backend with `id`, so that it may belong to the latest flow of its tuple.
+        /// Whether `id` can belong to no other backend, since a search has ended at this one or the id names it.
         pub is_unclaimed: bool,
     }
 }

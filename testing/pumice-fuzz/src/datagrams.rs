@@ -81,7 +81,10 @@ pub fn run_packets(input: &[u8]) {
                     offset: 1,
                     length: 1,
                 };
-                let layout = [IdLayout::ServerId(field), IdLayout::Prefix(4)][index - 1];
+                let layout = IdLayout {
+                    length: 4,
+                    server_id: (index == 1).then_some(field),
+                };
                 (
                     [Affinity::Dtls, Affinity::Quic][usize::from(is_ipv4)],
                     Some(layout),

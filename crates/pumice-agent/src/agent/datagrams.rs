@@ -100,6 +100,13 @@ impl Agent {
             .is_some_and(|(own, table)| table.restore_entry(now, &own.claims, entry))
     }
 
+    /// The flows of UDP and ping that a listing has.
+    pub fn iter_datagram_flows(&self, now: Instant) -> impl Iterator<Item = pumice_wire::HeldFlow> {
+        let tables = self.datagrams.iter();
+        (tables.flat_map(move |table| table.iter_held_flows(now, Default::default())))
+            .filter_map(|(_, flow)| flow)
+    }
+
     /// Whether [`Self::end_idle_mappings`] is due.
     pub fn has_idle_mappings(&self) -> bool {
         (self.datagrams.as_ref()).is_some_and(|table| table.has_idle_flows())

@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use pumice_wire::{ConnectionId, FlowHashKind, Instant, ServiceId, Threshold, Tuple, wire_struct};
+use pumice_wire::{
+    ConnectionId, FlowHashKind, InnerAddress, Instant, ServiceId, Threshold, Tuple, wire_struct,
+};
 
+use super::flow_records::decrement_count;
 use super::{DatagramNotice, EntryKey, SavedEntry};
 use crate::plain::Thresholds;
 
@@ -67,11 +70,58 @@ pub(super) struct ConnectionIds {
     /// The saved tuple of the id that each tuple has last carried, if that is another tuple.
     first_tuples: HashMap<Tuple, Tuple>,
     timers: BTreeSet<(Instant, Key)>,
+    /// The keys of `keys_by_tuple` with each service address.
+    address_counts: HashMap<InnerAddress, u32>,
+    /// The keys of `keys_by_tuple` that have no record, as after a change of both id and address.
+    unrecorded_tuples: HashMap<Tuple, ServiceId>,
+    unrecorded_counts: HashMap<ServiceId, u32>,
 }
 
 impl ConnectionIds {
     pub fn has_id(&self, service_id: ServiceId, id: ConnectionId) -> bool {
         self.claims.contains_key(&(service_id, id))
+    }
+
+    /// Whether any connection has begun at the service's `address`.
+    pub fn has_address(&self, address: InnerAddress) -> bool {
+        self.address_counts.contains_key(&address)
+    }
+
+    /// The current tuple of the connection that has begun with `first_tuple`.
+    pub fn find_latest_tuple(&self, first_tuple: &Tuple) -> Option<Tuple> {
+        let keys = self.keys_by_tuple.get(first_tuple)?;
+        let claims = keys.iter().filter_map(|key| self.claims.get(key));
+        Some(claims.max_by_key(|own| own.end_time)?.latest_tuple)
+    }
+
+    /// The first tuple of the connection whose current one is `tuple`.
+    pub fn find_first_tuple(&self, tuple: &Tuple) -> Option<Tuple> {
+        let first_tuple = self.first_tuples.get(tuple).unwrap_or(tuple);
+        (self.find_latest_tuple(first_tuple) == Some(*tuple)).then_some(*first_tuple)
+    }
+
+    /// The connections of `service_id` that no record counts.
+    pub fn count_unrecorded(&self, service_id: ServiceId) -> u32 {
+        self.unrecorded_counts
+            .get(&service_id)
+            .copied()
+            .unwrap_or(0)
+    }
+
+    /// Sets whether a record counts the connection that has begun with `first_tuple`.
+    pub fn set_recorded(&mut self, first_tuple: Tuple, service_id: ServiceId, is_recorded: bool) {
+        match self.unrecorded_tuples.entry(first_tuple) {
+            Entry::Occupied(entry) if is_recorded => {
+                decrement_count(&mut self.unrecorded_counts, entry.remove());
+            }
+            Entry::Vacant(entry) if !is_recorded => {
+                *self
+                    .unrecorded_counts
+                    .entry(*entry.insert(service_id))
+                    .or_default() += 1;
+            }
+            _ => {}
+        }
     }
 
     /// Records a client's packet with the id and the tuple of `saved`, and claims that id if it is new. Unless it
@@ -116,6 +166,12 @@ impl ConnectionIds {
             return false;
         }
         let keys = self.keys_by_tuple.entry(saved.tuple).or_default();
+        if keys.is_empty() {
+            *self
+                .address_counts
+                .entry(saved.tuple.destination)
+                .or_default() += 1;
+        }
         keys.reserve_exact(1);
         keys.push(key);
         if keys.len() > MAX_IDS_PER_TUPLE {
@@ -157,13 +213,18 @@ impl ConnectionIds {
             return;
         };
         self.timers.remove(&(claim.check_time, key));
-        self.first_tuples.remove(&claim.latest_tuple);
         thresholds.remove_flow(claim.saved.get_threshold());
         if let Entry::Occupied(mut entry) = self.keys_by_tuple.entry(claim.saved.tuple) {
             entry.get_mut().retain(|own| *own != key);
             if entry.get().is_empty() {
                 entry.remove();
+                decrement_count(&mut self.address_counts, claim.saved.tuple.destination);
+                self.set_recorded(claim.saved.tuple, key.0, true);
             }
+        }
+        // A later id of the connection, or another connection, may still use that tuple.
+        if self.find_first_tuple(&claim.latest_tuple).is_none() {
+            self.first_tuples.remove(&claim.latest_tuple);
         }
         (self.notices).push_back(DatagramNotice::Remove(EntryKey::ConnectionId(key.0, key.1)));
     }
@@ -208,7 +269,7 @@ mod tests {
             let report = thresholds.build_report(create_instant(seconds), ServiceId(1));
             assert_eq!(report.iter().flatten().count(), expected_count.min(1));
         }
-        assert!(ids.first_tuples.is_empty());
+        assert!(ids.first_tuples.is_empty() && ids.address_counts.is_empty());
         assert!(ids.keys_by_tuple.is_empty() && ids.notices.len() == 2 * 201);
     }
 }

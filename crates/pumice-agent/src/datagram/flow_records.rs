@@ -342,7 +342,7 @@ impl FlowRecords {
     }
 }
 
-fn decrement_count<K: std::hash::Hash + Eq>(counts: &mut HashMap<K, u32>, key: K) {
+pub(super) fn decrement_count<K: std::hash::Hash + Eq>(counts: &mut HashMap<K, u32>, key: K) {
     if let hashbrown::hash_map::Entry::Occupied(mut entry) = counts.entry(key) {
         *entry.get_mut() -= 1;
         if *entry.get() == 0 {

@@ -158,6 +158,11 @@ impl ReplyRecords {
         Some(self.records.get(now, &inner_tuple.reverse())?.placement)
     }
 
+    /// Whether the state file has the flow that the server sees with `inner_tuple`. The server has then answered it.
+    pub fn is_saved(&self, inner_tuple: &Tuple) -> bool {
+        self.saved_replies.contains_key(&inner_tuple.reverse())
+    }
+
     pub fn has_record(&self, now: Instant, inner_tuple: &Tuple) -> bool {
         self.records.get(now, &inner_tuple.reverse()).is_some()
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::{
     Claims, ConnectionId, ConnectionOffer, DatagramPacket, DirectOffer, FlowCursor, FlowHandle,
-    FlowKey, FlowSection, FragmentKey, Frame, FrameParts, HeartbeatAck, InnerAddress, Instant,
-    IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
+    FlowKey, FlowSection, FragmentKey, Frame, FrameParts, HeartbeatAck, HeldFlow, InnerAddress,
+    Instant, IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
     REASSEMBLY_TIMEOUT, Reassembler, RecordState, ServiceId, ServiceOffer, Tuple, Unreachable,
     Verdict, build_datagram_packet, hash_tuple, is_handshake_datagram, join_fragments,
     set_identification,
@@ -117,15 +117,45 @@ impl DatagramTable {
         self.mappings.iter_outer_tuples()
     }
 
-    /// The entries of all tables from `start` on.
+    /// The entries of all tables from `start` on. A connection with ids is one flow, at its current tuple.
     pub fn iter_held_flows(
         &self,
         now: Instant,
         start: FlowCursor,
     ) -> impl Iterator<Item = ListedEntry> {
-        (self.affinity.records.iter_held_flows(now, start))
-            .chain(self.replies.iter_held_flows(now, start))
+        let (records, ids) = (&self.affinity.records, &self.connection_ids);
+        let is_own_flow = |flow: &HeldFlow| {
+            !ids.has_address(flow.outer_tuple.source)
+                || (ids.find_first_tuple(&flow.outer_tuple.reverse()))
+                    .is_some_and(|first_tuple| records.get(&first_tuple).is_none())
+        };
+        let replies = (self.replies.iter_held_flows(now, start))
+            .map(move |(cursor, flow)| (cursor, flow.filter(is_own_flow)));
+        (records.iter_held_flows(now, start))
+            .map(move |(cursor, mut flow)| {
+                flow.iter_mut()
+                    .for_each(|own| _ = self.apply_latest_tuple(now, own));
+                (cursor, flow)
+            })
+            .chain(replies)
             .chain(self.mappings.iter_held_flows(now, start))
+    }
+
+    /// Gives the `flow` of a record the tuples and the idle time of its connection, if that has moved.
+    fn apply_latest_tuple(&self, now: Instant, flow: &mut HeldFlow) -> Option<()> {
+        let first_tuple = flow.outer_tuple.reverse();
+        let tuple = (self.connection_ids.find_latest_tuple(&first_tuple))
+            .filter(|&own| own != first_tuple)?;
+        let (inner_tuple, requested_at) = match self.affinity.records.get(&tuple) {
+            Some(record) => (record.saved.inner_tuple, record.requested_at),
+            None => {
+                let own = (self.replies).find_inner_tuple(now, &tuple, flow.inner_tuple.source)?;
+                (own, self.replies.get_placement(now, &own)?.identified_at)
+            }
+        };
+        (flow.inner_tuple, flow.outer_tuple) = (inner_tuple.reverse(), tuple.reverse());
+        flow.idle_millis = requested_at.and_then(|time| (now - time).as_millis().try_into().ok());
+        Some(())
     }
 
     /// Ends the flow of `handle`, if it is in one of these tables. Its next packet begins a new one.
@@ -154,7 +184,8 @@ impl DatagramTable {
     }
 
     pub fn build_offer(&mut self, service_id: ServiceId) -> Option<ServiceOffer> {
-        let count_flows = |port| self.affinity.records.count_flows(port);
+        let unrecorded_count = self.connection_ids.count_unrecorded(service_id);
+        let count_flows = |port| self.affinity.records.count_flows(port) + unrecorded_count;
         let offer = self.listeners.build_offer(service_id, count_flows)?;
         let bytes = self.payload_bytes.get(&offer.port).unwrap_or(&[0; 2]);
         Some(ServiceOffer {
@@ -185,9 +216,14 @@ impl DatagramTable {
                     is_confirmed: false,
                     ..record
                 };
-                is_own_server(record.inner_tuple.destination)
-                    && claims.allows_service(record.offer.threshold.service_id)
-                    && (self.affinity.records).insert(now, record, Stage::Established)
+                let service_id = record.offer.threshold.service_id;
+                let is_restored = is_own_server(record.inner_tuple.destination)
+                    && claims.allows_service(service_id)
+                    && (self.affinity.records).insert(now, record, Stage::Established);
+                if is_restored {
+                    (self.connection_ids).set_recorded(record.tuple, service_id, true);
+                }
+                is_restored
             }
             SavedEntry::ConnectionId(saved) => {
                 let thresholds = &mut self.affinity.records.thresholds;
@@ -195,6 +231,8 @@ impl DatagramTable {
                     && self.connection_ids.insert_id(now, saved, thresholds);
                 if is_restored {
                     self.drain_end = self.drain_end.max(now + saved.get_idle_timeout());
+                    let is_recorded = self.affinity.records.get(&saved.tuple).is_some();
+                    (self.connection_ids).set_recorded(saved.tuple, saved.service_id, is_recorded);
                 }
                 is_restored
             }
@@ -418,6 +456,15 @@ impl DatagramTable {
             .is_some_and(|time| now - time < HANDSHAKE_TIMEOUT)
     }
 
+    /// Whether the server has answered `tuple`, or the connection that has moved to it.
+    fn is_answered(&self, uplink: &Uplink<'_>, tuple: &Tuple, service_id: ServiceId) -> bool {
+        (self.affinity.records.get_for_service(tuple, service_id))
+            .is_some_and(|own| own.stage != Stage::Unanswered)
+            || self.connection_ids.find_first_tuple(tuple).is_some()
+            || (self.find_reply_tuple(uplink, tuple, service_id))
+                .is_some_and(|own| self.replies.is_saved(&own))
+    }
+
     /// The answer to a [`Frame::ConnectionQuery`]: its state, and the idle time of a provisional flow in microseconds.
     fn get_connection_state(
         &self,
@@ -462,13 +509,17 @@ impl DatagramTable {
         let Some(port) = (self.listeners.find_port(service_id)).filter(|_| idle_seconds > 0) else {
             return Ok(false);
         };
+        let is_known = offer.id.is_none_or(|id| {
+            self.connection_ids.has_id(service_id, id) || self.expects_id(now, &tuple, service_id)
+        });
+        if !is_known && !offer.is_unclaimed {
+            return Ok(false);
+        }
         let mut lacks_room = false;
-        if let Some(id) = offer.id {
-            match self.get_connection_state(uplink, &tuple, service_id, id).0 {
-                RecordState::Confirmed => {}
-                RecordState::Provisional if offer.is_unclaimed => {}
-                _ => return Ok(false),
-            }
+        // Anybody can forge an id that names this backend, so a new one needs a flow that the server has answered.
+        if let Some(id) = offer.id
+            && (is_known || self.is_answered(uplink, &tuple, service_id))
+        {
             let saved = SavedConnectionId {
                 service_id,
                 id,
@@ -478,7 +529,10 @@ impl DatagramTable {
             let follows_handshake = self.expects_id(now, &tuple, service_id);
             let (ids, records) = (&mut self.connection_ids, &mut self.affinity.records);
             match ids.record_packet(now, saved, follows_handshake, &mut records.thresholds) {
-                Some(first_tuple) => records.prolong_record(now, &first_tuple),
+                Some(first_tuple) => {
+                    records.prolong_record(now, &first_tuple);
+                    ids.set_recorded(first_tuple, service_id, records.get(&first_tuple).is_some());
+                }
                 None => lacks_room = true,
             }
         }

@@ -58,14 +58,13 @@ pub enum Affinity {
     Quic,
 }
 
-/// The part of a server's connection ids that leads to its backend.
+/// The parts of a server's connection ids that identify its connection and its backend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum IdLayout {
-    /// The backend remembers this many leading bytes of each id, and gateways search for them.
-    Prefix(u8),
-    /// These bytes are the backend's endpoint identifier.
-    ServerId(ServerIdField),
+pub struct IdLayout {
+    /// The backend remembers this many leading bytes of each id.
+    pub length: u8,
+    /// Without it, gateways search for the backend that has the id.
+    pub server_id: Option<ServerIdField>,
 }
 
 /// The bytes of a connection id that are a big-endian endpoint identifier.
@@ -80,9 +79,9 @@ pub struct ServerIdField {
 
 /// What a client's packet says about its backend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum PacketId {
-    Connection(ConnectionId),
-    Server(EndpointId),
+pub(crate) struct PacketId {
+    pub connection_id: ConnectionId,
+    pub server_id: Option<EndpointId>,
 }
 
 pub(crate) struct DatagramServicePolicy {
@@ -103,17 +102,19 @@ impl DatagramServicePolicy {
             Affinity::Quic => find_quic_id(packet.get_payload())?,
             Affinity::None | Affinity::Tuple => return None,
         };
-        Some(match layout {
-            IdLayout::Prefix(length) => {
-                let (mut id, range) = (ConnectionId::default(), ..usize::from(length));
-                id.get_mut(range)?.copy_from_slice(id_bytes.get(range)?);
-                PacketId::Connection(id)
-            }
-            IdLayout::ServerId(ServerIdField { offset, length }) => {
+        let (mut connection_id, range) = (ConnectionId::default(), ..usize::from(layout.length));
+        (connection_id.get_mut(range)?).copy_from_slice(id_bytes.get(range)?);
+        let server_id = match layout.server_id {
+            None => None,
+            Some(ServerIdField { offset, length }) => {
                 let field = id_bytes.get(offset.into()..)?.get(..length.into())?;
                 let number = (field.iter()).fold(0, |number, &byte| number << 8 | u32::from(byte));
-                PacketId::Server(EndpointId(number))
+                Some(EndpointId(number))
             }
+        };
+        Some(PacketId {
+            connection_id,
+            server_id,
         })
     }
 

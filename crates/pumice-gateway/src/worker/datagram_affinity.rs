@@ -16,9 +16,7 @@ use super::Turn;
 use super::input::Input;
 use super::placement::Failure;
 use super::scheduling::Request;
-use crate::datagram::{
-    DatagramServicePolicy, FlowLookup, HeldPacket, PacketId, PacketOrigin, Step,
-};
+use crate::datagram::{DatagramServicePolicy, FlowLookup, HeldPacket, PacketOrigin, Step};
 use crate::directory::Endpoint;
 use crate::limits::Client;
 use crate::plain::UdpHolderCache;
@@ -53,17 +51,14 @@ impl<'a> Turn<'a> {
         let tuple = packet.flow.tuple;
         let cache = self.state.datagrams.holders.as_ref();
         let packet_id = service.read_packet_id(packet.ip.bytes);
-        let holder_id = match packet_id {
-            Some(PacketId::Server(id)) => Some(id),
-            _ => cache.and_then(|cache| cache.find_holder(&tuple)),
-        };
-        let holder = holder_id
+        let server_id = packet_id.and_then(|id| id.server_id);
+        let holder = (server_id.or_else(|| cache?.find_holder(&tuple)))
             .and_then(|id| self.snapshot.directory.get_leased(self.now, id))
             .filter(|holder| offers_service(holder, service.common.service_id));
         if let Some(holder) = holder {
             self.send_to_holder(holder, service, &tuple, packet.ip.bytes, origin, None);
             return Ok(());
-        } else if let Some(PacketId::Server(_)) = packet_id {
+        } else if server_id.is_some() {
             return self.fail_datagram(packet, origin, Failure::Unreachable, None);
         }
         let packet = HeldPacket {
@@ -74,10 +69,8 @@ impl<'a> Turn<'a> {
         if !self.state.datagrams.lookups.insert(tuple, Some(packet))? {
             return Ok(());
         }
-        if let (Some(PacketId::Connection(id)), Some(lookup)) =
-            (packet_id, self.get_flow_lookup(&tuple))
-        {
-            lookup.connection_id = Some(id);
+        if let Some(lookup) = self.get_flow_lookup(&tuple) {
+            lookup.connection_id = packet_id.map(|id| id.connection_id);
         }
         self.count_event(Event::CacheMiss);
         let target = self.find_target(service, &tuple, origin, None).ok();
@@ -715,15 +708,12 @@ impl<'a> Turn<'a> {
                 packet,
             },
             Some(packet_id) => {
-                let id = match packet_id {
-                    PacketId::Connection(id) => Some(id),
-                    PacketId::Server(_) => None,
-                };
+                let id = Some(packet_id.connection_id);
                 let offer = ConnectionOffer {
                     service_id,
                     idle_seconds: service.idle_seconds,
                     id,
-                    is_unclaimed: id == searched_id,
+                    is_unclaimed: packet_id.server_id.is_some() || id == searched_id,
                 };
                 Frame::DatagramIdentified {
                     token,

@@ -269,11 +269,11 @@ pub struct ServiceConfig {
     /// Default: `"5m"`
     #[serde(default, skip_serializing_if = "is_default")]
     pub idle_timeout: Option<ConfigDuration>,
-    /// With `"dtls"` or `"quic"`: how many leading bytes distinguish the servers' connection ids, from 4 to
-    /// 16. A change makes backends learn each id again.
+    /// Required with `"dtls"` or `"quic"`: the 4 to 16 leading bytes that distinguish connection ids.
+    /// A change makes backends learn ids again.
     #[serde(default, skip_serializing_if = "is_default")]
     pub connection_id_length: Option<u8>,
-    /// Replaces `connection_id_length`. `{ offset = 1, length = 2 }` names the 1 to 4 big-endian bytes
+    /// Avoids searches. `{ offset = 1, length = 2 }` names the 1 to 4 big-endian bytes
     /// that are the backend's endpoint identifier.
     #[serde(default, skip_serializing_if = "is_default")]
     pub server_id: Option<pumice_gateway::ServerIdField>,

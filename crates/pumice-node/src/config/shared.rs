@@ -126,8 +126,10 @@ impl SharedKeys {
         let datagram_services = services.iter().filter_map(|service| {
             Some(DatagramService {
                 affinity: service.get_affinity()?,
-                id_layout: (service.connection_id_length.map(IdLayout::Prefix))
-                    .or(service.server_id.map(IdLayout::ServerId)),
+                id_layout: service.connection_id_length.map(|length| IdLayout {
+                    length,
+                    server_id: service.server_id,
+                }),
                 idle_timeout: (service.idle_timeout)
                     .map_or(DatagramService::DEFAULT_IDLE_TIMEOUT, |own| own.0),
                 service: build_service(service),
@@ -247,8 +249,7 @@ impl From<&SharedConfig> for SharedKeys {
             let balancing = config.get_balancing(service.service_id);
             let name = config.service_names.get(&service.service_id);
             let (connection_id_length, server_id) = match udp.and_then(|own| own.id_layout) {
-                Some(IdLayout::Prefix(length)) => (Some(length), None),
-                Some(IdLayout::ServerId(field)) => (None, Some(field)),
+                Some(IdLayout { length, server_id }) => (Some(length), server_id),
                 None => (None, None),
             };
             ServiceConfig {
@@ -321,7 +322,7 @@ mod tests {
                 {name = 'a', address = '[2001:db8::1]:80', access = 'public', allowed_sources = ['10.0.0.0/8'], limits = {connections = 7}},
                 {name = 'c', address = '[2001:db8::1]:80', access = 'public', protocol = 'udp', affinity = 'tuple', idle_timeout = '2h'},
                 {name = 'd', address = '[2001:db8::1]:81', access = 'public', protocol = 'udp', affinity = 'dtls', connection_id_length = 6},
-                {name = 'e', address = '[2001:db8::1]:82', access = 'public', protocol = 'udp', affinity = 'quic', server_id = {offset = 1, length = 2}},
+                {name = 'e', address = '[2001:db8::1]:82', access = 'public', protocol = 'udp', affinity = 'quic', connection_id_length = 7, server_id = {offset = 1, length = 2}},
             ]
             egress = [
                 {inner = '10.0.0.9', public = '198.51.100.9', ports = '2000-2999', destinations = ['100.64.0.0/10']},

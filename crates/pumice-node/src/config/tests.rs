@@ -129,7 +129,7 @@ fn each_invalid_value_names_its_key_and_cause() {
         (
             "plain = {}\nservices = [{name = 'a', address = '192.0.2.1:443', protocol = 'udp', affinity = 'quic'}]",
             "services[0].affinity",
-            "exactly one of",
+            "it needs `connection_id_length`",
         ),
         (
             "plain = {}\nservices = [{name = 'a', address = '192.0.2.1:443', protocol = 'udp', affinity = 'DTLS', connection_id_length = 17}]",
@@ -142,7 +142,7 @@ fn each_invalid_value_names_its_key_and_cause() {
             "it needs",
         ),
         (
-            "plain = {}\nservices = [{name = 'a', address = '192.0.2.1:443', protocol = 'udp', affinity = 'quic', server_id = {offset = 0, length = 5}}]",
+            "plain = {}\nservices = [{name = 'a', address = '192.0.2.1:443', protocol = 'udp', affinity = 'quic', connection_id_length = 8, server_id = {offset = 0, length = 5}}]",
             "services[0].server_id.length",
             "1 to 4",
         ),

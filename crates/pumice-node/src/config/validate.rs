@@ -366,13 +366,15 @@ fn check_id_layout(entry: &str, service: &super::ServiceConfig) -> Check {
         (false, None, None) => Ok(()),
         (false, Some(_), _) => refuse(length_key, affinity_cause),
         (false, _, Some(_)) => refuse(field_key, affinity_cause),
-        (true, Some(length), None) => check_range(&length_key, length, 4..=16),
-        (true, None, Some(field)) => {
-            check_range(&format!("{field_key}.length"), field.length, 1..=4)
+        (true, Some(length), field) => {
+            check_range(&length_key, length, 4..=16)?;
+            field.map_or(Ok(()), |field| {
+                check_range(&format!("{field_key}.length"), field.length, 1..=4)
+            })
         }
-        (true, ..) => refuse(
+        (true, None, _) => refuse(
             format!("{entry}.affinity"),
-            "it needs exactly one of `connection_id_length` and `server_id`",
+            "it needs `connection_id_length`",
         ),
     }
 }

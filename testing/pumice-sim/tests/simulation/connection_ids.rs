@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pumice_gateway::{Affinity, DropReason, Event, IdLayout, ServerIdField};
 use pumice_sim::{FilterAction, ProcessId, SECOND, SERVICE};
-use pumice_wire::{DatagramPacket, FlowKey, Unreachable, build_datagram_packet};
+use pumice_wire::{DatagramPacket, FlowKey, InnerAddress, Unreachable, build_datagram_packet};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,11 +15,17 @@ use crate::datagram_site::{DatagramSite, get_seed_range};
 const LONG_HEADER: &[u8] = b"\xc0handshake";
 const CLIENT_COUNT: u32 = 40;
 const LAYOUTS: [IdLayout; 2] = [
-    IdLayout::Prefix(8),
-    IdLayout::ServerId(ServerIdField {
-        offset: 1,
-        length: 2,
-    }),
+    IdLayout {
+        length: 8,
+        server_id: None,
+    },
+    IdLayout {
+        length: 8,
+        server_id: Some(ServerIdField {
+            offset: 1,
+            length: 2,
+        }),
+    },
 ];
 
 struct QuicSite {
@@ -139,6 +145,16 @@ impl QuicSite {
 
     fn count_events(&self, event: Event) -> u64 {
         self.site.cluster.sum_counters().get_event(event)
+    }
+
+    /// The clients that `pumice flows` shows.
+    fn list_client_addresses(&mut self) -> Vec<InnerAddress> {
+        let flows = self.backends.iter().flat_map(|&backend| {
+            (self.site.cluster).update_stack(backend, |stack, now| {
+                Vec::from_iter(stack.get_agent().iter_datagram_flows(now))
+            })
+        });
+        flows.map(|flow| flow.outer_tuple.destination).collect()
     }
 
     /// The flows of each backend, as `status` shows them.
@@ -290,6 +306,16 @@ fn check_flow_counts_of_moved_clients(layout: IdLayout) {
         }
         site.site.cluster.run_for(90 * SECOND);
         assert_eq!(site.count_flows(), expected_counts, "the flow counts");
+        let mut addresses = site.list_client_addresses();
+        assert_eq!(addresses.len(), connections.len());
+        // A successor has the handshake's address until the client sends again.
+        addresses.retain(|&own| {
+            (0..CLIENT_COUNT).all(|index| own != create_flow(round * 1000 + index).tuple.source)
+        });
+        assert_eq!(
+            addresses.len() as u32,
+            if round == 3 { expected_counts[0] } else { 0 }
+        );
     }
     site.site.cluster.run_for(120 * SECOND);
     assert_eq!(site.count_flows(), [0; 4]);
@@ -301,9 +327,41 @@ fn moved_client_counts_as_one_flow_until_it_is_idle() {
 }
 
 #[test]
-#[should_panic(expected = "the flow counts")]
-fn known_issue_moved_client_with_a_server_id_counts_as_one_flow() {
+fn moved_client_with_a_server_id_counts_as_one_flow() {
     check_flow_counts_of_moved_clients(LAYOUTS[1]);
+}
+
+/// Nothing relates the new id and address to the former ones, whose flow counts until it is idle.
+#[test]
+fn migrated_client_counts_once_its_server_has_answered_and_through_a_restart() {
+    let mut site = QuicSite::start(LAYOUTS[1], 1);
+    let mut connection = site.open_connection(0, 0);
+    for number in [100, 100, 101] {
+        let forged = Connection {
+            number,
+            ..connection
+        };
+        site.send_packet(
+            0,
+            &build_datagram_packet(&create_flow(9), &forged.build_payload()),
+        );
+        site.site.cluster.run_for(SECOND);
+    }
+    site.site.receive_packets(Some(site.backends[0]));
+    assert_eq!(site.count_flows(), [1]);
+    connection.number += 1;
+    for (address_index, expected_count) in [(1, 2), (2, 2), (3, 1), (4, 1)] {
+        site.assert_delivery(0, address_index, connection);
+        site.assert_delivery(0, address_index, connection);
+        if address_index == 4 {
+            site.backends[0] = site.site.restart_host(site.backends[0], 1);
+        }
+        site.site.cluster.run_for(90 * SECOND);
+        assert_eq!(site.count_flows(), [expected_count]);
+        assert_eq!(site.list_client_addresses().len(), expected_count as usize);
+    }
+    site.site.cluster.run_for(120 * SECOND);
+    assert_eq!(site.count_flows(), [0]);
 }
 
 #[test]
