@@ -38,6 +38,20 @@ The first version took any unknown id for the tuple's own if that tuple had sent
 
 It costs a search at each change of a QUIC id, during which 16 datagrams wait and further ones are lost. That loss is not measured. A search also needs every backend's denial: with real processes, 40 clients that changed their ids just after a restart of all gateways lost 520 of 800 datagrams within 3.5 s, and none before this change. Delivering without a claim meanwhile would remove that delay, but would send some packets to the wrong server. Two backends can have a flow of one tuple, one of them stale, so their answers carry the idle time.
 
+## Two claims of one id
+
+A client on the port of another backend's handshake, or on any known port while its own backend is silent, still gives its id to the wrong backend. A search stopped at the first claim, so later changes of port could return there for good.
+
+| option | result |
+|---|---|
+| Claim only after the server's answer | QUIC servers answer foreign packets with a stateless reset, and repeat their handshakes |
+| Compare the id with the one in the server's handshake | A parser for each protocol, and it leaves the silent backend's case |
+| Mark doubtful claims, and verify those | Every claim after a handshake is doubtful, so the mark selects nothing |
+| **The oldest claim wins** | Chosen. The owner has always seen the id first. No frame or timer is new, and the wrong claim expires unused |
+
+A claim ends the search at once only on the tuple of its latest packet, so a gateway's death costs what it did. A move now asks every backend, for which the budget has always charged. The claim's time is saved, since an age from the restart would make a restarted owner the younger one.
+A silent backend delays a move by 200 ms, after which the oldest answer wins. Waiting for it would hold all moved clients for 5 s whenever any backend dies. The wrong claim therefore still wins while the owner is silent, on a port that the wrong backend knows, and for as long as the client stays on that port.
+
 ## Counting moved clients
 
 Only the handshake's record counts as a flow, and it ended `idle_timeout` after the client had moved: 40 active connections showed as 0. Counting reply records instead counts each port that a client has had (399 for 80 connections), and `limits` would then refuse new clients. Counting ids overcounts QUIC. So a packet with an id prolongs the record of its handshake, and a changed id inherits that tuple. The saved id has the tuple already, so this survives a restart. The price is that a new client on that port goes to the same backend, and shares the count.

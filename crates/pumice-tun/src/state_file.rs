@@ -536,13 +536,17 @@ mod tests {
         };
         let slot_bytes = include_bytes!("../../../golden/v3/reply-slot.bin");
         assert_golden_slot(slot_bytes, SavedEntry::Reply(reply));
-        let id = pumice_agent::SavedConnectionId {
+        let mut id = pumice_agent::SavedConnectionId {
             service_id: pumice_wire::ServiceId(5),
             id: [7; 16],
             tuple: reply.outer_tuple.reverse(),
             idle_seconds: 300,
+            claim_micros: Default::default(),
         };
         let slot_bytes = include_bytes!("../../../golden/v3/connection-id-slot.bin");
+        assert_golden_slot(slot_bytes, SavedEntry::ConnectionId(id));
+        id.claim_micros.0 = 9_000_000;
+        let slot_bytes = include_bytes!("../../../golden/v3/timed-connection-id-slot.bin");
         assert_golden_slot(slot_bytes, SavedEntry::ConnectionId(id));
     }
 

@@ -465,7 +465,8 @@ frames! {
     }
     /// Gateway to backend: would you take a packet with this `id` and `tuple`? A [`Frame::DatagramAnswer`] says
     /// *confirmed* if so, and *provisional* if the backend has only a flow of `tuple`. Its `reservation` is then
-    /// the microseconds since that flow's client has sent.
+    /// the microseconds since that flow's client has sent. That of a *confirmed* one is 0, or the age in
+    /// microseconds of a claim whose latest packet had another tuple.
     ConnectionQuery = 164 { lookup_id: u64, tuple: crate::Tuple, service_id: crate::ServiceId, id: crate::ConnectionId }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
+use pumice_wire::codec::Suffix;
 use pumice_wire::{
     ConnectionId, FlowHashKind, InnerAddress, Instant, ServiceId, Threshold, Tuple, wire_struct,
 };
@@ -32,6 +33,8 @@ wire_struct! {
         pub tuple: Tuple,
         /// How long it lasts without a packet of the client.
         pub idle_seconds: u32,
+        /// When the backend first saw it, in microseconds of the host's monotonic clock.
+        pub claim_micros: Suffix<u64>,
     }
 }
 
@@ -80,6 +83,15 @@ pub(super) struct ConnectionIds {
 impl ConnectionIds {
     pub fn has_id(&self, service_id: ServiceId, id: ConnectionId) -> bool {
         self.claims.contains_key(&(service_id, id))
+    }
+
+    /// How many microseconds ago the backend first saw the id of `key`, or 0 if its latest packet had `tuple`.
+    pub fn find_claim_age(&self, now: Instant, key: Key, tuple: &Tuple) -> Option<u64> {
+        let claim = self.claims.get(&key)?;
+        Some(match claim.latest_tuple == *tuple {
+            true => 0,
+            false => (now.as_micros().saturating_sub(claim.saved.claim_micros.0)).max(1),
+        })
     }
 
     /// Whether any connection has begun at the service's `address`.
@@ -250,6 +262,7 @@ mod tests {
                     destination: address,
                 },
                 idle_seconds: 100,
+                claim_micros: Suffix(0),
             }
         };
         ids.record_packet(create_instant(0), create_id(1, 0), true, &mut thresholds);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use pumice_wire::codec::Suffix;
 use pumice_wire::{
     Claims, ConnectionId, ConnectionOffer, DatagramPacket, DirectOffer, FlowCursor, FlowHandle,
     FlowKey, FlowSection, FragmentKey, Frame, FrameParts, HeartbeatAck, HeldFlow, InnerAddress,
@@ -465,7 +466,8 @@ impl DatagramTable {
                 .is_some_and(|own| self.replies.is_saved(&own))
     }
 
-    /// The answer to a [`Frame::ConnectionQuery`]: its state, and the idle time of a provisional flow in microseconds.
+    /// The answer to a [`Frame::ConnectionQuery`]: its state, and the age of a claim or the idle time of a
+    /// provisional flow, in microseconds.
     fn get_connection_state(
         &self,
         uplink: &Uplink<'_>,
@@ -474,8 +476,11 @@ impl DatagramTable {
         id: ConnectionId,
     ) -> (RecordState, u64) {
         let now = uplink.now;
-        if self.connection_ids.has_id(service_id, id) || self.expects_id(now, tuple, service_id) {
+        if self.expects_id(now, tuple, service_id) {
             return (RecordState::Confirmed, 0);
+        } else if let Some(age) = (self.connection_ids).find_claim_age(now, (service_id, id), tuple)
+        {
+            return (RecordState::Confirmed, age);
         }
         let record = self.affinity.records.get_for_service(tuple, service_id);
         let requested_at = (record.filter(|own| own.stage != Stage::Unanswered))
@@ -525,6 +530,7 @@ impl DatagramTable {
                 id,
                 tuple,
                 idle_seconds,
+                claim_micros: Suffix(now.as_micros()),
             };
             let follows_handshake = self.expects_id(now, &tuple, service_id);
             let (ids, records) = (&mut self.connection_ids, &mut self.affinity.records);

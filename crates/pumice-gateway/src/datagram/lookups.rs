@@ -3,7 +3,8 @@
 //! The **target** is asked first, and reserves the tuple. A **round** then asks the other candidates, and only
 //! one that began after the reservation may open the flow. `journal/udp-tuple-affinity.md` has the reasons.
 //!
-//! A search for a connection id asks in the same order and then all other backends, and opens nothing.
+//! A search for a connection id asks in the same order and then all other backends, and opens nothing. A backend
+//! may have claimed another's id on a reused tuple, always later than its owner, so the oldest claim wins.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -100,6 +101,8 @@ pub(crate) struct FlowLookup {
     provisional_id: Option<EndpointId>,
     /// In a search, the backend whose flow of the tuple has the least idle time, and that time in microseconds.
     latest_holder: Option<(u64, EndpointId)>,
+    /// In a search, the backend that has had the id for longest on other tuples, and that time in microseconds.
+    oldest_claim: Option<(u64, EndpointId)>,
     tick_count: u8,
 }
 
@@ -152,7 +155,7 @@ impl FlowLookup {
         &mut self,
         sender_id: EndpointId,
         query_id: u64,
-        state: RecordState,
+        mut state: RecordState,
         mut reservation: u64,
     ) -> Step {
         let is_target = query_id == self.id && self.get_target_id() == Some(sender_id);
@@ -162,6 +165,11 @@ impl FlowLookup {
             let holder = (std::mem::take(&mut reservation), sender_id);
             if state == RecordState::Provisional && (is_target || is_pending) {
                 self.latest_holder = Some(self.latest_holder.unwrap_or(holder).min(holder));
+            } else if state == RecordState::Confirmed && holder.0 != 0 {
+                if is_target || is_pending || is_guess {
+                    self.oldest_claim = self.oldest_claim.max(Some(holder));
+                }
+                state = RecordState::Absent;
             }
         }
         if state == RecordState::Confirmed && (is_target || is_pending || is_guess) {
@@ -203,6 +211,7 @@ impl FlowLookup {
             _ if !self.remaining_ids.is_empty() => Step::Widen(query_count),
             _ if !self.pending_ids.is_empty() => Step::Wait,
             _ if self.connection_id.is_some() && awaits_target => Step::Wait,
+            _ if let Some((_, holder_id)) = self.oldest_claim => Step::UseConfirmed(holder_id),
             Some(holder_id) => Step::UseProvisional(holder_id),
             None => Step::Place,
         }
@@ -211,6 +220,13 @@ impl FlowLookup {
     /// A silent target or candidate delays only a new flow or a new connection id.
     pub fn handle_tick(&mut self) -> Step {
         self.tick_count += 1;
+        if let Some((_, holder_id)) = self.oldest_claim
+            && self.tick_count > 1
+            && self.round_id.is_some()
+            && self.remaining_ids.is_empty()
+        {
+            return Step::UseConfirmed(holder_id);
+        }
         // A connection id may belong to any backend that has not answered.
         match (self.find_provisional_holder()).filter(|_| self.connection_id.is_none()) {
             Some(holder_id) if self.tick_count > 1 && !self.packets.is_empty() => {

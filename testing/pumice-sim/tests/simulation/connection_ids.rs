@@ -433,14 +433,73 @@ fn connection_returns_to_its_backend_after_leaving_a_tuple_in_use() {
 }
 
 #[test]
-#[should_panic(expected = "another backend has kept the id")]
-fn known_issue_connection_returns_to_its_backend_after_leaving_the_tuple_of_a_handshake() {
+fn connection_returns_to_its_backend_after_leaving_the_tuple_of_a_handshake() {
     check_return_from_active_tuple(true);
+}
+
+#[test]
+fn connection_returns_to_its_backend_after_a_restart_of_either_claimant() {
+    for is_owner in [false, true] {
+        let mut site = QuicSite::start(LAYOUTS[0], 4);
+        let (connection, other_index) = move_to_active_tuple(&mut site, true);
+        let index = if is_owner {
+            connection.backend_index
+        } else {
+            other_index
+        };
+        site.backends[index] = site
+            .site
+            .restart_host(site.backends[index], index as u32 + 1);
+        check_later_moves(&mut site, connection);
+    }
+}
+
+#[test]
+fn connection_returns_to_its_backend_after_a_silence_in_which_another_has_claimed_its_id() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let connections = site.open_connections();
+    let other_index = connections[0].backend_index;
+    let connection = *(connections
+        .iter()
+        .find(|own| own.backend_index != other_index))
+    .unwrap();
+    let backend = site.backends[connection.backend_index];
+    site.site.cluster.set_paused(backend, true);
+    site.site.cluster.run_for(8 * SECOND);
+    let delivery = site.exchange(0, 0, &connection.build_payload());
+    assert_eq!(delivery.unwrap().0, other_index);
+    site.site.cluster.set_paused(backend, false);
+    check_later_moves(&mut site, connection);
+}
+
+#[test]
+fn silent_backend_delays_the_moved_client_of_another_by_200_ms_at_most() {
+    for silent_index in 0..4 {
+        let mut site = QuicSite::start(LAYOUTS[0], 4);
+        let mut connections = site.open_connections();
+        connections.retain(|own| own.backend_index != silent_index);
+        (site.site.cluster).set_paused(site.backends[silent_index], true);
+        for (address_index, connection) in (1000..).zip(&connections) {
+            let flow = create_flow(address_index);
+            site.send_packet(
+                0,
+                &build_datagram_packet(&flow, &connection.build_payload()),
+            );
+        }
+        site.site.cluster.run_for(SECOND / 4);
+        let backends = site.backends.iter();
+        let counts = backends.map(|&backend| site.site.receive_packets(Some(backend)).len());
+        assert_eq!(counts.sum::<usize>(), connections.len());
+    }
 }
 
 fn check_return_from_active_tuple(is_handshake: bool) {
     let mut site = QuicSite::start(LAYOUTS[0], 4);
     let (connection, _) = move_to_active_tuple(&mut site, is_handshake);
+    check_later_moves(&mut site, connection);
+}
+
+fn check_later_moves(site: &mut QuicSite, connection: Connection) {
     for address_index in 1000..1010 {
         site.site.cluster.run_for(15 * SECOND);
         let delivery = site.exchange(0, address_index, &connection.build_payload());

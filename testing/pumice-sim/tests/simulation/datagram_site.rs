@@ -152,8 +152,17 @@ impl DatagramSite {
             entries.retain(|own| own.get_key() != key);
             entries.extend(entry);
         }
+        let old_micros = self.cluster.read_clock(host).as_micros();
         self.cluster.kill(host);
         let successor = self.add_host(endpoint_id);
+        // Each simulated process has a clock of its own, whereas a real successor has its predecessor's.
+        let new_micros = self.cluster.read_clock(successor).as_micros();
+        for entry in &mut entries {
+            if let SavedEntry::ConnectionId(saved) = entry {
+                let age_micros = old_micros - saved.claim_micros.0;
+                saved.claim_micros.0 = new_micros.saturating_sub(age_micros);
+            }
+        }
         self.cluster.update_stack(successor, |stack, now| {
             for entry in entries {
                 assert!(stack.get_agent_mut().restore_entry(now, entry));
