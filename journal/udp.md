@@ -53,7 +53,17 @@ Two of these remain as limits: the wildcard server on an unreserved port, which 
 ## Restarts
 
 Mappings for ports 53 and 123 were not saved, to spare two writes for each query. That gave a VPN on port 53 another public port at each restart, so the exception is gone.
-A backend without affinity saves a flow at its second reply. Saving at the first would also cover a stream whose agent restarts between those two. But with 150,000 echoed datagrams from as many ports, the agent then took 5.8 to 6.7 CPU-seconds instead of 3.7 to 4.6 (three alternating runs, `opt-level` 1, tmpfs, a loaded machine), and its state file had 40 MB instead of 1 kB. That case stays a known issue. A compact log that is written once in each turn could close it.
+A backend without affinity first saved a flow at its second reply, and so lost a stream whose agent restarted between the first two. An entry for each first reply was too costly: with 150,000 echoed datagrams from as many ports, the agent then took 5.8 to 6.7 CPU-seconds instead of 3.7 to 4.6 (three alternating runs, `opt-level` 1, tmpfs, a loaded machine), and its state file had 40 MB instead of 1 kB.
+
+First replies now share **batches**: one slot has up to 14 flows, is written once in each turn that adds one, and is cleared 5 s after its last. A second reply still gives its flow an entry of its own.
+These are 48,000 echoes from as many ports, at about 20,000 a second. Each figure is from three runs that alternated with the former agent, at `opt-level` 1 on a loaded machine.
+
+| design | CPU-seconds, one request at a time | CPU-seconds, 64 at a time | state file |
+|---|---|---|---|
+| A new batch in each turn | 1.94 to 2.91, against 1.47 to 2.17 | 1.02 to 1.31, against 0.76 to 0.95 | 8 to 25 MB |
+| **A batch stays open for 100 ms** | 1.44 to 1.94, against 1.17 to 1.75 | 0.97 to 1.18, against 0.82 to 0.97 | 1.8 MB |
+
+So a server like DNS costs its agent 5 to 23% more CPU. Saving only each port's service address, and translating every unknown reply with it for 5 s after a start, would cost nothing. But a flow to another address of the service would then get its reply from the wrong source, unless every such request were saved.
 
 ## Amplification
 

@@ -11,6 +11,7 @@ mod gateway_probes;
 mod grants;
 mod listing;
 mod mappings;
+mod reply_batches;
 mod reply_records;
 mod reservations;
 mod table;
@@ -18,6 +19,7 @@ mod table;
 pub use connection_ids::SavedConnectionId;
 pub use flow_records::SavedRecord;
 pub use mappings::SavedMapping;
+pub use reply_batches::SavedReplyBatch;
 pub use reply_records::SavedReply;
 pub(crate) use table::{DatagramTable, Uplink};
 
@@ -35,7 +37,7 @@ pub enum DatagramNotice {
 }
 
 /// What a successor needs to continue one flow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SavedEntry {
     /// An outbound flow.
     Mapping(SavedMapping),
@@ -43,6 +45,8 @@ pub enum SavedEntry {
     Record(SavedRecord),
     /// The replies to a client that gateways have not placed by a lookup of its tuple.
     Reply(SavedReply),
+    /// Several such flows, after their first replies.
+    ReplyBatch(SavedReplyBatch),
     /// A connection of DTLS or QUIC.
     ConnectionId(SavedConnectionId),
 }
@@ -56,6 +60,8 @@ pub enum EntryKey {
     Record(Tuple),
     /// The tuple from the server to the client.
     Reply(Tuple),
+    /// The id of the batch.
+    ReplyBatch(u64),
     /// The service and the id.
     ConnectionId(ServiceId, ConnectionId),
 }
@@ -67,6 +73,7 @@ impl SavedEntry {
             Self::Mapping(mapping) => EntryKey::Mapping(mapping.flow),
             Self::Record(record) => EntryKey::Record(record.tuple),
             Self::Reply(reply) => EntryKey::Reply(reply.inner_tuple),
+            Self::ReplyBatch(batch) => EntryKey::ReplyBatch(batch.id),
             Self::ConnectionId(saved) => EntryKey::ConnectionId(saved.service_id, saved.id),
         }
     }

@@ -38,7 +38,7 @@ pub use cluster::link::{Trace, Transmit};
 pub use config::AgentConfig;
 pub use datagram::{
     DatagramCounters, DatagramNotice, EntryKey, SavedConnectionId, SavedEntry, SavedMapping,
-    SavedRecord, SavedReply,
+    SavedRecord, SavedReply, SavedReplyBatch,
 };
 pub use error::{ConnectError, FlowError, ListenError};
 pub use flow::{Ending, FlowId, FlowInfo};

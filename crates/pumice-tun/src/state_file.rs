@@ -32,6 +32,7 @@ const MAPPING_MAGIC: [u8; 4] = *b"PUMM";
 /// The same for the other kinds of [`SavedEntry`].
 const UDP_RECORD_MAGIC: [u8; 4] = *b"PUMU";
 const REPLY_MAGIC: [u8; 4] = *b"PUMR";
+const REPLY_BATCH_MAGIC: [u8; 4] = *b"PUMB";
 const CONNECTION_ID_MAGIC: [u8; 4] = *b"PUMI";
 const VERSION: u16 = 1;
 const IDENTITY_SLOT: u32 = 0;
@@ -311,6 +312,7 @@ fn encode_udp_entry(entry: &SavedEntry) -> SlotBytes {
         SavedEntry::Mapping(mapping) => encode_slot(MAPPING_MAGIC, mapping),
         SavedEntry::Record(record) => encode_slot(UDP_RECORD_MAGIC, record),
         SavedEntry::Reply(reply) => encode_slot(REPLY_MAGIC, reply),
+        SavedEntry::ReplyBatch(batch) => encode_slot(REPLY_BATCH_MAGIC, batch),
         SavedEntry::ConnectionId(id) => encode_slot(CONNECTION_ID_MAGIC, id),
     }
 }
@@ -319,6 +321,7 @@ fn decode_udp_entry(bytes: &mut SlotBytes) -> Option<SavedEntry> {
     (decode_slot(MAPPING_MAGIC, bytes).map(SavedEntry::Mapping))
         .or_else(|| decode_slot(UDP_RECORD_MAGIC, bytes).map(SavedEntry::Record))
         .or_else(|| decode_slot(REPLY_MAGIC, bytes).map(SavedEntry::Reply))
+        .or_else(|| decode_slot(REPLY_BATCH_MAGIC, bytes).map(SavedEntry::ReplyBatch))
         .or_else(|| decode_slot(CONNECTION_ID_MAGIC, bytes).map(SavedEntry::ConnectionId))
 }
 
@@ -536,6 +539,12 @@ mod tests {
         };
         let slot_bytes = include_bytes!("../../../golden/v3/reply-slot.bin");
         assert_golden_slot(slot_bytes, SavedEntry::Reply(reply));
+        let batch = pumice_agent::SavedReplyBatch {
+            id: 3,
+            replies: pumice_wire::codec::List(vec![reply; 2]),
+        };
+        let slot_bytes = include_bytes!("../../../golden/v3/reply-batch-slot.bin");
+        assert_golden_slot(slot_bytes, SavedEntry::ReplyBatch(batch));
         let mut id = pumice_agent::SavedConnectionId {
             service_id: pumice_wire::ServiceId(5),
             id: [7; 16],

@@ -10,6 +10,7 @@ use pumice_wire::{
 };
 
 use super::listing::{ListedEntry, describe_flow, iter_timers};
+use super::reply_batches::ReplyBatches;
 use super::{DatagramNotice, EntryKey, SavedEntry};
 use crate::cluster::discovery::GatewayKey;
 
@@ -35,7 +36,7 @@ wire_struct! {
 }
 
 impl SavedReply {
-    fn get_lifetime(&self) -> Duration {
+    pub(super) fn get_lifetime(&self) -> Duration {
         Duration::from_secs(self.reply_seconds.into())
     }
 }
@@ -45,7 +46,7 @@ pub(super) struct ReplyRecord {
     service: InnerAddress,
     client_port: u16,
     pub placement: Placement,
-    /// Whether the next reply is saved. The only reply to a DNS query is not, since that would cost two writes.
+    /// Whether the next reply gets an entry of its own. A first one is only in a batch, which takes fewer writes.
     is_lasting: bool,
 }
 
@@ -77,6 +78,7 @@ impl ReplyRecord {
 pub(super) struct ReplyRecords {
     /// The changes that the state file needs.
     pub notices: VecDeque<DatagramNotice>,
+    pub batches: ReplyBatches,
     records: RecentMap<Tuple, ReplyRecord>,
     /// At most [`CAPACITY`], each with its time in `timers`.
     saved_replies: HashMap<Tuple, (SavedReply, Instant)>,
@@ -88,6 +90,7 @@ impl ReplyRecords {
     pub fn new() -> Self {
         Self {
             notices: VecDeque::new(),
+            batches: ReplyBatches::default(),
             records: RecentMap::new(CAPACITY),
             saved_replies: HashMap::new(),
             timers: BTreeSet::new(),
@@ -126,8 +129,17 @@ impl ReplyRecords {
         Some(inner_tuple)
     }
 
-    /// Continues a predecessor's record, unless its tuple is in use.
+    /// Continues a predecessor's record that has an entry of its own, unless its tuple is in use.
     pub fn restore_reply(&mut self, now: Instant, saved: SavedReply) -> bool {
+        let is_restored = self.restore_record(now, saved);
+        if is_restored {
+            self.insert_saved_reply(now, saved);
+        }
+        is_restored
+    }
+
+    /// The same for one of a batch.
+    pub fn restore_record(&mut self, now: Instant, saved: SavedReply) -> bool {
         let key = saved.inner_tuple;
         let record = ReplyRecord {
             service: saved.outer_tuple.source,
@@ -148,7 +160,6 @@ impl ReplyRecords {
             && record.get_outer_tuple(&key).has_one_family();
         if is_valid {
             self.renew_record(now, key, record);
-            self.insert_saved_reply(now, saved);
         }
         is_valid
     }
@@ -189,11 +200,12 @@ impl ReplyRecords {
             reply_seconds: record.placement.offer.reply_seconds,
             is_internal: record.placement.is_internal,
         };
-        if record.is_lasting
-            && self
-                .saved_replies
-                .get(tuple)
-                .is_none_or(|own| own.0 != saved)
+        if !record.is_lasting {
+            self.batches.save_reply(now, saved);
+        } else if self
+            .saved_replies
+            .get(tuple)
+            .is_none_or(|own| own.0 != saved)
         {
             self.insert_saved_reply(now, saved);
             (self.notices).push_back(DatagramNotice::Save(SavedEntry::Reply(saved)));
@@ -232,10 +244,15 @@ impl ReplyRecords {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.timers.first().map(|&(time, _)| time)
+        let deadline = self.timers.first().map(|&(time, _)| time);
+        deadline
+            .into_iter()
+            .chain(self.batches.get_deadline())
+            .min()
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
+        self.batches.remove_expired(now);
         while let Some(&(_, key)) = self.timers.first().filter(|own| own.0 <= now) {
             match self
                 .records

@@ -24,7 +24,7 @@ use super::grants::{Grants, RequestTimeout};
 use super::listing::ListedEntry;
 use super::mappings::Mappings;
 use super::reply_records::{Placement, ReplyRecords};
-use super::{DatagramCounters, DatagramNotice, EntryKey, SavedEntry, SavedMapping};
+use super::{DatagramCounters, DatagramNotice, EntryKey, SavedEntry, SavedMapping, SavedReply};
 use crate::cluster::discovery::GatewayKey;
 use crate::cluster::host::LOCAL_HOST;
 use crate::cluster::link::Target;
@@ -181,6 +181,7 @@ impl DatagramTable {
         (self.affinity.records.notices.pop_front())
             .or_else(|| self.replies.notices.pop_front())
             .or_else(|| self.connection_ids.notices.pop_front())
+            .or_else(|| self.replies.batches.notices.pop_front())
             .or_else(|| self.notices.pop_front())
     }
 
@@ -204,6 +205,8 @@ impl DatagramTable {
             self.listeners.has_port(server.port)
                 && claims.get_address_for(server.ip) == Some(server.ip)
         };
+        let is_own_reply =
+            |reply: &SavedReply| is_own_server(reply.inner_tuple.source) && reply.reply_seconds > 0;
         match entry {
             SavedEntry::Mapping(mapping) => {
                 // A query may still be unanswered.
@@ -238,9 +241,14 @@ impl DatagramTable {
                 is_restored
             }
             SavedEntry::Reply(reply) => {
-                is_own_server(reply.inner_tuple.source)
-                    && reply.reply_seconds > 0
-                    && self.replies.restore_reply(now, reply)
+                is_own_reply(&reply) && self.replies.restore_reply(now, reply)
+            }
+            SavedEntry::ReplyBatch(batch) => {
+                self.replies.batches.insert_batch(now, &batch);
+                for reply in batch.replies.0.into_iter().filter(is_own_reply) {
+                    self.replies.restore_record(now, reply);
+                }
+                true
             }
         }
     }

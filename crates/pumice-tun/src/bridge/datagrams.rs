@@ -41,8 +41,9 @@ impl Bridge {
     /// Continues the mappings and records that the last read of the state file has found.
     pub(super) fn restore_mappings(&mut self, now: Instant) -> io::Result<()> {
         for (slot, entry) in self.state_file.take_udp_entries() {
+            let key = entry.get_key();
             if self.agent.restore_entry(now, entry) {
-                self.entry_slots.insert(entry.get_key(), slot);
+                self.entry_slots.insert(key, slot);
             } else {
                 self.state_file.clear_flow(slot)?;
             }

@@ -73,7 +73,6 @@ fn stream_of_replies_outlasts_a_restart_of_its_agent() {
 }
 
 #[test]
-#[should_panic(expected = "the replies have stopped")]
-fn known_issue_second_reply_follows_a_restart_of_its_agent() {
+fn second_reply_follows_a_restart_of_its_agent() {
     assert_replies_outlast_a_restart(1);
 }

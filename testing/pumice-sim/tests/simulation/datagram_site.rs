@@ -165,7 +165,7 @@ impl DatagramSite {
         }
         self.cluster.update_stack(successor, |stack, now| {
             for entry in entries {
-                assert!(stack.get_agent_mut().restore_entry(now, entry));
+                assert!(stack.get_agent_mut().restore_entry(now, entry.clone()));
                 (self.state_changes).push((successor, DatagramNotice::Save(entry)));
             }
         });
