@@ -106,7 +106,12 @@ impl Endpoint {
                 namespace.run(&format!("ip route replace unreachable {prefix}"));
             }
         }
-        let agent = format!("agent --state-file {incarnation_index}.state");
+        // A host keeps its path, which identifies a device's socket, and the successor has no state.
+        let state_name = format!("{slot}-{move_count}.state");
+        for suffix in ["", ".config"] {
+            _ = std::fs::remove_file(run.directory.join(format!("{state_name}{suffix}")));
+        }
+        let agent = format!("agent --state-file {state_name}");
         let command = match (transport, role) {
             (Transport::Plain, _) => None,
             (Transport::Tun, Role::Backend) => Some(format!("{agent} --service web={port}")),

@@ -5,9 +5,9 @@ use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use pumice_testbed::{Namespace, wait_until};
+use pumice_testbed::{Namespace, TIMEOUT, expect_failure, wait_until};
 
-use crate::fixture::{Agent, Network, SERVICE_IPV4, SERVICE_IPV6};
+use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4, SERVICE_IPV6};
 use crate::host::open_translated_flows;
 use crate::streams::{Transfer, assert_reset, exchange_messages};
 
@@ -229,6 +229,41 @@ fn gateway_reset_reaches_an_idle_socket_after_a_restart() {
     wait_until("both tuples are free", || {
         agent.get_status().flows + client_agent.get_status().flows == 0
     });
+}
+
+/// Restarts a device without its state, with the state file `name`. Its backend's next write must draw a reset.
+fn check_reset_after_state_loss(network: &Network, name: &str, timeout: Duration) {
+    let mut agent = network.start_client_agent(&format!("--bind {CLIENT_IP}:7500"));
+    let _backend_agent = network.start_backend_agent("");
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    exchange_messages(&client, &server);
+    wait_until_idle(&client, &server);
+    agent.process.kill();
+    std::fs::remove_file(agent.instance.get_state_path()).unwrap();
+    for argument in &mut agent.arguments {
+        *argument = argument.replace("client0.state", name);
+    }
+    agent.restart(&network.client);
+    assert_reset(&client);
+    server.set_read_timeout(Some(timeout)).unwrap();
+    (&server).write_all(b"late").unwrap();
+    assert_reset(&server);
+}
+
+#[test]
+fn device_that_has_lost_its_state_file_resets_its_former_flows() {
+    if let Some(network) = Network::start(&[]) {
+        check_reset_after_state_loss(&network, "client0.state", TIMEOUT);
+    }
+}
+
+#[test]
+fn known_issue_device_with_another_state_file_resets_its_former_flows() {
+    if let Some(network) = Network::start(&[]) {
+        expect_failure("WouldBlock", || {
+            check_reset_after_state_loss(&network, "other.state", Duration::from_secs(4));
+        });
+    }
 }
 
 #[test]
