@@ -1,8 +1,7 @@
 //! `pumice flows` and `--close` for plain TCP and UDP.
 
 use std::collections::BTreeSet;
-use std::io::{ErrorKind, Read};
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 
 use pumice_io::Signal;
 use pumice_node::admin::{AdminClient, FlowEntry};
@@ -11,6 +10,7 @@ use pumice_testbed::{TIMEOUT, wait_for_value};
 
 use crate::config_changes::run_command;
 use crate::fixture::*;
+use crate::streams::assert_reset;
 use crate::udp_fixture::*;
 
 fn list_flows(site: &Site, options: &str) -> Vec<FlowEntry> {
@@ -27,12 +27,6 @@ fn list_sources(site: &Site, options: &str) -> Vec<SocketAddr> {
     let mut sources = Vec::from_iter(list_flows(site, options).iter().map(|own| own.flow.source));
     sources.sort();
     sources
-}
-
-#[track_caller]
-fn assert_reset(mut stream: &TcpStream) {
-    let error = stream.read(&mut [0]).unwrap_err();
-    assert_eq!(error.kind(), ErrorKind::ConnectionReset);
 }
 
 #[test]

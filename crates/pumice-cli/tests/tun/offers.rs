@@ -1,13 +1,13 @@
 //! The weight and the health of a restarted agent.
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, Write};
 use std::net::{TcpListener, TcpStream};
 
 use pumice_node::config::ServiceConfig;
 use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::fixture::{Network, SERVICE_IPV4, accept_stream};
-use crate::streams::exchange_messages;
+use crate::streams::{assert_reset, exchange_messages};
 
 fn answer_check(mut socket: TcpStream, status: u16) -> TcpStream {
     write!(socket, "HTTP/1.0 {status} X\r\n\r\n").unwrap();
@@ -87,21 +87,17 @@ fn health_and_drain_of_one_service_reset_only_its_own_connections() {
             accept_stream(listener),
         )
     });
-    let assert_reset = |index: usize| {
-        for mut stream in [&pairs[index].0, &pairs[index].1] {
-            assert_eq!(
-                stream.read(&mut [0]).unwrap_err().kind(),
-                ErrorKind::ConnectionReset
-            );
-        }
+    let assert_pair_is_reset = |index: usize| {
+        assert_reset(&pairs[index].0);
+        assert_reset(&pairs[index].1);
         (pairs[index + 1..].iter()).for_each(|(client, server)| exchange_messages(client, server));
     };
     drop(checked);
-    assert_reset(0);
+    assert_pair_is_reset(0);
     std::fs::write(&path, "0").unwrap();
-    assert_reset(1);
+    assert_pair_is_reset(1);
     agent.stop();
-    assert_reset(2);
+    assert_pair_is_reset(2);
 }
 
 #[test]
@@ -119,7 +115,7 @@ fn restarted_agent_at_weight_0_resets_at_a_failed_first_check_and_over_a_drain()
              --weight-file {} --close-over {period} --drain-timeout 1h",
             path.display()
         ));
-        let mut client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
+        let client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
         let server = accept_stream(&listener);
         exchange_messages(&client, &server);
         agent.process.kill();
@@ -130,8 +126,7 @@ fn restarted_agent_at_weight_0_resets_at_a_failed_first_check_and_over_a_drain()
             exchange_messages(&client, &server);
             agent.stop();
         }
-        let error = client.read(&mut [0]).unwrap_err();
-        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+        assert_reset(&client);
     }
 }
 
@@ -150,7 +145,7 @@ fn restarted_agent_resets_only_after_the_failures_of_health_fall() {
              --health-fall 3 --on-unhealthy reset {extra_options}"
         ));
         let _first_check = answer_check(accept_stream(&checked), 200);
-        let mut client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
+        let client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
         let server = accept_stream(&listener);
         let _pending_check = accept_stream(&checked);
 
@@ -165,8 +160,7 @@ fn restarted_agent_resets_only_after_the_failures_of_health_fall() {
             exchange_messages(&client, &server);
         }
         let _last_check = answer_check(check, 503);
-        let error = client.read(&mut [0]).unwrap_err();
-        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+        assert_reset(&client);
     }
 }
 
