@@ -13,7 +13,7 @@
 **Fix.**
 
 - A check starts from the saved health. Without a good one, a first failure makes the server `Suspect`: unhealthy for gateways, but without a reset. Only `Failed`, after `--health-fall` failures, resets. This replaces a special notification of the first failure.
-- `OfferMonitor` runs equal checks once, and polls each weight file once.
+- `OfferMonitor` runs equal checks once, and polls each weight file once. The agent's start had the same mistake: it read the weight file for each port, and would wait 1 s for each read on a hung file system.
 - `EMFILE`, `ENFILE`, `ENOMEM` and `ENOBUFS` change no health. The check is repeated after 100 ms, since at the next tick the same other checks would have the descriptors again. Every endpoint command raises its limit.
 
 **Rejected.**

@@ -106,11 +106,17 @@ pub(super) fn create_bridge(
         .and_then(|_| state_file.read_cluster())
         .is_some_and(|cluster| cluster.is_healthy);
     agent.set_outbound_protocols(&config.route_protocols);
+    // Each read of a weight file can block until its timeout, while all flows wait.
+    let mut weights = std::collections::HashMap::new();
     for listener in &config.listeners {
-        let (name, weight) = (
-            listener.service.as_deref(),
-            listener.offer.read_initial_weight(was_healthy),
-        );
+        let (name, source) = (listener.service.as_deref(), &listener.offer);
+        let weight = *weights
+            .entry((
+                &source.weight_file,
+                source.weight,
+                source.health_check.is_some(),
+            ))
+            .or_insert_with(|| source.read_initial_weight(was_healthy));
         add_listener(
             &mut agent,
             now,

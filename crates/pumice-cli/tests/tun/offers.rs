@@ -49,7 +49,10 @@ fn flows_continue_after_a_restart_while_the_weight_file_cannot_be_read() {
     };
     let path = network.get_path("weight");
     let _client_agent = network.start_client_agent("");
-    let mut agent = network.start_backend_agent(&format!("--weight-file {}", path.display()));
+    let mut agent = network.start_backend_agent(&format!(
+        "--service web:1000-1199 --weight-file {}",
+        path.display()
+    ));
     let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
     // A read of a FIFO blocks like one on a hung file system.
     network.backend.run(&format!("mkfifo {}", path.display()));
