@@ -205,3 +205,27 @@ fn handle_closes_its_connection_after_a_restart_of_the_agent() {
     assert_eq!(outcome.unwrap().closed_count, 1);
     assert_reset(&connection.stream);
 }
+
+#[test]
+fn known_issue_service_counts_the_connections_on_its_former_port() {
+    const MESSAGE: &str = "the service has one flow";
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let mut backend = site.add_echo_backend(1, HostKind::Tun);
+    let connections = [site.connect(SERVICES[0])];
+    assert_echoes(&connections);
+    let old_option = format!("web={SERVER_PORT}");
+    backend.arguments = (backend.arguments).replace(&old_option, "web=7000 --weight 7");
+    site.restart_endpoint(&mut backend);
+    assert_echoes(&connections);
+    let client = AdminClient::new(AdminAddress::Unix(site.get_path("0.sock")), TIMEOUT);
+    let cluster = wait_for_value("the successor's heartbeat", || {
+        let cluster: pumice_node::admin::ClusterStatus = client.fetch_json("/cluster").ok()?;
+        (cluster.endpoints[0].weights["web"] == 7).then_some(cluster)
+    });
+    assert_eq!(cluster.endpoints[0].flow_count, 1);
+    pumice_testbed::expect_failure(MESSAGE, || {
+        assert_eq!(cluster.services[0].flow_count, 1, "{MESSAGE}")
+    });
+}
