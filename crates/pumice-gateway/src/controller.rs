@@ -397,7 +397,10 @@ impl Controller {
             visibility.is_partitioned(context),
         );
         // 4. Whether this gateway takes new flows, and which backends get them.
-        self.update_state(now);
+        match self.get_unready_cause() {
+            Some(_) => self.set_state(now, GatewayState::Starting),
+            None => self.set_state(now, GatewayState::Ready),
+        }
         let zones = (self.evictor.exchange).iter_ready_zones(self.membership.get_peers());
         let (context, registry) = (borrow_context!(self, now), &mut self.directory.registry);
         (self.placement).advance_weights(context, registry, zones, interval);
@@ -949,15 +952,19 @@ impl Controller {
         self.leases.leased_count > 0 && !self.key_coordinator.has_missed_activation
     }
 
+    /// Only a lease check makes the gateway ready, since it also builds the index and the weights that flows need.
     fn update_state(&mut self, now: Instant) {
-        match self.get_unready_cause() {
-            Some(_) => self.set_state(now, GatewayState::Starting),
-            None => self.set_state(now, GatewayState::Ready),
+        if self.get_unready_cause().is_some() {
+            self.set_state(now, GatewayState::Starting);
+        } else if self.get_state() == GatewayState::Starting {
+            self.run_lease_check(now, self.timers.get_deadline(false) - now);
         }
     }
 
     fn set_state(&mut self, now: Instant, state: GatewayState) {
         if self.membership.set_state(borrow_context!(self, now), state) {
+            // No balancer may wait for its rebuild interval without the backends that have just registered.
+            self.placement.invalidate_balancers();
             self.broadcast_status(now);
         }
     }

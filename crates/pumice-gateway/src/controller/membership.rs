@@ -157,9 +157,13 @@ impl Membership {
             None => leases.leased_count <= leases.lapsed_count,
             Some(count) => count == 0 && leases.leased_count == 0 && self.peers.has_lost_member(),
         };
-        self.own_entry.state != GatewayState::Draining
-            && (self.get_unready_cause(leases, is_secret_in_use))
-                .map_or(may_be_partitioned, |cause| cause == UnreadyCause::Isolated)
+        match self.own_entry.state {
+            GatewayState::Ready => may_be_partitioned,
+            GatewayState::Starting => {
+                self.get_unready_cause(leases, is_secret_in_use) == Some(UnreadyCause::Isolated)
+            }
+            GatewayState::Draining => false,
+        }
     }
 
     /// Returns whether the state has changed. A drain is final.

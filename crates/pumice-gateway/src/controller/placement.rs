@@ -88,7 +88,7 @@ impl Placement {
             .get_deadline(registry.offer_changes.iter().map(|change| change.key))
     }
 
-    /// Call it when the settings change.
+    /// Call it when the settings or the gateway's state change.
     pub fn invalidate_balancers(&mut self) {
         self.pools.invalidate_balancers();
     }

@@ -13,7 +13,7 @@ use pumice_sim::{
     BACKEND_PORT, Connection, End, FilterAction, ProcessId, Processor, RuleId, SECOND, SERVICE,
     TestCluster,
 };
-use pumice_wire::{EvictionTarget, InnerAddress, ZoneId, mix_bits};
+use pumice_wire::{EvictionTarget, GatewayState, InnerAddress, ZoneId, mix_bits};
 
 use crate::fixtures::{Router, assert_no_reset, exchange_all, open_flows};
 
@@ -183,6 +183,29 @@ fn no_segment_crosses_balanced_zones() {
         site.cluster.kill(site.zones[index].gateways[0]);
         site.route_through(index, site.zones[index].gateways[1]);
         assert!(exchange_all(&mut site.cluster, &flows) < 2 * SECOND);
+    }
+}
+
+#[test]
+fn restarted_gateway_finds_holders_and_keeps_flows_in_its_zone_once_it_is_ready() {
+    let mut site = ZonalSite::new([1; 3], |_| {});
+    let flows = site.open_plain_flows(0, FLOW_COUNT);
+    exchange_all(&mut site.cluster, &flows);
+    site.cluster.run_for(2 * SECOND);
+    for has_new_flows in [false, true] {
+        site.cluster.gateway_config.zone = get_zone_id(0);
+        let gateway = site.cluster.restart_gateway(site.zones[0].gateways[0]);
+        site.zones[0].gateways[0] = gateway;
+        site.cluster.wait_until(|cluster| {
+            cluster.get_gateway(gateway).unwrap().controller.get_state() == GatewayState::Ready
+        });
+        if has_new_flows {
+            let flows = site.open_plain_flows(0, FLOW_COUNT);
+            assert_eq!(site.count_by_zone(&flows), [FLOW_COUNT, 0, 0]);
+        } else {
+            let duration = exchange_all(&mut site.cluster, &flows);
+            assert!(duration < SECOND / 20, "duration = {duration} µs");
+        }
     }
 }
 
