@@ -124,6 +124,40 @@ fn gateway_whose_bird_has_paused_is_withdrawn_only_once() {
     });
 }
 
+#[test]
+fn paused_bird_misses_no_route_of_a_rank_change_with_1000_prefixes() {
+    const PREFIX_COUNT: usize = 1000;
+    let prefixes = Vec::from_iter(
+        (0..PREFIX_COUNT).map(|index| format!("198.18.{}.{}/32", index / 100, index % 100 * 2)),
+    );
+    let table = format!("[announce]\ntimeout = '60s'\nprefixes = {prefixes:?}");
+    let Some(mut test) = FailoverTest::start(&table) else {
+        return;
+    };
+    let (host, bird) = (
+        &test.site.gateway_hosts[0],
+        test.site.gateway_birds.get_mut(&0).unwrap(),
+    );
+    let wait_for_kernel_metric = |metric: u32| {
+        wait_until("the kernel has every route", || {
+            let routes = host.run("ip -4 route show table all");
+            routes.matches(&format!("metric {metric} ")).count() == PREFIX_COUNT
+        })
+    };
+    wait_for_kernel_metric(101);
+    bird.process.send_signal(Signal::STOP);
+    host.set_sysctl("net/ipv4/conf/eth0/forwarding", "0");
+    wait_for_kernel_metric(104);
+    bird.process.send_signal(Signal::CONT);
+    wait_until("BIRD has every route", || {
+        // Its periodic scan would repair the loss, but up to a minute later.
+        let output = bird.process.read_output();
+        assert!(!output.contains("dropped some netlink"), "{output}");
+        (bird.run_command("show route table master4 where krt_metric = 4 count"))
+            .contains(&format!("\n{PREFIX_COUNT} of "))
+    });
+}
+
 /// FRR 8.4 follows the last notification for a prefix, whatever other routes the table has.
 #[test]
 fn last_route_notification_is_an_addition_after_a_demotion_and_a_deletion_after_sigkill() {
