@@ -307,6 +307,37 @@ fn flows_survive_a_full_rehash_and_a_withdrawn_next_hop() {
 }
 
 #[test]
+fn flows_work_with_a_different_gateway_for_each_direction() {
+    if !check_requirements(&[]) {
+        return;
+    }
+    let mut network = Network::start();
+    network.set_next_hops(&[0]);
+    network.streams = network.open_flows(FLOWS_PER_CLIENT);
+    network.check_flows();
+
+    // Clients reach only gateway 0, and hear only the others.
+    for command in [
+        "ip rule add iif gateway0 to 10.3.0.2 blackhole",
+        "ip rule add iif outside to 10.1.0.0/16 blackhole",
+    ] {
+        network.router.run(command);
+    }
+    assert_echoes(&network.runtime, &mut network.streams);
+
+    // Both directions move, and are still split.
+    network.set_next_hops(&[1]);
+    for command in [
+        "ip rule add iif gateway1 to 10.3.0.2 blackhole",
+        "ip rule add iif gateway2 to 10.3.0.2 blackhole",
+        "ip rule delete iif gateway0 to 10.3.0.2 blackhole",
+    ] {
+        network.router.run(command);
+    }
+    assert_echoes(&network.runtime, &mut network.streams);
+}
+
+#[test]
 fn bird_announces_the_address_while_a_gateway_is_ready() {
     if !check_requirements(&["bird", "birdc"]) {
         return;
