@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod configured_peers;
+mod demotion;
 mod peers;
 mod relay_hints;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use pumice_wire::{EndpointId, Frame, GatewayInfo, GatewayState, Instant, Outbox}
 
 use self::catch_up::CatchUp;
 pub(super) use self::configured_peers::send_secret_mismatch;
+use self::demotion::{Demotion, DemotionHold};
 pub use self::peers::PeerSummaries;
 pub(super) use self::peers::{MAX_REPORT_COUNT, Peers, StatusChange};
 use self::relay_hints::RelayHints;
@@ -52,6 +54,7 @@ pub(super) struct Membership {
     peers: Peers,
     catch_up: CatchUp,
     visibility: Visibility,
+    demotion: DemotionHold,
     relay_hints: RelayHints,
     gateway_list: Arc<GatewayList>,
     is_snapshot_stale: bool,
@@ -75,6 +78,7 @@ impl Membership {
             peers: Peers::new(config.expects_peers, seed_hasher),
             catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
             visibility: Visibility::new(now, config),
+            demotion: DemotionHold::default(),
             relay_hints: RelayHints::default(),
             gateway_list: Arc::default(),
             is_snapshot_stale: false,
@@ -134,15 +138,11 @@ impl Membership {
             self.peers
                 .configured
                 .find_rejecter(leases.checked_at, heard_count, is_secret_in_use);
+        let is_isolated = self.visibility.is_isolated || self.demotion.held == Demotion::Isolated;
+        let is_starting = self.catch_up.is_waiting() && self.demotion.held == Demotion::None;
         (rejecter.map(UnreadyCause::OtherClusterSecret))
-            .or(self
-                .visibility
-                .is_isolated
-                .then_some(UnreadyCause::Isolated))
-            .or(self
-                .catch_up
-                .is_waiting()
-                .then_some(UnreadyCause::CatchingUp))
+            .or(is_isolated.then_some(UnreadyCause::Isolated))
+            .or(is_starting.then_some(UnreadyCause::CatchingUp))
     }
 
     /// See [`Controller::is_last_resort`](super::Controller::is_last_resort).
@@ -152,17 +152,22 @@ impl Membership {
         registry: &Registry,
         is_secret_in_use: bool,
     ) -> bool {
-        let may_be_partitioned = match self.peers.get_max_leased_count() {
-            None if self.peers.is_standalone() => registry.entries.is_empty(),
-            None => leases.leased_count <= leases.lapsed_count,
-            Some(count) => count == 0 && leases.leased_count == 0 && self.peers.has_lost_member(),
-        };
         match self.own_entry.state {
-            GatewayState::Ready => may_be_partitioned,
+            GatewayState::Ready => {
+                self.demotion.is_demoted() || self.may_be_partitioned(leases, registry)
+            }
             GatewayState::Starting => {
                 self.get_unready_cause(leases, is_secret_in_use) == Some(UnreadyCause::Isolated)
             }
             GatewayState::Draining => false,
+        }
+    }
+
+    fn may_be_partitioned(&self, leases: LeaseSummary, registry: &Registry) -> bool {
+        match self.peers.get_max_leased_count() {
+            None if self.peers.is_standalone() => registry.entries.is_empty(),
+            None => leases.leased_count <= leases.lapsed_count,
+            Some(count) => count == 0 && leases.leased_count == 0 && self.peers.has_lost_member(),
         }
     }
 
@@ -265,6 +270,22 @@ impl Membership {
         self.is_snapshot_stale |= self
             .visibility
             .update(context, &self.peers, registry, interval);
+        // A gateway that hears a peer with endpoints relays to it, and may only be overloaded.
+        let can_relay = self.peers.get_max_leased_count().unwrap_or(0) > 0;
+        let observed = if can_relay {
+            Demotion::None
+        } else if self.visibility.is_isolated {
+            Demotion::Isolated
+        } else if self.may_be_partitioned(context.leases, registry) {
+            Demotion::Partitioned
+        } else {
+            Demotion::None
+        };
+        let has_better_peer = self.visibility.has_unheard_gateway
+            || (self.peers.iter_reports()).any(|peer| peer.gateway.state != GatewayState::Starting);
+        if (self.demotion).update(observed, self.catch_up.is_waiting(), has_better_peer) {
+            (self.catch_up).restart(context.now + context.config.catch_up_timeout);
+        }
     }
 
     /// Call it after a peer's report.

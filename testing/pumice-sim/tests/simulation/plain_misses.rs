@@ -15,7 +15,7 @@ use crate::plain_site::Site;
 const MILLISECOND: Micros = SECOND / 1000;
 
 /// The flows' ends, each the client's and the backend's.
-fn open_flows(site: &mut Site, backends: &[ProcessId], flow_count: usize) -> Vec<[End; 2]> {
+pub fn open_flows(site: &mut Site, backends: &[ProcessId], flow_count: usize) -> Vec<[End; 2]> {
     let cluster = &mut site.cluster;
     cluster.run_for(2 * SECOND);
     let openers = Vec::from_iter((0..flow_count).map(|_| {

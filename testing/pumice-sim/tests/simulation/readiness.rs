@@ -8,7 +8,7 @@ use pumice_gateway::Controller;
 use pumice_sim::{ANYCAST, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{GatewayState, Instant, RefuseReason};
 
-use crate::fixtures::{EVERY_TIMEOUT, exchange_all, open_flows};
+use crate::fixtures::{EVERY_TIMEOUT, exchange_all, open_flows, transfer_all};
 use crate::plain_site::Site;
 
 /// Kills the only peer of a gateway, and all but `survivor_count` of its five backends.
@@ -396,6 +396,40 @@ fn small_side_of_a_complete_partition_is_the_last_resort() {
         heal_partition(&mut cluster, rules);
         cluster.run_for(5 * SECOND);
         assert_eq!(get_flags(&cluster), [false; 2]);
+    }
+}
+
+#[test]
+fn gateway_is_the_last_resort_after_a_partition_until_it_can_serve_every_flow() {
+    // It is isolated without a backend, and ready with one.
+    for (backend_count, kept_count) in [(2, 0), (2, 1), (5, 0)] {
+        for phase in 0..10 {
+            let mut site = Site::new();
+            site.route_through(1);
+            let backends =
+                Vec::from_iter((1..=backend_count).map(|id| site.cluster.add_backend(id)));
+            site.cluster.wait_until_ready();
+            let flows = crate::plain_misses::open_flows(&mut site, &backends, 20);
+            let requests = flows
+                .into_iter()
+                .map(|[opener, acceptor]| (opener, acceptor));
+            let (cluster, [returning, peer]) = (&mut site.cluster, site.gateways);
+            let (kept, lost) = backends.split_at(kept_count);
+            let sides = [[kept, &[returning]].concat(), [lost, &[peer]].concat()];
+            let rules = partition_cluster(cluster, &sides[0], &sides[1]);
+            cluster.run_for(8 * SECOND + phase * SECOND / 10);
+            assert!(is_last_resort(cluster, returning));
+            heal_partition(cluster, rules);
+            let elapsed = cluster.wait_until(|cluster| !is_last_resort(cluster, returning));
+            assert!(elapsed < 2 * SECOND, "elapsed = {elapsed} µs");
+            assert_eq!(get_state(cluster, returning), GatewayState::Ready);
+            site.route_through(0);
+            let duration = transfer_all(&mut site.cluster, requests.collect());
+            assert!(
+                duration < SECOND / 20,
+                "duration = {duration} µs with {kept_count} of {backend_count} backends, phase {phase}"
+            );
+        }
     }
 }
 

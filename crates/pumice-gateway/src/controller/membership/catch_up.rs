@@ -1,5 +1,5 @@
-//! A cold start: fetches a peer's directory, challenges the endpoints that it names, and learns
-//! which incarnations have ended.
+//! A cold start, or the end of a partition: fetches a peer's directory, challenges the endpoints that it names,
+//! and learns which incarnations have ended.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -42,7 +42,7 @@ enum Progress {
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
-    /// Random for each process, so that pages for an earlier one are ignored.
+    /// Random for each process, and new for each catch-up, so that pages for an earlier one are ignored.
     token: u64,
     transfer: Option<Transfer>,
     progress: Progress,
@@ -68,7 +68,12 @@ impl CatchUp {
         }
     }
 
-    /// Whether the gateway must not be ready yet.
+    /// Discards all progress, and waits again until `wait_deadline` at most.
+    pub fn restart(&mut self, wait_deadline: Instant) {
+        *self = Self::new(self.token.wrapping_add(1), Some(wait_deadline));
+    }
+
+    /// Whether the gateway must not be preferred yet.
     pub fn is_waiting(&self) -> bool {
         self.wait_deadline.is_some()
     }

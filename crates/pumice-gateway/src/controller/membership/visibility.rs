@@ -81,7 +81,7 @@ pub(crate) struct Visibility {
     is_cut_off: bool,
     /// Whether an endpoint in lease has answers from more gateways than this one hears. A gateway that has
     /// never had peers ignores those that have no more endpoints.
-    has_unheard_gateway: bool,
+    pub has_unheard_gateway: bool,
     /// The latest pass at which that was not so.
     pub all_heard_at: Instant,
     /// Whether another gateway may have an endpoint in lease that this one lacks.
