@@ -154,7 +154,6 @@ impl Agent {
             wait_start: flow.resend_timer.wait_start,
             heard_time: host.gateways.heard_time,
             horizon: host.get_horizon(),
-            queue_delay: host.queue_delay,
             is_host_new: host.connect_limiter.is_first_handshake_pending(),
             user_timeout: self.config.user_timeout,
         };
@@ -163,9 +162,8 @@ impl Agent {
         if !host.search.try_start(now, first_index, silence) && !host.search.has_early_round() {
             return false;
         }
-        let should_wait = !host.gateways.has_only_unready_gateways();
         self.cluster.schedule_host(host_index);
-        should_wait
+        true
     }
 
     /// Makes the deferred flows time out that the budget now lets resend.
@@ -313,15 +311,6 @@ impl Agent {
         ];
         for header in headers.iter().flatten() {
             self.send_packet(now, index, header, [&[], &[]]);
-        }
-    }
-
-    /// Repeats a reply, because the peer has repeated its request. On a slow link it does so many times.
-    pub(super) fn repeat_reply(&mut self, index: u32) {
-        self.request_resend(index);
-        let sequences = &mut self.flows[index].sequences;
-        if !sequences.duplicate_count.is_power_of_two() && self.plain.get(index).is_none() {
-            sequences.request_loss_probe();
         }
     }
 

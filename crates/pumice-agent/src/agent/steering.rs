@@ -166,12 +166,9 @@ impl Agent {
             let (host_index, timer) = (flow.host_index, &flow.resend_timer);
             let (was_late, duration) = (timer.timeout_count > 0, arrival.now - timer.wait_start);
             if host_index == LOCAL_HOST {
-                match was_late || duration > timer.get_base_timeout() + MIN_RESEND_INTERVAL {
-                    true => (self.resend_budget).handle_late_answer(
-                        arrival.now,
-                        duration,
-                        timer.reason == WaitReason::Budget,
-                    ),
+                match was_late {
+                    true => (self.resend_budget)
+                        .handle_late_answer(arrival.now, timer.reason == WaitReason::Budget),
                     false => self.resend_budget.handle_timely_answer(),
                 }
             }
@@ -329,12 +326,6 @@ impl Agent {
                 || follows_silence && (is_follower || !observation.has_progress && is_ready)
                 || is_follower && is_ready;
             flow.gateway_epoch = if is_lasting { gateways.epoch } else { 0 };
-            if is_resending
-                && flow.gateway != old_gateway
-                && flow.resend_timer.reason == WaitReason::Answer
-            {
-                flow.resend_timer.reason = WaitReason::Gateway;
-            }
         }
 
         let alternative = self.route_alternative(index);
@@ -372,7 +363,7 @@ impl Agent {
             self.push_packet(index, arrival.sender, &header, [&[], &[]], false);
         }
         if is_reply_lost {
-            self.repeat_reply(index);
+            self.request_resend(index);
         }
     }
 }
