@@ -53,9 +53,20 @@ Five files of `impl Agent` became types or functions that get the flow table as 
 
 A scan now collects its batch before the agent probes it, where it had probed each flow in the loop. The digest shows that the order of datagrams is the same.
 
+## A third split
+
+| mechanism | now |
+|---|---|
+| choosing the keepalive's gateway, naming holders and the batches of probes | `DeviceFlows`, which borrows one host and the flow table |
+| stalled downloads | `DownloadWatch`, which owns their three fields |
+| pages of a listing, and the flows of retired entries | `FlowView`, which reads the three flow tables |
+| saved cookie offers | `CookieJar`, whose offers are now private |
+
+Each has unit tests. The calls that send stay in the agent.
+
 ## What remains
 
-`client.rs` has about 770 lines, and the agent still writes some of its fields directly. `impl Agent` is in 26 files. Most of them are handshakes, resends and migration, which all end in `send_packet` and so need nearly the whole agent.
+`client.rs` has about 770 lines, and the agent still writes some of its fields directly. `impl Agent` is in 24 files. Most of them are handshakes, resends and migration, which all end in `send_packet` and so need nearly the whole agent.
 `Resealer` and `RefreshAcks` have no unit tests of their own. `ConfigCopy` and `NatKeepalive` name flows by `FlowId`, which flows of another protocol must share or generalize.
 
 ## Evidence
@@ -71,6 +82,7 @@ A scan now collects its batch before the agent probes it, where it had probed ea
 | the names of claims in `pumice-wire` | 2,493 | 0 |
 | the last two together, after a rebase onto the split of the gateway's controller | 2,557 | 0 |
 | the second split | 2,843 | 0 |
+| the third split | 2,898 | 0 |
 
 ## Names
 
@@ -82,6 +94,7 @@ Older journal entries use the former names. Terms of the user documentation stay
 | `Detour` | `UnicastFallback` |
 | `shorten_wait_for_guess` | `skip_backoff_after_silent_gateway` |
 | `blind_ack_timer`, in the TUN agent, which the simulator does not run | `fallback_ack_timer` |
+| `is_contested` | `has_incarnation_conflict` |
 | `ClaimWindow` | `SequenceWindow` |
 | `Claim`, the answer to a `PlainQuery` | `SegmentClaim` |
 | `ClaimSignature` | `AddressClaimSignature` |

@@ -25,7 +25,7 @@ In a profile on a busy machine, 66% of a worker is the kernel and no symbol exce
 **`storm-ecmp`** is the same work after the routers' 200 ms. A device behind routers cannot move, so it no longer gets an unprompted `Queued`, which costs three times the duplicate that it prevents.
 With 130,000 flows on three cores of a busy machine, that changed the p99.9 from 987, 918 and 1,057 ms to 950, 868 and 1,016, and the µs a flow from 14.4, 13.3 and 16.0 to 10.6, 12.4 and 14.6.
 
-**`storm-vanished`** is 32% above `storm` at the p99.9, and 19% at the median, with equal CPU time for each flow. It was not profiled. The guess is that its 126,000 vanished flows, which resend and move about once a second, load the gateways and the busiest backends before the storm begins.
+**`storm-vanished`** is 32% above `storm` at the p99.9, and 19% at the median, with equal CPU time for each flow. [A later profile](failover-rules.md#what-vanished-devices-cost-a-storm) refutes the guess that its 126,000 vanished flows, which resend and move about once a second, load the gateways and the busiest backends before the storm begins.
 
 **Beyond one core with XDP,** the core is 98% busy, so the burst takes its CPU time and no longer a multiple of it. But that time has grown: the worker has 43% of the core, against 29% in 0.3.1, which passed a miss on without a recovery.
 Its largest symbols are the timer heap (2.2%), the copy of the held packet (1.9%) and the prefetches, so no local change wins the third back. In exchange the push storm needs a third of the packets. The late generator of two old runs (218 and 155 ms) makes the loss look larger: in the first round it is 18%.
@@ -64,7 +64,7 @@ A rule here is a condition that changes when or where a segment or a notice is s
 | [a long queue](bugs/lost-segment-needs-two-passes-through-a-queue.md) | | the longer timeout, the age of a delivery, repeated ACKs as a gap (3) |
 | total | 13 | 13 |
 
-So the count has not fallen. The storms alone delete 13 and add 9, and the two fixes of timeouts add the rest. The deleted rules were the larger ones, with their own state and timers.
+So the count has not fallen. The storms alone delete 13 and add 9, and the two fixes of timeouts add the rest. The deleted rules were the larger ones, with their own state and timers. [A later ablation](failover-rules.md) deleted seven more.
 
 ## Seeds
 
