@@ -679,9 +679,10 @@ impl LookupTable {
             Depth::Active(_) => {
                 (self.deep_searches).release_slot(&mut lookup.depth, Depth::Overdue)
             }
-            // A late candidate may still claim the segment.
+            // A late candidate may still claim the segment. A prompt pass has not asked the best one yet.
             Depth::Postponed
-                if lookup.pending_ids.is_empty() || lookup.tick_count >= MAX_JOIN_TICKS =>
+                if lookup.pass != Pass::Prompt
+                    && (lookup.pending_ids.is_empty() || lookup.tick_count >= MAX_JOIN_TICKS) =>
             {
                 self.claim_balance = self.claim_balance.saturating_sub(1);
                 return Step::Drop;
@@ -754,6 +755,31 @@ mod tests {
             table.finish_round(id, Evidence::Unavailable);
         }
         assert!(!table.is_overloaded(2 * MAX_MISS_WAIT));
+    }
+
+    #[test]
+    fn postponed_lookup_is_dropped_only_after_it_has_asked_the_best_candidate() {
+        let address = std::net::SocketAddr::from(([192, 0, 2, 1], 443)).into();
+        let segment = SegmentSummary {
+            tuple: pumice_wire::Tuple {
+                source: address,
+                destination: address,
+            },
+            sequence: 1,
+            acknowledgment: Some(1),
+        };
+        for (pass, expected) in [(Pass::Prompt, Step::Resubmit), (Pass::Second, Step::Drop)] {
+            let (mut table, now) = (LookupTable::new(1 << 20, 1), Instant::ZERO);
+            let arrival = Arrival {
+                pass,
+                ..Arrival::new(now, false)
+            };
+            let mut lookup = Lookup::new(now, segment, &[], None, arrival);
+            lookup.depth = Depth::Postponed;
+            let id = table.insert(now, lookup).unwrap();
+            let step = table.handle_tick(now + TICK_INTERVAL, id, Evidence::Unavailable);
+            assert_eq!(step, expected, "pass = {pass:?}");
+        }
     }
 
     #[test]
