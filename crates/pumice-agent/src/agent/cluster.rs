@@ -46,7 +46,8 @@ impl Agent {
     }
 
     /// Changes to the keys of `credential`, if it has this endpoint's claims. Each gateway follows
-    /// at the next heartbeat, and frames that it signs before then count as lost.
+    /// at the next heartbeat, and frames that it signs before then count as lost. Plain peers' segments still arrive,
+    /// since such a peer may take seconds to retransmit.
     pub fn replace_keys(&mut self, now: Instant, credential: &Credential) {
         if let (Some(own), Some(registration)) =
             (&mut self.config.credential, &mut self.cluster.registration)
@@ -57,7 +58,7 @@ impl Agent {
             }
             *own = credential.clone();
             self.cluster.link.set_signing_key(credential.endpoint_key);
-            self.plain.token = Some(credential.compute_link_token(self.incarnation));
+            (self.plain).replace_token(now, credential.compute_link_token(self.incarnation));
             registration.expedite_all_heartbeats(now);
         }
     }

@@ -52,7 +52,7 @@ impl Agent {
         bytes: &[u8],
         deliver: &mut Deliver<'_>,
     ) -> Result<(), DropReason> {
-        if self.plain.token != Some(token) {
+        if !self.plain.accepts_token(arrival.now, token) {
             return Err(DropReason::Unauthenticated);
         }
         let segment = PlainSegment::parse(bytes)?;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use pumice_memory::hash_index::HashIndex;
 use pumice_memory::prefetch::prefetch_value;
@@ -22,10 +23,15 @@ use crate::FlowId;
 use crate::flow_table::INDEX_SHARD_COUNT;
 use crate::tombstones::Tombstones;
 
+/// Covers a lost heartbeat, and ends before a rotation can retire the former secret.
+const FORMER_TOKEN_LIFETIME: Duration = Duration::from_secs(2);
+
 #[derive(Debug)]
 pub(crate) struct PlainTable {
     /// Absent for an outside endpoint, which has no plain peers.
     pub token: Option<LinkToken>,
+    /// The token from before the latest renewal of the credential, and until when it is accepted.
+    former_token: Option<(LinkToken, Instant)>,
     pub thresholds: Thresholds,
     pub path_mtus: PathMtuCache,
     pub failover_scan: FailoverScan,
@@ -53,6 +59,7 @@ impl PlainTable {
     pub fn new(token: Option<LinkToken>, key: MacKey) -> Self {
         Self {
             token,
+            former_token: None,
             thresholds: Thresholds::default(),
             path_mtus: PathMtuCache::default(),
             failover_scan: FailoverScan::default(),
@@ -68,6 +75,20 @@ impl PlainTable {
             port_pools: PortPools::new(key.compute_hash(&[])),
             insertion_count: 0,
         }
+    }
+
+    /// Changes to `token`. Gateways send the former one until the next heartbeat has reached them.
+    pub fn replace_token(&mut self, now: Instant, token: LinkToken) {
+        if let Some(former) = self.token.replace(token).filter(|&former| former != token) {
+            self.former_token = Some((former, now + FORMER_TOKEN_LIFETIME));
+        }
+    }
+
+    /// Whether a gateway's segment may carry `token`.
+    #[inline]
+    pub fn accepts_token(&self, now: Instant, token: LinkToken) -> bool {
+        self.token == Some(token)
+            || (self.former_token).is_some_and(|(former, end)| former == token && now < end)
     }
 
     #[inline]

@@ -240,6 +240,23 @@ fn other_zones_take_the_flows_of_one_whose_backends_have_died() {
 }
 
 #[test]
+fn renewal_of_a_credential_loses_no_segment_of_a_plain_peer() {
+    let mut site = ZonalSite::new([1; 3], |_| {});
+    let flow = site.open_plain_flows(0, 1)[0];
+    site.cluster.activate_secret();
+    site.cluster.run_for(5 * SECOND);
+    // The gateway learns the new token after it has forwarded the request.
+    let backend_address = site.cluster.get_address(flow.acceptor.process);
+    (site.cluster.network).add_filter(FilterAction::Delay(SECOND / 50), move |datagram| {
+        datagram.source == backend_address
+    });
+    site.cluster.renew_credentials();
+    site.cluster.send(flow.opener, b"request");
+    site.cluster.run_for(SECOND / 10);
+    assert_eq!(site.cluster.get_flow(flow.acceptor).received, b"request");
+}
+
+#[test]
 fn source_affinity_ignores_zones() {
     let mut site = ZonalSite::new([4; 3], |cluster| {
         let service_id = cluster.settings.services[0].service_id;
