@@ -16,6 +16,22 @@ pub type FrameBuffer = [u8; libc::ETH_FRAME_LEN as usize];
 /// as it could in a card's buffer. The kernel zeroes each buffer, so more padding costs CPU.
 const MIN_WRITE_LENGTH: usize = 512;
 
+/// Creates the TAP device `name`, which lasts as long as the returned non-blocking file.
+pub fn open_tap(name: &str) -> io::Result<File> {
+    let tap = (File::options().read(true).write(true))
+        .custom_flags(libc::O_NONBLOCK)
+        .open("/dev/net/tun")?;
+    // SAFETY: zero is valid for every field of `ifreq`.
+    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+    for (target, byte) in request.ifr_name.iter_mut().zip(name.bytes()) {
+        *target = byte as _;
+    }
+    request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI) as _;
+    // SAFETY: TUNSETIFF reads and writes one `ifreq`.
+    check_result(unsafe { libc::ioctl(tap.as_raw_fd(), libc::TUNSETIFF, &mut request) })?;
+    Ok(tap)
+}
+
 /// A TAP device whose XDP program redirects each written frame. The kernel allocates no `sk_buff`
 /// on this path, so the receiver's XDP program has none to copy and release.
 pub struct FrameInjector {
@@ -27,16 +43,7 @@ impl FrameInjector {
     /// Creates the TAP device `name`, which the caller must set up. Frames leave through `output`.
     pub fn create(name: &str, output: &str) -> io::Result<Self> {
         // The kernel runs XDP before it builds an `sk_buff` only for a non-blocking writer.
-        let tap =
-            (File::options().write(true).custom_flags(libc::O_NONBLOCK)).open("/dev/net/tun")?;
-        // SAFETY: zero is valid for every field of `ifreq`.
-        let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-        for (target, byte) in request.ifr_name.iter_mut().zip(name.bytes()) {
-            *target = byte as _;
-        }
-        request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI) as _;
-        // SAFETY: TUNSETIFF reads and writes one `ifreq`.
-        check_result(unsafe { libc::ioctl(tap.as_raw_fd(), libc::TUNSETIFF, &mut request) })?;
+        let tap = open_tap(name)?;
         let trim_to_packet = [
             [0x0000_00b7, 1],  // r0 = XDP_DROP
             [0x0000_1261, 0],  // r2 = context.data

@@ -46,11 +46,12 @@ mod thread_clock;
 pub mod tun;
 #[cfg(feature = "xdp")]
 pub mod xdp;
+#[cfg(feature = "xdp")]
 mod xsk;
 
 pub use busy_poll::BusyPoll;
 pub use clock::read_clock;
-pub use frame_injector::{FrameBuffer, FrameInjector};
+pub use frame_injector::{FrameBuffer, FrameInjector, open_tap};
 pub use link_socket::{LinkPeer, LinkSocket, MulticastMemberships};
 pub use packet_socket::{Fanout, PacketSocket, attach_redirect};
 pub use poll::{Poller, Waker, wait_readable};
@@ -74,4 +75,3 @@ pub use send_queue::get_send_queue_length;
 pub use socket::{ReceiveQueueStatus, SocketOptions, SourceTable, UdpSocket};
 pub use socket_group::{MAX_WORKER_COUNT, SocketGroup, Steering, WorkerSockets, bind_socket_group};
 pub use thread_clock::ThreadClock;
-pub use xsk::FrameReceiver;

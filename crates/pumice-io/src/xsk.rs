@@ -1,26 +1,19 @@
-//! `AF_XDP` sockets: their rings, and a receiver for the lab.
+//! `AF_XDP` sockets and their rings.
 
 use std::io;
 use std::marker::PhantomData;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use libc::{SOL_XDP, xdp_desc, xdp_mmap_offsets, xdp_ring_offset, xdp_statistics};
+use libc::{SOL_XDP, xdp_mmap_offsets, xdp_ring_offset};
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use socket2::{Domain, Socket, Type};
 
-use crate::bpf::{attach_instructions, call_bpf, create_object, split_pointer};
-use crate::packet_socket::find_interface_index;
 use crate::socket::{check_result, set_option};
 
 /// The smallest chunk that the kernel accepts. It holds 256 bytes of headroom and a frame.
 pub(crate) const CHUNK_BYTES: usize = 2048;
-/// 20 ms of frames at 800,000 a second. The kernel drops and counts further ones.
-const RECEIVE_CHUNK_COUNT: u32 = 16_384;
-const MAP_CREATE: libc::c_int = 0;
-const MAP_UPDATE: libc::c_int = 2;
-const MAP_TYPE_XSK: u32 = 17;
 
 /// One of the four rings of a socket. This process is its only producer or its only consumer.
 pub(crate) struct Ring<T> {
@@ -77,14 +70,12 @@ impl<T: Copy> Ring<T> {
     }
 
     /// The entries that have not been consumed.
-    #[cfg(feature = "xdp")]
     pub fn get_length(&self) -> usize {
         let [producer, consumer] = self.get_counters().map(|counter| counter.load(Acquire));
         producer.wrapping_sub(consumer) as usize
     }
 
     /// Replaces those entries with `entry`. The kernel must read the ring only in system calls.
-    #[cfg(feature = "xdp")]
     pub fn overwrite_entries(&mut self, entry: T) {
         let first = self.get_counters()[1].load(Acquire);
         for offset in 0..self.get_length() as u32 {
@@ -162,80 +153,5 @@ unsafe fn get_option<T>(socket: &Socket, name: libc::c_int) -> io::Result<T> {
             &mut length,
         ))?;
         Ok(value)
-    }
-}
-
-/// Takes every frame that arrives on an interface with one queue. Reading needs no system call.
-pub struct FrameReceiver {
-    socket: Socket,
-    chunks: MmapRaw,
-    fill_ring: Ring<u64>,
-    receive_ring: Ring<xdp_desc>,
-    descriptors: Vec<xdp_desc>,
-    _program: OwnedFd,
-}
-
-impl FrameReceiver {
-    /// Attaches an XDP program to `interface`, which must have none.
-    pub fn bind(interface: &str) -> io::Result<Self> {
-        let interface_index = find_interface_index(interface)?;
-        let (socket, chunks) = create_socket(RECEIVE_CHUNK_COUNT)?;
-        let receive_ring = Ring::create(&socket, libc::XDP_RX_RING, RECEIVE_CHUNK_COUNT)?;
-        let mut fill_ring = Ring::create(&socket, libc::XDP_UMEM_FILL_RING, RECEIVE_CHUNK_COUNT)?;
-        fill_ring.produce((0..chunks.len() as u64).step_by(CHUNK_BYTES));
-        Ring::<u64>::create(&socket, libc::XDP_UMEM_COMPLETION_RING, 1)?;
-        bind_socket(&socket, interface_index, 0, libc::XDP_COPY)?;
-
-        let (key, value) = (0u32, socket.as_raw_fd());
-        // SAFETY: the only pointers are to `key` and `value`, which have the map's 4 bytes each.
-        let map = unsafe {
-            let map = create_object(MAP_CREATE, &mut [MAP_TYPE_XSK, 4, 4, 1])?;
-            let descriptor = map.as_raw_fd().cast_unsigned();
-            let mut attributes = [[descriptor, 0], split_pointer(&key), split_pointer(&value)];
-            call_bpf(MAP_UPDATE, attributes.as_flattened_mut())?;
-            map
-        };
-        let instructions = [
-            [0x1118, map.as_raw_fd().cast_unsigned()], // r1 = map, in two instructions
-            [0x0000, 0],
-            [0x02b7, 0],  // r2 = 0
-            [0x03b7, 1],  // r3 = XDP_DROP
-            [0x0085, 51], // r0 = bpf_redirect_map(r1, r2, r3)
-            [0x0095, 0],  // exit
-        ];
-        Ok(Self {
-            socket,
-            chunks,
-            fill_ring,
-            receive_ring,
-            descriptors: Vec::new(),
-            _program: attach_instructions(interface_index, &instructions)?,
-        })
-    }
-
-    /// Passes each queued frame to `handle_frame`, and returns their number.
-    pub fn receive_frames(&mut self, mut handle_frame: impl FnMut(&[u8])) -> usize {
-        self.descriptors.clear();
-        self.receive_ring.consume(&mut self.descriptors);
-        for &xdp_desc { addr, len, .. } in &self.descriptors {
-            let start = self.chunks.as_ptr().wrapping_add(addr as usize);
-            // SAFETY: the frame is within a chunk, which is ours until it is in the fill ring.
-            handle_frame(unsafe { std::slice::from_raw_parts(start, len as usize) });
-        }
-        (self.fill_ring).produce(self.descriptors.iter().map(|descriptor| descriptor.addr));
-        self.descriptors.len()
-    }
-
-    /// Returns the number of frames that found no free chunk.
-    pub fn get_dropped_count(&self) -> io::Result<u64> {
-        // SAFETY: `xdp_statistics` holds only integers.
-        let statistics: xdp_statistics = unsafe { get_option(&self.socket, libc::XDP_STATISTICS)? };
-        Ok(statistics.rx_dropped + statistics.rx_ring_full)
-    }
-}
-
-impl AsFd for FrameReceiver {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
     }
 }

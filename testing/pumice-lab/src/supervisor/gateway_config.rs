@@ -56,7 +56,7 @@ pub(super) fn write_gateway_config(
     };
     let machine = &hosts.machines[placement.gateway_machines[&index]];
     config.xdp.interfaces = match placement.find_trunk_node(config.listen) {
-        Some((topology, node)) if topology.options.xdp => list_interfaces(topology, node),
+        Some((topology, node)) if topology.options.xdp => list_interfaces(topology, node).concat(),
         _ => machine.xdp_interfaces.clone(),
     };
     if !PlainRoutes::new(placement).0.is_empty() {

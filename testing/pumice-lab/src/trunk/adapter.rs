@@ -3,7 +3,7 @@
 //! Each direction has its own thread, since one thread is no faster than a gateway's core.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
@@ -15,7 +15,7 @@ use etherparse::{
     EtherType, Ethernet2Header, IpNumber, Ipv4Header, Ipv4Slice, UdpHeader, UdpSlice,
 };
 use pumice_check::TrunkUsage;
-use pumice_io::{FrameBuffer, FrameInjector, FrameReceiver, ReceiveBatch, read_clock};
+use pumice_io::{FrameBuffer, FrameInjector, ReceiveBatch, read_clock};
 use pumice_wire::{Instant, IpPacket, Packet};
 use pumice_workload::{
     is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet, wrap_udp_packet,
@@ -34,6 +34,8 @@ const RING_CAPACITY: u64 = 224;
 const RING_POLL_INTERVAL: Duration = Duration::from_micros(120);
 /// A ring that stays full for this long has lost frames that the interface will never count.
 const RING_TIMEOUT: Duration = Duration::from_secs(1);
+/// The frames that an adapter reads before it sends the due datagrams.
+const TRANSMIT_BATCH_LENGTH: usize = 256;
 const TIME_TO_LIVE: u8 = 64;
 
 /// Gives the gateway the trunk's packets as frames.
@@ -49,7 +51,7 @@ pub(super) struct InputAdapter {
 /// Gives the trunk the gateway's frames as packets.
 pub(super) struct OutputAdapter {
     pub socket: TrunkSocket,
-    pub receiver: FrameReceiver,
+    pub ring: TransmitRing,
     pub plain_routes: PlainRoutes,
     /// The source of the datagrams that stand for packets to plain peers.
     pub gateway_address: SocketAddrV4,
@@ -66,6 +68,35 @@ pub(super) struct ReceiveRing {
     /// The `injected_count` at which the ring may be full.
     injection_limit: u64,
     frame_count: u64,
+}
+
+/// The consumer's side of the TAP device through which a gateway sends.
+pub(super) struct TransmitRing {
+    pub tap: File,
+    /// `statistics/tx_dropped` of the device.
+    pub dropped_counter: File,
+}
+
+impl TransmitRing {
+    /// Passes at most [`TRANSMIT_BATCH_LENGTH`] frames to `handle_frame`, and returns their number.
+    fn read_frames(&mut self, mut handle_frame: impl FnMut(&[u8])) -> io::Result<usize> {
+        let mut frame: FrameBuffer = [0; _];
+        for frame_count in 0..TRANSMIT_BATCH_LENGTH {
+            match self.tap.read(&mut frame) {
+                Ok(length) => handle_frame(&frame[..length]),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(frame_count),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(TRANSMIT_BATCH_LENGTH)
+    }
+}
+
+/// Reads a file of an interface's `statistics` in sysfs.
+fn read_counter(file: &File) -> io::Result<u64> {
+    let mut text = [0; 24];
+    let length = file.read_at(&mut text, 0)?;
+    (String::from_utf8_lossy(&text[..length]).trim().parse()).map_err(io::Error::other)
 }
 
 impl ReceiveRing {
@@ -99,10 +130,7 @@ impl ReceiveRing {
     fn wait_for_ring_space(&mut self) -> io::Result<()> {
         let deadline = read_clock() + RING_TIMEOUT;
         loop {
-            let mut text = [0; 24];
-            let length = self.received_counter.read_at(&mut text, 0)?;
-            let received_count: u64 = (String::from_utf8_lossy(&text[..length]).trim().parse())
-                .map_err(io::Error::other)?;
+            let received_count = read_counter(&self.received_counter)?;
             self.injection_limit = received_count + RING_CAPACITY;
             if read_clock() > deadline {
                 self.injected_count = received_count;
@@ -164,13 +192,13 @@ impl Forwarder for InputAdapter {
 
 impl Forwarder for OutputAdapter {
     fn get_source(&self) -> BorrowedFd<'_> {
-        self.receiver.as_fd()
+        self.ring.tap.as_fd()
     }
 
     fn forward_batch(&mut self) -> io::Result<Option<Instant>> {
         let socket = &mut self.socket;
         let mut datagram = Vec::new();
-        self.frame_count += self.receiver.receive_frames(|frame| {
+        let frame_count = self.ring.read_frames(|frame| {
             let packet = frame.get(Ethernet2Header::LEN..).unwrap_or_default();
             let destination =
                 IpPacket::parse_quotation(packet)
@@ -193,14 +221,16 @@ impl Forwarder for OutputAdapter {
                 destination,
                 payload: &datagram,
             });
-        }) as u64;
-        Ok(Some(socket.send_due(read_clock())))
+        })?;
+        self.frame_count += frame_count as u64;
+        let deadline = socket.send_due(read_clock());
+        Ok((frame_count < TRANSMIT_BATCH_LENGTH).then_some(deadline))
     }
 
     fn get_usage(&self) -> io::Result<TrunkUsage> {
         Ok(TrunkUsage {
             frames: self.frame_count,
-            lost_frames: self.receiver.get_dropped_count()?,
+            lost_frames: read_counter(&self.ring.dropped_counter)?,
             ..TrunkUsage::default()
         })
     }

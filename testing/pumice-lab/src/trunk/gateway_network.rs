@@ -2,6 +2,9 @@
 //!
 //! A veth with several queues does not spread frames as a card does, so each queue is a veth of its
 //! own. It receives on a kernel thread (threaded NAPI), whose CPU time is the gateway's.
+//!
+//! The gateway sends through a TAP device for each queue. A veth's ring of 256 frames is emptied only by the core that
+//! has sent first, so it drops the other cores' frames whenever a hypervisor preempts that one.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -13,17 +16,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, anyhow, ensure};
 use pumice_check::Resources;
-use pumice_io::{FrameInjector, FrameReceiver, set_shortest_time_slice};
+use pumice_io::{FrameInjector, open_tap, set_shortest_time_slice};
 use pumice_testbed::cpu::{CpuMeter, list_napi_threads};
 use pumice_testbed::{Namespace, NamespaceGuard};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
-use super::adapter::{GATEWAY_MAC, InputAdapter, OutputAdapter, ROUTER_MAC, ReceiveRing};
+use super::adapter::{
+    GATEWAY_MAC, InputAdapter, OutputAdapter, ROUTER_MAC, ReceiveRing, TransmitRing,
+};
 use super::topology::NODE_PREFIX_LENGTH;
 use super::{NodeAddress, PlainRoutes, Topology, TrunkSocket, TrunkThread};
 use crate::Placement;
 
 const ROUTER_IP: &str = "169.254.0.1";
+/// 20 ms of frames at 800,000 a second. The kernel drops and counts further ones.
+const TRANSMIT_RING_CAPACITY: usize = 16_384;
 /// Interrupt moderation as on a card: after its last frame, a queue is polled twice more, 50 µs apart.
 const INTERFACE_ATTRIBUTES: [(&str, &str); 3] = [
     ("threaded", "1"),
@@ -54,17 +61,19 @@ impl GatewayNetwork {
             )
         })?;
         namespace.delete_name();
-        let interfaces = list_interfaces(topology, node);
+        let [inputs, outputs] = list_interfaces(topology, node);
         let is_gateway_running = Arc::default();
         let plain_routes = PlainRoutes::new(placement);
         let mut adapters = Vec::new();
-        for (queue, interface) in interfaces.iter().enumerate() {
-            let (ring, receiver) = (namespace.call(|| create_interface(interface, queue)))
-                .with_context(|| format!("cannot create the gateway interface {interface}"))?;
+        for (queue, (input, output)) in inputs.iter().zip(&outputs).enumerate() {
+            let ring = (namespace.call(|| create_input_interface(input, queue)))
+                .with_context(|| format!("cannot create the gateway interface {input}"))?;
+            let transmit_ring = (namespace.call(|| create_output_interface(output)))
+                .with_context(|| format!("cannot create the gateway interface {output}"))?;
             let mut socket = TrunkSocket::bind_node(topology, node, queue)?;
             let output = OutputAdapter {
                 socket: socket.split_sender(),
-                receiver,
+                ring: transmit_ring,
                 plain_routes: plain_routes.clone(),
                 gateway_address: SocketAddrV4::from(NodeAddress {
                     node,
@@ -82,16 +91,15 @@ impl GatewayNetwork {
             adapters.push(TrunkThread::start("trunk-input", input)?);
             adapters.push(TrunkThread::start("trunk-output", output)?);
         }
-        namespace.call(|| add_routes(topology, node, &interfaces))?;
+        namespace.call(|| add_routes(topology, node, &outputs))?;
         namespace.enable_forwarding();
-        let commands = plain_routes.0.iter().zip(interfaces.iter().cycle()).map(
+        let commands = plain_routes.0.iter().zip(outputs.iter().cycle()).map(
             |(((ip, length), _), interface)| {
                 format!("route add {ip}/{length} via {ROUTER_IP} dev {interface} onlink\n")
             },
         );
         namespace.call(|| run_ip_commands(&String::from_iter(commands)))?;
-        let napi_threads =
-            Vec::from_iter(interfaces.iter().flat_map(|name| list_napi_threads(name)));
+        let napi_threads = Vec::from_iter(inputs.iter().flat_map(|name| list_napi_threads(name)));
         if napi_threads.is_empty() {
             eprintln!("warning: kernel threads are not visible, so gateway CPU excludes receiving");
         }
@@ -127,35 +135,52 @@ impl GatewayNetwork {
     }
 }
 
-/// Returns the interfaces of the gateway `node`. Their names identify their NAPI threads, so they
-/// are unique on the machine.
-pub(crate) fn list_interfaces(topology: &Topology, node: usize) -> Vec<String> {
-    (0..topology.get_addresses(node).len())
-        .map(|queue| format!("g{:x}x{node:x}x{queue:x}", std::process::id()))
-        .collect()
+/// Returns the input and the output interfaces of the gateway `node`. The former's names identify their NAPI
+/// threads, so they are unique on the machine.
+pub(crate) fn list_interfaces(topology: &Topology, node: usize) -> [Vec<String>; 2] {
+    ['g', 'o'].map(|prefix| {
+        (0..topology.get_addresses(node).len())
+            .map(|queue| format!("{prefix}{:x}x{node:x}x{queue:x}", std::process::id()))
+            .collect()
+    })
 }
 
-/// Creates `interface`, its peer and a TAP device in the calling thread's namespace.
-fn create_interface(interface: &str, queue: usize) -> anyhow::Result<(ReceiveRing, FrameReceiver)> {
+fn format_mac(mac: [u8; 6]) -> String {
+    mac.map(|byte| format!("{byte:02x}")).join(":")
+}
+
+/// Creates the TAP device `interface` in the calling thread's namespace.
+fn create_output_interface(interface: &str) -> anyhow::Result<TransmitRing> {
+    let tap = open_tap(interface)?;
+    let [gateway_mac, router_mac] = [GATEWAY_MAC, ROUTER_MAC].map(format_mac);
+    run_ip_commands(&format!(
+        "link set {interface} address {gateway_mac} txqueuelen {TRANSMIT_RING_CAPACITY} up
+         neighbour add {ROUTER_IP} lladdr {router_mac} dev {interface}\n"
+    ))?;
+    let sysfs = mount_sysfs()?;
+    let directory = format!("/proc/self/fd/{}/class/net/{interface}", sysfs.as_raw_fd());
+    Ok(TransmitRing {
+        tap,
+        dropped_counter: File::open(format!("{directory}/statistics/tx_dropped"))?,
+    })
+}
+
+/// Creates the veth `interface`, its peer and a TAP device in the calling thread's namespace.
+fn create_input_interface(interface: &str, queue: usize) -> anyhow::Result<ReceiveRing> {
     let (peer, tap) = (format!("peer{queue}"), format!("tap{queue}"));
-    let [gateway_mac, router_mac] =
-        [GATEWAY_MAC, ROUTER_MAC].map(|mac| mac.map(|byte| format!("{byte:02x}")).join(":"));
+    let gateway_mac = format_mac(GATEWAY_MAC);
     run_ip_commands(&format!(
         "link add {interface} address {gateway_mac} numrxqueues 1 numtxqueues 1 type veth \
              peer name {peer} numrxqueues 1 numtxqueues 1
          link set {interface} up
-         link set {peer} up
-         neighbour add {ROUTER_IP} lladdr {router_mac} dev {interface}\n"
+         link set {peer} up\n"
     ))?;
     // With GRO a veth has a receive ring even while no XDP program is attached.
     run_command(
         Command::new("ethtool").args(["--offload", interface, "gro", "on"]),
         "",
     )?;
-    let (injector, receiver) = (
-        FrameInjector::create(&tap, &peer)?,
-        FrameReceiver::bind(&peer)?,
-    );
+    let injector = FrameInjector::create(&tap, &peer)?;
     run_ip_commands(&format!("link set {tap} up\n"))?;
     let sysfs = mount_sysfs()?;
     let directory = format!("/proc/self/fd/{}/class/net/{interface}", sysfs.as_raw_fd());
@@ -164,11 +189,11 @@ fn create_interface(interface: &str, queue: usize) -> anyhow::Result<(ReceiveRin
             .with_context(|| format!("cannot set {name}"))?;
     }
     let received_counter = File::open(format!("{directory}/statistics/rx_packets"))?;
-    Ok((ReceiveRing::new(injector, received_counter), receiver))
+    Ok(ReceiveRing::new(injector, received_counter))
 }
 
-/// Gives the gateway `node` its address, and a route to each other node through the interface on
-/// which that node's packets arrive.
+/// Gives the gateway `node` its address, and a route to each other node through the one of `interfaces`
+/// whose queue receives that node's packets.
 fn add_routes(topology: &Topology, node: usize, interfaces: &[String]) -> anyhow::Result<()> {
     let get_first_ip = |node| {
         *SocketAddrV4::from(NodeAddress {
