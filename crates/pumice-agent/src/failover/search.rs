@@ -64,6 +64,8 @@ impl Search {
         let repeat_interval = (3 * (self.sweep_time - self.unanswered_since)).min(max_interval);
         let is_due = now - start >= min_silence.min(max_interval.max(horizon))
             && (self.unanswered_since == Instant::MAX
+                // Only the search for a refresh postpones its sweep that far.
+                || self.deadline != Instant::MAX && self.sweep_time > now + horizon * 5 / 4
                 || self.deadline == Instant::MAX && now >= self.sweep_time + repeat_interval);
         if is_due {
             self.start(now, first_index, start + horizon * 5 / 4);

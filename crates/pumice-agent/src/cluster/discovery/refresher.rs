@@ -29,6 +29,9 @@ pub(crate) const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(180);
 /// Longer than [`IDLE_REFRESH_INTERVAL`], because NAT keepalives already detect a drained or failed
 /// gateway, and use most of an idle device's budget of 10 MB a month.
 const NAT_REFRESH_INTERVAL: Duration = Duration::from_secs(3600);
+/// The search for an unanswered refresh probes every gateway only after this many horizons, or once a flow waits.
+/// An overload is the likely cause, and a sweep at each retry would prolong it.
+const REFRESH_SWEEP_HORIZON_COUNT: u32 = 8;
 /// How long no listed gateway must have answered a search before a seed counts as the alias of one.
 const MIN_ALIAS_SILENCE: Duration = Duration::from_secs(1);
 
@@ -162,7 +165,8 @@ impl Refresher<'_> {
                 };
                 if host.refresh_timer.is_retrying() {
                     prober.probe_unlisted_seeds(host.gateways.get_list());
-                    host.start_search(self.now, selector);
+                    let sweep_time = self.now + REFRESH_SWEEP_HORIZON_COUNT * horizon;
+                    host.search.start(self.now, selector, sweep_time);
                     return self.probe_fallback();
                 }
                 for gateway in seed.into_iter().chain(substitute) {

@@ -333,8 +333,7 @@ fn device_with_a_round_trip_of_several_seconds_learns_the_other_gateways() {
 }
 
 #[test]
-#[should_panic(expected = "probes in 50 s")]
-fn known_issue_unanswered_refresh_sends_few_probes_to_overloaded_gateways() {
+fn unanswered_refresh_sends_few_probes_to_overloaded_gateways() {
     let mut cluster = TestCluster::new();
     cluster.gateway_config.min_horizon = get_full_size_horizon();
     cluster.add_gateways::<40>();
