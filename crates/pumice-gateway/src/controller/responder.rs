@@ -117,8 +117,8 @@ impl Responder<'_> {
     pub fn challenge_suspects(&mut self, mut suspicions: &[u8]) -> Result<(), DropReason> {
         while !suspicions.is_empty() {
             let suspicion = Field::read(&mut suspicions)?;
-            if let Some(receiver) =
-                apply_suspicion(self.context.now, &mut self.directory.registry, suspicion)
+            let times = (self.context.now, self.context.config.heartbeat_period);
+            if let Some(receiver) = apply_suspicion(times, &mut self.directory.registry, suspicion)
             {
                 self.counters.count_event(Event::EndpointSuspected);
                 self.send_ack(&receiver, Verdict::Challenge, None);

@@ -13,6 +13,7 @@ mod closed_window;
 mod configuration;
 mod congestion;
 mod connection_ids;
+mod control_overload;
 mod cookie_handover;
 mod datagram_balancing;
 mod datagram_idle_hosts;

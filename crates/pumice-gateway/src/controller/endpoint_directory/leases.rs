@@ -8,11 +8,16 @@ use super::acks::Receiver;
 use super::registry::Registry;
 use super::watches::{WatchStep, check_watch};
 use crate::controller::context::{Context, LeaseSummary};
-use crate::controller::{DirectoryEventKind, LEASE_PERIOD_COUNT, MAX_HEARTBEAT_RATE};
+use crate::controller::{
+    DirectoryEventKind, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT, MAX_HEARTBEAT_RATE,
+};
 
 /// The most challenges to an endpoint that does not answer, one for each lease check. After them it
 /// gets at most one in each lease.
 const MAX_CHALLENGE_COUNT: u8 = 8;
+/// The repeated challenges of one pass, which draw half as many heartbeats as the period allows. So many late
+/// endpoints show an overload, which each repeat would add to.
+const MAX_REPEAT_COUNT: usize = (MAX_HEARTBEAT_RATE / 2 / LEASE_CHECKS_PER_PERIOD) as usize;
 /// An endpoint counts towards the horizon for this many leases after its own has lapsed.
 const LOST_LEASE_COUNT: u32 = 10;
 /// The further challenges a second to all lapsed endpoints together.
@@ -55,6 +60,8 @@ pub(super) fn check_leases(
     ));
     let (mut reminders, mut withdrawn_ids, mut suspicions) = (Vec::new(), Vec::new(), Vec::new());
     let (mut flow_count, mut has_new_lapse) = (0, false);
+    // Each follows its endpoint's `challenge_count`.
+    let mut repeats = Vec::new();
     let last_check_at = context.leases.checked_at;
     for entry in registry.entries.iter_present_mut() {
         let (period, lease_end) = (entry.report.period, entry.get_lease_end());
@@ -112,10 +119,17 @@ pub(super) fn check_leases(
             };
             // A challenge would only join the queue that has made the endpoint late.
             if must_raise || !entry.endpoint.is_saturated(now) {
-                reminders.push((Receiver::for_endpoint(&entry.endpoint), verdict));
+                let reminder = (Receiver::for_endpoint(&entry.endpoint), verdict);
+                match must_raise || entry.challenge_count == 1 {
+                    true => reminders.push(reminder),
+                    false => repeats.push((entry.challenge_count, reminder)),
+                }
             }
         }
     }
+    // An early repeat may still save the lease.
+    repeats.sort_by_key(|&(challenge_count, _)| challenge_count);
+    reminders.extend((repeats.into_iter().take(MAX_REPEAT_COUNT)).map(|(_, reminder)| reminder));
     reminders.sort_unstable_by_key(|(receiver, _)| receiver.signer.endpoint_id);
     for endpoint_id in withdrawn_ids {
         registry.set_offers(endpoint_id, &[]);

@@ -46,9 +46,10 @@ pub(super) fn check_watch(now: Instant, entry: &mut Entry) -> WatchStep {
     })
 }
 
-/// Applies a peer's `suspicion`, unless a heartbeat refutes it. Returns the endpoint to challenge.
+/// Applies a peer's `suspicion`, unless a heartbeat refutes it. Returns the endpoint to challenge, at most once
+/// in `period`, since each of three watchers sends its notice three times.
 pub(crate) fn apply_suspicion(
-    now: Instant,
+    (now, period): (Instant, Duration),
     registry: &mut Registry,
     suspicion: Suspicion,
 ) -> Option<Receiver> {
@@ -58,7 +59,10 @@ pub(crate) fn apply_suspicion(
             && entry.report.uptime_millis < suspicion.due_uptime_millis
     })?;
     entry.mark_overdue(now);
-    Some(Receiver::for_endpoint(&entry.endpoint))
+    (now - entry.challenged_at >= period).then(|| {
+        entry.challenged_at = now;
+        Receiver::for_endpoint(&entry.endpoint)
+    })
 }
 
 #[cfg(test)]
@@ -101,7 +105,9 @@ mod tests {
                 incarnation: Incarnation(incarnation),
                 ..SUSPICION
             };
-            let receiver = apply_suspicion(now, &mut registry, suspicion);
+            let [receiver, second_receiver] = [(); 2]
+                .map(|()| apply_suspicion((now, Duration::from_secs(1)), &mut registry, suspicion));
+            assert!(second_receiver.is_none());
             let endpoint = registry.directory.get(EndpointId(7)).unwrap();
             assert_eq!(receiver.is_some(), is_applied);
             assert_eq!(endpoint.overdue_at.load() <= now, is_applied);

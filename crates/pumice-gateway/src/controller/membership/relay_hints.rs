@@ -202,9 +202,18 @@ fn list_partially_reachable(
             .map(|(count, entry)| (count, entry.endpoint.get_id())),
     );
     leases.sort_unstable();
+    // In an overload endpoints miss answers, and count far fewer gateways than have them in lease. A peer
+    // lacks no more of `leases` than its own count is short of the known endpoints.
+    let known_count = context.leases.leased_count + context.leases.lapsed_count;
+    let lacking_counts =
+        (peers.iter_reports()).map(|report| known_count.saturating_sub(report.leased_count));
+    let shared_count: usize =
+        (lacking_counts.map(|count| leases.len().saturating_sub(count as usize))).sum();
+    let min_mean_count = 1 + shared_count / leases.len().max(1);
     let is_named = |&(index, (count, id)): &(usize, (usize, EndpointId))| {
+        let gateway_count = count.max(min_mean_count) as u64;
         index < IDS_PER_PAGE
-            || mix_bits(seed << 32 | u64::from(id.0)) % (count as u64) < REPORTER_COUNT
+            || mix_bits(seed << 32 | u64::from(id.0)) % gateway_count < REPORTER_COUNT
     };
     let named = leases.into_iter().enumerate().filter(is_named);
     named.map(|(_, (_, id))| id).collect()
