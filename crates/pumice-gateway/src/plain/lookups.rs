@@ -433,8 +433,7 @@ impl LookupTable {
         digest: u64,
         length: usize,
     ) -> Result<(), DropReason> {
-        if let Some(time) = self.copy_times.get_mut(&digest) {
-            *time = now;
+        if self.renew_queued_segment(now, digest) {
             return Err(DropReason::SpuriousRetransmission);
         }
         self.queued_bytes = Some(self.queued_bytes + length + QUEUED_SEGMENT_OVERHEAD)
@@ -442,6 +441,11 @@ impl LookupTable {
             .ok_or(DropReason::HoldFull)?;
         self.copy_times.insert(digest, now);
         Ok(())
+    }
+
+    /// Records a copy of the segment with `digest`, and returns whether that is in the scheduler's queue.
+    pub fn renew_queued_segment(&mut self, now: Instant, digest: u64) -> bool {
+        (self.copy_times.get_mut(&digest).map(|time| *time = now)).is_some()
     }
 
     /// Undoes [`Self::add_queued_segment`]. It is an error if the latest copy is older than [`MAX_SEGMENT_AGE`].

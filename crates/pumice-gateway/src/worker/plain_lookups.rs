@@ -55,7 +55,22 @@ impl<'a> Turn<'a> {
         {
             return Err(DropReason::SpuriousRetransmission);
         }
-        if self.is_denied_copy(&segment, holder_id) {
+        // Timestamps and the IP identifier differ between copies.
+        let numbers = (header.sequence.0, header.acknowledgment.0, header.window);
+        let content = (
+            packet.tuple,
+            numbers,
+            header.flags.bits(),
+            packet.payload.len(),
+        );
+        // Under a backlog it could only be queued, and finding its candidate is most of a copy's cost.
+        if (self.state.scheduler.get_oldest_time(Class::Lookup)).is_some()
+            && (self.state.plain.lookups)
+                .renew_queued_segment(self.now, self.state.digests.hash_content(content))
+        {
+            return Err(DropReason::SpuriousRetransmission);
+        }
+        if self.check_denied_copy(&segment, holder_id)? {
             let id = self.insert_lookup(segment, bytes, holder_id, arrival)?;
             self.widen_lookup(id, 1);
             return Ok(());
@@ -72,14 +87,6 @@ impl<'a> Turn<'a> {
             }
             return self.start_lookup(segment, bytes, holder_id, arrival);
         }
-        // Timestamps and the IP identifier differ between copies.
-        let numbers = (header.sequence.0, header.acknowledgment.0, header.window);
-        let content = (
-            packet.tuple,
-            numbers,
-            header.flags.bits(),
-            packet.payload.len(),
-        );
         let digest = self.state.digests.hash_content(content);
         (self.state.plain.lookups).add_queued_segment(self.now, digest, bytes.len())?;
         let entry = Entry {

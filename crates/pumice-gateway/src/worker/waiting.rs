@@ -13,6 +13,7 @@ use pumice_wire::{
 
 use super::Turn;
 use super::queries::{FINAL_ANSWER_LENGTH, QUERY_LENGTH};
+use crate::DropReason;
 use crate::plain::{Evidence, Lookup, add_denier};
 use crate::recovery::{Purpose, Recovery, Source};
 use crate::waiting_set::{Visit, WaitingSet};
@@ -159,28 +160,33 @@ impl Turn<'_> {
         (self.state.waiting.denied.get(&segment.tuple).copied()).filter(|own| own.is_copy(segment))
     }
 
-    /// Whether every candidate that a lookup would now ask has denied a copy of `segment`.
-    pub(super) fn is_denied_copy(
+    /// Returns whether all candidates have denied a copy of `segment` for good. It is an error if those that a
+    /// lookup could ask before its postponement have denied one.
+    pub(super) fn check_denied_copy(
         &self,
         segment: &SegmentSummary,
         holder_id: Option<EndpointId>,
-    ) -> bool {
+    ) -> Result<bool, DropReason> {
         let compute_digest =
             || self.compute_leased_digest(&self.list_candidates(&segment.tuple, holder_id));
-        (self.find_denied_copy(segment)).is_some_and(|entry| match entry.denials {
-            Denials::Final(digest) => digest == compute_digest(),
-            Denials::Provisional => false,
-            Denials::Postponed { is_answered, .. } => {
-                is_answered && self.is_still_postponed(entry.denials, compute_digest())
+        match self.find_denied_copy(segment).map(|entry| entry.denials) {
+            Some(Denials::Final(digest)) => Ok(digest == compute_digest()),
+            Some(
+                denials @ Denials::Postponed {
+                    is_answered: true, ..
+                },
+            ) if self.is_still_postponed(denials, compute_digest) => {
+                Err(DropReason::SpuriousRetransmission)
             }
-        })
+            _ => Ok(false),
+        }
     }
 
-    /// Whether a new lookup among the candidates of `digest` would be postponed with the same `denials`.
-    fn is_still_postponed(&self, denials: Denials, digest: u64) -> bool {
+    /// Whether a new lookup among the candidates of `compute_digest` would be postponed with the same `denials`.
+    fn is_still_postponed(&self, denials: Denials, compute_digest: impl FnOnce() -> u64) -> bool {
         matches!(denials, Denials::Postponed { candidate_digest, asked_count, .. }
-            if candidate_digest == digest
-                && self.state.plain.lookups.is_still_postponed(asked_count, self.get_load()))
+            if self.state.plain.lookups.is_still_postponed(asked_count, self.get_load())
+                && candidate_digest == compute_digest())
     }
 
     fn compute_leased_digest(&self, ids: &[EndpointId]) -> u64 {
@@ -201,7 +207,7 @@ impl Turn<'_> {
         let (is_final, is_answered) = (lookup.is_denial_final(), lookup.pending_ids.is_empty());
         let digest = self.compute_leased_digest(&candidate_ids);
         if (self.find_denied_copy(&segment))
-            .is_some_and(|entry| self.is_still_postponed(entry.denials, digest))
+            .is_some_and(|entry| self.is_still_postponed(entry.denials, || digest))
         {
             return false;
         }
