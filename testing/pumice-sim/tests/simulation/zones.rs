@@ -443,14 +443,7 @@ fn storm_from_another_zone_soon_costs_one_query_for_each_flow() {
 fn lookup_ranks_the_backends_of_another_zone_by_their_weights() {
     let mut site = ZonalSite::new([12; 3], |_| {});
     for zone in &site.zones {
-        for (&backend, weight) in zone.backends.iter().zip([2, 4, 2, 1].into_iter().cycle()) {
-            let address = InnerAddress {
-                ip: Ipv4Addr::UNSPECIFIED.into(),
-                port: BACKEND_PORT,
-            };
-            (site.cluster)
-                .update_stack(backend, |stack, now| stack.set_weight(now, address, weight));
-        }
+        set_weights(&mut site.cluster, &zone.backends, [2, 4, 2, 1]);
     }
     site.cluster.run_for(2 * SECOND);
     assert_one_query_for_each_flow(site);
@@ -476,20 +469,48 @@ fn assert_one_query_for_each_flow(mut site: ZonalSite) {
 #[test]
 fn lost_flows_of_a_zone_do_not_delay_the_recovery_of_live_ones() {
     // 50,000 datagrams a second.
-    assert_live_flows_pass_lost_ones(16, 100, 10 * SECOND);
+    assert_live_flows_pass_lost_ones(16, 100, 10 * SECOND, |_| {});
 }
 
 #[test]
 fn live_flows_keep_p4_at_a_gateway_that_lost_flows_saturate() {
     // 16,000 datagrams a second, which is eight times what the live flows need. The denials for the resets take about 20 s.
-    assert_live_flows_pass_lost_ones(50, 2000, 30 * SECOND);
+    assert_live_flows_pass_lost_ones(50, 2000, 30 * SECOND, |_| {});
+}
+
+#[test]
+#[should_panic(expected = "a live flow has waited for 2 s")]
+fn known_issue_live_flow_of_an_unlikely_backend_keeps_p4_among_lost_flows() {
+    assert_live_flows_pass_lost_ones(50, 2000, 30 * SECOND, |site| {
+        // Its flows now rank it behind most other candidates.
+        let (lowered, others) = site.zones[1].backends.split_last().unwrap();
+        set_weights(&mut site.cluster, others, [100]);
+        set_weights(&mut site.cluster, &[*lowered], [1]);
+    });
+}
+
+/// Gives `backends` the `weights` in turn.
+fn set_weights<const COUNT: usize>(
+    cluster: &mut TestCluster,
+    backends: &[ProcessId],
+    weights: [u16; COUNT],
+) {
+    let address = InnerAddress {
+        ip: Ipv4Addr::UNSPECIFIED.into(),
+        port: BACKEND_PORT,
+    };
+    for (&backend, weight) in backends.iter().zip(weights.into_iter().cycle()) {
+        cluster.update_stack(backend, |stack, now| stack.set_weight(now, address, weight));
+    }
 }
 
 /// Each second, 1,000 lost flows and 250 live ones miss at a gateway that needs `datagram_time` for a datagram.
+/// `change_site` runs once they are open.
 fn assert_live_flows_pass_lost_ones(
     datagram_time: Micros,
     max_wait_millis: usize,
     max_reset_time: Micros,
+    change_site: fn(&mut ZonalSite),
 ) {
     let mut site = ZonalSite::new([1; 3], |_| {});
     site.cluster.network.is_recording = false;
@@ -510,6 +531,7 @@ fn assert_live_flows_pass_lost_ones(
             (site.cluster).start_connect(site.zones[zone_index].peer, 0, SERVICE)
         }))
     });
+    change_site(&mut site);
     site.cluster.run_for(5 * SECOND);
     site.kill_zone(0);
     // It has no entry of either zone's flows.
