@@ -26,8 +26,8 @@ The retries are real too, and are **not fixed**. On ten cores that start cost 14
 
 | loop | evidence | state |
 |---|---|---|
-| A late endpoint gets eight challenges from each gateway | About 8.6 million, beside 4.8 million accepted heartbeats | Open. A budget for the repeats of each pass would bound them. |
-| Endpoints with late answers count as partially reachable, and each gateway names them to all | `get_leased` had half of the controllers' time, probably for the relay hints | Open |
+| A late endpoint gets eight challenges from each gateway | About 8.6 million, beside 4.8 million accepted heartbeats | [Bounded](starved-gateway.md#overloaded-registration) |
+| Endpoints with late answers count as partially reachable, and each gateway names them to all | `get_leased` had half of the controllers' time, probably for the relay hints | [Bounded](starved-gateway.md#overloaded-registration) |
 | A lookup repeats its queries while they wait in a queue | 11 million retries | [Fixed](#lost-flows-and-live-ones) |
 | Placement scans every backend when most are overdue | A fifth of the workers' time | Bounded since |
 
@@ -118,5 +118,5 @@ A gateway needs three cores, and the trunk and the VM's tunnel took 1.3 more, so
 ## What remains
 
 1. A gateway that cannot carry its share should leave the routers, or drop SYNs before its receive queue. It now loses established flows, and may delay every other gateway's resets.
-2. The shallow queries and the retransmissions of lost flows still share a queue with live flows.
+2. The first queries of lost flows still share a queue with live flows. [A later entry](starved-gateway.md) removes their retransmissions, and the delay of other gateways' resets.
 3. Three runs on machines that keep their cores.
