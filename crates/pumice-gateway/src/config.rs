@@ -16,7 +16,7 @@ mod sync;
 mod types;
 mod underlay;
 
-pub use self::entries::decode_config_entry;
+pub use self::entries::{MAX_PUBLIC_ADDRESS_COUNT, decode_config_entry};
 pub(crate) use entries::{iter_addresses, list_changes};
 pub(crate) use holders::Holder;
 pub(crate) use partial_reports::PartialReports;

@@ -46,7 +46,7 @@ mod worker;
 pub use backup_counts::BackupCounts;
 pub use config::{
     ConfigAction, ConfigChange, ConfigConflict, ConfigOrigin, ConfigStatus, ConfigUpdate,
-    GenerationSummary, RetiredStatus, UpdatePreview, decode_config_entry,
+    GenerationSummary, MAX_PUBLIC_ADDRESS_COUNT, RetiredStatus, UpdatePreview, decode_config_entry,
 };
 pub use controller::{
     Controller, ControllerStatus, DirectoryEvent, DirectoryEventKind, EndpointState,

@@ -18,6 +18,9 @@ use crate::{
     Service, SettingsError, SharedConfig,
 };
 
+/// The limit of `public.addresses`. With the default ports, 4 billion flows to each destination.
+pub const MAX_PUBLIC_ADDRESS_COUNT: usize = 65_536;
+
 /// No file has this entry. It follows from `egress` and from its own former value.
 const BLOCKS_KEY: &str = "egress_blocks";
 
@@ -212,7 +215,13 @@ fn decode_entry(
     match indexed_key.unwrap_or((key, "")) {
         ("public.addresses", "") => {
             let prefixes: Vec<IpNet> = serde_json::from_str(value)?;
-            shared.public_addresses = prefixes.iter().flat_map(iter_addresses).collect();
+            let mut addresses = prefixes.iter().flat_map(iter_addresses);
+            shared.public_addresses = addresses.by_ref().take(MAX_PUBLIC_ADDRESS_COUNT).collect();
+            if addresses.next().is_some() {
+                return Err(
+                    format!("the pool exceeds {MAX_PUBLIC_ADDRESS_COUNT} addresses").into(),
+                );
+            }
         }
         ("public.ports", "") => shared.public_ports = serde_json::from_str(value)?,
         ("egress", "") => shared.egress_rules = serde_json::from_str(value)?,
@@ -279,6 +288,17 @@ pub(crate) fn list_changes(old: &SharedConfig, new: &SharedConfig) -> Vec<Config
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn public_pool_above_the_limit_is_refused_before_it_is_expanded() {
+        let count_addresses = |value| {
+            super::decode_config_entry("public.addresses", value)
+                .map(|shared| shared.public_addresses.len())
+        };
+        assert_eq!(count_addresses(r#"["10.0.0.0/16"]"#), Some(65_536));
+        assert_eq!(count_addresses(r#"["10.0.0.0/16","10.2.0.0/32"]"#), None);
+        assert_eq!(count_addresses(r#"["2001:db8::/32"]"#), None);
+    }
+
     #[test]
     fn released_entries_for_udp_are_read_and_written_unchanged() {
         let text = include_str!("../../../../golden/v3/udp-entries.json");

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use pumice_config::{ConfigDuration, ConfigError, ConfigSize, PATH_MTU_RANGE};
-use pumice_gateway::Affinity;
+use pumice_gateway::{Affinity, MAX_PUBLIC_ADDRESS_COUNT};
 use pumice_io::MAX_WORKER_COUNT;
 use pumice_wire::Protocol;
 
@@ -16,8 +16,6 @@ use crate::membership::MAX_MEMBER_COUNT;
 
 /// Over 300 times the largest gateway that the design plans for.
 const MAX_CACHE_CAPACITY: usize = 1_000_000_000;
-/// With the default ports, 4 billion flows to each destination.
-const MAX_PUBLIC_ADDRESS_COUNT: usize = 65_536;
 /// Every pair is an entry of the cluster configuration, of which each inside endpoint has a copy.
 const MAX_PORT_ENTRY_COUNT: usize = 32_768;
 /// The larger of the two tables is then under 4 GiB.
