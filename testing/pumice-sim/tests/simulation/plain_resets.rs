@@ -8,7 +8,7 @@ use pumice_agent::FlowError;
 use pumice_check::SECOND;
 use pumice_gateway::{Algorithm, Event};
 use pumice_sim::{Connection, End, FilterAction, ProcessId, RuleId, SERVICE};
-use pumice_wire::Frame;
+use pumice_wire::{EvictionTarget, Frame};
 use pumice_workload::iter_frames;
 
 use crate::plain_site::Site;
@@ -87,6 +87,41 @@ fn silent_backend_keeps_a_flow_that_it_has_reported_to_no_gateway() {
         site.cluster.run_for(10 * SECOND);
         if is_killed {
             site.cluster.kill(first);
+            site.cluster.run_for(5 * SECOND);
+        }
+        (site.cluster).update_gateway(second, |gateway, _| gateway.workers[0].clear_cache());
+        site.route_through(1);
+        site.assert_flow_outlasts_cut(ends, cut);
+    }
+}
+
+/// The second gateway then waits for no lost peer, and only the backend's silence prevents a reset.
+#[test]
+fn silent_backend_keeps_a_flow_that_only_an_evicted_or_drained_gateway_knew() {
+    for is_evicted in [true, false] {
+        println!("is_evicted={is_evicted}");
+        let mut site = Site::new();
+        let ([first, second], backend) = (site.gateways, site.cluster.add_backend(1));
+        // Without other endpoints the survivor would be isolated, and so reset nothing anyway.
+        (2..8).for_each(|id| _ = site.cluster.add_client(id));
+        site.cluster.run_for(70 * SECOND);
+        let address = site.cluster.get_address(backend);
+        let cut = (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.source == address
+                && (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Heartbeat { .. }))
+        });
+        let ends = site.open_flow(backend);
+        site.cluster.run_for(10 * SECOND);
+        if !is_evicted {
+            (site.cluster).update_gateway(first, |own, now| own.controller.start_drain(now));
+            site.cluster.run_for(SECOND);
+        }
+        site.cluster.kill(first);
+        site.cluster.update_membership();
+        site.cluster.run_for(5 * SECOND);
+        if is_evicted {
+            let target = EvictionTarget::Gateway(site.cluster.get_address(first));
+            site.cluster.evict(second, target);
             site.cluster.run_for(5 * SECOND);
         }
         (site.cluster).update_gateway(second, |gateway, _| gateway.workers[0].clear_cache());
