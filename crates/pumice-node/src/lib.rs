@@ -21,6 +21,8 @@ mod runtime;
 mod state_directory;
 
 pub use error::NodeError;
+#[cfg(feature = "fuzzing")]
+pub use failover::run_election_without_link;
 pub use failover::{WATCHDOG_COMMAND, run_watchdog};
 pub use flow_description::{FlowDescription, FlowEnd};
 pub use lifecycle::run_gateway;

@@ -188,6 +188,17 @@ impl HealthCheck {
     }
 }
 
+/// The status that a check takes from the complete `response`, for the fuzz target.
+#[cfg(feature = "fuzzing")]
+pub fn parse_status(mut response: &[u8]) -> io::Result<u16> {
+    use std::task::{Context, Poll, Waker};
+    let status = std::pin::pin!(read_final_status(&mut response));
+    match status.poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(result) => result,
+        Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+    }
+}
+
 /// Skips interim responses (RFC 9110, 15.2), and reads the status line that follows them.
 async fn read_final_status(reader: &mut (impl AsyncBufRead + Unpin)) -> io::Result<u16> {
     let mut is_in_interim_head = false;

@@ -15,24 +15,26 @@ use pumice_wire::{DatagramFlags, EndpointId, Frame, Incarnation, InnerAddress, M
 use crate::decode_steps;
 use crate::tampering::{FrameEdit, derive_key};
 
-const MAX_STEP_COUNT: usize = 200;
+pub const MAX_STEP_COUNT: usize = 200;
 const MAX_RECOVERY_COUNT: usize = 16;
 const CACHE_CAPACITY: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Mode {
+pub enum Mode {
     /// With every key: frames with a backup, to gateways.
     Records,
     /// With every key: any frame to a gateway.
     Gateways,
     /// With every key: any frame to an endpoint.
     Endpoints,
+    /// With every key: any frame to any process.
+    Operations,
     /// Without keys: the frames that one device sent or received, from and to any address.
     Outsider,
 }
 
 #[derive(Arbitrary, Debug)]
-struct Injection {
+pub struct Injection {
     /// Selects a frame type, and then counts back from the latest frame of that type.
     frame_index: (u8, u8),
     edits: [FrameEdit; 2],
@@ -42,7 +44,7 @@ struct Injection {
 }
 
 #[derive(Arbitrary, Debug)]
-enum Step {
+pub enum Step {
     Inject(Injection),
     InjectAndRun(Injection),
     Run(u8),
@@ -53,7 +55,7 @@ enum Step {
 }
 
 #[derive(Arbitrary, Debug)]
-enum Fault {
+pub enum Fault {
     Abort(u8),
     DamageBackup(u8),
     ClearCaches,
@@ -65,13 +67,13 @@ enum Fault {
     Skip(u8),
 }
 
-struct Run {
+pub struct Run {
     mode: Mode,
-    cluster: TestCluster,
-    gateways: [ProcessId; 2],
-    backend: ProcessId,
+    pub cluster: TestCluster,
+    pub gateways: [ProcessId; 2],
+    pub backend: ProcessId,
     directions: Vec<(ProcessId, InnerAddress)>,
-    addresses: Vec<SocketAddr>,
+    pub addresses: Vec<SocketAddr>,
     ends: Vec<End>,
     /// In [`Mode::Outsider`], the flows of other openers, which no step touches.
     bystanders: Vec<Connection>,
@@ -82,7 +84,7 @@ fn select_item<T>(items: &[T], index: u8) -> Option<&T> {
 }
 
 impl Run {
-    fn start(mode: Mode) -> Self {
+    pub fn start(mode: Mode) -> Self {
         let mut cluster = TestCluster::new();
         cluster.settings.public_ports = 5000..=5007;
         cluster.gateway_config.cache_capacity = CACHE_CAPACITY;
@@ -143,7 +145,7 @@ impl Run {
         end.filter(|end| self.cluster.get_endpoint(end.process).is_some())
     }
 
-    fn apply_step(&mut self, step: Step) -> Option<()> {
+    pub fn apply_step(&mut self, step: Step) -> Option<()> {
         match step {
             Step::Inject(injection) => self.inject_frame(&injection)?,
             Step::InjectAndRun(injection) => {
@@ -229,12 +231,13 @@ impl Run {
             }
             Mode::Gateways => !is_to_endpoint,
             Mode::Endpoints => is_to_endpoint,
+            Mode::Operations => true,
             Mode::Outsider => [datagram.source, datagram.destination].contains(&self.addresses[0]),
         }
     }
 
     /// The signer of a genuine datagram with the trailer of `datagram`.
-    fn find_signer(&self, datagram: &Datagram) -> Option<Signer> {
+    pub fn find_signer(&self, datagram: &Datagram) -> Option<Signer> {
         let trailer = pumice_wire::Datagram::parse(&datagram.bytes)
             .ok()?
             .trailer?;
@@ -243,7 +246,7 @@ impl Run {
             issue_credential(secret, TestCluster::create_claims(trailer.endpoint_id.0));
         let key = match trailer.endpoint_id {
             EndpointId::OUTSIDE => MacKey(derive_key(secret, "pumice v1 peer")),
-            _ if self.mode == Mode::Endpoints => credential.gateway_key,
+            _ if self.addresses[..4].contains(&datagram.destination) => credential.gateway_key,
             _ => credential.endpoint_key,
         };
         Some(Signer {
@@ -253,7 +256,7 @@ impl Run {
         })
     }
 
-    fn inject_frame(&mut self, injection: &Injection) -> Option<()> {
+    pub fn inject_frame(&mut self, injection: &Injection) -> Option<()> {
         let datagrams = self.cluster.network.sent.iter().rev().take(400);
         let mut frames: Vec<_> = datagrams
             .flat_map(|(_, datagram)| datagram.iter_frames().map(move |frame| (datagram, frame)))

@@ -14,7 +14,7 @@ use pumice_wire::{
 };
 
 /// The packets of an input, each behind its length. An IPv4 header gets its checksum, which a fuzzer cannot guess.
-fn list_packets(mut input: &[u8]) -> Vec<Vec<u8>> {
+pub fn list_packets(mut input: &[u8]) -> Vec<Vec<u8>> {
     Vec::from_iter(std::iter::from_fn(|| {
         let length = usize::from(u16::read(&mut input).ok()?).min(input.len());
         let mut packet = input.split_off(..length)?.to_vec();

@@ -1,13 +1,16 @@
-//! The parsers of files: configurations, keys, credentials, scenarios and histories.
+//! The parsers of files: configurations, keys, credentials, scenarios, histories and flow logs.
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
+use jiff::Timestamp;
 use pumice::EndpointConfig;
 use pumice_check::{Scenario, StreamEnd, StreamWriter, decode_stream};
 use pumice_config::{CredentialFile, CredentialKind, ExistingFile};
 use pumice_gateway::{ClusterKeys, issue_credential};
-use pumice_node::config::{CONFIG_TEMPLATE, NodeConfig};
+use pumice_node::config::{CONFIG_TEMPLATE, NodeConfig, SiteFile};
+use pumice_node::flow_log::TupleHistory;
 use pumice_node::keys::{load_keys, save_keys};
 use pumice_sim::TestCluster;
 use tempfile::NamedTempFile;
@@ -21,7 +24,7 @@ pub fn parse_config(input: &[u8]) {
     let file = NamedTempFile::new().expect("the temporary directory is writable");
     let path = file.path();
     fs::write(path, text).expect("the file is writable");
-    let result = match kind % 5 {
+    let result = match kind % 6 {
         0 => NodeConfig::load(path).map(|config| {
             config
                 .save(path)
@@ -31,7 +34,8 @@ pub fn parse_config(input: &[u8]) {
         1 => EndpointConfig::load(path).map(drop),
         2 => load_keys(path).map(drop),
         3 => CredentialFile::load(path).map(drop),
-        _ => Scenario::load(path).map(drop),
+        4 => Scenario::load(path).map(drop),
+        _ => SiteFile::load(path).and_then(|file| file.shared_keys.build_config(path).map(drop)),
     };
     if let Err(error) = result {
         assert!(
@@ -66,6 +70,7 @@ pub fn create_config_corpus() -> Vec<Vec<u8>> {
     let mut corpus = vec![
         format!("\0{CONFIG_TEMPLATE}"),
         format!("\0{uncommented}"),
+        format!("\x05{uncommented}"),
         format!("\x01{endpoint_text}"),
         format!("\x02{}", read_file(&key_path)),
         format!("\x03{}", read_file(&credential_path)),
@@ -106,4 +111,36 @@ pub fn create_history_corpus() -> Vec<Vec<u8>> {
     (0..8)
         .map(|kind| [&header[..], &[0, kind], &[0; 100]].concat())
         .collect()
+}
+
+/// The public sources of the flows in the golden logs.
+const PUBLIC_SOURCES: [([u8; 4], u16); 2] = [([203, 0, 113, 0], 7449), ([203, 0, 113, 16], 25216)];
+
+/// An error must name the file.
+pub fn query_flow_log(input: &[u8]) {
+    let file = NamedTempFile::new().expect("the temporary directory is writable");
+    let paths = [file.path().to_owned()];
+    fs::write(&paths[0], input).expect("the file is writable");
+    let flow_time = "2027-01-10T12:14:56.8Z".parse().expect("the time is valid");
+    for source in PUBLIC_SOURCES {
+        match TupleHistory::load(&paths, source.into()) {
+            Ok(history) => {
+                for time in [Timestamp::MIN, flow_time, Timestamp::MAX] {
+                    history.find_holders(time, None, Duration::from_secs(1));
+                }
+            }
+            Err(error) => assert!(error.to_string().contains(&*paths[0].to_string_lossy())),
+        }
+    }
+}
+
+pub fn create_flow_log_corpus() -> Vec<Vec<u8>> {
+    let logs: [&[u8]; _] = [
+        include_bytes!("../../../golden/v1/flow-log.jsonl"),
+        include_bytes!("../../../golden/v3/udp-flow-log.jsonl"),
+        include_bytes!("../../../golden/v3/outcome-flow-log.jsonl"),
+    ];
+    let mut corpus = Vec::from(logs.map(Vec::from));
+    corpus.push(logs[1..].concat().repeat(2));
+    corpus
 }

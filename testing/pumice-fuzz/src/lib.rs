@@ -3,12 +3,17 @@
 //! `fuzz/run` drives them with libFuzzer, and this crate's tests with seeded random input.
 
 mod cluster;
+mod cluster_state;
 mod datagrams;
 mod files;
+mod floating;
+mod operations;
+mod pages;
 mod plain;
 mod state_file;
 mod tampering;
 mod tcp;
+mod text;
 mod wire;
 
 use rand::{RngCore, SeedableRng};
@@ -35,7 +40,7 @@ macro_rules! targets {
 }
 
 targets! {
-    "wire": wire::parse_datagram, cluster::record_traffic;
+    "wire": wire::parse_datagram, wire::create_datagram_corpus;
     "gossip": wire::parse_gossip, wire::create_gossip_corpus;
     "history": files::parse_history, files::create_history_corpus;
     "config": files::parse_config, files::create_config_corpus;
@@ -47,6 +52,15 @@ targets! {
     "plain": plain::run_as_plain_client, create_random_corpus;
     "datagram": datagrams::run_packets, datagrams::create_corpus;
     "outsider": cluster::run_as_outsider, create_random_corpus;
+    "operations": operations::run_operations, create_random_corpus;
+    "pages": pages::assemble_pages, create_random_corpus;
+    "cluster-config": cluster_state::restore_config, cluster_state::create_config_corpus;
+    "evictions": cluster_state::restore_evictions, cluster_state::create_eviction_corpus;
+    "admin": cluster_state::apply_request_body, cluster_state::create_request_corpus;
+    "udp-state": state_file::restore_udp_flows, state_file::create_udp_corpus;
+    "floating": floating::run_link_frames, floating::create_corpus;
+    "flow-log": files::query_flow_log, files::create_flow_log_corpus;
+    "text": text::parse_text, text::create_corpus;
 }
 
 /// The target named `name`.

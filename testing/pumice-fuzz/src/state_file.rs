@@ -9,6 +9,7 @@ use pumice_sim::TestCluster;
 use pumice_tun::restore_without_device;
 use tempfile::NamedTempFile;
 
+const GOLDEN_FILE: &[u8] = include_bytes!("../../../golden/v1/agent-state.bin");
 const SLOT_LENGTH: usize = 512;
 /// The magic number, the version and the length of the body.
 const SLOT_HEADER_LENGTH: usize = 8;
@@ -32,13 +33,14 @@ pub fn restore_flows(input: &[u8]) {
             repair_checksum(slot);
         }
     }
-    let secret = ClusterKeys::from_seed([1; 32]).cluster_secret;
-    let config = AgentConfig {
-        seeds: vec![([10, 0, 0, 1], 7000).into()],
-        credential: (options & RUN_AS_INSIDE != 0)
-            .then(|| issue_credential(&secret, TestCluster::create_claims(3))),
-        ..AgentConfig::default()
-    };
+    // The counts below are those of TCP flows.
+    if count_slots(&contents, |slot| {
+        list_udp_slots().iter().any(|own| slot[..4] == own[..4])
+    }) > 0
+    {
+        return;
+    }
+    let config = create_agent_config(options & RUN_AS_INSIDE != 0);
     let file = NamedTempFile::new().expect("the temporary directory is writable");
     let path = file.path();
     fs::write(path, &contents).expect("the file is writable");
@@ -74,6 +76,63 @@ pub fn restore_flows(input: &[u8]) {
     assert_eq!(count_used_slots(&read_file()), 0);
 }
 
+/// The input is a number of slots, those slots, and the `.config` file without its checksum. They join the golden
+/// state file. A restart must clear each slot that it cannot use, so that the next one loses none.
+pub fn restore_udp_flows(input: &[u8]) {
+    let Some((slots, copy)) = (input.split_first())
+        .and_then(|(count, rest)| rest.split_at_checked(usize::from(count % 8) * SLOT_LENGTH))
+    else {
+        return;
+    };
+    let mut contents = [GOLDEN_FILE, slots].concat();
+    (contents.chunks_exact_mut(SLOT_LENGTH)).for_each(repair_checksum);
+    let directory = tempfile::tempdir().expect("the temporary directory is writable");
+    let path = directory.path().join("state");
+    let copy = [&crc32fast::hash(copy).to_be_bytes(), copy].concat();
+    for (path, bytes) in [
+        (path.with_extension("config"), copy),
+        (path.clone(), contents),
+    ] {
+        // An agent trusts only a file that no other user can write, as a temporary file is.
+        let file = NamedTempFile::new_in(&directory).expect("the directory is writable");
+        fs::write(&file, bytes).expect("the file is writable");
+        file.persist(path).expect("the directory is writable");
+    }
+    let [_, second] = [&[][..], &DELAYS_SECONDS.map(Duration::from_secs)].map(|delays| {
+        let counters = restore_without_device(&path, create_agent_config(true), delays);
+        counters.ok().flatten().expect("the identity is intact")
+    });
+    assert_eq!(second.lost_slots, 0);
+}
+
+fn create_agent_config(is_inside: bool) -> AgentConfig {
+    let secret = ClusterKeys::from_seed([1; 32]).cluster_secret;
+    AgentConfig {
+        seeds: vec![([10, 0, 0, 1], 7000).into()],
+        credential: is_inside.then(|| issue_credential(&secret, TestCluster::create_claims(3))),
+        ..AgentConfig::default()
+    }
+}
+
+fn list_udp_slots() -> [&'static [u8]; 6] {
+    [
+        include_bytes!("../../../golden/v3/mapping-slot.bin"),
+        include_bytes!("../../../golden/v3/udp-record-slot.bin"),
+        include_bytes!("../../../golden/v3/reply-slot.bin"),
+        include_bytes!("../../../golden/v3/reply-batch-slot.bin"),
+        include_bytes!("../../../golden/v3/connection-id-slot.bin"),
+        include_bytes!("../../../golden/v3/timed-connection-id-slot.bin"),
+    ]
+}
+
+/// Each kind of slot twice, and all kinds together.
+pub fn create_udp_corpus() -> Vec<Vec<u8>> {
+    let (slots, copy) = (list_udp_slots(), crate::cluster_state::GOLDEN_COPY);
+    let mut corpus = Vec::from(slots.map(|slot| [&[2], slot, slot, copy].concat()));
+    corpus.push([&[slots.len() as u8], &slots.concat()[..], copy].concat());
+    corpus
+}
+
 /// Those of flows.
 fn count_used_slots(contents: &[u8]) -> u64 {
     count_slots(contents, |slot| {
@@ -104,9 +163,8 @@ fn repair_checksum(slot: &mut [u8]) {
 
 /// The golden file under each combination of options.
 pub fn create_corpus() -> Vec<Vec<u8>> {
-    let contents = include_bytes!("../../../golden/v1/agent-state.bin");
     (0..=REPAIR_CHECKSUMS | RUN_AS_INSIDE)
-        .map(|options| [&[options][..], contents].concat())
+        .map(|options| [&[options], GOLDEN_FILE].concat())
         .collect()
 }
 

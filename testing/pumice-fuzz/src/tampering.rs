@@ -56,7 +56,7 @@ pub enum ByteEdit {
 }
 
 impl ByteEdit {
-    fn apply(self, bytes: &mut Vec<u8>) {
+    pub fn apply(self, bytes: &mut Vec<u8>) {
         let length = bytes.len().max(1);
         let get_start = |index: u8| usize::from(index) % length;
         match self {

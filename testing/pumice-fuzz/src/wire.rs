@@ -7,8 +7,9 @@ use std::time::Duration;
 use pumice_node::membership::Membership;
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    Backup, Datagram, EndpointHint, Frame, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck,
-    Instant, Packet, PacketBuilder, SessionId, SessionOption, translate_packet,
+    Backup, ConfigSummary, CopyHeader, Datagram, EndpointHint, Eviction, FlowHandle, Frame,
+    GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, HeldFlow, Instant, Packet, PacketBuilder,
+    ServiceRow, SessionId, SessionOption, translate_packet,
 };
 
 /// Whatever parses must encode to something that parses to the same value.
@@ -33,9 +34,25 @@ pub fn parse_datagram(input: &[u8]) {
             Frame::HeartbeatAck { body } => check_field::<HeartbeatAck>(body),
             Frame::List { entries, .. } => check_field::<GatewayInfo>(entries),
             Frame::DirectoryPage { entries, .. } => check_field::<EndpointHint>(entries),
+            Frame::ConfigSummary { body } => check_field::<ConfigSummary>(body),
+            Frame::ConfigPage { bytes, .. } => check_field::<CopyHeader>(bytes),
+            Frame::Evictions { entries, .. } => check_field::<Eviction>(entries),
+            Frame::ServicePage { rows, .. } => check_field::<ServiceRow>(rows),
+            Frame::FlowPage { entries, .. } => check_field::<HeldFlow>(entries),
+            Frame::FlowClose { handles, .. } => check_field::<FlowHandle>(handles),
             _ => {}
         }
     }
+}
+
+/// A datagram of every frame type, including the retired ones.
+pub fn list_golden_datagrams() -> Vec<Vec<u8>> {
+    let lines = include_str!("../../../golden/v3/frames.txt").lines();
+    Vec::from_iter(lines.filter_map(|line| hex::decode(line.split_once(' ')?.1).ok()))
+}
+
+pub fn create_datagram_corpus() -> Vec<Vec<u8>> {
+    [crate::cluster::record_traffic(), list_golden_datagrams()].concat()
 }
 
 fn check_field<T: for<'a> Field<'a> + PartialEq + Debug>(mut bytes: &[u8]) {

@@ -54,4 +54,13 @@ seeded_tests! {
     plain_client_never_harms_the_flows_of_others: "plain", 300;
     udp_and_icmp_packets_never_panic_a_gateway_or_a_host: "datagram", 500;
     device_never_harms_the_flows_of_others: "outsider", 200;
+    frames_of_operations_never_panic_a_process: "operations", 100;
+    pages_assemble_to_what_was_sent: "pages", 3000;
+    cluster_configurations_are_restored_or_refused: "cluster-config", 500;
+    evictions_are_restored_and_saved: "evictions", 200;
+    request_bodies_are_applied_or_refused: "admin", 500;
+    udp_slots_and_configuration_copies_are_restored_or_cleared: "udp-state", 1000;
+    link_frames_never_panic_an_election: "floating", 3000;
+    flow_logs_load_or_name_their_error: "flow-log", 2000;
+    arguments_and_responses_parse_and_round_trip: "text", 20_000;
 }

@@ -34,6 +34,8 @@ use pumice_gateway::Controller;
 use pumice_wire::GatewayState;
 
 pub(crate) use floating::MAX_PREFIX_COUNT;
+#[cfg(feature = "fuzzing")]
+pub use floating::run_election_without_link;
 pub(crate) use stall_detector::ProgressSample;
 pub use watchdog::{WATCHDOG_COMMAND, run_watchdog};
 

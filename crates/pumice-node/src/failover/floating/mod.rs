@@ -4,6 +4,8 @@
 
 mod announcements;
 mod arrivals;
+#[cfg(feature = "fuzzing")]
+mod dry_run;
 mod election;
 mod failback;
 mod heartbeat;
@@ -20,6 +22,8 @@ use std::time::Duration;
 use ipnet::IpNet;
 use pumice_io::{LinkPeer, LinkSocket, MulticastMemberships, read_clock};
 
+#[cfg(feature = "fuzzing")]
+pub use dry_run::run_election_without_link;
 pub(crate) use heartbeat::{HeartbeatKeys, MAX_PREFIX_COUNT};
 
 use self::election::{Election, ElectionSettings, LinkFault};
