@@ -98,8 +98,9 @@ impl EvictionExchange {
             peer.received.sequence = peer.received.sequence.max(header.log_end.sequence);
             peer.acknowledged_sequence = last_sequence;
         }
-        (old_received + 1..=peer.received.sequence).contains(&header.page_end)
-            || (old_acknowledged + 1..last_sequence).contains(&peer.acknowledged_sequence)
+        let (received, acknowledged) = (peer.received.sequence, peer.acknowledged_sequence);
+        old_received < header.page_end && header.page_end <= received
+            || old_acknowledged < acknowledged && acknowledged < last_sequence
     }
 
     /// The header and the entries for the peer at `control_address`.
@@ -209,6 +210,16 @@ mod tests {
         assert!(!first.exchange.is_acknowledged(successor.address, 1));
         assert!(first.send_status(&mut successor, usize::MAX) <= 2 * (500 / MAX_PAGE_COUNT + 1));
         assert_eq!(successor.log.get_digest(), first.log.get_digest());
+    }
+
+    #[test]
+    fn header_with_the_highest_sequence_numbers_is_answered_once() {
+        let (first, mut second) = (Side::new(1, 1, 1..5), Side::new(2, 2, 0..0));
+        let (mut header, _) = first.build_page(&second);
+        (header.received.process_id, header.received.sequence) = (2, u64::MAX);
+        header.page_end = u64::MAX;
+        assert!(second.exchange.handle_header(&second.log, &header));
+        assert!(!second.exchange.handle_header(&second.log, &header));
     }
 
     #[test]
