@@ -1,0 +1,36 @@
+# Fuzz targets and planted faults before 0.4.0
+
+## Problem
+
+Neither had run since 0.3.1. A list of the parsers added since then showed that the twelve targets reached only the
+frames that TCP traffic causes, heartbeat extensions, UDP packets and the gateway's file. The cluster targets edit
+frames that their own run has sent, and no run updated a configuration, evicted a process or listed flows.
+
+## Targets
+
+Nine are new, and `wire` now starts from the golden datagram of every frame type. Inputs get valid tags, since a
+fuzzer otherwise stops at the tag. So both findings need a faulty process that has the cluster secret.
+
+| finding | found by | cause |
+|---|---|---|
+| A test process grew to 42 GB | `text`, in its first seeded run | `public.addresses` was expanded address by address when an entry was decoded. Only files and request bodies had the limit of 65,536. |
+| An overflow panic, only with overflow checks | `operations`, under libFuzzer | A peer's eviction sequence number was stored, and 1 was added to it for a range. |
+
+`cluster-config` can reach the first one too, and did not in 120 s: it has to shorten one prefix in 3 kB of JSON.
+A target for one entry found it at once.
+
+Run a new target under `ulimit -v` first. libFuzzer has a memory limit, and `cargo test` has none.
+
+## Planted faults
+
+`plain-reset-while-unsettled` no longer matched, and `key-check-ignored` no longer compiled. Four faults are new.
+
+On a machine with a load of 150, the tests took 207 s without a fault, and each fault needs its own build.
+So this run did not use `mutations/run` for the 23 faults. One copy had them all, each as another body of its
+function behind an environment variable, and each ran against the modules that were likely to catch it.
+
+Existing tests caught 22. `plain-silence-ignored` survived 147 tests of plain flows, including the one that caught it
+in 0.3.1. The whole suite was not run against it. The fault matters only if a peer's bound for a silent backend is unknown,
+and after a crash the wait for the lost peer prevents the reset anyway. A new test ends that wait by an eviction, and catches it.
+
+`plain-payload-guessed` is caught by four tests of lookups in `plain_misses`.
