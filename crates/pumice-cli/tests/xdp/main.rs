@@ -1,5 +1,6 @@
 //! The XDP path in network namespaces. These tests need root and the feature `xdp`.
 
+mod candidates;
 mod faults;
 mod fixture;
 mod hosts;

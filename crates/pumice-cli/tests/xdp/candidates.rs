@@ -1,0 +1,249 @@
+//! The program and a worker ask the same backend first, with zones, weights, thresholds and new backends.
+
+use std::collections::BTreeSet;
+use std::net::UdpSocket;
+use std::time::{Duration, Instant};
+
+use pumice_node::local_cluster::LocalCluster;
+use pumice_testbed::scripted::{ScriptedBackend, encode_datagram};
+use pumice_testbed::wait_until;
+use pumice_wire::codec::Field;
+use pumice_wire::{
+    CandidateClass, Datagram, Frame, HeartbeatAck, LeaseNonce, OFFLOADED_LOOKUP_BIT, SegmentClaim,
+    Threshold, Verdict, ZoneId,
+};
+
+use crate::fixture::{LANE, Options};
+use crate::plain_fixture::{PlainFixture, encode_segment};
+
+/// The gateway is in the first.
+const ZONE_NAMES: [&str; 3] = ["a", "b", "c"];
+/// The weight, the flow count and the threshold of each backend of a zone. Those without flows are new.
+const PROFILES: [(u16, u32, u32); 5] = [
+    (100, 1000, u32::MAX),
+    (300, 3000, u32::MAX),
+    (200, 2000, u32::MAX / 8),
+    (100, 0, u32::MAX),
+    (400, 0, u32::MAX / 2),
+];
+/// A lookup asks no second candidate within this time, unless the first denies.
+const FIRST_QUERY_DURATION: Duration = Duration::from_millis(100);
+const HEARTBEAT_PERIOD: Duration = Duration::from_millis(500);
+const COMPARED_FLOW_COUNT: usize = 40;
+
+struct Backend {
+    script: ScriptedBackend,
+    socket: UdpSocket,
+    class: CandidateClass,
+    weight: u16,
+    flow_count: u32,
+}
+
+/// A query that the backend at `backend_index` has received.
+struct Query {
+    backend_index: usize,
+    client_port: u16,
+    lane: u8,
+    lookup_id: u64,
+}
+
+struct Site {
+    fixture: PlainFixture,
+    backends: Vec<Backend>,
+    heartbeat_time: Instant,
+    client_port: u16,
+}
+
+impl Site {
+    fn start(options: Options) -> Option<Self> {
+        let fixture = PlainFixture::start_with(options, |config| {
+            config.zone = Some(ZONE_NAMES[0].into());
+        })?;
+        let base = &fixture.base;
+        base.send_heartbeat(
+            0,
+            base.send_heartbeat(0, LeaseNonce::default(), false).nonce,
+            true,
+        );
+        let (keys, ip) = (
+            base.cluster.get_keys(),
+            base.sockets[1].local_addr().unwrap().ip(),
+        );
+        let mut backends = Vec::new();
+        for zone in ZONE_NAMES.map(ZoneId::from_name) {
+            for (weight, flow_count, max_draw) in PROFILES {
+                let number = 10 + backends.len() as u16;
+                let mut script = ScriptedBackend::new(keys, LocalCluster::SERVICE_NAME, number, 1);
+                script.threshold =
+                    (base.backend.threshold).map(|own| Threshold { max_draw, ..own });
+                let socket = (base.endpoint_namespace).call(|| UdpSocket::bind((ip, 0)).unwrap());
+                socket.set_nonblocking(true).unwrap();
+                let is_established = flow_count > 0;
+                let class = CandidateClass {
+                    zone,
+                    is_established,
+                };
+                backends.push(Backend {
+                    script,
+                    socket,
+                    class,
+                    weight,
+                    flow_count,
+                });
+            }
+        }
+        Some(Self {
+            fixture,
+            backends,
+            heartbeat_time: Instant::now(),
+            client_port: 1000,
+        })
+    }
+
+    fn send_heartbeat(&self, backend: &Backend, nonce: LeaseNonce) {
+        let mut heartbeat = backend.script.build_heartbeat(nonce, false);
+        heartbeat.zone = backend.class.zone;
+        heartbeat.offers[0].weight = backend.weight;
+        heartbeat.offers[0].flow_count = backend.flow_count;
+        let address = self.fixture.base.cluster.gateways()[0]
+            .config
+            .get_control_address();
+        (backend.socket)
+            .send_to(&backend.script.sign_heartbeat(&heartbeat), address)
+            .unwrap();
+    }
+
+    fn send_datagram(&self, backend: &Backend, datagram: &[u8]) {
+        let address = self.fixture.base.cluster.gateways()[0].config.listen;
+        backend.socket.send_to(datagram, address).unwrap();
+    }
+
+    /// Has a worker give `backend` the grant without which the program would not query it.
+    fn request_grant(&self, backend: &Backend) {
+        let frame = Frame::Plain {
+            token: backend.script.link_token,
+            packet: &encode_segment(self.fixture.create_inbound_tuple(1).reverse(), b""),
+        };
+        let header = backend.script.create_header(LANE);
+        self.send_datagram(backend, &encode_datagram(header, None, &[frame]));
+    }
+
+    /// Renews the leases, and returns the new queries and the number of delivered packets.
+    fn poll_backends(&mut self) -> (Vec<Query>, usize) {
+        std::thread::sleep(Duration::from_micros(200));
+        if Instant::now() >= self.heartbeat_time {
+            self.heartbeat_time = Instant::now() + HEARTBEAT_PERIOD;
+            (self.backends.iter()).for_each(|own| self.send_heartbeat(own, LeaseNonce::default()));
+        }
+        let (mut queries, mut packet_count, mut buffer) = (Vec::new(), 0, [0; 2048]);
+        for (backend_index, backend) in self.backends.iter().enumerate() {
+            while let Ok(length) = backend.socket.recv(&mut buffer) {
+                let datagram = Datagram::parse(&buffer[..length]).unwrap();
+                for frame in datagram.iter_frames().map(Result::unwrap) {
+                    match frame {
+                        Frame::HeartbeatAck { mut body } => {
+                            let ack = HeartbeatAck::read(&mut body).unwrap();
+                            match ack.verdict {
+                                Verdict::Challenge => self.send_heartbeat(backend, ack.nonce),
+                                _ => self.request_grant(backend),
+                            }
+                        }
+                        Frame::PlainQuery { lookup_id, segment } => queries.push(Query {
+                            backend_index,
+                            client_port: segment.tuple.source.port,
+                            lane: datagram.header.lane,
+                            lookup_id,
+                        }),
+                        Frame::Plain { .. } => packet_count += 1,
+                        _ => {}
+                    }
+                }
+            }
+        }
+        (queries, packet_count)
+    }
+
+    /// Sends two segments of a new flow, which any backend of `holder_class` claims. Returns the indexes of the backends
+    /// that the program and the worker have asked first, unless the program had no permit or this thread was late.
+    fn recover_flow(&mut self, holder_class: CandidateClass) -> Option<[usize; 2]> {
+        self.client_port += 1;
+        let (tuple, start) = (
+            self.fixture.create_inbound_tuple(self.client_port),
+            Instant::now(),
+        );
+        // The program cannot park the longer one.
+        for length in [2, 1000] {
+            self.fixture
+                .send_from_peer(&encode_segment(tuple, &vec![7; length]));
+        }
+        let mut queries = Vec::new();
+        while queries.len() < 2 && start.elapsed() < FIRST_QUERY_DURATION {
+            queries.extend(self.poll_backends().0);
+            queries.retain(|query| query.client_port == self.client_port);
+        }
+        let find_index = |bit| {
+            let query = (queries.iter()).find(|own| own.lookup_id & OFFLOADED_LOOKUP_BIT == bit)?;
+            (start.elapsed() < FIRST_QUERY_DURATION).then_some(query.backend_index)
+        };
+        let indexes = find_index(OFFLOADED_LOOKUP_BIT).zip(find_index(0));
+        let mut delivered_count = 0;
+        while delivered_count < 2 && start.elapsed() < HEARTBEAT_PERIOD {
+            for Query {
+                backend_index,
+                lane,
+                lookup_id,
+                ..
+            } in queries
+            {
+                let backend = &self.backends[backend_index];
+                let claim = match backend.class == holder_class {
+                    true => SegmentClaim::Held,
+                    false => SegmentClaim::Denied,
+                };
+                let answer = Frame::PlainAnswer { lookup_id, claim };
+                self.send_datagram(backend, &backend.script.encode_signed(lane, answer));
+            }
+            let packet_count;
+            (queries, packet_count) = self.poll_backends();
+            delivered_count += packet_count;
+        }
+        indexes.map(Into::into)
+    }
+}
+
+#[test]
+fn program_asks_the_workers_first_candidate_as_the_holders_class_changes() {
+    for is_inner_ipv6 in [false, true] {
+        let Some(mut site) = Site::start(Options {
+            is_inner_ipv6,
+            ..Options::default()
+        }) else {
+            return;
+        };
+        // The own zone, another one, and then its new backends, whose class has all backends of the zone.
+        for (first_index, is_established, expected_count) in
+            [(0, true, 3), (5, true, 3), (5, false, 5)]
+        {
+            let holder_class = CandidateClass {
+                is_established,
+                ..site.backends[first_index].class
+            };
+            let (expected_indexes, mut indexes) =
+                (first_index..first_index + expected_count, Vec::new());
+            // The class follows the claims, and the program's table follows the heartbeats within 200 ms.
+            wait_until("both ask the same backends of the expected class", || {
+                match site.recover_flow(holder_class) {
+                    Some([index, workers_index])
+                        if index == workers_index && expected_indexes.contains(&index) =>
+                    {
+                        indexes.push(index)
+                    }
+                    Some(_) => indexes.clear(),
+                    None => {}
+                }
+                indexes.len() >= COMPARED_FLOW_COUNT
+                    && BTreeSet::from_iter(&indexes).len() == expected_count
+            });
+        }
+    }
+}
