@@ -37,8 +37,8 @@ use pumice_memory::prefetch::visit_sessions;
 use pumice_wire::{DEFAULT_PATH_MTU, DatagramFlags, Instant, Outbox, get_datagram_limit};
 
 pub use self::inspection::Prediction;
-use self::offload::AdmittedMisses;
-pub use self::offload::{QueriedMiss, RecoveredSession, RecoveryOrigin, ScheduledQuery};
+use self::offload::MissCopies;
+pub use self::offload::{QueriedMiss, RecoveredSession};
 use self::plain_forwarding::PlainState;
 pub use self::plain_offload::OffloadedQuery;
 use self::scheduling::Request;
@@ -106,7 +106,7 @@ struct WorkerState {
     admission: AdmissionController,
     recoveries: RecoveryTable,
     /// `None` without a forwarder outside the worker.
-    admitted_misses: Option<AdmittedMisses>,
+    miss_copies: Option<MissCopies>,
     plain: PlainState,
     datagrams: datagram_inbound::DatagramState,
     waiting: waiting::WaitingSegments,
@@ -164,7 +164,7 @@ impl Worker {
                 config.get_worker_share(config.max_held_bytes),
                 seed,
             ),
-            admitted_misses: None,
+            miss_copies: None,
             plain: PlainState::new(
                 holders,
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
@@ -265,7 +265,7 @@ impl Worker {
     /// Ends a turn: adds the queued queries and SYNs that now fit their windows. The caller
     /// finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
-        self.flush_with_forwarder(now, |_, _, _| false)
+        self.flush_with_copies(now, |_, _| {})
     }
 
     /// The datagrams that [`GatewayConfig::wakes_from_peer_address`] allows. The caller takes them in every turn.

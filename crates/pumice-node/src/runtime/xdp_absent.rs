@@ -97,13 +97,7 @@ impl ProgramRecoveries {
         match *self {}
     }
 
-    pub(super) fn park_miss(
-        &mut self,
-        _: &mut Worker,
-        _: Instant,
-        _: QueriedMiss,
-        _: &[u8],
-    ) -> bool {
+    pub(super) fn park_copy(&mut self, _: Instant, _: QueriedMiss, _: &[u8]) {
         match *self {}
     }
 }
