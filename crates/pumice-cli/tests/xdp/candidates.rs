@@ -5,12 +5,12 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use pumice_node::local_cluster::LocalCluster;
-use pumice_testbed::scripted::{ScriptedBackend, encode_datagram};
+use pumice_testbed::scripted::{ScriptedBackend, create_segment_header, encode_datagram};
 use pumice_testbed::wait_until;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    CandidateClass, Datagram, Frame, HeartbeatAck, LeaseNonce, OFFLOADED_LOOKUP_BIT, SegmentClaim,
-    Threshold, Verdict, ZoneId,
+    CandidateClass, Datagram, Frame, HeartbeatAck, LeaseNonce, OFFLOADED_LOOKUP_BIT, PacketBuilder,
+    SegmentClaim, TcpFlags, Threshold, Verdict, ZoneId,
 };
 
 use crate::fixture::{LANE, Options};
@@ -171,11 +171,15 @@ impl Site {
             self.fixture.create_inbound_tuple(self.client_port),
             Instant::now(),
         );
-        // The program cannot park the longer one.
-        for length in [2, 1000] {
-            self.fixture
-                .send_from_peer(&encode_segment(tuple, &vec![7; length]));
-        }
+        self.fixture
+            .send_from_peer(&encode_segment(tuple, b"short"));
+        // The program cannot park this one. With the first one's numbers, it could join that one's lookup.
+        let header = create_segment_header(TcpFlags::ACK, 1);
+        let long_segment = PacketBuilder {
+            payload: [&[7; 1000], &[]],
+            ..PacketBuilder::for_plain_header(tuple, &header)
+        };
+        self.fixture.send_from_peer(&long_segment.to_vec());
         let mut queries = Vec::new();
         while queries.len() < 2 && start.elapsed() < FIRST_QUERY_DURATION {
             queries.extend(self.poll_backends().0);
