@@ -104,3 +104,5 @@ The gateway is the cause, and the cost of single queries is not: the program ask
 
 **A first fix failed.** It combined the suspension above with outside rings of 16 MiB, and took 3,112, 3,258 and 2,555 ms, alternating with 1,888, 1,870 and 2,132 without XDP.
 The program still sent 54,000 to 70,000 queries, so a worker notices the bundles too late. And without the lower work units the larger ring became the queue, in which no repeat is dropped: 52,000 to 84,000 were, against 410,000.
+
+[A later entry](storm-regressions.md) has the fix, and shows that the program's queries were not the cause.
