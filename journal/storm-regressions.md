@@ -50,7 +50,7 @@ In `storm-one-core-overloaded --xdp` the core is saturated, so the stall is the 
 
 The worker's profile is flat. It copies a packet into the queue, out of it, into a recovery and into the program's table, and it builds, times and removes a recovery for a packet that the program forwards.
 
-@MOVE@ gives the packet to the program's table with only a slot in the scheduler. A recovery starts, as if it had sent the query, only when the program returns the packet: for another frame of its session, or after 100 ms. Started misses also take 1/32 of their work units, and every outside ring has 16 MiB.
+`0b7dfbf0` gives the packet to the program's table with only a slot in the scheduler. A recovery starts, as if it had sent the query, only when the program returns the packet: for another frame of its session, or after 100 ms. Started misses also take 1/32 of their work units, and every outside ring has 16 MiB.
 
 Four labs at once, on a VM whose host withheld 512 s of CPU time, separated the parts. A column is a round, and the last four rows ran 40 s after the first four.
 
@@ -70,7 +70,7 @@ The second-last variant first took 868 ms with a ring of 32 MiB, and then 1,393 
 Three alternating runs on a quiet VM gave 758, 848 and 786 ms for 0.3.1, 1,409, 1,376 and 1,278 before the change, and **1,073, 1,073 and 1,335** with it. So it wins back half at the median.
 In 60,000 seeds with the model of the program, the same two failed with and without it. Another family ran for 80 s with it, and at least five seeds failed; the two versions share only its first 60,000, of which one failed with it and two without.
 
-**@REVERT@ removes it again.** In one run each, beside a build without it:
+**`426d5c36` removes it again.** In one run each, beside a build without it:
 
 | | flows that missed P4 | stall p99.9; max | datagrams lost at the gateways' ports |
 |---|---|---|---|
