@@ -141,3 +141,8 @@ It now also accepts the logged isolation. No assertion changed. A further wait u
 `overdue_handshake_releases_a_server_that_does_not_respond_to_a_later_connection` failed once in three CI runs, and in none of 150 runs alone. It stops `serve` so that no SYN-ACK can arrive while a client sends its SYN.
 But `kill` only wakes one thread, and the others run until that one has a core. The handshake can then complete, and the test waits for a reset that is not due. That cause is inferred from the code.
 `Process::send_signal` now returns from a SIGSTOP only when every thread has stopped, which holds for every test that pauses a process.
+
+## Another test's health check
+
+`test_of_an_unhealthy_servers_listener_has_a_proxy_header` failed once at a load average of 150. Its server accepted an empty connection with an orderly close, although its own `serve` had not yet logged a failed check and sends a header on every connection.
+That is what a TCP health check looks like. Several tests close a listener while their `serve` keeps checking its port, which the kernel can then give to another test. That cause is inferred. Each test server now has a loopback address of its own.

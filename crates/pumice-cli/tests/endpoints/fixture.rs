@@ -1,9 +1,10 @@
 //! A local cluster with proxies and library endpoints.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use pumice::EndpointConfig;
 use pumice_node::admin::{AdminClient, ClusterStatus};
@@ -132,8 +133,15 @@ pub struct Server {
 }
 
 impl Server {
+    /// Uses an IP address of its own, since another test's proxy may still connect to a port that is free again.
     pub fn bind() -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        static SERVER_COUNT: AtomicU16 = AtomicU16::new(1);
+        let [high_byte, low_byte] = SERVER_COUNT.fetch_add(1, Ordering::Relaxed).to_be_bytes();
+        Self::bind_at(Ipv4Addr::new(127, 2, high_byte, low_byte))
+    }
+
+    pub fn bind_at(ip: Ipv4Addr) -> Self {
+        let listener = TcpListener::bind((ip, 0)).unwrap();
         listener.set_nonblocking(true).unwrap();
         let address = listener.local_addr().unwrap();
         Self { listener, address }

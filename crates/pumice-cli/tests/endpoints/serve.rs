@@ -73,7 +73,7 @@ fn tcp_check_of_a_proxy_protocol_server_sends_a_local_header() {
 
 #[test]
 fn check_of_the_same_port_under_another_name_sends_a_local_header() {
-    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let (mut fixture, server) = (Fixture::start(1), Server::bind_at([127, 0, 0, 1].into()));
     let port = server.address.port();
     let options = format!("--proxy-protocol --health-check tcp --health-address localhost:{port}");
     let _serve = fixture.spawn_serve(server.address, &options);
