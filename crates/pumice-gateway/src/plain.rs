@@ -13,7 +13,7 @@ mod program_table;
 mod zone_order;
 
 pub(crate) use accepted_draws::{AcceptedDraws, DrawBound, ServiceDraws};
-pub(crate) use deep_searches::BEST_CANDIDATE_COUNT;
+pub(crate) use deep_searches::count_best_candidates;
 pub use egress::{
     BlockAllocation, BlockRange, BlockSize, BlockUse, Destination, EgressError, EgressRule,
     EgressStatus, PortBlock,

@@ -10,7 +10,7 @@ use crate::load_meter::Load;
 /// A lookup asks this many candidates without a slot: the best two of each of three zones, and one more.
 const SHALLOW_CANDIDATE_COUNT: u8 = 7;
 /// The same at a saturated worker: the best of each zone.
-pub(crate) const BEST_CANDIDATE_COUNT: u8 = 3;
+const BEST_CANDIDATE_COUNT: u8 = 3;
 /// These have about 2,000 queries outstanding, which a slow worker handles within the scheduler's target delay.
 const MAX_ACTIVE_COUNT: usize = 128;
 /// The same while other work waits for the worker. The answers to deep searches would take all of its time, and
@@ -18,6 +18,19 @@ const MAX_ACTIVE_COUNT: usize = 128;
 const MAX_BUSY_ACTIVE_COUNT: usize = 4;
 /// A slot is free again after 200 ms at most, so an idle worker serves this many within a lookup's 3 s.
 const MAX_QUEUED_COUNT: usize = 1024;
+
+/// The number of candidates that a lookup asks under any load: [`BEST_CANDIDATE_COUNT`] established backends, and
+/// the others that precede them. `are_established` has the best candidate first.
+pub(crate) fn count_best_candidates(are_established: impl Iterator<Item = bool>) -> usize {
+    let mut established_count = 0;
+    (are_established.take(SHALLOW_CANDIDATE_COUNT.into()))
+        .take_while(|&is_established| {
+            let is_best = established_count < BEST_CANDIDATE_COUNT;
+            established_count += u8::from(is_established);
+            is_best
+        })
+        .count()
+}
 
 /// Where a lookup stands with [`DeepSearches`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

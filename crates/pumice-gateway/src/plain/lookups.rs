@@ -18,7 +18,7 @@ use pumice_wire::{
 };
 use slab::Slab;
 
-use super::deep_searches::{BEST_CANDIDATE_COUNT, DeepSearches, Depth};
+use super::deep_searches::{DeepSearches, Depth};
 use crate::DropReason;
 use crate::directory::Endpoint;
 use crate::load_meter::Load;
@@ -151,7 +151,7 @@ pub(crate) struct Lookup {
     pub silent_id: Option<EndpointId>,
     /// The result of [`add_denier`] for the candidates that have answered in this round.
     pub denier_digest: u64,
-    /// How many of `remaining_ids` are among the [`BEST_CANDIDATE_COUNT`] best.
+    /// How many of `remaining_ids` are among [the best](super::count_best_candidates).
     pub remaining_best_count: u8,
     /// Whether `denier_digest` is still that of a round whose pending candidates have lost their lease.
     pub is_resumed: bool,
@@ -258,9 +258,9 @@ impl Lookup {
         now - self.visited_at >= MAX_SEGMENT_AGE
     }
 
-    /// Starts a round with `candidate_ids`, the most likely holder last.
-    pub fn set_candidates(&mut self, mut candidate_ids: Vec<EndpointId>) {
-        let best_ids = candidate_ids.iter().rev().take(BEST_CANDIDATE_COUNT.into());
+    /// Starts a round with `candidate_ids`, the most likely holder last. No load postpones the last `best_count`.
+    pub fn set_candidates(&mut self, mut candidate_ids: Vec<EndpointId>, best_count: usize) {
+        let best_ids = candidate_ids.iter().rev().take(best_count);
         self.remaining_best_count = best_ids.filter(|&&id| Some(id) != self.first_id).count() as u8;
         candidate_ids.retain(|&id| Some(id) != self.first_id);
         self.remaining_ids = Some(candidate_ids);

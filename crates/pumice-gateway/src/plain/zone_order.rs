@@ -5,10 +5,13 @@ use smallvec::SmallVec;
 
 /// Reorders `ids`, which have the best candidate last, so that they end with the best of each zone, and very last
 /// that of `own_zone`. Whichever zone's gateway has placed the flow has picked the best of its own zone.
+///
+/// A backend that is not established may be newer than the flow, so it shares its rank with the next one of its zone.
 pub(crate) fn interleave_zones(
     ids: &mut [EndpointId],
     own_zone: ZoneId,
     get_zone: impl Fn(EndpointId) -> ZoneId,
+    is_established: impl Fn(EndpointId) -> bool,
 ) {
     if own_zone == ZoneId::NONE {
         return;
@@ -20,8 +23,9 @@ pub(crate) fn interleave_zones(
             counts.push((zone, 0));
             counts.len() - 1
         });
-        counts[index].1 += 1;
-        (counts[index].1, zone != own_zone, id)
+        let rank = counts[index].1;
+        counts[index].1 += u32::from(is_established(id));
+        (rank, zone != own_zone, id)
     }));
     ranked.sort_by_key(|&(rank, is_remote, _)| (rank, is_remote));
     (ids.iter_mut().rev().zip(ranked)).for_each(|(slot, (.., id))| *slot = id);
@@ -33,12 +37,14 @@ mod tests {
 
     #[test]
     fn best_of_each_zone_precedes_every_second_best() {
-        let reorder = |own_zone| {
+        let reorder = |own_zone, new_id| {
             let mut ids = [32, 22, 31, 13, 12, 11, 21].map(EndpointId);
-            interleave_zones(&mut ids, ZoneId(own_zone), |id| ZoneId(id.0 / 10));
+            let get_zone = |id: EndpointId| ZoneId(id.0 / 10);
+            interleave_zones(&mut ids, ZoneId(own_zone), get_zone, |id| id.0 != new_id);
             ids.map(|id| id.0)
         };
-        assert_eq!(reorder(1), [13, 32, 22, 12, 31, 21, 11]);
-        assert_eq!(reorder(0), [32, 22, 31, 13, 12, 11, 21]);
+        assert_eq!(reorder(1, 0), [13, 32, 22, 12, 31, 21, 11]);
+        assert_eq!(reorder(1, 21), [13, 32, 12, 22, 31, 21, 11]);
+        assert_eq!(reorder(0, 0), [32, 22, 31, 13, 12, 11, 21]);
     }
 }

@@ -17,7 +17,8 @@ use crate::balancer::Balancer;
 use crate::directory::Endpoint;
 use crate::load_meter::Load;
 use crate::plain::{
-    Arrival, BEST_CANDIDATE_COUNT, Evidence, Lookup, Pass, Step, classify_backend, interleave_zones,
+    Arrival, Evidence, Lookup, Pass, Step, classify_backend, count_best_candidates,
+    interleave_zones,
 };
 use crate::scheduler::{Class, Entry};
 use crate::snapshot::{BalancerKey, Snapshot};
@@ -480,7 +481,8 @@ impl<'a> Turn<'a> {
             let mut candidate_ids = self.list_candidates(&segment.tuple, former_holder_id);
             let lookups = &self.state.plain.lookups;
             // A late one stays among the best, or a busy worker would never ask it and learn that it has recovered.
-            let best_index = (candidate_ids.len()).saturating_sub(BEST_CANDIDATE_COUNT.into());
+            let best_index =
+                candidate_ids.len() - self.count_best_ids(&segment.tuple, &candidate_ids);
             candidate_ids[..best_index].sort_by_key(|&id| !lookups.is_late(id));
             if pass == Pass::Prompt {
                 candidate_ids.retain(|&id| Some(id) != returner_id && !lookups.is_late(id));
@@ -572,9 +574,10 @@ impl<'a> Turn<'a> {
         // A backend may have both the current and a retired service of the address.
         ids.dedup();
         let (directory, own_zone) = (&self.snapshot.directory, self.state.config.zone);
-        interleave_zones(&mut ids, own_zone, |id| {
-            directory.get(id).map_or(own_zone, |own| own.zone)
-        });
+        let get_zone = |id| directory.get(id).map_or(own_zone, |own| own.zone);
+        let balancer = self.find_balancer(tuple);
+        let is_established = |id| balancer.is_none_or(|own| own.is_established(id));
+        interleave_zones(&mut ids, own_zone, get_zone, is_established);
         // A new flow's backend may not have reported its threshold yet.
         let placed = self
             .place_plain_flow(tuple, None)
@@ -586,6 +589,13 @@ impl<'a> Turn<'a> {
             }
         }
         ids
+    }
+
+    /// Applies [`count_best_candidates`] to `ids`, which have the most likely holder of `tuple` last.
+    pub(super) fn count_best_ids(&self, tuple: &Tuple, ids: &[EndpointId]) -> usize {
+        let balancer = self.find_balancer(tuple);
+        let is_established = |&id| balancer.is_none_or(|own| own.is_established(id));
+        count_best_candidates(ids.iter().rev().map(is_established))
     }
 
     fn evaluate_evidence(&mut self, id: u64) -> Evidence {

@@ -215,6 +215,7 @@ impl Turn<'_> {
         let is_denied = is_waiting || former_digest == Some(digest);
         let silent_id =
             is_denied.then(|| self.find_silent_candidate(&segment.tuple, &candidate_ids));
+        let best_count = self.count_best_ids(&segment.tuple, &candidate_ids);
         let content = (
             segment.tuple,
             segment.sequence,
@@ -234,7 +235,7 @@ impl Turn<'_> {
                 lookup.is_waiting = is_waiting;
                 candidate_ids.clear();
             }
-            lookup.set_candidates(candidate_ids);
+            lookup.set_candidates(candidate_ids, best_count);
         }
         true
     }
@@ -337,7 +338,8 @@ impl Turn<'_> {
         } else if self.state.plain.lookups.can_search_deeply(self.get_load()) {
             let mut lookup = Lookup::for_confirmation(self.now, segment, &bytes, time);
             lookup.former_holder_id = entry.former_holder_id;
-            lookup.set_candidates(candidate_ids);
+            // A confirmation needs a slot for every query.
+            lookup.set_candidates(candidate_ids, 0);
             self.start_confirmation(lookup);
         } else {
             return Visit::Keep;

@@ -479,6 +479,22 @@ fn live_flows_keep_p4_at_a_gateway_that_lost_flows_saturate() {
 }
 
 #[test]
+fn live_flows_that_a_new_backend_outranks_keep_p4_among_lost_flows() {
+    assert_live_flows_pass_lost_ones(50, 2000, 30 * SECOND, |site| {
+        site.cluster.agent_config.zone = get_zone_id(1);
+        for id in 2000..2002 {
+            site.cluster.add_backend(id);
+        }
+        site.cluster.run_for(2 * SECOND);
+        // These raise the new backends' thresholds, which makes them candidates for older flows.
+        for _ in 0..600 {
+            site.cluster.run_for(100);
+            (site.cluster).start_connect(site.zones[1].peer, 0, SERVICE);
+        }
+    });
+}
+
+#[test]
 #[should_panic(expected = "a live flow has waited for 2 s")]
 fn known_issue_live_flow_of_an_unlikely_backend_keeps_p4_among_lost_flows() {
     assert_live_flows_pass_lost_ones(50, 2000, 30 * SECOND, |site| {
