@@ -10,10 +10,10 @@ The agent's failover was to end with fewer rules than at `3f6236b` (0.3.1). [The
 
 | | 0.3.1 | before this change | after |
 |---|---|---|---|
-| branch conditions | 394 | 374 | 367 |
-| the same, with `agent/migration.rs` and `plain/failover_scan.rs` | 432 | 423 | 416 |
-| lines without comments | 1,943 | 1,894 | 1,872 |
-| the same, with those two files | 2,161 | 2,237 | 2,215 |
+| branch conditions | 394 | 374 | 371 |
+| the same, with `agent/migration.rs` and `plain/failover_scan.rs` | 432 | 423 | 420 |
+| lines without comments | 1,943 | 1,894 | 1,881 |
+| the same, with those two files | 2,161 | 2,237 | 2,224 |
 
 A **rule** is a condition that changes when or where the agent sends a segment or a probe, and that can be disabled alone. Only the differences between the versions were listed, by reading their diff, so the granularity is a judgement. It is finer than that of the first count, and leaves out the gateway.
 
@@ -24,10 +24,10 @@ A **rule** is a condition that changes when or where the agent sends a segment o
 | slow paths | a redundant ACK needs SACK (1) | a longer wait after `Queued`; twice `user_timeout`; without SACK, the next resend has the payload; at once after a loss probe; repeated ACKs count as a gap (5) |
 | the choice of a gateway | | the host's zone first; for the first move too; a duplicate counts toward a probe; no anycast probe beside a first SYN (4) |
 | NATs and plain peers | | the proof in a resend; a flow with lost ACKs answers a challenge; the deadline of first bytes; zero windows are probed after a failover (4) |
-| this change | [seven](#deleted) | |
-| total | 25 | 19 |
+| this change | [three](#deleted) | |
+| total | 21 | 19 |
 
-So the agent has six rules fewer than 0.3.1, where it had one more. That is a small share of over a hundred.
+So the agent has two rules fewer than 0.3.1, where it had one more. That is a small share of over a hundred.
 
 ## Method
 
@@ -40,6 +40,8 @@ One build had a switch for each of 89 rules, read from the environment, and reco
 A passing suite does not show that a rule is redundant: many were added for one seed in 100,000, or for Linux's TCP, which the simulator does not run. So a rule was deleted only if another one also does its job.
 
 ## Deleted
+
+Seven rules went at first. **The last four of this table are back:** after two changes of the gateway, the storm that outlasts every lease stalled a flow for 95.5 s without them, against a limit of 90. Which of the four it needs was not traced. The budget's longer pause had been added for that test.
 
 | rule | what does its job |
 |---|---|
@@ -60,9 +62,7 @@ A passing suite does not show that a rule is redundant: many were added for one 
 | their longest stall | 1 | 1.00 (0.41 to 1.32) |
 | their packets a flow | 1 | 1.00 (0.93 to 1.09) |
 
-The seeds and storms ran with the switches, and the suite with the code deleted. The failing seed is 2000934004609 in both: a reset 1.2 s after P5's deadline, which was not traced.
-
-Two unit tests lost the case of a deleted rule: the search's start behind a queue, and the longer pause of the budget.
+These checks ran without all seven, and only the suite was repeated for the three. The seeds and storms ran with the switches, and the suite with the code deleted. The failing seed is 2000934004609 in both: a reset 1.2 s after P5's deadline, which was not traced.
 
 ## Kept, because a test fails
 
@@ -90,7 +90,7 @@ Two unit tests lost the case of a deleted rule: the search's start behind a queu
 | TCP may retransmit after a recent gap; a plain flow waits longer; waiting only for a prompt TCP | The same, and the first two are for Linux's TCP. |
 | the longer timeout after a handshake; expediting only after a gateway was heard; a first resend through a heard gateway; a list refresh after a late answer; the second round-trip sample; more time after a migration; a list search when only unready gateways deliver | Each changes the schedule of a seed that pins a known issue or an exact failure, so that its test no longer shows it. None fixes that issue. |
 | a probe of the sender of `Unreachable`; a short hold is no storm; repeating a lost reply; a quick fall of the estimate; three rules about gaps and long answers on a slow path; three about `Redirect`; following for good after a silence; following a first duplicate; an ACK leaves a failed gateway; a heartbeat after `Unreachable`; a SYN's slower backoff | No other rule does their job. No test protects them. |
-| a deferred flow's answer adds no token | Without it and the two deleted rules of the budget, overloaded backends stall a flow for 22 s, against a limit of 20. Any two of the three pass. |
+| a deferred flow's answer adds no token | Without it and the two restored rules of the budget, overloaded backends stall a flow for 22 s, against a limit of 20. Any two of the three pass. |
 
 ## Wrong guesses
 

@@ -64,7 +64,7 @@ A rule here is a condition that changes when or where a segment or a notice is s
 | [a long queue](bugs/lost-segment-needs-two-passes-through-a-queue.md) | | the longer timeout, the age of a delivery, repeated ACKs as a gap (3) |
 | total | 13 | 13 |
 
-So the count has not fallen. The storms alone delete 13 and add 9, and the two fixes of timeouts add the rest. The deleted rules were the larger ones, with their own state and timers. [A later ablation](failover-rules.md) deleted seven more.
+So the count has not fallen. The storms alone delete 13 and add 9, and the two fixes of timeouts add the rest. The deleted rules were the larger ones, with their own state and timers. [A later ablation](failover-rules.md) deleted three more.
 
 ## Seeds
 

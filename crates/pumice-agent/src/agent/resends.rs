@@ -154,6 +154,7 @@ impl Agent {
             wait_start: flow.resend_timer.wait_start,
             heard_time: host.gateways.heard_time,
             horizon: host.get_horizon(),
+            queue_delay: host.queue_delay,
             is_host_new: host.connect_limiter.is_first_handshake_pending(),
             user_timeout: self.config.user_timeout,
         };

@@ -166,9 +166,12 @@ impl Agent {
             let (host_index, timer) = (flow.host_index, &flow.resend_timer);
             let (was_late, duration) = (timer.timeout_count > 0, arrival.now - timer.wait_start);
             if host_index == LOCAL_HOST {
-                match was_late {
-                    true => (self.resend_budget)
-                        .handle_late_answer(arrival.now, timer.reason == WaitReason::Budget),
+                match was_late || duration > timer.get_base_timeout() + MIN_RESEND_INTERVAL {
+                    true => (self.resend_budget).handle_late_answer(
+                        arrival.now,
+                        duration,
+                        timer.reason == WaitReason::Budget,
+                    ),
                     false => self.resend_budget.handle_timely_answer(),
                 }
             }

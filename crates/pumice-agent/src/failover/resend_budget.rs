@@ -13,6 +13,8 @@ const MAX_UNPACED_FLOW_COUNT: usize = 64;
 const LATE_WEIGHT: u8 = 4;
 /// This many timely answers end the budget after any number of late ones.
 const MAX_LATE_BALANCE: u8 = 64;
+/// A late answer applies the budget for its duration divided by this, since a longer queue has longer pauses.
+const PAUSE_DIVISOR: u32 = 8;
 
 /// Silence is no evidence of a queue, since the peer may have vanished. So the budget applies only from a late
 /// answer or a gateway's `Queued` until those pause or timely answers outweigh them. Meanwhile a resend takes a
@@ -50,9 +52,9 @@ impl<T> ResendBudget<T> {
         }
     }
 
-    /// Records an answer that has followed a timeout. A flow that `was_deferred` needed no further resend.
-    pub fn handle_late_answer(&mut self, now: Instant, was_deferred: bool) {
-        self.handle_queue(now, MIN_RESEND_INTERVAL);
+    /// Records a late answer that took `duration`. A flow that `was_deferred` needed no further resend.
+    pub fn handle_late_answer(&mut self, now: Instant, duration: Duration, was_deferred: bool) {
+        self.handle_queue(now, duration / PAUSE_DIVISOR);
         self.token_count = (self.token_count).saturating_add(2 * u32::from(!was_deferred));
     }
 
@@ -108,7 +110,7 @@ mod tests {
     /// A budget in which an answer at 1,000 ms has let flows 0 and 1 resend, and 2 to 9 wait.
     fn create_spent_budget() -> ResendBudget<u32> {
         let (mut budget, now) = (ResendBudget::new(), to_instant(1000));
-        budget.handle_late_answer(now, false);
+        budget.handle_late_answer(now, SECOND, false);
         let spent_flows = (0..10).filter(|&flow| budget.try_spend(now, flow, 100));
         assert_eq!(Vec::from_iter(spent_flows), [0, 1]);
         budget
@@ -131,7 +133,7 @@ mod tests {
         let mut budget = create_spent_budget();
         assert!(budget.try_spend(to_instant(1000), 10, 64));
         for (was_deferred, expected) in [(true, vec![]), (false, vec![3, 5])] {
-            budget.handle_late_answer(to_instant(1100), was_deferred);
+            budget.handle_late_answer(to_instant(1100), SECOND, was_deferred);
             assert_eq!(resume_odd_flows(&mut budget, 1100), expected);
         }
     }
@@ -140,9 +142,9 @@ mod tests {
     fn pause_in_late_answers_resumes_all_flows() {
         let mut budget = create_spent_budget();
         assert_eq!(budget.get_deadline(), Some(to_instant(1250)));
-        budget.handle_late_answer(to_instant(1100), true);
-        assert_eq!(resume_odd_flows(&mut budget, 1349), []);
-        assert_eq!(resume_odd_flows(&mut budget, 1350), [3, 5, 7, 9]);
+        budget.handle_late_answer(to_instant(1100), 8 * SECOND, true);
+        assert_eq!(resume_odd_flows(&mut budget, 2099), []);
+        assert_eq!(resume_odd_flows(&mut budget, 2100), [3, 5, 7, 9]);
         assert_eq!(budget.get_deadline(), None);
     }
 

@@ -461,14 +461,14 @@ impl ResendTimer {
     }
 
     /// Restarts the backoff at the first `Unreachable`, and at each from a gateway that `is_starting` and so
-    /// serves the flow a moment later. Returns whether this is the first.
+    /// serves the flow a moment later. Returns whether this is the first, or the first since `Queued`.
     pub fn handle_unreachable(&mut self, now: Instant, is_starting: bool) -> bool {
-        let is_first = self.contact_millis == 0;
+        let (is_first, was_queued) = (self.contact_millis == 0, self.reason == WaitReason::Queued);
         if is_first || is_starting {
             self.contact_millis = self.get_age_millis(now).max(1);
             self.set_deadline(self.get_deadline().min(now + MIN_RESEND_INTERVAL));
         }
-        is_first
+        is_first || was_queued
     }
 
     /// Whether the flow may follow a `Redirect`. Two gateways with stale reports could send it back and

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
-use super::MIN_RESEND_INTERVAL;
 use super::resend_timer::MAX_EARLY_SILENCE;
+use super::{MIN_RESEND_INTERVAL, QueueDelay};
 
 /// The probes that a host may send while its silence can still be a storm. With a third of the gateways
 /// dead, they and the moves before them all fail for fewer than one flow in 100 million.
@@ -22,6 +22,7 @@ pub(crate) struct Silence {
     /// When the host last heard a ready gateway.
     pub heard_time: Instant,
     pub horizon: Duration,
+    pub queue_delay: QueueDelay,
     /// Whether the host's first handshake is pending.
     pub is_host_new: bool,
     pub user_timeout: Duration,
@@ -56,7 +57,9 @@ impl Search {
         let min_silence = match start - silence.wait_start {
             // An overloaded cluster sheds new hosts' SYNs cheaply, and their probes would add load.
             _ if silence.is_host_new => silence.user_timeout / 2,
-            Duration::ZERO => horizon.min(MAX_EARLY_SILENCE),
+            Duration::ZERO => {
+                (horizon.min(MAX_EARLY_SILENCE)).max(silence.queue_delay.get_horizon())
+            }
             // A gateway was heard during the wait, so overload is more likely than a failure.
             age => horizon.max(age),
         };
@@ -170,6 +173,7 @@ mod tests {
             wait_start: Instant::ZERO,
             heard_time: Instant::ZERO,
             horizon: Duration::from_millis(horizon_millis),
+            queue_delay: QueueDelay::default(),
             is_host_new: false,
             user_timeout: Duration::from_secs(120),
         }
@@ -186,11 +190,14 @@ mod tests {
 
     #[test]
     fn search_starts_within_a_second_unless_overload_explains_the_silence() {
-        let mut silences = [250, 8000, 8000, 8000].map(create_silence);
-        silences[2].heard_time = to_instant(300);
-        silences[3].is_host_new = true;
+        let mut silences = [250, 8000, 8000, 8000, 8000].map(create_silence);
+        silences[2]
+            .queue_delay
+            .handle_probe_reply(Duration::from_secs(1));
+        silences[3].heard_time = to_instant(300);
+        silences[4].is_host_new = true;
         let times = silences.map(|silence| iter_start_millis(silence).next().unwrap());
-        assert_eq!(times, [250, 1000, 8300, 40_000]);
+        assert_eq!(times, [250, 1000, 4000, 8300, 40_000]);
     }
 
     #[test]
