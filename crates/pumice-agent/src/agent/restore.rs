@@ -57,6 +57,8 @@ pub struct SavedFlow<'a> {
     pub is_opener: bool,
     /// The sequence number of that SYN.
     pub flow_key: u32,
+    /// The shift count in this end's SYN or SYN-ACK, or 0.
+    pub window_scale: u8,
     /// How far the handshake had come.
     pub phase: SavedPhase<'a>,
     /// The backup, which may be damaged.
@@ -235,6 +237,7 @@ impl Agent {
             return;
         };
         let mut flow = PlainFlow::new(record);
+        flow.restore_window_scale(saved.window_scale);
         // The client of a half-open flow may have connected to another backend on the same tuple, so
         // the flow claims only the acknowledgment of `syn_ack`.
         if let SavedPhase::Accepting(syn_ack) = saved.phase {

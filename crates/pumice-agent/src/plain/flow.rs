@@ -205,6 +205,12 @@ impl PlainFlow {
         (self.record.splice).map_or(0, |splice| splice.sequence_offset)
     }
 
+    /// Restores the shift count of this end's windows from `local_scale`, the transport's.
+    pub fn restore_window_scale(&mut self, local_scale: u8) {
+        let cookie_scale = (self.record.splice).and_then(|splice| splice.window_scale);
+        self.window.window_scale = cookie_scale.map_or(local_scale, |_| COOKIE_WINDOW_SCALE);
+    }
+
     /// Restores the sequence window from numbers of the transport.
     pub fn restore_window(
         &mut self,

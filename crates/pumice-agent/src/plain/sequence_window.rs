@@ -12,8 +12,11 @@ use super::Direction;
 
 /// An acknowledgment this far behind is still delivered, since paths reorder.
 const MAX_REORDERING: u32 = 1 << 16;
-/// The bytes in flight in one direction that are allowed for. Linux's default limit is 6 MiB.
+/// The bytes in flight in one direction that are allowed for, unless this end has advertised a larger
+/// window. Linux's default limit is 6 MiB.
 const MAX_FLIGHT: u32 = 1 << 25;
+/// A larger shift count is treated as this one (RFC 7323, 2.3).
+const MAX_WINDOW_SCALE: u8 = 14;
 
 /// How a segment relates to a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +40,10 @@ pub(crate) struct SequenceWindow {
     pub last_acknowledgment: SequenceNumber,
     /// Whether `last_acknowledgment` is set. An opener's SYN has none.
     has_acknowledged: bool,
+    /// The shift count in this end's SYN or SYN-ACK.
+    pub window_scale: u8,
+    /// The largest window field that this end has sent after its SYN or SYN-ACK.
+    max_window_field: u16,
     /// The end of the highest segment received, which may not be acknowledged yet.
     receive_next: SequenceNumber,
     /// Until the local TCP has sent a segment, only it can judge.
@@ -71,6 +78,13 @@ impl SequenceWindow {
         self.send_next + self.unseen_length
     }
 
+    /// How far the peer's sequence number may be from `last_acknowledgment`: ahead of it after a lost
+    /// segment, or behind it after lost ACKs.
+    #[inline]
+    fn get_max_peer_flight(&self) -> u32 {
+        MAX_FLIGHT.max(u32::from(self.max_window_field) << self.window_scale.min(MAX_WINDOW_SCALE))
+    }
+
     /// The highest sequence and acknowledgment numbers of `direction`.
     #[inline]
     pub fn get_highest_numbers(&self, direction: Direction) -> [SequenceNumber; 2] {
@@ -86,12 +100,12 @@ impl SequenceWindow {
             SequenceNumber(number) - first <= last - first
         };
         let (oldest, newest) = (self.send_unacknowledged, self.get_send_limit());
-        let expected = self.last_acknowledgment;
+        let (expected, max_flight) = (self.last_acknowledgment, self.get_max_peer_flight());
         let is_sequence_near = || {
             is_within(
                 segment.sequence,
-                expected - MAX_FLIGHT,
-                expected + MAX_FLIGHT,
+                expected - max_flight,
+                expected + max_flight,
             )
         };
         match segment.acknowledgment {
@@ -123,7 +137,7 @@ impl SequenceWindow {
                 }
             }
             None if is_within(segment.sequence, expected, self.receive_next) => Match::Current,
-            None if is_within(segment.sequence, expected - 1, expected + MAX_FLIGHT) => {
+            None if is_within(segment.sequence, expected - 1, expected + max_flight) => {
                 Match::Distant
             }
             _ => Match::Foreign,
@@ -145,9 +159,13 @@ impl SequenceWindow {
         if end != header.sequence && header.sequence.is_before(self.send_unacknowledged) {
             self.send_unacknowledged = header.sequence;
         }
+        match header.flags.contains(TcpFlags::SYN) {
+            true => self.window_scale = header.window_scale.unwrap_or(0),
+            false => self.max_window_field = self.max_window_field.max(header.window),
+        }
         if header.flags.contains(TcpFlags::ACK) {
             (self.last_acknowledgment, self.has_acknowledged) = (header.acknowledgment, true);
-            if self.receive_next - header.acknowledgment > MAX_FLIGHT {
+            if self.receive_next - header.acknowledgment > self.get_max_peer_flight() {
                 self.receive_next = header.acknowledgment;
             }
         }
@@ -165,7 +183,9 @@ impl SequenceWindow {
             self.send_unacknowledged = header.acknowledgment;
         }
         let end = header.get_end_sequence(payload_length);
-        if end.is_after(self.receive_next) && end - self.last_acknowledgment <= MAX_FLIGHT {
+        if end.is_after(self.receive_next)
+            && end - self.last_acknowledgment <= self.get_max_peer_flight()
+        {
             self.receive_next = end;
         }
     }
@@ -231,6 +251,49 @@ mod tests {
                 Match::Current
             );
         }
+    }
+
+    /// Records a segment that acknowledges `RECEIVE_NEXT`, with the field `window_field`.
+    fn send_segment(window: &mut SequenceWindow, flags: TcpFlags, window_field: u16) {
+        let header = SegmentHeader {
+            sequence: SequenceNumber(SEND_START),
+            acknowledgment: SequenceNumber(RECEIVE_NEXT),
+            flags,
+            window: window_field,
+            window_scale: flags.contains(TcpFlags::SYN).then_some(13),
+            ..SegmentHeader::default()
+        };
+        window.handle_sent(&header, 0);
+    }
+
+    fn assert_claimed_distance(window: &SequenceWindow, distance: i32) {
+        let matches = [-distance - 1, -distance, distance, distance + 1].map(|offset| {
+            classify_acknowledgment(window, 0, RECEIVE_NEXT.wrapping_add_signed(offset))
+        });
+        use Match::{Current, Distant};
+        assert_eq!(matches, [Distant, Current, Current, Distant]);
+    }
+
+    #[test]
+    fn sequence_number_within_the_largest_advertised_window_is_claimed() {
+        for flags in [TcpFlags::SYN, TcpFlags::SYN | TcpFlags::ACK] {
+            let mut window = SequenceWindow::default();
+            send_segment(&mut window, flags, u16::MAX);
+            send_segment(&mut window, TcpFlags::ACK, 10);
+            assert_claimed_distance(&window, 32 << 20);
+            for window_field in [25_600, 0] {
+                send_segment(&mut window, TcpFlags::ACK, window_field);
+                assert_claimed_distance(&window, 200 << 20);
+            }
+        }
+    }
+
+    #[test]
+    fn restored_window_scale_applies_to_the_next_advertised_window() {
+        let mut window = restore_window(0);
+        window.window_scale = 13;
+        send_segment(&mut window, TcpFlags::ACK, 25_600);
+        assert_claimed_distance(&window, 200 << 20);
     }
 
     #[test]

@@ -38,6 +38,10 @@ fn restore_connection(
         }
         (false, false) => (Stage::Accepting, SavedPhase::Accepting(&syn_ack)),
     };
+    let local_syn = match handshake.is_opener {
+        true => handshake.syn,
+        false => handshake.syn_ack,
+    };
     let saved = SavedFlow {
         migration_key: trailer.migration_key,
         device_seed: trailer.device_seed,
@@ -47,6 +51,7 @@ fn restore_connection(
         peer_id: record.peer_id,
         is_opener: handshake.is_opener,
         flow_key: handshake.syn.sequence,
+        window_scale: local_syn.window_scale.unwrap_or(0),
         phase,
         backup,
     };

@@ -67,6 +67,7 @@ impl Successor {
             peer_id: info.peer_id,
             is_opener: info.peer_id.is_inside(),
             flow_key: 0,
+            window_scale: 0,
             phase: SavedPhase::Established,
             backup: Backup(old.get_backup(id)),
             migration_key: old.get_migration_key(id).filter(|_| keeps_nonce),
