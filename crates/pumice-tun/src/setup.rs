@@ -11,7 +11,7 @@ use pumice_agent::{Agent, AgentConfig, Identity};
 use pumice_io::read_clock;
 use pumice_io::tun::{
     Device, SocketDiagnostics, SocketFinder, TunQueue, find_former_device_index,
-    get_namespace_cookie,
+    find_missing_permission, get_namespace_cookie,
 };
 use pumice_wire::{EndpointId, Instant};
 
@@ -218,8 +218,11 @@ pub(super) fn open_device(
         .map(|_| TunQueue::open(name))
         .collect();
     drop(recreated_device);
-    let action = format!("open the TUN device {name}, which needs root or CAP_NET_ADMIN");
-    let queues = queues.map_err(TunError::describe(action))?;
+    let queues = queues.map_err(|source| {
+        let permission = find_missing_permission();
+        let action = format!("open the TUN device {name}, which needs {permission}");
+        TunError::System { action, source }
+    })?;
     let mut host = HostSetup::new(config, addresses)
         .map_err(TunError::describe("monitor the host's routing"))?;
     host.exempt_own_datagrams(bridge.iter_gateway_addresses(), has_named_seeds);

@@ -489,3 +489,55 @@ fn service_manager_hears_of_readiness_only_when_the_link_is_up() {
     site.router.run("ip link set link10 up");
     wait_until("the gateway sends READY=1", is_notified);
 }
+
+#[test]
+fn error_names_the_permission_that_a_tun_device_needs() {
+    if !pumice_testbed::check_requirements(&["unshare", "mount", "setpriv"]) {
+        return;
+    }
+    let (host, directory) = (
+        Namespace::try_create("host").unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    host.run("ip link set lo up");
+    host.set_sysctl("net/ipv4/ip_forward", "1");
+    host.run(&format!("{PROGRAM} init {}", directory.path().display()));
+    let path = directory.path().join("gateway.toml");
+    std::fs::write(
+        &path,
+        std::fs::read_to_string(&path).unwrap() + "\n[plain]\n",
+    )
+    .unwrap();
+    // A private mount namespace, in which the device is read-only for a process without CAP_DAC_OVERRIDE.
+    let replace_device = "mount -t tmpfs tmpfs /dev/net && mknod -m 400 /dev/net/tun c 10 200 &&";
+    for (setup, capability, expected) in [
+        (
+            replace_device,
+            "dac_override",
+            "needs read and write access to /dev/net/tun: ",
+        ),
+        ("", "net_admin", "needs CAP_NET_ADMIN: "),
+    ] {
+        for (arguments, expected_code) in [
+            ("gateway --config gateway.toml", 2),
+            (
+                "agent --gateway 127.0.0.1:7400 --route 192.0.2.0/24 --inner-address 192.0.0.9 --state-file state",
+                1,
+            ),
+        ] {
+            let script = format!(
+                "{setup} exec setpriv --bounding-set -{capability} --inh-caps -{capability} {PROGRAM} {arguments}"
+            );
+            let mut process = host.spawn(
+                std::process::Command::new("unshare")
+                    .args(["--mount", "sh", "-c", &script])
+                    .current_dir(&directory),
+            );
+            let (code, output) = (process.wait_for_exit().code(), process.read_output());
+            assert!(
+                code == Some(expected_code) && output.contains(expected),
+                "{script}: {output}"
+            );
+        }
+    }
+}

@@ -34,3 +34,11 @@ pub use socket_diagnostics::{
     RetransmissionTimer, SocketDiagnostics, SocketFinder, SocketInfo, SocketState,
 };
 pub use transient_device::{DeviceRoute, TransientDevice};
+
+/// What a process that has failed to open or create a TUN device most likely lacks, for its error message.
+pub fn find_missing_permission() -> &'static str {
+    match (std::fs::File::options().read(true).write(true)).open("/dev/net/tun") {
+        Ok(_) => "CAP_NET_ADMIN",
+        Err(_) => "read and write access to /dev/net/tun",
+    }
+}

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use pumice_io::read_clock;
-use pumice_io::tun::{DeviceRoute, RoutingMonitor, TransientDevice};
+use pumice_io::tun::{DeviceRoute, RoutingMonitor, TransientDevice, find_missing_permission};
 use pumice_wire::Instant;
 
 /// The least time between two attempts to restore routes that another program has deleted.
@@ -75,7 +75,8 @@ impl Drop for RouteSet {
 fn create_device() -> io::Result<TransientDevice> {
     TransientDevice::create("pumice-route").map_err(|error| {
         io::Error::other(format!(
-            "cannot create a TUN device, which needs CAP_NET_ADMIN: {error}"
+            "cannot create a TUN device, which needs {}: {error}",
+            find_missing_permission()
         ))
     })
 }

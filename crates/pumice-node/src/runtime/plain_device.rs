@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use pumice_gateway::Worker;
-use pumice_io::tun::TunQueue;
+use pumice_io::tun::{TunQueue, find_missing_permission};
 use pumice_io::{SendDeadline, read_clock};
 use pumice_wire::Instant;
 
@@ -33,7 +33,8 @@ pub(super) fn open_plain_queues(config: &NodeConfig) -> io::Result<Vec<PlainQueu
     let queues: io::Result<_> = devices.map(|device| PlainQueue::open(device)).collect();
     queues.map_err(|error| {
         io::Error::other(format!(
-            "cannot open the TUN device, which needs CAP_NET_ADMIN: {error}"
+            "cannot open the TUN device, which needs {}: {error}",
+            find_missing_permission()
         ))
     })
 }
