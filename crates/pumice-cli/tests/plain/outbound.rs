@@ -305,3 +305,29 @@ fn explain_names_the_via_that_a_restarted_gateway_keeps() {
         "{output}"
     );
 }
+
+#[test]
+fn explain_names_a_draining_exclusive_rule() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let _host = add_tun_client(&site, 2);
+    let keys = r#"100.9", draining = true, exclusive = true, protocols = ["tcp", "udp"]"#;
+    assert!(site.reload_gateway(0, r#"100.9""#, keys).0);
+    let rule_cause = "refused: the egress rule for 198.51.100.9/32 matches, and is `draining`";
+    for (options, expected) in [
+        ("--endpoint 2", rule_cause),
+        ("--endpoint 2 --protocol udp", rule_cause),
+        ("--endpoint 2 --protocol icmp", "no service or route"),
+        ("--protocol udp", "no service or route"),
+    ] {
+        let arguments = format!(
+            "explain {options} --from 10.0.0.2:40000 --to {}",
+            SERVERS[0]
+        );
+        wait_until(&format!("`{arguments}` to print {expected:?}"), || {
+            let (code, output) = crate::config_changes::run_command(&site, &arguments);
+            code == 1 && output.contains(expected)
+        });
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use ipnet::IpNet;
 use pumice_wire::{EndpointId, FlowKey, InnerAddress, Instant, RefuseReason, Tuple};
 
 use super::placement::Failure;
@@ -138,6 +139,13 @@ impl Worker {
                 (None, None) => Prediction::Refused(RefuseReason::NoRoute),
             };
         (prediction, service.is_some_and(|own| own.has_affinity()))
+    }
+
+    /// The first public prefix of the draining exclusive egress rule that matches an inside host's new `flow`.
+    pub fn find_refusing_egress_rule(&mut self, now: Instant, flow: FlowKey) -> Option<IpNet> {
+        let (egress, tuple) = (&self.start_turn(now).snapshot.policy.egress, flow.tuple);
+        let (rule, _) = egress.find_rule(flow.protocol, tuple.source.ip, tuple.destination)?;
+        rule.public.first().copied().filter(|_| rule.is_draining)
     }
 
     /// Up to `max_count` cached flows from `cursor` on, and the cursor of the rest. A flow that

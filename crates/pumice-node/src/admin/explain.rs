@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pumice_gateway::{Algorithm, Locator, OutsideRoute, Prediction};
 use pumice_io::read_clock;
-use pumice_wire::{EndpointId, Protocol, RefuseReason, Tuple};
+use pumice_wire::{EndpointId, FlowKey, Protocol, RefuseReason, Tuple};
 use serde::{Deserialize, Serialize};
 
 use super::cluster::collect_cluster;
@@ -63,7 +63,7 @@ pub enum Outcome {
     },
     /// It refuses the connection.
     Refuse {
-        /// The error that the opener gets.
+        /// The error that the opener gets, or the egress rule that causes it.
         cause: String,
     },
     /// It tells the opener to try another gateway.
@@ -194,8 +194,10 @@ pub(super) async fn get_explanation(
             if reason == RefuseReason::Overloaded {
                 reasons.push("The worker has a backlog, too many recoveries or a congested network, and serves established flows first.".into());
             }
+            let protocol = Protocol::Tcp;
+            let flow = FlowKey { protocol, tuple };
             Outcome::Refuse {
-                cause: reason.to_string(),
+                cause: describe_refusal(&node, flow, opener_id, reason).await?,
             }
         }
         Prediction::Redirected => {
@@ -208,6 +210,26 @@ pub(super) async fn get_explanation(
         }
     };
     Ok(Json(Explanation { outcome, reasons }))
+}
+
+/// The wire format has no `reason` for a draining exclusive egress rule, which refuses with `NoRoute`.
+pub(super) async fn describe_refusal(
+    node: &Node,
+    flow: FlowKey,
+    opener_id: EndpointId,
+    reason: RefuseReason,
+) -> Result<String, ApiError> {
+    if reason == RefuseReason::NoRoute
+        && opener_id.is_inside()
+        && let Some(prefix) = node.workers[0]
+            .call(move |state| state.worker.find_refusing_egress_rule(read_clock(), flow))
+            .await?
+    {
+        return Ok(format!(
+            "the egress rule for {prefix} matches, and is `draining` and `exclusive`"
+        ));
+    }
+    Ok(reason.to_string())
 }
 
 /// The algorithm of the service `name`.

@@ -5,7 +5,7 @@ use pumice_io::read_clock;
 use pumice_wire::{EndpointId, FlowKey, Protocol, Tuple};
 
 use super::error::ApiError;
-use super::explain::{ExplainQuery, Explanation, Outcome};
+use super::explain::{ExplainQuery, Explanation, Outcome, describe_refusal};
 use crate::runtime::Node;
 
 pub(super) async fn explain_datagram(
@@ -44,7 +44,7 @@ pub(super) async fn explain_datagram(
         ),
         Prediction::Refused(reason) => (
             Outcome::Refuse {
-                cause: reason.to_string(),
+                cause: describe_refusal(node, flow, sender_id, reason).await?,
             },
             format!("A datagram needs a UDP service with a backend that admits it. An inside host's flow to any other address needs an egress rule with {protocol} in `protocols`."),
         ),
