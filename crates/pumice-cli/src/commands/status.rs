@@ -125,6 +125,14 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
         let span = format_duration(span_s);
         writeln!(output, "The shortest flow log spans {span}, at {address}.")?;
     }
+    if !cluster.lost_gateways.is_empty() {
+        writeln!(
+            output,
+            "Lost gateways: {}. Resets of lost plain flows and releases of retired entries may wait for them.\n\
+             If one will stay down, run `pumice evict --gateway ADDRESS`.",
+            format_list(&cluster.lost_gateways)
+        )?;
+    }
     for problem in &cluster.problems {
         writeln!(output, "problem: {}", escape_controls(&problem.to_string()))?;
     }

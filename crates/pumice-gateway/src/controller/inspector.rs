@@ -49,6 +49,11 @@ impl<'a> Inspector<'a> {
         self.0.membership.get_peers().configured.iter_rejecters()
     }
 
+    /// The data addresses of the former members that have not drained, returned or been evicted.
+    pub fn list_lost_gateways(self) -> Vec<SocketAddr> {
+        Vec::from_iter(self.0.membership.get_peers().iter_lost_addresses())
+    }
+
     /// The reports of this gateway and of the other members.
     pub fn get_key_reports(self, now: Instant) -> ClusterKeyReports {
         let peer_addresses = self

@@ -27,6 +27,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         (
             controller.get_info().data_address,
             controller.get_gateways().to_vec(),
+            controller.inspect().list_lost_gateways(),
             control.reports.clone(),
             controller.inspect().get_key_reports(read_clock()).reports,
             (
@@ -41,6 +42,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
     let (
         reporter,
         gateways,
+        lost_gateways,
         mut reports,
         key_reports,
         (key_names, backup_keys),
@@ -92,6 +94,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
     let mut cluster = ClusterStatus {
         reporter,
         gateways: gateways.into_iter().map(describe_gateway).collect(),
+        lost_gateways,
         services,
         egress_rules,
         endpoints,

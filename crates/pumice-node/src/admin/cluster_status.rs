@@ -20,6 +20,10 @@ pub struct ClusterStatus {
     pub reporter: SocketAddr,
     /// The gateways that are not down, by data address.
     pub gateways: Vec<GatewayEntry>,
+    /// The data addresses of the gateways that the reporter has seen leave without a drain, and that
+    /// have neither returned nor been evicted.
+    #[serde(default)]
+    pub lost_gateways: Vec<SocketAddr>,
     /// The configured services, by name.
     pub services: Vec<ServiceEntry>,
     /// The egress rules, in order.

@@ -6,7 +6,8 @@ use pumice_testbed::{wait_for_value, wait_until};
 
 use super::state_directory::{restart_alone, start_saving_site};
 use super::{Site, start_site};
-use crate::fixture::{SERVICE_NAME, Server};
+use crate::fixture::{SERVICE_NAME, Server, fetch_cluster_at};
+use crate::monitoring::run_command;
 
 #[test]
 fn dry_run_counts_the_flows_and_an_eviction_fences_the_backend() {
@@ -28,6 +29,37 @@ fn dry_run_counts_the_flows_and_an_eviction_fences_the_backend() {
     drop(flows);
     let id = site.add_backend(SERVICE_NAME, 1);
     assert_eq!(site.open_flows(1)[0].backend_id, id);
+}
+
+#[test]
+fn status_names_a_killed_gateway_as_no_problem_until_its_return_or_eviction() {
+    let mut site = Site::start(|_| {});
+    let address = site.fixture.cluster.get_data_addresses()[2];
+    let wait_for_status = |site: &Site, is_lost: bool| {
+        wait_until(&format!("a status with is_lost = {is_lost}"), || {
+            let output = run_command(&site.fixture, 0, "status");
+            let text = String::from_utf8(output.stdout).unwrap();
+            output.status.success()
+                && text.contains(&format!("Lost gateways: {address}.")) == is_lost
+                && !(text.lines()).any(|line| {
+                    line.starts_with("problem: ") && line.contains(&format!(" {address}: "))
+                })
+        });
+    };
+    let kill_gateway = |site: &mut Site| {
+        wait_until("gateway 0 to have a report of gateway 2", || {
+            let cluster = fetch_cluster_at(&site.fixture, 0);
+            cluster.has_agreement() && cluster.find_summary(address).is_some()
+        });
+        site.fixture.cluster.kill_gateway(2).unwrap();
+        wait_for_status(site, true);
+    };
+    kill_gateway(&mut site);
+    site.fixture.cluster.restart_gateway(2).unwrap();
+    wait_for_status(&site, false);
+    kill_gateway(&mut site);
+    site.run_command(0, &format!("evict --gateway {address}"), 0);
+    wait_for_status(&site, false);
 }
 
 #[test]

@@ -156,6 +156,11 @@ impl Peers {
         self.lost_addresses.len() + self.members.len() - accounted_count
     }
 
+    /// The data addresses of the former members that have not drained, returned or been evicted.
+    pub fn iter_lost_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.lost_addresses.iter().copied()
+    }
+
     /// The reports of the members. A dead peer's report outlasts its membership.
     pub fn iter_reports(&self) -> impl Iterator<Item = &PeerReport> {
         (self.members.keys()).filter_map(|address| self.reports.get(address))
