@@ -443,6 +443,42 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_pod_without_a_veth_leaves_no_rule_to_the_next_pod_with_its_address() {
+        const MESSAGE: &str = "the next pod has the deleted pod's rule";
+        if !pumice_testbed::check_requirements(&[]) {
+            return;
+        }
+        let node = pumice_testbed::Namespace::create("node");
+        let _guard = node.enter();
+        let count_inherited_rules = |add_command: &str| {
+            let pods: [Pod; 1] = [from_value(json!({
+                "metadata": {
+                    "uid": "a", "resourceVersion": "1", "namespace": "payments",
+                    "annotations": {EGRESS_ANNOTATION: "partner"},
+                },
+                "status": {"podIPs": [{"ip": "10.244.0.1"}]},
+            }))
+            .unwrap()];
+            let mut plan = Plan::default();
+            plan.update_egress_pods(&create_settings(), pods.iter(), [].iter());
+            // The API server reports neither the first pod's deletion nor the second pod.
+            let rule_counts = [(); 2].map(|()| {
+                node.run(add_command);
+                node.run("ip link set pod up");
+                node.run("ip route add 10.244.0.1 dev pod");
+                plan.verify_egress_pods(true, PodInterface::is_deleted, PodInterface::find);
+                node.run("ip link delete pod");
+                plan.egress_pods.len()
+            });
+            assert_eq!(rule_counts[0], 1);
+            rule_counts[1]
+        };
+        assert_eq!(count_inherited_rules("ip link add pod type veth"), 0);
+        let rule_count = count_inherited_rules("ip tuntap add pod mode tap");
+        pumice_testbed::expect_failure(MESSAGE, || assert_eq!(rule_count, 0, "{MESSAGE}"));
+    }
+
+    #[test]
     fn saved_plan_keeps_the_interfaces() {
         let text = include_str!("../../../golden/v3/kubernetes-plan-interfaces.json");
         let mut plan: Plan = serde_json::from_str(text).unwrap();

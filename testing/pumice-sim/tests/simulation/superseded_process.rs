@@ -750,6 +750,7 @@ fn old_process_resets_no_flow_of_a_silent_successor_that_had_returned_itself() {
 fn restart_before_survivor_is_heard(
     gateway_lag_millis: u64,
     backend_lag_millis: u64,
+    has_pending_connect: bool,
 ) -> (TestCluster, End) {
     let mut cluster = TestCluster::new();
     let [gateway] = cluster.add_gateways();
@@ -761,7 +762,10 @@ fn restart_before_survivor_is_heard(
     cluster.gateway_wall_clock_millis -= gateway_lag_millis;
     cluster.wall_clock_millis -= backend_lag_millis;
     cluster.restart_gateway(gateway);
-    cluster.add_backend(1);
+    let successor = cluster.add_backend(1);
+    if has_pending_connect {
+        cluster.start_connect(successor, 0, SERVICE);
+    }
     // The gateway waits 2 s for an endpoint with a copy of the configuration.
     cluster.run_for(5 * SECOND / 2);
     cluster.set_paused(survivor, false);
@@ -773,14 +777,23 @@ fn restart_before_survivor_is_heard(
 
 #[test]
 fn gateway_with_an_unset_clock_waits_for_the_time_of_a_survivor() {
-    let (cluster, opener) = restart_before_survivor_is_heard(UNSET_LAG_MILLIS, DAY_MILLIS);
+    let (cluster, opener) = restart_before_survivor_is_heard(UNSET_LAG_MILLIS, DAY_MILLIS, false);
     assert!(is_reset(&cluster.get_flow(opener).error));
+}
+
+/// The successor's `flow_count` includes its pending connect, so the gateway takes it for a survivor.
+#[test]
+#[should_panic(expected = "the lost flow has no reset")]
+fn known_issue_pending_connect_does_not_end_the_wait_of_a_gateway_with_an_unset_clock() {
+    let (cluster, opener) = restart_before_survivor_is_heard(UNSET_LAG_MILLIS, DAY_MILLIS, true);
+    let error = cluster.get_flow(opener).error;
+    assert!(is_reset(&error), "the lost flow has no reset: {error:?}");
 }
 
 /// Until it accepts the backend, the gateway has the same inputs as in a cluster without a survivor.
 #[test]
 fn lost_flow_times_out_if_the_only_process_with_the_cluster_time_is_heard_late() {
-    let (mut cluster, opener) = restart_before_survivor_is_heard(DAY_MILLIS, DAY_MILLIS);
+    let (mut cluster, opener) = restart_before_survivor_is_heard(DAY_MILLIS, DAY_MILLIS, false);
     assert_eq!(cluster.get_flow(opener).error, None);
     cluster.run_for(120 * SECOND);
     assert_eq!(cluster.get_flow(opener).error, Some(FlowError::TimedOut));

@@ -495,6 +495,12 @@ fn live_flows_that_a_new_backend_outranks_keep_p4_among_lost_flows() {
 }
 
 #[test]
+#[should_panic(expected = "a lost flow has no reset")]
+fn known_issue_saturated_gateway_resets_lost_flows_within_10_s_of_an_eviction() {
+    assert_live_flows_pass_lost_ones(50, 2000, 10 * SECOND, |_| {});
+}
+
+#[test]
 #[should_panic(expected = "a live flow has waited for 2 s")]
 fn known_issue_live_flow_of_an_unlikely_backend_keeps_p4_among_lost_flows() {
     assert_live_flows_pass_lost_ones(50, 2000, 30 * SECOND, |site| {
@@ -584,6 +590,7 @@ fn assert_live_flows_pass_lost_ones(
     site.cluster.run_for(max_reset_time);
     for opener in lost_openers {
         let error = site.cluster.get_flow(opener).error;
+        assert!(error.is_some(), "a lost flow has no reset");
         assert_eq!(error, Some(FlowError::ResetByPeer));
     }
 }
