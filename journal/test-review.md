@@ -236,3 +236,36 @@ By another model that wrote none of these changes. A verdict rests on reading un
 | `0bfdd52b`: the unit test of `ResetPolicy` | Accepted with a gap. An unchecked offer must reset nothing, which the new test of a restart holds. The case of a weight that returns and cancels the resets moved into the two callers, and had no test there. `serve` now has one, which passes. The TUN agent has none. |
 | `558ec97a`: sixty downloads for forty | Stricter. Forty must now complete, and sixty must still complete with a timeout of 300 s. Both passed. Linux was measured only with forty, so the comparison does not show that it fails sixty. |
 | `558ec97a`: `user_timeout` can last twice as long | Accepted as a documented change of the product, for a slow path whose peer answers. **Its test also passed if the flow ended at once.** It now demands 120 to 124 s after the last progress for a silent peer, and 240 to 244 s for one that answers. |
+
+## From `2269f14f` to `54db7e24`, with `66ea902b` and `0e88283b`
+
+By another model that wrote none of these changes. A verdict rests on reading unless it names a run.
+
+### Changed tests
+
+| change | verdict |
+|---|---|
+| `live_flows_keep_p4_at_a_gateway_that_lost_flows_saturate` allows 30 s for the resets, not 10 s | **Weaker, and restored as a known issue.** It fails with 10 s and passes with 30 s. The former version failed before it reached that bound. Its new check of each live flow is stricter. |
+| `c3c8b14b` | It deletes no test, and two unit tests follow their rules. But `storm_whose_queue_outlasts_every_lease_breaks_no_flow` failed at `54db7e24`, with a stall of 95.5 s against 90 s. `87460dca` restored four rules, and it passes with its limit unchanged. |
+| `f213e25c`: the audit keeps a state file's path | Accepted. The state is still lost, and the removed case has its row, a failing test and a control. |
+| `--health-fall 1` in `restarted_agent_keeps_its_health_until_its_first_check_ends` | Accepted. That one failure decides was the bug, and a new test holds the count of three. |
+| `0ec91965`: the plain fixture accepts an isolated gateway | Accepted. The wait can only end earlier, and routes follow it. It no longer proves that such a gateway was ever ready. |
+| `7de17768`: the lab's routers | Stricter for a gateway's first second. **Looser** in that a plain server's flow no longer changes gateways after its SYN-ACK, so earlier runs had more misses than later ones. Real routers do not move it either. |
+| `restart_host` converts a claim's time | Accepted. A real successor has the same monotonic clock. |
+| `golden/v3/frames.txt`, type 141 | Accepted. No release has that frame, and no golden line of 0.3.1 has changed. |
+| `ba0dc5d1`: no test of a handover to a backend of 0.3.0 | Accepted, since upgrades start at 0.3.1. |
+| The substitute kubelet deletes a pod's veth | Accepted, as CNI plugins do. The former known issue passes only with a veth. |
+| `66ea902b` | Stricter, except that a changed id now costs a search, whose delay has a row. |
+| `0e88283b` | Stricter. Three of its seeds assert a documented failure, which a change of timing can void. |
+
+### Limits
+
+| limit | verdict |
+|---|---|
+| A payload whose two numbers fit | Accepted. The former connection could send it, as far as a gateway knows. Connection tracking has a narrower window than 4 to 8 MiB, but the agent returns the payload unread. |
+| Pods without a veth | **Rejected.** It is the former row with a narrower trigger. The agent could tell the pods apart by another kind of device, and no baseline was run. A test with a TAP device fails, and passes with a veth. |
+| Claims of a connection id | Accepted. nftables also follows the tuple, and the client returns at its next change of port. |
+| A gateway that cannot read its input | Accepted. Linux drops alike, and P4 assumes the capacity. No test shows it. The removed row also had the broken flows at full size, which were not run again, and every run on real cores still missed P4. |
+| A replacement within a round trip of an evicted process | Accepted. A gateway knows a start only that precisely. |
+| Kubernetes: a rule applies once the agent knows the pod | Accepted. Until then the pod looks like one without an annotation. The page's other limits are missing features, or `holder_timeout`. |
+| Seed 730011335, which fails P5 | **An open bug,** and not the limit of two late clocks. A restarted gateway has an unset clock, and should wait one lease for the cluster time. It accepts a restarted client after 12 ms, because that client's `flow_count` includes a pending connect and so marks a survivor. The client's epoch then precedes its predecessor's, and its denials reset nothing. The scripted test differs from a passing one only in that connect. Counting only established flows would probably fix it. |
