@@ -60,4 +60,42 @@ Instructions inside the worker's handlers, by Callgrind on the release examples 
 | miss with an attached backup | 5,827 | 6,180 | +6.1% |
 
 The first guess for the last two rows was the hook in `cache_session`. The profile showed unchanged code instead: the new modules had moved the compiler's codegen units, and it no longer inlined the cache's `find_position` behind a trait object.
-With the gateway crate in one unit, those rows differ by 0.03% and 0.3%. The agent's two bounds checks for each segment, and the XDP program's one load for each UDP datagram, were not measured.
+With the gateway crate in one unit, those rows differ by 0.03% and 0.3%. The agent's two bounds checks for each segment were not measured.
+
+### The two paths with a backup
+
+The release build still had the cost. `SessionCache::find` and `mark_idle` passed the heap's tables as trait objects, and were fast only if the compiler removed that dispatch. They now call those tables directly, as `touch` did.
+One codegen unit would also do, but it serializes the crate's build, and a profile does not apply in another workspace.
+
+The method is as above, one run each, but the calls that I counted differ, so compare only within a table. The baseline is the parent of `3c5073ae`, so the other columns include all later changes.
+
+| path | baseline | `bbb6c975` | with direct calls | against the baseline |
+|---|---|---|---|---|
+| hit | 1,525 | 1,525 | 1,525 | 0 |
+| plain hit | 1,843 | 1,854 | 1,857 | +0.8% |
+| handshake | 15,883 | 15,941 | 15,925 | +0.3% |
+| plain SYN | 4,074 | 4,110 | 4,110 | +0.9% |
+| miss and its answer | 13,450 | 13,490 | 13,476 | +0.2% |
+| plain miss and its answer | 10,146 | 10,228 | 10,152 | +0.1% |
+| hit with an attached backup | 2,311 | 2,472 | 2,342 | +1.3% |
+| miss with an attached backup | 5,956 | 6,387 | 5,958 | 0 |
+
+### The XDP program
+
+An interpreter ran the compiled program on one frame, with the maps of a running gateway of the XDP tests, and counted the BPF instructions up to the redirect. The frames are IPv4 with 100 bytes of payload, and no trace or flow log is on.
+Each column is the difference to a build of `bbb6c975` without that code. A helper's call counts as one instruction, and no time was measured.
+
+| path | instructions | trace | flow log | UDP service's counter | sequence check |
+|---|---|---|---|---|---|
+| between agents, inbound | 926 | 0 | 0 | 0 | -1 |
+| between agents, outbound | 919 | 0 | 0 | 0 | 0 |
+| plain TCP, from the peer | 919 | 0 | 0 | 0 | +15 (1.7%) |
+| plain TCP, to the peer | 924 to 927 | 0 | +7 (0.8%) | 0 | +6 to 9 (1.0%) |
+| UDP without affinity, from the peer | 1,822 | +9 (0.5%) | 0 | +14 (0.8%) | 0 |
+| UDP with affinity, from the peer | 1,240 | +11 (0.9%) | 0 | +15 (1.2%) | 0 |
+| UDP egress, from the server | 1,210 | 0 | 0 | +1 | 0 |
+| UDP service, to the peer | 761 | 0 | -4 | 0 | 0 |
+| UDP egress, to the server | 802 | 0 | -4 | 0 | 0 |
+
+Nothing reaches 3%, so the program is unchanged. Bytes and the backends' metrics have no code in it, since the holders count them. The UDP service's counter and the sequence check are always on.
+The counter also has one helper call and an atomic addition, whose time this count understates. The range for plain TCP comes from two runs, which differed inside `record_sent`.

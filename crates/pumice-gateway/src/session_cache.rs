@@ -157,7 +157,12 @@ impl SessionCache {
         session_id: SessionId,
         select: impl Fn(Session) -> Option<T>,
     ) -> Option<T> {
-        (self.iter_tables()).find_map(|table| Some(table.find(session_id, &select)?.1))
+        // As in `touch`, the heap's tables are called directly, so that their lookups are inlined.
+        (self.offload_tables.iter())
+            .find_map(|table| table.find(session_id, &select))
+            .or_else(|| self.ipv4_table.find(session_id, &select))
+            .or_else(|| self.ipv6_table.find(session_id, &select))
+            .map(|(_, result)| result)
     }
 
     /// Like [`Self::find`], and restarts that session's timeout.
@@ -179,7 +184,9 @@ impl SessionCache {
 
     /// Makes [`Usage::Active`] miss `session_id` until its next use.
     pub fn mark_idle(&mut self, now: Instant, session_id: SessionId) {
-        (self.iter_tables_mut()).for_each(|table| table.mark_idle(now, session_id));
+        (self.offload_tables.iter_mut()).for_each(|table| table.mark_idle(now, session_id));
+        self.ipv4_table.mark_idle(now, session_id);
+        self.ipv6_table.mark_idle(now, session_id);
     }
 
     /// Adds `session` in place of an earlier version, unless it or a later one is cached. Returns
