@@ -203,11 +203,14 @@ impl State {
         let api = Api::<Pod>::namespaced(self.client.clone(), &pod.namespace().unwrap());
         if pod.metadata.deletion_timestamp.is_some() {
             if (self.pods.lock().unwrap().get_mut(&name)).is_none_or(RunningPod::terminate) {
-                let running_pod = self.pods.lock().unwrap().remove(&name);
+                let device =
+                    (self.pods.lock().unwrap().get(&name)).and_then(|own| own.device.clone());
                 // A CNI plugin deletes it at once, whereas the kernel destroys a namespace asynchronously.
-                if let Some(device) = running_pod.as_ref().and_then(|own| own.device.as_ref()) {
+                if let Some(device) = device {
                     (self.nodes[node_index].namespace).run(&format!("ip link delete {device}"));
                 }
+                // Tests take a pod that is not listed for one that cannot answer.
+                self.pods.lock().unwrap().remove(&name);
                 api.delete(&name, &DeleteParams::default().grace_period(0))
                     .await?;
             }
