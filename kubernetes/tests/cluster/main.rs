@@ -1,5 +1,6 @@
 //! The chart and its programs in a Kubernetes cluster. It takes long to start, so one test has all the steps.
 
+mod announce;
 mod site;
 mod tracking;
 
