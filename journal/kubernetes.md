@@ -87,6 +87,19 @@ A plugin without a veth device for each pod, or with Open vSwitch, yields no int
 
 The agents first took a Service's ports from its spec. After a refused edit that also changed a port, the gateways kept the former port, and no agent offered it. The controller now writes the accepted ports to a status condition, which the agents follow. The standard `ingress[].ports` lacks the port's name and `targetPort`, which an agent needs to find the pods; an agent's own former plan lacks a Service whose first pod arrives after the edit; and `kubectl replace` drops an annotation.
 
+## The image
+
+No registry with the base images was reachable, so I made substitutes under their names: `debootstrap --variant=minbase`, and that with gcc and Rust 1.95. Buildah 1.28 (chroot isolation, vfs storage) built the Containerfile unchanged, to 280 MB, of which the two programs are 52 MB.
+
+A temporary change of the kubelet's substitute started each of the chart's pods with `ctr run`, under containerd 1.6.20 and runc 1.1.5. Each had its own PID namespace, a read-only root, the default seccomp profile, the chart's capabilities and mounts, and the in-cluster service account instead of a kubeconfig. The controller ran as user 65532. The gateways' probes and the operators' commands ran through `ctr task exec`.
+
+**That found a bug that CI cannot see.** With an egress rule for ICMP, every agent exited in a loop: `nft` resolves `ipv6-icmp` through `/etc/protocols`, whose package netbase is only recommended. The image now has it.
+After a second whole build, the four tests passed in containers, in one run.
+
+The first test of `[announce]` also expected a deleted Service's address to be withdrawn. It stays, as designed, since a retired address serves its established flows.
+
+One run of the main test, of three without containers, got a UDP answer from a pod that had ended. The kubelet's substitute removed a pod from its list before it deleted the pod's device, and the test continued in between. With the order reversed, seven runs passed. I found the cause by reading, and did not reproduce it.
+
 ## Not tested
 
-A kubelet sets `kernel.panic` and `vm.overcommit_memory` for the whole machine, so the test has a substitute. The image was not built either, for lack of a registry with its base images. Unknown are therefore the containers' access to `/dev/net/tun`, the read-only root, the seccomp profile, the controller's user, the liveness probes, and every real CNI plugin.
+A kubelet sets `kernel.panic` and `vm.overcommit_memory` for the whole machine, so the test has a substitute. Unknown are therefore the liveness probes, the kubelet's own volumes and `fsGroup`, and every real CNI plugin. So are the real base images, and other runtimes' access to `/dev/net/tun`.
