@@ -247,6 +247,11 @@ fn draw_uniform(flow_hash: u64, backend: &Backend) -> f64 {
     f64::from(compute_draw(flow_hash, backend.endpoint_id)) / DRAW_COUNT
 }
 
+/// The score of a backend of weight 1 whose draw is `draw`.
+pub(crate) fn compute_exponential_draw(draw: u32) -> f64 {
+    -(-f64::from(draw) / DRAW_COUNT).ln_1p()
+}
+
 /// An exponential variable with the weight as its rate, so the least of them follows the weights.
 fn compute_score(draw: f64, backend: &Backend) -> f64 {
     -(-draw).ln_1p() / f64::from(backend.weight)

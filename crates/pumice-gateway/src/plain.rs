@@ -23,7 +23,7 @@ pub(crate) use egress::{
 };
 pub(crate) use holder_cache::UdpHolderCache;
 pub use holder_cache::{HolderCache, HolderSlots};
-pub(crate) use holder_index::{FlowHashes, HolderIndex, classify_backend};
+pub(crate) use holder_index::{FlowHashes, HolderIndex, Precision, classify_backend};
 pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Pass, Step, add_denier};
 pub(crate) use preference::Preference;
 pub(crate) use program_table::ServiceCandidates;

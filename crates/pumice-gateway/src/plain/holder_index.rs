@@ -11,12 +11,21 @@ use pumice_wire::{
 };
 
 use super::ServiceCandidates;
-use crate::balancer::Balancer;
+use crate::balancer::{Balancer, compute_exponential_draw};
 use crate::directory::Endpoint;
 use crate::draw_scan::{MaxDraws, find_low_draw};
 
 /// The hashes of one flow, indexed by [`FlowHashKind`].
 pub(crate) type FlowHashes = [u64; 2];
+
+/// How the scores of candidates are computed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Precision {
+    /// As the XDP program does. With unequal weights, a small service's holder is sometimes second.
+    Approximate,
+    /// As placement does, with a logarithm for each candidate.
+    Exact,
+}
 
 /// The thresholds of one service and kind, in parallel arrays.
 #[derive(Default)]
@@ -101,12 +110,23 @@ impl HolderIndex {
         service_id: ServiceId,
         hashes: FlowHashes,
         balancer: Option<&Balancer>,
+        precision: Precision,
     ) -> impl Iterator<Item = (u64, EndpointId)> {
         let lists = self.holders.get(&service_id).into_iter().flatten();
         (lists
             .zip(hashes)
             .flat_map(|(list, hash)| list.iter_low_draws(hash)))
-        .map(move |(id, draw)| (create_candidate(id, draw, balancer).compute_score(draw), id))
+        .map(move |(id, draw)| match precision {
+            Precision::Approximate => {
+                (create_candidate(id, draw, balancer).compute_score(draw), id)
+            }
+            Precision::Exact => {
+                let score =
+                    compute_exponential_draw(draw) * f64::from(get_inverse_weight(id, balancer));
+                // The bits of non-negative floats have their order.
+                (score.to_bits(), id)
+            }
+        })
     }
 
     /// The backends among which the XDP program selects a miss's first candidate. `find_leased` returns those that
@@ -144,10 +164,61 @@ pub(crate) fn classify_backend(
 }
 
 fn create_candidate(id: EndpointId, max_draw: u32, balancer: Option<&Balancer>) -> Candidate {
-    let inverse_weight = balancer.map(|balancer| balancer.get_inverse_weight(id));
-    Candidate::new(
-        id,
-        max_draw,
-        inverse_weight.unwrap_or(Candidate::MIN_INVERSE_WEIGHT),
-    )
+    Candidate::new(id, max_draw, get_inverse_weight(id, balancer))
+}
+
+fn get_inverse_weight(id: EndpointId, balancer: Option<&Balancer>) -> u16 {
+    balancer.map_or(Candidate::MIN_INVERSE_WEIGHT, |own| {
+        own.get_inverse_weight(id)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exact_scores_rank_the_backend_of_placement_first() {
+        use crate::balancer::Backend;
+
+        let backends = Vec::from_iter((0..17).map(|index| {
+            let weight = [100, 200, 100, 50][index % 4];
+            Backend {
+                endpoint_id: EndpointId(index as u32 + 1),
+                port: 1,
+                weight,
+                unscaled_weight: weight,
+            }
+        }));
+        let (mut index, service_id) = (HolderIndex::default(), ServiceId::from_name("web"));
+        for backend in &backends {
+            let (kind, max_draw) = (FlowHashKind::Tuple, u32::MAX);
+            index.insert(
+                backend.endpoint_id,
+                Threshold {
+                    service_id,
+                    kind,
+                    max_draw,
+                },
+            );
+        }
+        let balancer = Balancer::new(backends, Default::default());
+        let count_misranked = |precision| {
+            let hashes = (0..20_000).map(pumice_wire::mix_bits);
+            hashes
+                .filter(|&hash| {
+                    let candidates =
+                        index.iter_candidates(service_id, [hash; 2], Some(&balancer), precision);
+                    candidates.min().map(|(_, id)| id)
+                        != balancer.pick_next(hash, None, |own| Some(own.endpoint_id))
+                })
+                .count()
+        };
+        assert_eq!(count_misranked(Precision::Exact), 0);
+        let approximate_count = count_misranked(Precision::Approximate);
+        assert!(
+            approximate_count < 200,
+            "approximate_count = {approximate_count}"
+        );
+    }
 }

@@ -19,6 +19,7 @@ use super::scheduling::Request;
 use crate::datagram::{DatagramServicePolicy, FlowLookup, HeldPacket, PacketOrigin, Step};
 use crate::directory::Endpoint;
 use crate::limits::Client;
+use crate::plain::Precision;
 use crate::plain::UdpHolderCache;
 use crate::scheduler::{Class, Entry};
 use crate::snapshot::BalancerKey;
@@ -302,6 +303,7 @@ impl<'a> Turn<'a> {
             service_id,
             self.compute_flow_hashes(tuple),
             balancer,
+            Precision::Approximate,
         )
     }
 

@@ -17,7 +17,7 @@ use crate::balancer::Balancer;
 use crate::directory::Endpoint;
 use crate::load_meter::Load;
 use crate::plain::{
-    Arrival, Evidence, Lookup, Pass, Step, classify_backend, count_best_candidates,
+    Arrival, Evidence, Lookup, Pass, Precision, Step, classify_backend, count_best_candidates,
     interleave_zones,
 };
 use crate::scheduler::{Class, Entry};
@@ -162,7 +162,8 @@ impl<'a> Turn<'a> {
     fn find_preferred_candidate(&self, tuple: &Tuple) -> Option<EndpointId> {
         let mut candidates = SmallVec::<[_; 32]>::new();
         // `next` would copy the state of the nested iterators for each candidate.
-        (self.iter_candidates(tuple)).for_each(|candidate| candidates.push(candidate));
+        (self.iter_candidates(tuple, Precision::Approximate))
+            .for_each(|candidate| candidates.push(candidate));
         let (preferred, balancer) = (self.state.plain.preference.class, self.find_balancer(tuple));
         let is_preferred = |id| {
             (self.snapshot.directory.get_leased(self.now, id)).is_some_and(|backend| {
@@ -220,7 +221,7 @@ impl<'a> Turn<'a> {
         }
         let is_prompt = |id| Some(id) != arrival.returner_id && !lookups.is_late(id);
         Some(
-            self.iter_candidates(tuple)
+            self.iter_candidates(tuple, Precision::Approximate)
                 .filter(|&(_, id)| is_prompt(id))
                 .min()?
                 .1,
@@ -549,7 +550,11 @@ impl<'a> Turn<'a> {
         }
     }
 
-    fn iter_candidates(&self, tuple: &Tuple) -> impl Iterator<Item = (u64, EndpointId)> + use<'a> {
+    fn iter_candidates(
+        &self,
+        tuple: &Tuple,
+        precision: Precision,
+    ) -> impl Iterator<Item = (u64, EndpointId)> + use<'a> {
         let (snapshot, hashes) = (self.snapshot, self.compute_flow_hashes(tuple));
         let service_ids = (snapshot.policy).iter_service_ids(tuple.destination, tuple.source);
         let is_ipv4 = tuple.source.ip.is_ipv4();
@@ -558,7 +563,12 @@ impl<'a> Turn<'a> {
                 service_id,
                 is_ipv4,
             });
-            (snapshot.plain.holders).iter_candidates(service_id, hashes, balancer.map(Arc::as_ref))
+            (snapshot.plain.holders).iter_candidates(
+                service_id,
+                hashes,
+                balancer.map(Arc::as_ref),
+                precision,
+            )
         })
     }
 
@@ -568,7 +578,7 @@ impl<'a> Turn<'a> {
         tuple: &Tuple,
         former_holder_id: Option<EndpointId>,
     ) -> Vec<EndpointId> {
-        let mut candidates = Vec::from_iter(self.iter_candidates(tuple));
+        let mut candidates = Vec::from_iter(self.iter_candidates(tuple, Precision::Exact));
         candidates.sort_unstable_by_key(|&candidate| Reverse(candidate));
         let mut ids = Vec::from_iter(candidates.into_iter().map(|(_, id)| id));
         // A backend may have both the current and a retired service of the address.
