@@ -29,7 +29,7 @@ struct PortState {
     offer: Offer,
     /// See [`OfferState::has_failed`].
     has_failed: bool,
-    /// Whether `offer` is a source's first value with weight 0, which may only mean that it has no result yet.
+    /// See [`OfferState::is_provisional`].
     is_provisional: bool,
     /// The offer that the agent has.
     applied_offer: Option<Offer>,
@@ -73,12 +73,12 @@ impl TunServices {
         mut source: watch::Receiver<OfferState>,
     ) -> impl Future<Output = ()> + use<> {
         let (key, services) = ((listener.protocol, listener.port), self.clone());
-        let OfferState { offer, has_failed } = *source.borrow_and_update();
+        let state = *source.borrow_and_update();
         let port = PortState {
             service_id: listener.service.as_deref().map(ServiceId::from_name),
-            offer,
-            has_failed,
-            is_provisional: offer.weight == 0,
+            offer: state.offer,
+            has_failed: state.has_failed,
+            is_provisional: state.is_provisional,
             applied_offer: None,
             applied_period: None,
             reset_policy: ResetPolicy::default(),
@@ -89,9 +89,9 @@ impl TunServices {
             while source.changed().await.is_ok() {
                 match services.state.lock().ports.get_mut(&key) {
                     Some(port) if port.is_followed => {
-                        let OfferState { offer, has_failed } = *source.borrow();
+                        let state = *source.borrow();
                         (port.offer, port.has_failed, port.is_provisional) =
-                            (offer, has_failed, false)
+                            (state.offer, state.has_failed, state.is_provisional)
                     }
                     _ => return,
                 }
@@ -197,13 +197,14 @@ impl PortState {
     fn compute_settings(&self, availability: Availability) -> (Option<Offer>, Option<Duration>) {
         let mut offer = self.offer;
         offer.weight *= u16::from(!availability.is_draining);
-        let period = match self.is_provisional {
-            true => (self.reset_policy.drain_period).filter(|_| availability.is_draining),
-            false => self.reset_policy.get_period(Offer {
-                is_healthy: !self.has_failed,
-                ..offer
-            }),
-        };
+        let mut policy = self.reset_policy;
+        if self.is_provisional && !availability.is_draining {
+            policy.drain_period = None;
+        }
+        let period = policy.get_period(Offer {
+            is_healthy: !self.has_failed,
+            ..offer
+        });
         offer.weight *= u16::from(!availability.has_host_error);
         (Some(offer), period)
     }

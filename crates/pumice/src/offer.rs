@@ -59,18 +59,19 @@ impl OfferSource {
     pub fn read_initial_weight(&self, was_healthy: bool) -> u16 {
         match self.health_check.is_some() && !was_healthy {
             true => 0,
-            false => self.read_current_weight(),
+            false => self.read_current_weight().unwrap_or(0),
         }
     }
 
-    fn read_current_weight(&self) -> u16 {
+    /// Returns `None` if the read of `weight_file` blocks.
+    fn read_current_weight(&self) -> Option<u16> {
         let Some(path) = self.weight_file.clone() else {
-            return self.weight;
+            return Some(self.weight);
         };
         let (sender, receiver) = std::sync::mpsc::channel();
         let _ = std::thread::Builder::new().spawn(move || sender.send(read_weight(&path)));
-        (receiver.recv_timeout(INITIAL_READ_TIMEOUT))
-            .map_or(0, |result| result.ok().flatten().unwrap_or(self.weight))
+        let result = receiver.recv_timeout(INITIAL_READ_TIMEOUT).ok()?;
+        Some(result.ok().flatten().unwrap_or(self.weight))
     }
 
     /// Follows the sources on a new task until every receiver is dropped. The weight is 0 until the
@@ -87,6 +88,8 @@ pub struct OfferState {
     pub offer: Offer,
     /// Whether the server is unhealthy after [`HealthCheck::fall_count`] failures, and not only after a first one.
     pub has_failed: bool,
+    /// Whether the weight is 0 only because the first health check or the first read of the weight file has not ended.
+    pub is_provisional: bool,
 }
 
 /// Follows the sources of many listeners. Equal health checks run once, and so do the reads of one weight file.
@@ -95,7 +98,7 @@ pub struct OfferMonitor {
     initial_health: Health,
     checks: HashMap<HealthCheck, watch::Receiver<Health>>,
     /// By the file and the default weight.
-    weights: HashMap<(Option<PathBuf>, u16), watch::Receiver<u16>>,
+    weights: HashMap<(Option<PathBuf>, u16), watch::Receiver<Option<u16>>>,
 }
 
 impl OfferMonitor {
@@ -137,13 +140,15 @@ impl OfferMonitor {
                 .or_insert_with_key(|check| check.clone().spawn(self.initial_health))
                 .clone(),
         };
-        let build_value = move |weight, health| {
+        let build_value = move |weight: Option<u16>, health| {
+            let weight = weight.filter(|_| health != Health::Unknown);
             map_state(OfferState {
                 offer: Offer {
-                    weight: if health == Health::Unknown { 0 } else { weight },
+                    weight: weight.unwrap_or(0),
                     is_healthy: health == Health::Healthy,
                 },
                 has_failed: health == Health::Failed,
+                is_provisional: weight.is_none(),
             })
         };
         let (sender, receiver) = watch::channel(build_value(*weight.borrow(), *health.borrow()));
@@ -163,18 +168,26 @@ impl OfferMonitor {
 }
 
 /// Publishes the weight in the file at `path`, or `default_weight` while it does not exist.
-async fn follow_weight_file(path: PathBuf, default_weight: u16, sender: watch::Sender<u16>) {
+async fn follow_weight_file(
+    path: PathBuf,
+    default_weight: u16,
+    sender: watch::Sender<Option<u16>>,
+) {
     let mut last_error = None;
     while !sender.is_closed() {
         // A hung file system must not block the endpoint's thread.
         let path = path.clone();
         match tokio::task::spawn_blocking(move || read_weight(&path)).await {
             Ok(Ok(weight)) => {
-                sender.send_replace(weight.unwrap_or(default_weight));
+                sender.send_replace(Some(weight.unwrap_or(default_weight)));
                 last_error = None;
             }
             Ok(Err(error)) if last_error.as_ref() != Some(&error) => {
-                tracing::warn!(error, weight = *sender.borrow(), "keeping the weight");
+                tracing::warn!(
+                    error,
+                    weight = sender.borrow().unwrap_or(0),
+                    "keeping the weight"
+                );
                 last_error = Some(error);
             }
             _ => {}

@@ -50,7 +50,7 @@ fn flows_continue_after_a_restart_while_the_weight_file_cannot_be_read() {
     let path = network.get_path("weight");
     let _client_agent = network.start_client_agent("");
     let mut agent = network.start_backend_agent(&format!(
-        "--service web:1000-1199 --weight-file {}",
+        "--service web:1000-1199 --weight-file {} --close-over 1ms",
         path.display()
     ));
     let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
@@ -129,6 +129,29 @@ fn restarted_agent_at_weight_0_resets_at_a_failed_first_check_and_over_a_drain()
             exchange_messages(&client, &server);
             agent.stop();
         }
+        assert_reset(&client);
+    }
+}
+
+#[test]
+fn restarted_agent_closes_over_the_period_at_weight_0() {
+    for check_options in ["", "--health-check tcp --health-address 127.0.0.1:9000"] {
+        let Some(network) = Network::start(&[]) else {
+            return;
+        };
+        let _checked = (network.backend.call(|| TcpListener::bind(("::", 9000)))).unwrap();
+        let (listener, path) = (network.listen(), network.get_path("weight"));
+        let _client_agent = network.start_client_agent("");
+        let mut agent = network.start_backend_agent(&format!(
+            "{check_options} --weight-file {} --close-over 500ms",
+            path.display()
+        ));
+        let client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
+        let server = accept_stream(&listener);
+        exchange_messages(&client, &server);
+        agent.process.kill();
+        std::fs::write(&path, "0").unwrap();
+        agent.restart(&network.backend);
         assert_reset(&client);
     }
 }
