@@ -17,6 +17,9 @@ pub(crate) struct GatewayList {
     pub advertised: Option<Box<Self>>,
     /// The data addresses of the ready gateways that report to this one, but are not members.
     pub unlisted_addresses: Vec<SocketAddr>,
+    /// The data addresses of the ready members that have a current report. A member without one may be reachable
+    /// only through others.
+    pub heard_addresses: Vec<SocketAddr>,
     /// The data addresses of the gateways that have left.
     pub former_addresses: Vec<SocketAddr>,
     encoding: Vec<u8>,
@@ -38,6 +41,7 @@ impl GatewayList {
             gateways,
             advertised: None,
             unlisted_addresses: Vec::new(),
+            heard_addresses: Vec::new(),
             former_addresses: Vec::new(),
             encoding,
             offsets,

@@ -188,6 +188,7 @@ impl Membership {
         );
         if (list.version, &list.gateways) != (old.version, &old.gateways)
             || list.unlisted_addresses != old.unlisted_addresses
+            || list.heard_addresses != old.heard_addresses
             || list.former_addresses != old.former_addresses
         {
             self.gateway_list = Arc::new(list);

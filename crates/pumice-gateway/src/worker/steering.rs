@@ -150,7 +150,7 @@ impl<'a> Turn<'a> {
 
     /// The route to a ready peer for the packets of `source`. The choice changes with time, so that
     /// a retransmission may avoid a peer that cannot help either. Seven times in eight, it is one that reaches an
-    /// endpoint that this gateway and most others do not, if there is such a peer.
+    /// endpoint that this gateway and most others do not, or else one that this gateway hears, if there is such a peer.
     pub(super) fn select_peer_route(&self, source: SocketAddr, lane: u8) -> Option<Route<'a>> {
         self.select_route_to_holder(source, lane, None)
     }
@@ -175,10 +175,11 @@ impl<'a> Turn<'a> {
             None => (usize::from((hash >> 32) as u16).checked_rem(groups.len()))
                 .map(|index| &groups[index]),
         };
-        if let Some(group) = group
-            && hash >> 61 != 0
-        {
-            let address = group.peer_addresses[hash as usize % group.peer_addresses.len()];
+        let addresses = group.map_or(&snapshot.gateway_list.heard_addresses, |group| {
+            &group.peer_addresses
+        });
+        if !addresses.is_empty() && hash >> 61 != 0 {
+            let address = addresses[hash as usize % addresses.len()];
             if (snapshot.gateway_list.gateways.iter()).any(|peer| peer.data_address == address) {
                 return Some(self.get_peer_route(address, lane));
             }

@@ -123,6 +123,39 @@ fn relays_of_a_plain_peer_also_go_to_the_gateways_of_another_backend() {
 }
 
 #[test]
+fn relays_prefer_the_peers_that_the_gateway_hears() {
+    let mut site = Site::new();
+    site.cluster.add_gateways::<1>();
+    let backend = site.cluster.add_backend(1);
+    // These keep all gateways ready.
+    for id in 2..=3 {
+        site.cluster.add_client(id);
+    }
+    let flows = open_flows(&mut site, backend);
+    // Through indirect probes, SWIM keeps the unreachable peer as a ready member.
+    site.cluster.update_membership();
+    let [gateway, unreachable_peer] = site.gateways;
+    for process in [backend, unreachable_peer] {
+        site.cluster.cut_link(gateway, process);
+        site.cluster.cut_link(process, gateway);
+    }
+    site.cluster.run_for(12 * SECOND);
+    for (_, Connection { opener, acceptor }) in flows {
+        let is_late = |_: &usize| {
+            let length = site.cluster.get_flow(acceptor).received.len();
+            site.cluster.send(opener, b"request");
+            let delay = (site.cluster)
+                .wait_until(|cluster| cluster.get_flow(acceptor).received.len() > length);
+            site.cluster.run_for(SECOND);
+            delay > SECOND / 100
+        };
+        // One relay in eight goes to any peer, so one in sixteen is lost.
+        let late_count = (0..80).filter(is_late).count();
+        assert!(late_count <= 15, "late_count = {late_count}");
+    }
+}
+
+#[test]
 fn anycast_backend_leaves_a_gateway_that_cannot_send_to_its_peers() {
     for is_upload in [true, false] {
         let mut site = Site::new();

@@ -166,6 +166,13 @@ impl Peers {
         (self.members.keys()).filter_map(|address| self.reports.get(address))
     }
 
+    /// The data addresses of the members whose current report says that they are ready.
+    pub fn iter_heard_ready(&self) -> impl Iterator<Item = SocketAddr> {
+        (self.iter_reports().map(|report| report.gateway))
+            .filter(|gateway| gateway.state == GatewayState::Ready)
+            .map(|gateway| gateway.data_address)
+    }
+
     /// The most endpoints in lease that a member reports.
     pub fn get_max_leased_count(&self) -> Option<u32> {
         self.iter_reports().map(|report| report.leased_count).max()
@@ -349,6 +356,7 @@ impl Peers {
             })
             .map(|(address, _)| *address)
             .collect();
+        list.heard_addresses = self.iter_heard_ready().collect();
         list.former_addresses = self.former.get_addresses().to_vec();
         list
     }

@@ -165,9 +165,7 @@ impl RelayHints {
                 .any(|entry| !entry.is_leased(now) && !is_named(entry.endpoint.get_id()))
         {
             let other_addresses = Vec::from_iter(
-                (peers.iter())
-                    .filter(|peer| peer.state == GatewayState::Ready)
-                    .map(|peer| peer.data_address)
+                (peers.iter_heard_ready())
                     .filter(|address| !ids_by_peers.keys().any(|peers| peers.contains(address))),
             );
             if !other_addresses.is_empty() {
