@@ -79,7 +79,16 @@ An agent that is down cannot know of a new pod. Holding the traffic of unknown a
 | **The name and index of the node's end of the pod's veth pair** | The plugin deletes it with the pod. Behind a Linux bridge, the neighbour entry and the forwarding database lead to it |
 
 A successor checks the saved interfaces before it opens a device, and a running agent each second, so a stale watch is covered too. A pod keeps its UID and may keep its address when its sandbox is recreated, so a later version of its object binds the rule to the new interface.
-A plugin without a veth device for each pod, or with Open vSwitch, yields no interface, and its pods are still known only by address. None of this has run with a real plugin.
+At first only a veth counted, and other pods were still known only by address. Now a netkit device counts too, and a TAP that is a bridge's port or has a host route. A veth with both ends in the node's namespace no longer does, since all pods may be behind it.
+
+| option for a pod behind a shared device | result |
+|---|---|
+| The neighbour's MAC address | Not built. With ipvlan all pods have one, and some plugins derive it from the IP address. The agent cannot tell, so it would fail open |
+| Trust the watch until it reports an error | Not built. A watch of a stopped or partitioned server is silent for minutes |
+| Refuse new flows, and delete the tracking entries | Not built. Each replacement of the agent would fail connects and end UDP flows |
+| **List the node's pods every 5 s, and drop an unconfirmed address's new flows and datagrams** | The flows resume with their tuples. It costs one request in 5 s, only on a node with such a pod. The request blocks the agent's loop for up to 5 s |
+
+The confirmation is not saved, so a successor starts suspended. The periodic search for a missing interface had the same bug, since it could bind the next pod's device. It now needs a confirmed pod. A running agent that loses the API server still trusts its last answer for about 11 s. None of this has run with a real plugin or with netkit.
 
 **They expired before their flow.** A UDP entry lasts 30 s, or 120 s for a stream, and a flow 5 minutes. A later datagram of the pod left with the node's address, and a terminating pod's client was refused. A `ct timeout` object now gives marked entries 5 minutes. It is in a table of its own, since the kernel detaches a deleted object from its entries, and each start of the agent replaces the main table. The test lowers the timeouts of the node's network namespace to 1 s, so that it need not wait.
 

@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use k8s_openapi::api::core::v1::{Namespace, Pod, Service};
 use k8s_openapi::api::discovery::v1::EndpointSlice;
+use kube::Api;
+use kube::api::ListParams;
 use kube::runtime::reflector::Store;
 use pumice::EndpointConfig;
 use pumice_tun::TunConfig;
@@ -33,6 +35,8 @@ use crate::watches::{ApiServer, RESYNC_INTERVAL, Watches, is_synced};
 
 const PLAN_FILE_NAME: &str = "plan.json";
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval and the timeout of the requests that confirm the egress pods without an interface.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -110,6 +114,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     })?;
     if let Ok(offers) = receiver.recv() {
         let (mut repair_time, mut needs_update) = (Instant::now() + RESYNC_INTERVAL, true);
+        let mut confirmation_time = Instant::now();
         while !service_thread.is_finished() {
             let mut plan = host.get_plan().clone();
             if needs_update && objects.is_synced() {
@@ -118,6 +123,10 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
             }
             let is_repair_due = repair_time <= Instant::now();
             plan.verify_egress_pods(is_repair_due, PodInterface::is_deleted, PodInterface::find);
+            if plan.needs_confirmation() && confirmation_time <= Instant::now() {
+                confirmation_time = Instant::now() + CONFIRMATION_INTERVAL;
+                plan.confirm_egress_pods(&fetch_node_pods(&server, &node.node_name));
+            }
             if let Err(error) = host.apply_plan(plan, &offers) {
                 tracing::error!("{error:#}");
                 needs_update = true;
@@ -132,6 +141,17 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         }
     }
     (service_thread.join()).unwrap_or_else(|cause| std::panic::resume_unwind(cause))
+}
+
+/// The current pods of `node_name`, or none if the request fails. A watch cannot show that it is current.
+fn fetch_node_pods(server: &ApiServer, node_name: &str) -> Vec<Pod> {
+    let api = Api::<Pod>::all(server.client.clone());
+    let parameters = ListParams::default().fields(&format!("spec.nodeName={node_name}"));
+    (server.send_request(CONFIRMATION_INTERVAL, api.list(&parameters)))
+        .inspect_err(|error| {
+            tracing::warn!("suspending the egress of pods without an interface: {error:#}");
+        })
+        .map_or_else(|_| Vec::new(), |list| list.items)
 }
 
 fn build_config(

@@ -48,6 +48,16 @@ struct EgressOwner {
     /// Whether `version` has changed since [`Plan::verify_egress_pods`].
     #[serde(skip)]
     is_updated: bool,
+    /// Whether the latest exchange with the API server has shown that the pod has the address.
+    #[serde(skip)]
+    is_confirmed: bool,
+}
+
+impl EgressOwner {
+    /// Whether it has used a rule, and only the API server can tell that it still has its address.
+    fn needs_confirmation(&self) -> bool {
+        self.interface.is_none() && !self.groups.is_empty()
+    }
 }
 
 /// One port and IP version of a Service that has pods on this node.
@@ -135,9 +145,35 @@ impl Plan {
         sources.collect()
     }
 
+    /// Whether any egress pod has no interface, and so depends on [`Self::confirm_egress_pods`].
+    pub fn needs_confirmation(&self) -> bool {
+        (self.egress_owners.values()).any(EgressOwner::needs_confirmation)
+    }
+
+    /// Confirms exactly the egress pods that have their address in `pods`, a current list from the API server.
+    pub fn confirm_egress_pods(&mut self, pods: &[Pod]) {
+        let mut uids = HashMap::new();
+        for pod in sort_by_precedence(pods.iter()) {
+            for ip in list_pod_addresses(pod) {
+                uids.insert(ip, &pod.metadata.uid);
+            }
+        }
+        for (ip, owner) in &mut self.egress_owners {
+            owner.is_confirmed = uids.get(ip) == Some(&&owner.uid);
+        }
+    }
+
+    /// The addresses with a rule or its flows that may belong to another pod by now.
+    pub fn list_unconfirmed_addresses(&self) -> BTreeSet<IpAddr> {
+        (self.egress_owners.iter())
+            .filter(|(_, owner)| owner.needs_confirmation() && !owner.is_confirmed)
+            .map(|(&ip, _)| ip)
+            .collect()
+    }
+
     /// Takes the rule from each address whose pod's interface has been deleted, whatever the last known object says.
     /// Only a later version of that object binds the address to another interface, as after a restart of the pod's
-    /// sandbox. If `is_retry`, it also looks for the interfaces that it has not found before.
+    /// sandbox. If `is_retry`, it also looks for the missing interfaces of confirmed pods.
     pub fn verify_egress_pods(
         &mut self,
         is_retry: bool,
@@ -148,7 +184,7 @@ impl Plan {
             let is_updated = std::mem::take(&mut owner.is_updated);
             match owner.interface.as_ref().map(&is_deleted) {
                 Some(true) | None if is_updated => owner.interface = find_interface(ip),
-                None if is_retry => owner.interface = find_interface(ip),
+                None if is_retry && owner.is_confirmed => owner.interface = find_interface(ip),
                 Some(true) => {
                     self.egress_pods.remove(&ip);
                     owner.groups.clear();
@@ -179,15 +215,7 @@ impl Plan {
             }));
         let former_pods = std::mem::take(&mut self.egress_pods);
         let former_owners = std::mem::take(&mut self.egress_owners);
-        // The address of a deleted pod can be a newer one's already.
-        let mut pods = Vec::from_iter(pods);
-        pods.sort_by_key(|pod| {
-            (
-                pod.metadata.deletion_timestamp.is_none(),
-                pod.creation_timestamp(),
-            )
-        });
-        for pod in pods {
+        for pod in sort_by_precedence(pods) {
             let namespace = pod.namespace().unwrap_or_default();
             let annotation = pod.annotations().get(EGRESS_ANNOTATION);
             let name =
@@ -203,7 +231,7 @@ impl Plan {
                 owner.groups.extend(rule.map(|rule| rule.id));
                 let version = pod.resource_version();
                 if pod.metadata.deletion_timestamp.is_none() && owner.version != version {
-                    (owner.version, owner.is_updated) = (version, true);
+                    (owner.version, owner.is_updated, owner.is_confirmed) = (version, true, true);
                 }
                 if name.is_empty() && owner.groups.is_empty() {
                     self.egress_owners.remove(&ip);
@@ -224,6 +252,18 @@ impl Plan {
             }
         }
     }
+}
+
+/// Sorts `pods` so that the last one with an address has it. That of a deleted pod can be a newer one's already.
+fn sort_by_precedence<'a>(pods: impl Iterator<Item = &'a Pod>) -> Vec<&'a Pod> {
+    let mut pods = Vec::from_iter(pods);
+    pods.sort_by_key(|pod| {
+        (
+            pod.metadata.deletion_timestamp.is_none(),
+            pod.creation_timestamp(),
+        )
+    });
+    pods
 }
 
 /// The port on which the endpoints of `slice` serve the accepted `port`. Slices follow the spec, so a numeric
@@ -443,39 +483,51 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_pod_without_a_veth_leaves_no_rule_to_the_next_pod_with_its_address() {
-        const MESSAGE: &str = "the next pod has the deleted pod's rule";
+    fn pod_without_a_veth_leaves_no_rule_to_the_next_pod_with_its_address() {
         if !pumice_testbed::check_requirements(&[]) {
             return;
         }
         let node = pumice_testbed::Namespace::create("node");
         let _guard = node.enter();
-        let count_inherited_rules = |add_command: &str| {
-            let pods: [Pod; 1] = [from_value(json!({
+        let [pods, next_pods]: [[Pod; 1]; 2] = ["a", "b"].map(|uid| {
+            [from_value(json!({
                 "metadata": {
-                    "uid": "a", "resourceVersion": "1", "namespace": "payments",
+                    "uid": uid, "resourceVersion": "1", "namespace": "payments",
                     "annotations": {EGRESS_ANNOTATION: "partner"},
                 },
                 "status": {"podIPs": [{"ip": "10.244.0.1"}]},
             }))
-            .unwrap()];
+            .unwrap()]
+        });
+        let count_usable_rules =
+            |plan: &Plan| plan.egress_pods.len() - plan.list_unconfirmed_addresses().len();
+        for (add_command, prefix, is_shared) in [
+            ("ip tuntap add pod mode tap", "10.244.0.1", false),
+            ("ip tuntap add pod mode tap", "10.244.0.0/24", true),
+            ("ip link add pod type veth", "10.244.0.1", true),
+            ("ip link add pod type bridge", "10.244.0.0/24", true),
+        ] {
             let mut plan = Plan::default();
             plan.update_egress_pods(&create_settings(), pods.iter(), [].iter());
             // The API server reports neither the first pod's deletion nor the second pod.
-            let rule_counts = [(); 2].map(|()| {
+            let rule_counts = [&pods[..], &[]].map(|listed_pods| {
                 node.run(add_command);
                 node.run("ip link set pod up");
-                node.run("ip route add 10.244.0.1 dev pod");
+                node.run(&format!("ip route add {prefix} dev pod"));
+                plan.confirm_egress_pods(listed_pods);
                 plan.verify_egress_pods(true, PodInterface::is_deleted, PodInterface::find);
                 node.run("ip link delete pod");
-                plan.egress_pods.len()
+                assert_eq!(plan.needs_confirmation(), is_shared, "{add_command}");
+                count_usable_rules(&plan)
             });
-            assert_eq!(rule_counts[0], 1);
-            rule_counts[1]
-        };
-        assert_eq!(count_inherited_rules("ip link add pod type veth"), 0);
-        let rule_count = count_inherited_rules("ip tuntap add pod mode tap");
-        pumice_testbed::expect_failure(MESSAGE, || assert_eq!(rule_count, 0, "{MESSAGE}"));
+            assert_eq!(rule_counts, [1, 0], "{add_command}");
+            plan.confirm_egress_pods(&next_pods);
+            assert_eq!(count_usable_rules(&plan), 0);
+            plan.confirm_egress_pods(&pods);
+            assert_eq!(count_usable_rules(&plan), usize::from(is_shared));
+            let saved_plan = from_value(serde_json::to_value(&plan).unwrap()).unwrap();
+            assert_eq!(count_usable_rules(&saved_plan), 0);
+        }
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The node's end of a pod's veth pair. It identifies the pod without the API server, since a CNI plugin deletes it
+//! The node's device for one pod, such as its end of a veth pair. It identifies the pod without the API server, since a CNI plugin deletes it
 //! with the pod, and gives the address's next pod another one.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
@@ -20,21 +20,29 @@ pub struct PodInterface {
 }
 
 impl PodInterface {
-    /// The veth device through which the node reaches `ip`, directly or as the port of a bridge.
+    /// The device through which the node reaches `ip`, directly or as the port of a bridge, unless pods may share it.
     pub fn find(ip: IpAddr) -> Option<Self> {
-        let route = query_first_object(&format!("ip -json route get {ip}"))?;
+        let route = query_first_object(&format!("ip -json route get fibmatch {ip}"))?;
         if route.get("gateway").or(route.get("via")).is_some() {
             return None;
         }
         let mut link = query_link(route["dev"].as_str()?)?;
-        if link["linkinfo"]["info_kind"] == "bridge" {
+        let is_bridged = link["linkinfo"]["info_kind"] == "bridge";
+        if is_bridged {
             let bridge = link["ifname"].as_str()?;
             link = find_bridge_port(bridge, ip).or_else(|| {
                 solicit_neighbour(ip).ok()?;
                 find_bridge_port(bridge, ip)
             })?;
         }
-        (link["linkinfo"]["info_kind"] == "veth").then_some(Self {
+        let is_exclusive = match link["linkinfo"]["info_kind"].as_str()? {
+            // A pair with both ends in the node's namespace leads to no particular pod.
+            "veth" | "netkit" => link.get("link_netnsid").is_some(),
+            // A route for a whole prefix can lead to a switch in user space.
+            "tun" => is_bridged || route["dst"].as_str()?.parse() == Ok(ip),
+            _ => false,
+        };
+        is_exclusive.then_some(Self {
             name: link["ifname"].as_str()?.to_owned(),
             index: link["ifindex"].as_u64()?.try_into().ok()?,
         })

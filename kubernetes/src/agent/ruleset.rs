@@ -33,6 +33,11 @@ pub fn format_table(settings: &Settings, plan: &Plan) -> String {
     let mut output_filter = String::new();
     for rule in &settings.egress {
         let (device, mark) = (format_device_name(rule.id), get_mark(rule.id));
+        for family in ["ip", "ip6"] {
+            egress_marking += &format!(
+                "ct mark & {MARK_MASK} == {mark} ct original {family} saddr @unconfirmed-{family} jump unconfirmed\n"
+            );
+        }
         egress_marking += &format_marking(rule.id, "original");
         egress_chains += &format_egress_chain(rule);
         masquerading += &format!("oifname {device:?} masquerade\n");
@@ -56,12 +61,18 @@ pub fn format_table(settings: &Settings, plan: &Plan) -> String {
     );
     // Services are translated before kube-proxy's rules, and egress is selected after them, by the real
     // destination. `untranslated` keeps clients from the node's own servers, and its RST sends a SYN to
-    // another node.
+    // another node. `unconfirmed` spares established TCP, which another pod cannot continue.
     let table = format!(
         "{deletion}table inet {TABLE_NAME} {{
             map services {{ type inet_proto . inet_service : verdict; }}
             map egress-ip {{ type ipv4_addr : verdict; }}
             map egress-ip6 {{ type ipv6_addr : verdict; }}
+            set unconfirmed-ip {{ type ipv4_addr; }}
+            set unconfirmed-ip6 {{ type ipv6_addr; }}
+            chain unconfirmed {{
+                ct state new drop
+                ct state established meta l4proto != tcp drop
+            }}
             chain untranslated {{
                 ct status dnat return
                 ct state invalid drop
@@ -174,6 +185,16 @@ pub fn format_changes(settings: &Settings, old: &Plan, new: &Plan) -> String {
             let chain = rule.map_or("refused".to_owned(), |rule| format!("egress-{}", rule.id));
             script += &format!("add element {map} {{ {ip} : goto {chain} }}\n");
         }
+    }
+    let [old_addresses, new_addresses] = [old, new].map(Plan::list_unconfirmed_addresses);
+    for ip in old_addresses.symmetric_difference(&new_addresses) {
+        let verb = if new_addresses.contains(ip) {
+            "add"
+        } else {
+            "delete"
+        };
+        let family = format_family(ip.is_ipv4());
+        script += &format!("{verb} element {table} unconfirmed-{family} {{ {ip} }}\n");
     }
     script
 }

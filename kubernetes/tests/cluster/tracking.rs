@@ -42,6 +42,62 @@ fn pod_inherits_no_egress_before_the_agent_has_read_the_api_server() {
     check_address_reuse(&mut site, "first", Outage::AgentAndApiServer);
 }
 
+#[test]
+fn egress_of_a_pod_without_an_interface_waits_for_the_api_server() {
+    let Some((mut site, _server)) = start_site() else {
+        return;
+    };
+    let (node, pod) = (
+        &site.nodes[NODE_INDEX].namespace,
+        site.get_pod_namespace("other"),
+    );
+    let ips = [0, 1].map(|family| get_pod_ip(&site, "other", family));
+    // A route with a next hop hides the pod's device from the agent.
+    for ip in ips {
+        node.run(&format!("ip route add {ip} via {ip}"));
+    }
+    site.run_kubectl("annotate --overwrite pod other pumice/egress=partner");
+    wait_for_egress(&site, "other");
+    let flows = [0, 1].map(|family| {
+        let server = bind_socket(&site.outside, parse_ip(OUTSIDE_IPS[family]), 0);
+        let client = bind_socket(&pod, ips[family], UDP_PORT);
+        let public_address =
+            deliver_datagram(&client, server.local_addr().unwrap(), &server, "request");
+        deliver_datagram(&server, public_address, &client, "reply");
+        (client, server, public_address)
+    });
+    let mut connection = Connection::wait_for(&pod, list_outside_addresses()[0], |own| {
+        own.client_ip == parse_ip(EGRESS_IPS[0])
+    });
+
+    site.control_plane.api_server.send_signal(Signal::STOP);
+    wait_until("the pod is unconfirmed", || {
+        (node.run("nft list set inet pumice unconfirmed-ip")).contains(&ips[0].to_string())
+    });
+    for (ip, (client, server, public_address)) in ips.into_iter().zip(&flows) {
+        for sender in [client, &bind_socket(&pod, ip, 0)] {
+            sender
+                .send_to(b"unconfirmed", server.local_addr().unwrap())
+                .unwrap();
+        }
+        server.send_to(b"unconfirmed", public_address).unwrap();
+        for receiver in [client, server] {
+            let mut buffer = [0; 32];
+            while let Ok(length) = receiver.recv(&mut buffer) {
+                assert_ne!(&buffer[..length], b"unconfirmed", "{ip}");
+            }
+        }
+    }
+    connection.exchange_bytes().unwrap();
+    wait_for_egress(&site, "first");
+
+    site.control_plane.api_server.send_signal(Signal::CONT);
+    wait_for_egress(&site, "other");
+    for (client, server, public_address) in &flows {
+        deliver_datagram(server, *public_address, client, "confirmed");
+    }
+}
+
 /// A site with an outside server, the egress pods `first` and `second`, and the pod `other`.
 fn start_site() -> Option<(Site, EchoServer)> {
     let site = Site::start()?;
