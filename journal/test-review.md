@@ -268,4 +268,4 @@ By another model that wrote none of these changes. A verdict rests on reading un
 | A gateway that cannot read its input | Accepted. Linux drops alike, and P4 assumes the capacity. No test shows it. The removed row also had the broken flows at full size, which were not run again, and every run on real cores still missed P4. |
 | A replacement within a round trip of an evicted process | Accepted. A gateway knows a start only that precisely. |
 | Kubernetes: a rule applies once the agent knows the pod | Accepted. Until then the pod looks like one without an annotation. The page's other limits are missing features, or `holder_timeout`. |
-| Seed 730011335, which fails P5 | **An open bug,** and not the limit of two late clocks. A restarted gateway has an unset clock, and should wait one lease for the cluster time. It accepts a restarted client after 12 ms, because that client's `flow_count` includes a pending connect and so marks a survivor. The client's epoch then precedes its predecessor's, and its denials reset nothing. The scripted test differs from a passing one only in that connect. Counting only established flows would probably fix it. |
+| Seed 730011335, which fails P5 | **An open bug,** and not the limit of two late clocks. A restarted gateway has an unset clock, and should wait one lease for the cluster time. It accepts a restarted client after 12 ms, because that client's `flow_count` includes a pending connect and so marks a survivor. The client's epoch then precedes its predecessor's, and its denials reset nothing. The scripted test differs from a passing one only in that connect. A fix was tried at the gateway and not kept: `flow_count` marks a survivor only from version 0.3, or with `key_usages` or an offer's flows. The scripted test and 820 others then pass. But seed 2000890301988, an expected failure that is late by 0.6 ms, passes too, for a reason that was not traced. It also passes if only version 0.3 counts. |
