@@ -45,7 +45,7 @@ The smallest cluster that has carried this load is that of [the last runs](storm
 
 ## On many machines
 
-Every run of `plain-site` is here, and **none has passed**. Each had new VMs, the trunk and a `sweep_rate` of 300,000. The restarts used the same binary, since version 0.3.1 has no zones. There were no UDP flows and no TUN agents, which the trunk cannot carry.
+These are the first four runs of `plain-site`, and **none passed**. [Later ones](#runs-5-to-11) did. Each had new VMs, the trunk and a `sweep_rate` of 300,000. The restarts used the same binary, since version 0.3.1 has no zones. There were no UDP flows and no TUN agents, which the trunk cannot carry.
 *Steal* is the time, in cores of a gateway's four, in which its VM's host ran something else: the median VM's during the restarts, and the worst VM's mean over the load. Times are p50 / p99.9 / longest, in ms. The runs cost 165 core-hours.
 
 | | 1 | 2 | 3 | 4 |
@@ -115,8 +115,87 @@ Each change was tested on two to six gateways. One machine still cannot carry th
 
 A gateway needs three cores, and the trunk and the VM's tunnel took 1.3 more, so four were too few even without steal. The gateways' VMs therefore get six.
 
+## Runs 5 to 11
+
+**Two of the three runs of the last build passed.** The third violated P4 at one gateway, whose VM had lost half of its CPU. A further run did not fit the budget: these cost 306 core-hours.
+The scenario, its checker and its limits did not change. All seven runs were valid, kept P1, P2, P3, P5 and P6, established 42.6 million connections and refused none.
+
+The test bed differs from that of the first four runs:
+
+- There were 40 gateway VMs of 6 cores, and 24 of 8 cores: ten for devices, eleven for backends and three for clients and servers. Each cluster started with 9 to 17 more, and lost those with the most steal in a 15 s load. That measurement predicts little, since steal moves between VMs within minutes.
+- Runs 5 and 6 had a cluster each, and runs 7 to 11 shared one. Five of its VMs were replaced after run 7.
+- **For runs 10 and 11 the gateways' VMs were ordered by their earlier steal.** The six best ran the restarted gateways that survive the zone, and the worst ran those that die. Survivors still lost up to 4.4 cores for single seconds.
+- The trunk had `datagram_bytes = 32000` and a `batch_delay` of 4 ms, twice the default, to spare the VMs' tunnels. That adds to every latency, and helps a gateway's batching.
+- A kill is a signal, and the restarts used the same binary. There are no UDP flows: the checker cannot judge a UDP flow whose backend dies, and one dies each second.
+
+Each VM sampled `/proc` and its gateway's counters every second, and listed the records of its broken flows. Steal is in cores, as a mean from 90 to 166 s. Times are p50 / p99.9 / longest, in ms.
+
+| | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|
+| build | `e391780f` | about `a6880224` | `95649916` | as 7 | `4c305854`, before its rebase | as 9 | as 9 |
+| gateways' steal: median; worst | 0.91; 2.6 | 0.38; 2.1 | 0.46; 3.3 | 0.52; 1.9 | 0.53; 2.2 | 0.53; 2.0 | 0.49; 2.2 |
+| other VMs' steal: worst | 3.3 | 2.9 | 3.0 | 3.8 | 2.8 | 3.3 | 3.3 |
+| flows that violated P4 | **675** | **10** | **6,711** | **179** | **473** | 0 | 0 |
+| requests: Linux | 274 / 848 / 1,877 | 260 / 440 / 1,510 | 259 / 590 / 860 | 258 / 618 / 1,073 | 257 / 647 / 958 | 260 / 528 / 974 | 259 / 774 / 888 |
+| requests: lwIP | 1,065 / 1,589 / 3,150 | 1,057 / 1,114 / 1,410 | 1,057 / 1,270 / 1,308 | 1,057 / 1,139 / 1,190 | 1,057 / 1,139 / 1,157 | 1,057 / 1,188 / 1,239 | 1,057 / 1,270 / 1,311 |
+| requests: unaffected flows | 58 / 643 / 2,757 | 44 / 94 / 264 | 46 / 184 / 321 | 44 / 261 / 1,105 | 45 / 150 / 265 | 46 / 148 / 296 | 47 / 385 / 1,196 |
+| pushes: Linux | 210 / 795 / 1,815 | 180 / 510 / 1,398 | 190 / 578 / 1,151 | 197 / 725 / 1,371 | 187 / 651 / 871 | 190 / 758 / 1,168 | 186 / 545 / 915 |
+| pushes: lwIP | 210 / 2,097 / 2,216 | 180 / 2,097 / 2,136 | 191 / 2,097 / 2,167 | 198 / 2,114 / 2,207 | 188 / 2,114 / 2,147 | 190 / 2,114 / 2,161 | 187 / 2,089 / 2,167 |
+| pushes: unaffected flows | 50 / 416 / 1,325 | 46 / 137 / 1,061 | 45 / 143 / 419 | 45 / 181 / 698 | 45 / 132 / 484 | 46 / 197 / 1,068 | 46 / 198 / 1,076 |
+| zone: live flows that miss | 75 / 2,023 / 8,035 | 62 / 578 / 7,090 | 72 / 3,703 / 7,188 | 69 / 481 / 3,422 | 67 / 2,261 / 3,004 | 61 / 463 / 1,278 | 61 / 467 / 1,197 |
+| zone: unaffected flows | 48 / 336 / 3,101 | 46 / 141 / 587 | 46 / 442 / 1,070 | 46 / 174 / 379 | 43 / 158 / 373 | 45 / 122 / 325 | 45 / 122 / 319 |
+| zone: wait for the reset | 3,768 / 18,874 / 33,715 | 2,933 / 9,830 / 15,057 | 2,933 / 54,526 / 62,662 | 2,900 / 9,765 / 15,392 | 2,867 / 16,122 / 23,032 | 2,834 / 9,765 / 15,209 | 2,867 / 9,896 / 15,396 |
+| datagrams that the trunk lost | 211 | 109 | 498 | 751 | 1,096 | 922 | 887 |
+
+### The violations
+
+| run | flows | where and when | cause |
+|---|---|---|---|
+| 5 | 262 | One gateway, mostly from 159 to 165 s | Its VM lost 3.3 to 4.6 of 6 cores, and the lab dropped up to 4,300 of its frames a second. |
+| 5 | about 230 | Single gateways, for a second or two | Mostly VMs with much steal, and the lab's transmit ring, below. |
+| 5 | 183 | The six restarted survivors, from 152 to 156 s | A late best candidate was never asked. |
+| 5 | 5 | At 117.0 s | The renewal of credentials lost their segments. |
+| 6 | 10 | Eight gateways, from 152 to 154 s | Their holders ranked too low. |
+| 7 | 6,700 and 5 | Two gateways, from 151 to 155 s; 22 in the sweep | Their VMs lost 3.0 to 4.3 cores. |
+| 7 | 6 | Four restarted survivors | Their holders ranked too low. |
+| 8 | 178 | One gateway, from 130 to 132 s | Its VM lost 4.4 cores for six seconds, and the trunk dropped its input. |
+| 8 | 1 | The same flow as in runs 6 and 7 | Its holder ranked too low. |
+| 9 | 473 | One restarted survivor, from 153 to 155 s | Its VM lost 2.7 to 3.4 cores during the zone's burst. They waited at most 3.0 s. |
+
+The lab keeps no trace of a lookup, so each cause in the product is an inference from the flows' records and the code. A test reproduces each one.
+
+- **The lab's transmit ring** (`a6880224`). Gateways reported 81,000 failed sends, almost only in seconds with much steal. A veth's ring has 256 frames, and only the core that has sent first empties it. Frames of the XDP program were dropped there without a count.
+  Gateways now send through TAP devices with 16,384 frames, and no send failed again. An adapter pays a system call for each frame: 0.27 to 0.30 of a core instead of 0.22. The adapter's limit was not measured again.
+- **A late best candidate** (`56a0ddc8`). My first guess was that new backends outranked the holders. But 101 of the 183 flows were of the service that gets no new backend, and backends with little traffic were overrepresented.
+  A lookup skips a late best candidate and asks it in a second pass. A saturated worker dropped the lookup before that pass, so the backend stayed late.
+- **The renewal** (`89dc32ed`). A backend refused its former link token at once, while gateways sent it until the next heartbeat. These five lwIP flows had a timeout of 2 s from an earlier storm. A backend now accepts both tokens for 2 s.
+- **New backends** (`95649916`). The first guess fitted run 6: each of the ten holders had a new backend in its zone and service. Such a backend no longer counts among the three best. It was not enough, and two of the ten flows failed again in run 7.
+- **The polynomial** (`4c305854`). That the same flows failed showed a cause without chance. Nearly all had light backends in small services. Workers ranked with the XDP program's approximation of the logarithm, which puts the holder second for 21 of 20,000 flows among 17 backends. They now rank the remaining candidates exactly. No such flow failed in runs 9 to 11.
+
+### The targets, in runs 10 and 11
+
+- **A stall p99.9 of 500 ms with Linux's timers is missed:** 528 to 774 ms. The median of 259 ms is one retransmission. The tail follows the VMs: in run 11 a device host that lost 5.2 of its 8 cores in that second had 11,200 exchanges over 500 ms, and each other one at most 4,900, which is about its lwIP flows.
+  Run 6, with the least steal, had 440 and 510 ms. No run was free of steal, so it is not shown that the target would then be met. The pushes' tail was not attributed to a VM.
+- **lwIP's requests need one retransmission,** as intended. Of the pushes, over 0.1% take 2.1 s. Those are probably flows of the first storm, whose timeout the lab's TCP has left at 2 s.
+- **A zone's resets** have a p99.9 of 9.9 s. The longest wait is 15.4 s against 15, and was not traced. Nor were the 18 to 22 s of the 290 flows that sent to a replaced backend in the first storm.
+- **The configuration change, the rotation and ten restarts** violated nothing and refused nothing.
+
+### What a gateway used
+
+From `/proc`, for the 19 gateways that never restart, in runs 9 to 11. CPU is in cores, with the receive threads and without the trunk. It is the median gateway's.
+
+| | TCP packets forwarded a second | CPU | two workers; receiving; control | resident memory |
+|---|---|---|---|---|
+| 112 to 150 s | 59,000 | 0.73 to 0.74 | 0.35; 0.32; 0.07 | 252 MiB |
+| the 15 s after the zone's loss | 92,000 | 1.13 to 1.17 | 0.70; 0.37; 0.07 | 276 MiB |
+| the highest second of any survivor | | 1.96 | one worker: 0.73 | 302 MiB |
+
+The XDP tables take 12 MB more. The trunk and the VM's tunnel took 0.8 to 1.0 cores beside that.
+
 ## What remains
 
-1. A gateway that cannot carry its share should leave the routers, or drop SYNs before its receive queue. It now loses established flows, and may delay every other gateway's resets.
+1. A gateway that has half of its CPU stolen delays flows beyond P4, and the routers keep sending to it. None broke in these runs. The first to suffer is a restarted gateway during a zone's loss, since all of its flows miss.
 2. The first queries of lost flows still share a queue with live flows. [A later entry](starved-gateway.md) removes their retransmissions, and the delay of other gateways' resets.
-3. Three runs on machines that keep their cores.
+3. At a renewal, gateways drop an endpoint's frames until its heartbeat arrives: 11,000 to 20,000 in a run. About 1,000 exchanges, mostly outbound, then take over 500 ms. A backend still refuses UDP packets with its former token.
+4. When all 3,300 endpoints start at once, the gateways' sockets drop about 900,000 datagrams. All are registered before the load.
+5. A third run that passes, on machines that keep their cores, with UDP flows and TUN agents.

@@ -18,7 +18,7 @@ Only the chosen options were built; the figures of the others are arithmetic, an
 | Who makes frames? | Adapter threads | Each endpoint thread: it needs a socket for each gateway queue, and a second mechanism for runs on many machines. |
 | Who sends to the far host? | One relay a host | Each thread: `full-size` has 180 endpoint threads, so 2 ms batches would be 90,000 datagrams a second at a gateway, and nothing would be gained. With relays it is 9,000. |
 | How does a frame enter? | `write` to a TAP device, whose XDP program redirects it into the veth | A packet socket or AF_XDP builds an `sk_buff`, which a second veth must then turn into a bare frame. A TAP device runs XDP before it builds one. |
-| How does it leave? | AF_XDP on the veth's peer, read without a system call | A packet socket builds an `sk_buff` in the gateway's softirq, which would count as gateway CPU. |
+| How does it leave? | At first AF_XDP on the veth's peer, read without a system call. [Now a TAP device](plain-site.md#the-violations), since that ring dropped frames. | A packet socket builds an `sk_buff` in the gateway's softirq, which would count as gateway CPU. |
 | Receive queues | One veth for each | A veth picks its queue by the sender's core, and has only one frame counter that can be read without the RTNL lock. |
 | A full ring | The adapter reads `rx_packets`, and waits | A veth's ring is fixed at 256 frames, about one trunk datagram. Dropping would measure that constant. |
 
