@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one decision or one bug: the problem, the options with their numbers, and the wrong guesses. Figures here are those of their time.
-The [manual](../README.md#documentation) has the current ones. A scenario that is no longer in `scenarios/` is in the Git history.
+The [manual](../docs/README.md) has the current ones. A scenario that is no longer in `scenarios/` is in the Git history.
 
 ## Decisions
 
@@ -98,6 +98,10 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [service-tables](service-tables.md) | How does one host offer thousands of services? |
 | [kubernetes](kubernetes.md) | How do Services and pod egress survive a gateway, with no change to pods? |
 | [seeing-one-connection](seeing-one-connection.md) | How are flows listed, followed and ended without shared state? |
+| [storm-regressions](storm-regressions.md) | Why had two storms with XDP become slower than in 0.3.1? |
+| [starved-gateway](starved-gateway.md) | What does a gateway without enough CPU do to live flows and to the others' resets? |
+| [failover-rules](failover-rules.md) | Which failover rules are still needed? |
+| [manual](manual.md) | How is the manual organized, and what was left out? |
 
 ## Verification
 
@@ -123,12 +127,14 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [storm-phases](storm-phases.md) | Where does the time of a full-size storm go? |
 | [outage-benchmark](outage-benchmark.md) | How long do Linux clients stall from a fault, beside keepalived? |
 | [lab-limits](lab-limits.md) | What did the lab itself add to its figures? |
+| [checked-manual](checked-manual.md) | How do tests keep the manual true? |
+| [closing-checks](closing-checks.md) | What did fuzzing, planted faults and the last checks find in 0.4.0? |
 
 ## Bugs
 
 [Known issues](../docs/known-issues.md) lists those that are still open.
 
-- [The audit misses some resets of a restarted device](bugs/audit-misses-resets-of-a-restarted-device.md), which is open
+- [The audit misses some resets of a restarted device](bugs/audit-misses-resets-of-a-restarted-device.md)
 - [The TUN agent assumed that it had the host to itself](bugs/tun-host-assumptions.md)
 - [After a pause of a month, a cache entry looked new](bugs/cache-entry-from-the-future.md)
 - [Conflict retries cycled through full addresses](bugs/conflict-retries-cycle.md)
@@ -542,3 +548,14 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A server saw a false client port](bugs/server-sees-a-false-client-port.md)
 - [A gateway and an endpoint that both missed a rotation reset live plain flows](bugs/stale-gateway-with-an-endpoint-resets-plain-flows.md)
 - [Behind `serve`, vanished clients held a source's quota for two hours](bugs/vanished-clients-hold-a-quota.md)
+- [BIRD missed the rank changes of many prefixes](bugs/bird-misses-a-rank-change.md)
+- [`flows --close` closed nothing after an agent's restart](bugs/close-across-an-agents-restart.md)
+- [A dry run counted too few flows on hosts with UDP](bugs/dry-run-undercounts-beside-udp.md)
+- [An eviction fenced the replacement of a young endpoint](bugs/eviction-fences-a-replacement.md)
+- [A restarted gateway was ready before it could find a holder](bugs/gateway-is-ready-before-its-index.md)
+- [A gateway took traffic back before its backends had returned](bugs/healed-gateway-is-preferred-too-early.md)
+- [Health checks reset a restarted agent's connections](bugs/health-checks-reset-flows-at-a-restart.md)
+- [A lost segment needs two passes through a long queue](bugs/lost-segment-needs-two-passes-through-a-queue.md)
+- [A TCP offer took the datagrams of a UDP service](bugs/offer-with-the-wrong-protocol.md)
+- [A gateway with an unset clock refused connections after its first lease](bugs/unset-clock-refuses-connections.md)
+- [XDP forwarded no UDP of port lists and `*` credentials](bugs/xdp-skips-udp-of-wide-credentials.md)
