@@ -559,3 +559,7 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 - [A TCP offer took the datagrams of a UDP service](bugs/offer-with-the-wrong-protocol.md)
 - [A gateway with an unset clock refused connections after its first lease](bugs/unset-clock-refuses-connections.md)
 - [XDP forwarded no UDP of port lists and `*` credentials](bugs/xdp-skips-udp-of-wide-credentials.md)
+- [`--close-over` stopped at an agent's restart](bugs/close-over-stops-at-a-restart.md)
+- [Two dead gateways ended the router's BFD sessions with all live ones](bugs/dead-gateways-end-all-bfd-sessions.md)
+- [An upload lost its segments beyond 32 MiB](bugs/large-window-upload-loses-segments.md)
+- [Relays went to a peer that the gateway could not reach](bugs/relays-go-to-an-unreachable-peer.md)

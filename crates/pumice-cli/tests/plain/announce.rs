@@ -78,6 +78,32 @@ fn power_loss_is_detected_by_bfd_and_not_by_the_hold_timer() {
     });
 }
 
+/// All BFD sessions of an interface send through one socket, whose default buffer has 212,992 bytes.
+#[test]
+fn packets_for_dead_gateways_do_not_fill_the_routers_bfd_socket() {
+    let Some(mut test) = start_test("") else {
+        return;
+    };
+    (0..2).for_each(|index| test.site.cut_power(index));
+    test.expect_gateways(&[2]);
+    test.site.router.run("ip neighbour flush all");
+    let read_queue_length = || {
+        let sockets = test.site.router.run("ss --udp --all --numeric --no-header");
+        let lengths = sockets.lines().map(|line| {
+            let send_queue = line.split_whitespace().nth(2).unwrap();
+            send_queue.parse::<usize>().unwrap()
+        });
+        lengths.max().unwrap()
+    };
+    wait_until("a packet waits for ARP", || read_queue_length() > 0);
+    // An unanswered resolution lasts 3 s.
+    for _ in 0..15 {
+        std::thread::sleep(Duration::from_millis(200));
+        let length = read_queue_length();
+        assert!(length < 16_384, "{length} bytes wait in a socket");
+    }
+}
+
 #[test]
 fn flood_withdraws_only_a_dead_gateway() {
     repeat_after_pause(|| {
