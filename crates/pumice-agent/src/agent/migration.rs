@@ -233,6 +233,7 @@ impl Agent {
         index: u32,
         target: Target,
         is_ack_or_first: bool,
+        expects_reply: bool,
     ) -> Option<Target> {
         let flow = &self.flows[index];
         let key = flow.return_path.get_peer_gateway()?;
@@ -247,12 +248,13 @@ impl Agent {
         }
         // If only this host's path to `gateway` has failed, the device's keepalives still succeed and it
         // would never move. If `gateway` is dead, the device would move only at its next keepalive.
+        // The device then probes, so a `PathFailure` with the ACK of that probe would start a loop.
         let gateway = (self
             .cluster
             .registration
             .as_ref()?
             .recall_gateway_address(key))
-        .filter(|_| is_resend)?;
+        .filter(|_| is_resend && expects_reply)?;
         let backup = flow.backup.get_intact(flow.session_id)?;
         (self.cluster.link).push_frame(target, &Frame::PathFailure { gateway, backup });
         None

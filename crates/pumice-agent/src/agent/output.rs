@@ -157,7 +157,8 @@ impl Agent {
         if expects_reply && self.flows[index].resend_timer.timeout_count > 0 {
             self.search_return_path(now, index, header, payload);
         }
-        let copy_target = self.route_copy(index, target, length == 0 || !was_waiting);
+        let copy_target =
+            self.route_copy(index, target, length == 0 || !was_waiting, expects_reply);
         let flow = &self.flows[index];
         // A migrated device attaches no backup: the gateway would skip its query, and not detect that the
         // holder lacks the new address. Nor does a flow that has backed off: a gateway can evict the session

@@ -220,6 +220,11 @@ fn receiving_device_behind_a_symmetric_nat_outlives_a_one_way_loss() {
 }
 
 #[test]
+fn ack_of_a_devices_probe_draws_no_further_probe() {
+    assert_seeds_pass(&[4_565_125_218]);
+}
+
+#[test]
 fn resend_is_prompt_after_routers_withdraw_a_failed_gateway() {
     assert_seeds_pass(&[810_000_027, 810_264_347, 1_820_084_000, 4_830_160_967]);
 }
