@@ -563,3 +563,4 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 - [Two dead gateways ended the router's BFD sessions with all live ones](bugs/dead-gateways-end-all-bfd-sessions.md)
 - [An upload lost its segments beyond 32 MiB](bugs/large-window-upload-loses-segments.md)
 - [Relays went to a peer that the gateway could not reach](bugs/relays-go-to-an-unreachable-peer.md)
+- [A restart that turned UDP on or off reset outbound flows](bugs/udp-toggle-leaks-segments.md)

@@ -153,7 +153,7 @@ impl HostSetup {
         };
         let is_first = self.device_index.replace(device.get_index()).is_none();
         if is_first {
-            device.delete_stale_routes(&self.settings)?;
+            device.replace_stale_routes(&self.settings)?;
         }
         if let (None, Some(alias)) = (device.get_alias(), &self.device_alias) {
             device.set_alias(alias)?;

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
 use std::time::Duration;
 
-use pumice_testbed::{Namespace, Process, expect_failure};
+use pumice_testbed::{Namespace, Process, RoutingMonitor, expect_failure};
 
 use crate::fixture::{InsideHost, PROGRAM, Site};
 use crate::udp_fixture::*;
@@ -209,4 +209,27 @@ fn anycast_host_serves_and_keeps_its_mappings_through_each_gateway() {
     sources.dedup();
     let ips = Vec::from_iter(sources.iter().map(|source| source.ip().to_string()));
     assert_eq!(ips, ["198.51.100.0", "2001:db8:3::3"]);
+}
+
+/// Without a route, however briefly, segments would leave untranslated and draw the server's resets.
+#[test]
+fn restart_that_adds_or_removes_udp_replaces_routes_and_deletes_none() {
+    const TCP_ROUTES: &str = "--route 10.9.1.0/24 --route fd09:1::/64";
+    let Some(site) = start_site(&[]) else {
+        return;
+    };
+    let mut host = add_agent(&site, 3, TCP_ROUTES);
+    let tcp_arguments = host.arguments.clone();
+    let udp_arguments = format!("{tcp_arguments} --route-protocols tcp,udp,icmp");
+    for (arguments, expected_count) in [(udp_arguments, 4), (tcp_arguments, 0)] {
+        let monitor = RoutingMonitor::start(&host.namespace);
+        host.arguments = arguments;
+        site.restart_endpoint(&mut host);
+        host.process.wait_for_output("the agent is ready");
+        let changes = monitor.stop(&host.namespace);
+        let is_deletion = |line: &str| line.starts_with("Deleted") && line.contains("proto static");
+        assert!(!changes.lines().any(is_deletion), "{changes}");
+        let routes = host.namespace.run("ip route show table all");
+        assert_eq!(routes.matches("advmss").count(), expected_count, "{routes}");
+    }
 }

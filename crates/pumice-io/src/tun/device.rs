@@ -9,7 +9,7 @@ use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 
 use ipnet::IpNet;
-use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL};
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
 use netlink_packet_route::RouteNetlinkMessage::{
     self, DelAddress, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink,
     NewQdisc, NewRoute,
@@ -160,9 +160,10 @@ impl Device {
         Ok(change_count + rule_count.map_err(|error| add_context("policy rule", error))?)
     }
 
-    /// Deletes the routes that would give new connections the address or the MTU of an earlier configuration.
+    /// Replaces the routes that would give new connections the address or the MTU of an earlier configuration.
+    /// No prefix is ever without a route, since its segments would leave untranslated and draw resets.
     /// It reads all of the host's routes.
-    pub fn delete_stale_routes(&mut self, settings: &DeviceSettings) -> io::Result<()> {
+    pub fn replace_stale_routes(&mut self, settings: &DeviceSettings) -> io::Result<()> {
         let (output_device, table) = (RouteAttribute::Oif(self.get_index()), self.get_table());
         let is_stale = |route: &RouteMessage| {
             let is_former_source = |attribute: &RouteAttribute| {
@@ -176,6 +177,27 @@ impl Device {
                     || is_in_table(route, ROUTE_TABLE) && is_configured(route, settings))
         };
         for route in filter_routes(&mut self.netlink, is_stale)? {
+            let source = (settings.addresses.iter())
+                .find(|ip| get_family(**ip) == route.header.address_family);
+            if let Some(&source) = source {
+                let address = self.build_address(source);
+                (self.netlink).apply_change(NewAddress(address), NLM_F_CREATE, libc::EEXIST)?;
+                let (prefix, table) = match get_destination(&route) {
+                    Some(prefix) if is_in_table(&route, ROUTE_TABLE) => (prefix, ROUTE_TABLE),
+                    _ => (IpNet::new_assert(source, 0), table),
+                };
+                let successor = NewRoute(self.build_source_route(settings, prefix, table, source));
+                (self.netlink).apply_change(
+                    successor,
+                    NLM_F_CREATE | NLM_F_REPLACE,
+                    libc::EEXIST,
+                )?;
+                // A deletion compares only the metric of an IPv6 route, so it would hit the successor.
+                let metric = RouteAttribute::Priority(MIN_IPV6_METRIC);
+                if source.is_ipv6() && route.attributes.contains(&metric) {
+                    continue;
+                }
+            }
             self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
         }
         Ok(())
