@@ -39,3 +39,65 @@ When the routers have converged, its next resend goes to a failed gateway, and i
 
 No fix was tried for the other seeds: the sweep ran after the last change to the product. The `known_issue_` test in the module `seeds` replays seed 810354887, so a change of a timer or of the generator can make it pass without a fix.
 The P5 seeds are covered by the two `known_issue_process_whose_clock_was_set_back_` tests.
+
+## Version 0.4.0
+
+A million fresh seeds ran on a release build of `7d79f35`, in 17 minutes on 14 threads of a loaded machine. 31 fail. None gives a wrong byte or shares a tuple.
+
+| family | offset | ranges, without the offset | seeds | failures |
+|---|--:|---|--:|--:|
+| base | 0 | from 563000000 | 200,000 | 6 |
+| other cluster size | 10⁹ | half from 563000000, half from 564075000 | 150,000 | 6 |
+| NAT | 4·10⁹ | 563000000, 565075000 | 150,000 | 5 |
+| XDP model | 2·10¹² | 563000000, 566050000 | 100,000 | 2 |
+| zones | 4·10¹² | 563000000, 567050000 | 100,000 | 5 |
+| edits | 8·10¹² | 563000000, 568050000 | 100,000 | 4 |
+| vanished devices | 10¹² | 563000000, 569019000 | 38,000 | 2 |
+| bursts | 2·10⁹ | from 563000000 | 2,000 | 0 |
+| plain | 9·10¹⁸ | from 563000000 | 80,000 | 1 |
+| plain with zones | 9·10¹⁸ + 4·10¹² | 563000000, 564020000 | 40,000 | 0 |
+| plain with edits | 9·10¹⁸ + 8·10¹² | 563000000, 565020000 | 40,000 | 0 |
+
+A mistake of the first half: the variants had the same numbers as the base, and so the same scripts. One script failed three times. The second half gave each family its own.
+The count is not comparable with the 17 above, since the families differ.
+
+Seeds in parentheses come from earlier sweeps, and are not among the 31.
+
+| seeds | violation | cause | status |
+|---|---|---|---|
+| 4565125218 | 100,000 datagrams | [A loop of probes](#a-loop-of-probes) | fixed in `e34ba33` |
+| 9000000000563044351 | **P1**: a plain flow stalls | An egress rule is removed, and all gateways are replaced. The only host with a copy delivers it 4.6 s later. By then the rule in the gateways' file has opened a flow, and afterwards both directions are dropped. That the copy counts the rule as released is inferred from the drop counters. | open |
+| 1000569020466 | **P1**: a timeout | The seed shrinks the recovery tables to 3 entries, and a backend resends to about 270 vanished devices. Almost every resend of one live flow is dropped for 18 s. | open |
+| 2000566093727 | **P1**: a fence resets two flows | The older of two processes wins, as in the next row. | [limit](../../docs/guarantees.md#limits-of-identities-and-clocks) |
+| 563074270, 1563074270, 4563074270, 1564075124, 1564103312, 8000568088057 | the older process wins | The successor's clock is behind, and its gateway lacks the cluster time: it has waited its 2 s, or has heard only a resumed VM or a process that missed a jump. | limit |
+| 563157854, (2000000040175) | the same | The older process is first accepted after a jump. In the first seed the two start 4 ms apart. In the second, lost heartbeats have just ended the newer one's lease. | limit |
+| (2000690141198) | the same | A pending connect ends the wait of a gateway with an unset clock. | known before |
+| 4000563013306, 4000563043585, 4000567052077, 4000567077517 | a replacement gateway is evicted | Each is paused for over 1 s from its start. The schedules match the known issue. Their clocks were not checked. | known before |
+| 563111307, 1564135386, 1000569034261, 4000567094595, 8000563031415, 8000568088431 | P4: 2.0 to 3.0 s | Resends arrive through a live gateway, and the inside endpoint answers through a dead one. The last three have no loss of data datagrams on that path, so the earlier description, "after heavy loss", was too narrow. | known before |
+| 4563069656, 4565089145, 2000566092914, (2000690056829) | P4 or P5, up to 2.8 s late | [`Queued` and then `Unreachable`](#queued-and-then-unreachable) | open |
+| 563199694, 1564085982, (2000690167010, 2000934004609) | P5: 0.3 to 1.2 s late | The only gateway ends in the first 2 s. Its replacement has an unset clock, and no endpoint has a flow, a lease or a copy, so it gives no verdict for over 2 s. | open |
+| 4563052346 | P5: a timeout | The device forgets the flow, and the backend's backup is deleted. The gateway needs the record to verify `TaggedDeny`, gets `Deny` (damaged), and keeps forwarding from its cache. | open |
+| 563148967 | P4: 2.3 s | The only gateway left resumes from a pause that spans a key rotation, and the backend does not answer its queries. Why was not traced. | open |
+| (2000690104291) | P4: 2.5 s | A handshake of 1.2 s makes the first timeout 1 s. Routers then send two resends to a gateway that has just died. | open |
+| (2000000009500) | P4: 2.1 s | One gateway restarts twice and answers `Unreachable` while it starts. The device and the backend then each lose a resend to the other gateway, which has exited. | open |
+| (2000690067280) | a connect times out | The only listening backend has crashed, and the gateways cannot hear each other. Each answers `Unreachable` instead of refusing, which fits the rule for [a gateway that may know less than another](../../docs/development/protocol.md#readiness). | passes at `7d79f35`; no test |
+| 563090254, 1564090896, 8000563002450, (650000354) | P6, P5, a refusal, P4 | [Errors of the checker](#errors-of-the-checker) | open |
+
+### A loop of probes
+
+A backend that took its device's gateway for failed sent `PathFailure` with every segment after a timeout, pure ACKs included. The gateway sent the device `Unreachable`, the device probed, and the ACK of that probe had the next `PathFailure`.
+The loop ran once per round trip until the backend's data was acknowledged. With half of the datagrams duplicated, it sent 86,000 in 20 ms. Only a segment that expects a reply now has that frame, as the protocol already said.
+
+### Queued and then Unreachable
+
+`Queued` makes a flow wait for twice its silence, up to 10 s, which suits a storm. After an outage of 3 to 5 s, a gateway's estimate of 6 to 409 ms has the same effect, and the `Unreachable` that follows does not shorten the wait.
+Ending the wait there was not tried: in a storm those reports come late, and resends lengthen the queue. It needs the storm benchmarks.
+
+### Errors of the checker
+
+No waiver was widened.
+
+- **563090254.** A gateway restarts without downtime and registers a superseded process, which dies with its successor 90 ms later. SYNs go to its address within its lease, and nothing accepts them. The checker counts a pause or an isolation as a reason to have missed the successor, but not a restart.
+- **1564090896.** A restarted gateway first hears a resumed VM, which completes an exchange of its own flow. The checker takes that process for gone.
+- **650000354.** The checker holds a fenced process's own request to P4.
+- **8000563002450.** The service is removed between two attempts of one SYN. The refusal is right, but its reason is `NotListening`, not `NoRoute`.

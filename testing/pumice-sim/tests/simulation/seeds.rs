@@ -238,7 +238,85 @@ fn known_issue_resend_is_prompt_after_an_outage_with_long_delays() {
 #[test]
 #[should_panic(expected = "P4 at")]
 fn known_issue_acks_leave_a_dead_gateway_within_2_s() {
-    assert_seeds_pass(&[2_000_690_005_671]);
+    assert_seeds_pass(&[
+        2_000_690_005_671,
+        563_111_307,
+        1_564_135_386,
+        1_000_569_034_261,
+        4_000_567_094_595,
+        8_000_563_031_415,
+        8_000_568_088_431,
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "P4 at")]
+fn known_issue_resends_skip_dead_gateways_after_a_slow_handshake_or_repeated_restarts() {
+    assert_seeds_pass(&[2_000_690_104_291, 2_000_000_009_500]);
+}
+
+#[test]
+#[should_panic(expected = "P4 at")]
+fn known_issue_gateway_that_was_paused_during_a_key_rotation_recovers_flows_within_2_s() {
+    assert_seeds_pass(&[563_148_967]);
+}
+
+#[test]
+#[should_panic(expected = "after its deadline")]
+fn known_issue_unreachable_ends_the_wait_after_queued() {
+    assert_seeds_pass(&[
+        4_563_069_656,
+        4_565_089_145,
+        2_000_566_092_914,
+        2_000_690_056_829,
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "after its deadline")]
+fn known_issue_gateway_with_an_unset_clock_resets_a_flow_promptly_before_the_first_config_copy() {
+    assert_seeds_pass(&[
+        563_199_694,
+        1_564_085_982,
+        2_000_690_167_010,
+        2_000_934_004_609,
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "after its deadline")]
+fn known_issue_holder_without_a_backup_is_reset_if_its_device_has_forgotten_the_flow() {
+    assert_seeds_pass(&[4_563_052_346]);
+}
+
+#[test]
+#[should_panic(expected = "timed out although both endpoints survived")]
+fn known_issue_vanished_devices_leave_a_live_flow_an_entry_in_a_small_recovery_table() {
+    assert_seeds_pass(&[1_000_569_020_466]);
+}
+
+#[test]
+#[should_panic(expected = "P1: stream")]
+fn known_issue_late_config_copy_keeps_the_flows_of_a_rule_that_it_has_released() {
+    assert_seeds_pass(&[9_000_000_000_563_044_351]);
+}
+
+#[test]
+#[should_panic(expected = "reached the former address")]
+fn known_issue_checker_allows_a_restarted_gateway_the_lease_of_a_superseded_process() {
+    assert_seeds_pass(&[563_090_254]);
+}
+
+#[test]
+#[should_panic(expected = "completed an exchange after its peer was gone")]
+fn known_issue_checker_allows_an_exchange_with_a_resumed_process() {
+    assert_seeds_pass(&[1_564_090_896]);
+}
+
+#[test]
+#[should_panic(expected = "although backend:0 listens")]
+fn known_issue_checker_allows_a_refusal_of_a_removed_service() {
+    assert_seeds_pass(&[8_000_563_002_450]);
 }
 
 /// Every gateway settles on the older process of one identity, and no promise fails.
@@ -295,6 +373,20 @@ fn older_backend_wins_with_its_flow_if_the_first_survivor_has_missed_a_jump() {
     for (failure, prefix) in failures.iter().zip(expected_prefixes) {
         assert!(failure.starts_with(prefix), "{failure}");
     }
+}
+
+/// The restarted gateway learns the time from a process that has missed the jump. The fence resets the newest one's flows.
+#[test]
+fn older_process_fences_a_successor_with_flows_if_the_first_survivor_has_missed_a_jump() {
+    let failures = run_seed(2_000_566_093_727).failures;
+    let is_fence_effect = |failure: &String| {
+        failure.starts_with("divergence:") || failure.ends_with("was reset without cause")
+    };
+    assert!(failures.iter().all(is_fence_effect), "{failures:#?}");
+    assert_eq!(
+        failures.last().map(String::as_str),
+        Some("divergence: a superseded backend:0 is Ready")
+    );
 }
 
 /// A restarted gateway hears an old process first, gives it a flow, and then fences it. The checker
