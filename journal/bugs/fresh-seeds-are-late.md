@@ -80,13 +80,14 @@ Seeds in parentheses come from earlier sweeps, and are not among the 31.
 | 563148967 | P4: 2.3 s | The only gateway left resumes from a pause that spans a key rotation, and the backend does not answer its queries. Why was not traced. | open |
 | (2000690104291) | P4: 2.5 s | A handshake of 1.2 s makes the first timeout 1 s. Routers then send two resends to a gateway that has just died. | open |
 | (2000000009500) | P4: 2.1 s | One gateway restarts twice and answers `Unreachable` while it starts. The device and the backend then each lose a resend to the other gateway, which has exited. | open |
-| (2000690067280) | a connect times out | The only listening backend has crashed, and the gateways cannot hear each other. Each answers `Unreachable` instead of refusing, which fits the rule for [a gateway that may know less than another](../../docs/development/protocol.md#readiness). | passes at `7d79f35`; no test |
+| (2000690067280) | a connect times out | The only listening backend has crashed, and the gateways cannot hear each other. Each answers `Unreachable` instead of refusing, which fits the rule for [a gateway that may know less than another](../../docs/development/protocol.md#readiness). | open: the seed passes at `7d79f35`, so the test is scripted |
 | 563090254, 1564090896, 8000563002450, (650000354) | P6, P5, a refusal, P4 | [Errors of the checker](#errors-of-the-checker) | open |
 
 ### A loop of probes
 
 A backend that took its device's gateway for failed sent `PathFailure` with every segment after a timeout, pure ACKs included. The gateway sent the device `Unreachable`, the device probed, and the ACK of that probe had the next `PathFailure`.
 The loop ran once per round trip until the backend's data was acknowledged. With half of the datagrams duplicated, it sent 86,000 in 20 ms. Only a segment that expects a reply now has that frame, as the protocol already said.
+At `e34ba33`, the other 30 seeds still fail, and a repeat of all 150,000 NAT seeds, 40,000 base seeds and 20,000 plain seeds has no new failure.
 
 ### Queued and then Unreachable
 

@@ -235,6 +235,52 @@ fn gateway_that_misses_the_only_listening_backend_refuses_nothing() {
     }
 }
 
+/// Connects 10 s after the only listening backend has crashed, and asserts a refusal within 5 s.
+fn assert_refusal_after_the_listener_crashes(is_partitioned: bool) {
+    let mut cluster = TestCluster::new();
+    let [first, second] = cluster.add_gateways();
+    let (stopped, listening) = (cluster.add_backend(1), cluster.add_backend(2));
+    cluster.update_stack(stopped, |stack, _| stack.set_deferred_port(8080, true));
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    cluster.run_for(2 * SECOND);
+    if is_partitioned {
+        cluster.cut_link(first, second);
+        for id in [first, second] {
+            cluster.update_gateway(id, |gateway, now| {
+                let members = vec![gateway.controller.get_info()];
+                gateway.controller.set_peers(now, members)
+            });
+        }
+    }
+    cluster.kill(listening);
+    cluster.run_for(10 * SECOND);
+    let (opener, mut rejected_count) = (cluster.start_connect(device, 0, SERVICE), 0);
+    for _ in 0..500 {
+        cluster.run_for(SECOND / 100);
+        cluster.update_endpoint(stopped, |endpoint, now| {
+            for log in &endpoint.flows[rejected_count..] {
+                endpoint.stack.abort(now, log.flow);
+            }
+            rejected_count = endpoint.flows.len();
+        });
+    }
+    let expected = FlowError::Refused(RefuseReason::NotListening);
+    let error = cluster.get_flow(opener).error;
+    assert_eq!(error, Some(expected), "the connect was not refused");
+}
+
+#[test]
+fn gateways_refuse_a_service_whose_only_listener_has_crashed() {
+    assert_refusal_after_the_listener_crashes(false);
+}
+
+#[test]
+#[should_panic(expected = "the connect was not refused")]
+fn known_issue_partitioned_gateways_refuse_a_service_without_a_listener() {
+    assert_refusal_after_the_listener_crashes(true);
+}
+
 #[test]
 fn backend_returns_to_a_gateway_that_it_lost_before_its_seed_died() {
     let mut cluster = TestCluster::new();
