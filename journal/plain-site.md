@@ -196,6 +196,6 @@ The XDP tables take 12 MB more. The trunk and the VM's tunnel took 0.8 to 1.0 co
 
 1. A gateway that has half of its CPU stolen delays flows beyond P4, and the routers keep sending to it. None broke in these runs. The first to suffer is a restarted gateway during a zone's loss, since all of its flows miss.
 2. The first queries of lost flows still share a queue with live flows. [A later entry](starved-gateway.md) removes their retransmissions, and the delay of other gateways' resets.
-3. At a renewal, gateways drop an endpoint's frames until its heartbeat arrives: 11,000 to 20,000 in a run. About 1,000 exchanges, mostly outbound, then take over 500 ms. A backend still refuses UDP packets with its former token.
+3. At a renewal, gateways drop an endpoint's frames until its heartbeat arrives: 11,000 to 20,000 in a run. About 1,000 exchanges, mostly outbound, then take over 500 ms. A backend still refuses UDP packets with its former token. Both are known issues, with tests in `credential_renewal.rs`: if the heartbeat is 20 ms late, a push takes 201 ms and a datagram is lost.
 4. When all 3,300 endpoints start at once, the gateways' sockets drop about 900,000 datagrams. All are registered before the load.
 5. A third run that passes, on machines that keep their cores, with UDP flows and TUN agents.

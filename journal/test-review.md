@@ -269,3 +269,14 @@ By another model that wrote none of these changes. A verdict rests on reading un
 | A replacement within a round trip of an evicted process | Accepted. A gateway knows a start only that precisely. |
 | Kubernetes: a rule applies once the agent knows the pod | Accepted. Until then the pod looks like one without an annotation. The page's other limits are missing features, or `holder_timeout`. |
 | Seed 730011335, which fails P5 | **An open bug,** and not the limit of two late clocks. A restarted gateway has an unset clock, and should wait one lease for the cluster time. It accepts a restarted client after 12 ms, because that client's `flow_count` includes a pending connect and so marks a survivor. The client's epoch then precedes its predecessor's, and its denials reset nothing. The scripted test differs from a passing one only in that connect. A fix was tried at the gateway and not kept: `flow_count` marks a survivor only from version 0.3, or with `key_usages` or an offer's flows. The scripted test and 820 others then pass. But seed 2000890301988, an expected failure that is late by 0.6 ms, passes too, for a reason that was not traced. It also passes if only version 0.3 counts. |
+
+## `9c848ca9`, `8b4fd40c`, `758a32f8` and `e34ba33d`
+
+By another model that wrote none of these changes. Each verdict rests on reading alone.
+
+| change | verdict |
+|---|---|
+| `9c848ca9`: a pod without a device of its own can inherit a rule for about 11 s after the agent has lost the API server | **Rejected as a limit: an open `data` bug,** and the former row with a shorter window. The executions look alike only through the API server. The node can tell them apart: by the container runtime, or with Open vSwitch by the pod's port. The 11 s are the agent's own interval and timeout, and no Linux baseline was run. It is rare, since the kubelet must start a pod while the agent hears nothing. The second in which a deleted device goes unnoticed is a polling interval too. |
+| `8b4fd40c`: the substitute kubelet deletes a pod's device before it unlists the pod | Accepted. The fixture reported a pod's end while the pod could still answer. No assertion or timeout changed, and the API object is still deleted last. One thread runs this code, so no device is deleted twice. |
+| `758a32f8`: `replace_stale_routes` | Accepted. The IPv4 deletion cannot hit the successor, since the stale route has another source or a metric that the successor lacks, also if version 0.3.1 added it. `NLM_F_REPLACE` ignores the device, so where two agents route one prefix it can replace the other's route in the shared table. The prefix stays routed, and established flows follow their address rules. A stale route within a wider configured prefix is now kept. The new test covers neither case, nor a changed inner address. |
+| `e34ba33d`: `PathFailure` only with a segment that expects a reply | Accepted. A holder that has timed out keeps resending, and each resend still has the frame. A lost one now waits for the next resend. The only new test is a seed, which a change of timing can void. |

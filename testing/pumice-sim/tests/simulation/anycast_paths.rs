@@ -122,8 +122,9 @@ fn relays_of_a_plain_peer_also_go_to_the_gateways_of_another_backend() {
     assert!(late_count <= 6, "late_count = {late_count}");
 }
 
-#[test]
-fn relays_prefer_the_peers_that_the_gateway_hears() {
+/// Counts the retransmitted requests among 80 of a plain peer and 80 of a device. Their gateway is cut off from
+/// the backend, and from one of its two peers if `is_peer_unreachable`.
+fn count_late_relayed_requests(is_peer_unreachable: bool) -> [usize; 2] {
     let mut site = Site::new();
     site.cluster.add_gateways::<1>();
     let backend = site.cluster.add_backend(1);
@@ -135,12 +136,13 @@ fn relays_prefer_the_peers_that_the_gateway_hears() {
     // Through indirect probes, SWIM keeps the unreachable peer as a ready member.
     site.cluster.update_membership();
     let [gateway, unreachable_peer] = site.gateways;
-    for process in [backend, unreachable_peer] {
+    let unreachable_peer = is_peer_unreachable.then_some(unreachable_peer);
+    for process in unreachable_peer.into_iter().chain([backend]) {
         site.cluster.cut_link(gateway, process);
         site.cluster.cut_link(process, gateway);
     }
     site.cluster.run_for(12 * SECOND);
-    for (_, Connection { opener, acceptor }) in flows {
+    flows.map(|(_, Connection { opener, acceptor })| {
         let is_late = |_: &usize| {
             let length = site.cluster.get_flow(acceptor).received.len();
             site.cluster.send(opener, b"request");
@@ -149,10 +151,28 @@ fn relays_prefer_the_peers_that_the_gateway_hears() {
             site.cluster.run_for(SECOND);
             delay > SECOND / 100
         };
-        // One relay in eight goes to any peer, so one in sixteen is lost.
-        let late_count = (0..80).filter(is_late).count();
+        (0..80).filter(is_late).count()
+    })
+}
+
+#[test]
+fn relays_prefer_the_peers_that_the_gateway_hears() {
+    // One relay in eight goes to any peer, so one in sixteen is lost.
+    for late_count in count_late_relayed_requests(true) {
         assert!(late_count <= 15, "late_count = {late_count}");
     }
+}
+
+#[test]
+fn no_relay_is_lost_if_the_gateway_reaches_all_peers() {
+    assert_eq!(count_late_relayed_requests(false), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "requests needed a retransmission")]
+fn known_issue_no_relay_goes_to_an_unreachable_peer() {
+    let [late_count, _] = count_late_relayed_requests(true);
+    assert_eq!(late_count, 0, "requests needed a retransmission");
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod congestion;
 mod connection_ids;
 mod control_overload;
 mod cookie_handover;
+mod credential_renewal;
 mod datagram_balancing;
 mod datagram_idle_hosts;
 mod datagram_restarts;
