@@ -34,3 +34,7 @@ in 0.3.1. The whole suite was not run against it. The fault matters only if a pe
 and after a crash the wait for the lost peer prevents the reset anyway. A new test ends that wait by an eviction, and catches it.
 
 `plain-payload-guessed` is caught by four tests of lookups in `plain_misses`.
+
+## A test above the pool's limit
+
+The bound on a decoded public pool made `equal_copies_do_not_expand_the_pool_for_each_host` fail, which the run without root found. That test added 65,536 addresses to the simulator's own, which no file could configure. Its pool now has exactly 65,536, and its assertion is the same.

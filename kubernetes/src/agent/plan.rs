@@ -483,6 +483,31 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_pod_without_a_device_loses_its_rule_between_two_confirmations() {
+        const MESSAGE: &str = "the next pod has the deleted pod's rule";
+        let pods: [Pod; 1] = [from_value(json!({
+            "metadata": {
+                "uid": "a", "resourceVersion": "1", "namespace": "payments",
+                "annotations": {EGRESS_ANNOTATION: "partner"},
+            },
+            "status": {"podIPs": [{"ip": "10.244.0.1"}]},
+        }))
+        .unwrap()];
+        let count_usable_rules =
+            |plan: &Plan| plan.egress_pods.len() - plan.list_unconfirmed_addresses().len();
+        let mut plan = Plan::default();
+        plan.update_egress_pods(&create_settings(), pods.iter(), [].iter());
+        plan.verify_egress_pods(true, |_| false, |_| None);
+        assert_eq!(count_usable_rules(&plan), 1);
+        // The API server falls silent, and another pod gets the address. No device of the node changes.
+        plan.verify_egress_pods(true, |_| false, |_| None);
+        let rule_count = count_usable_rules(&plan);
+        plan.confirm_egress_pods(&[]);
+        assert_eq!(count_usable_rules(&plan), 0);
+        pumice_testbed::expect_failure(MESSAGE, || assert_eq!(rule_count, 0, "{MESSAGE}"));
+    }
+
+    #[test]
     fn pod_without_a_veth_leaves_no_rule_to_the_next_pod_with_its_address() {
         if !pumice_testbed::check_requirements(&[]) {
             return;

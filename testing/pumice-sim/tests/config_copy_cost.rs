@@ -16,6 +16,8 @@ fn measure_restart_bytes(host_count: u32) -> u64 {
     cluster.settings.public_addresses.extend(
         (0..POOL_LENGTH).map(|index| IpAddr::from(Ipv4Addr::from_bits(0x6440_0000 + index))),
     );
+    // A larger pool is invalid.
+    (cluster.settings.public_addresses).truncate(POOL_LENGTH as usize);
     let [gateway] = cluster.add_gateways();
     cluster.add_server();
     let hosts = Vec::from_iter((1..=host_count).map(|id| cluster.add_client(id)));
