@@ -88,6 +88,6 @@ The opposite extreme was seen too. While the host took CPU time from the VM, a s
 This trades CPU for latency, and HAProxy's own `busy-polling` was not measured. Where wake-ups are cheap, as on bare metal, the gain should be smaller and the cost larger; that was not measured either.
 
 The tables under Options are of a prototype whose backoff was an integer. Rounding made a small backoff decay by 1 for each success instead of by 1/64, so polling continued although one poll in 20 failed.
-A unit test found it, and the product uses a float. [Performance](../docs/performance.md#one-stream) has the product's figures.
+A unit test found it, and the product uses a float. [Performance](earlier-measurements.md#one-stream) has the product's figures.
 
 Not built: pinning a proxy to its peer's core with `SO_INCOMING_CPU`. On one core the pair takes 102 µs at a quarter of the CPU time, but the scheduler would move the unpinned program to an idle core at its next wake-up.

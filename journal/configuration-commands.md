@@ -40,7 +40,7 @@ To name differing keys, gateways exchanged their settings as flattened JSON in p
 
 ## The cost of a change
 
-The targets are 1 s to reach 40 gateways, and no stall over 50 ms with 10,000 services. [The figures](../docs/performance.md#configuration-changes) are of the last of four runs, all on a machine with a load average of 30 to 60 on 32 cores.
+The targets are 1 s to reach 40 gateways, and no stall over 50 ms with 10,000 services. [The figures](earlier-measurements.md#configuration-changes) are of the last of four runs, all on a machine with a load average of 30 to 60 on 32 cores.
 
 | over all four runs | time to the last gateway, ms | stall, ms | stalls over 50 ms |
 |---|---|---|---|

@@ -13,7 +13,7 @@ With `[plain]`, each change of the directory cost two passes over it, and a repo
 | 30,000 | 26% | 110 ms | 0 of 400; SYNs reached crashed backends for 22 s |
 | 3,000, two crashes a second in other services | 7% | 11 ms | 345 of 400 |
 
-[Performance](../docs/performance.md#the-control-plane) has the present figures. Those below are single runs on that busy VM, except in [the last section](#three-runs-of-each-row).
+[Performance](earlier-measurements.md#the-control-plane) has the present figures. Those below are single runs on that busy VM, except in [the last section](#three-runs-of-each-row).
 
 ## The controller
 
@@ -137,7 +137,7 @@ So 0.5 s needs the lazy adoption above, and is missed. Neither was built.
 
 ## Three runs of each row
 
-The five scenarios ran at once on an otherwise idle VM, three times. [Performance](../docs/performance.md#the-control-plane) has the figures.
+The five scenarios ran at once on an otherwise idle VM, three times. [Performance](earlier-measurements.md#the-control-plane) has the figures.
 With 10,000 backends and churn, the controller took 8.4 and 8.6% of a core. So the earlier 14% came from the busy machine, where other work shares each core and its caches. In the third round the VM waited 1,106 s for its host in 111 s, and every CPU figure doubled.
 
 After 200,000 departures it took 9.7 and 11.8%, so that row is not quite unchanged. Two profiles side by side on the busy machine, at 14.2 and 17.1%, are flat: no function of the gateway has over 5%.

@@ -86,7 +86,7 @@ The same method compared `e52f8e1` with `2ae139a` in `storm`, with at most 3 s o
 | endpoints, CPU-s | 224, 218, 233 | 221, 226, 252 |
 
 The median of the longest recovery is 19% later, and within the old range. The fixes after `dd1e8f8` to `serve`, the library, the TUN agent and plain flows were not timed on their own paths.
-[Single runs](../docs/performance.md#version-031) of the other scenarios followed. The longest recoveries of `storm`, `storm-ecmp` and `storm-nat` were 345, 799 and 1,238 ms, and the last refused 391 connections. An earlier `real-faults`, at `cecdd6e` beside a load average of 88 and without its two periods of loss, had missed P4 for 66 flows; those listed were in its sweep.
+[Single runs](earlier-measurements.md#version-031) of the other scenarios followed. The longest recoveries of `storm`, `storm-ecmp` and `storm-nat` were 345, 799 and 1,238 ms, and the last refused 391 connections. An earlier `real-faults`, at `cecdd6e` beside a load average of 88 and without its two periods of loss, had missed P4 for 66 flows; those listed were in its sweep.
 
 ## Epochs, derived keys and generations
 

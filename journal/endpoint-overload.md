@@ -28,7 +28,7 @@ It reproduced every failure at once, **also at 60% load**, where the storm is on
 "After" is `45812b5`, at which one of the 56 cases breaks one flow: see [below](#what-remains). In the first runs the backends' capacity did not yet allow for their heartbeats, so their "before" is harsher.
 The fair comparison is the row without the monitor in [the next table](#each-change-by-itself). The 36 cases of the link model still break no flow, and their longest stall is 88 s.
 
-The same three overloads [on real processes](../docs/performance.md#a-lasting-overload) lost up to 340,000 flows before, and none in nine runs afterwards.
+The same three overloads [on real processes](earlier-measurements.md#a-lasting-overload) lost up to 340,000 flows before, and none in nine runs afterwards.
 The old build also counted 1 to 429 violations of P2 there, like the 18 of the full-size run. With the corrected [checker](checker.md), one more run of that build lost 29,526 flows and counted none.
 
 ## What sustained it

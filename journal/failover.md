@@ -177,7 +177,7 @@ These rows have different baselines.
 
 ## Stalls over the floor
 
-[Performance](../docs/performance.md#simulated-storms) has the current table, in which no run loses a flow. This one precedes `a6b1803`, which also changed the model, so the two differ by more than the agent.
+[Performance](earlier-measurements.md#simulated-storms) has the current table, in which no run loses a flow. This one precedes `a6b1803`, which also changed the model, so the two differ by more than the agent.
 The current table has a measured floor for each case. The bisection once gave 0.1 s for an outside host, because stalls do not grow within a very short burst; it now also requires a p99 under 3 s.
 A limit on the median failed: three hosts of four have no queue, and with four gateways of six dead the median is high without one.
 With those floors `3063189` misses a stall target in 10 runs and the packet target in 28, and `9af06dc` in 11 and 28, so the changes between them gain nothing here. The further miss is backends that send first:

@@ -61,7 +61,7 @@ That left 12 bits of MAC, so one lost flow in 4,096 looked like a later segment 
 | A Bloom filter of the tuples that got cookies | Fills in the floods for which it is needed. |
 | **A window of 0 in the SYN-ACK** | Chosen. Only three sequence numbers are possible, so a veto happens once in 2²⁶. The first request waits a round trip. A window probe must open the flow too, which doubles a blind guess's chance, to 2⁻²⁵. |
 
-With 3 gateway cores and 8 backends, half of the [published setup](../docs/performance.md#peers-without-an-agent), one run under the full SYN flood had a connect of 4.2 s.
+With 3 gateway cores and 8 backends, half of the [published setup](earlier-measurements.md#peers-without-an-agent), one run under the full SYN flood had a connect of 4.2 s.
 
 ## Storms
 

@@ -237,7 +237,7 @@ The fixes have tests in `prompt_recovery.rs`, each of which fails without its fi
 | 60593506, 80322567 | A backed-off resend carried its backup, so the gateway sent no query. A cache of one entry had lost the session when the holder's denial returned, and the next resend came over 1 s later. | After 1 s of waiting, a flow attaches no backup. A query's denial needs no cache entry. | Ignoring attachments at a full cache, where they gain most. |
 | 80091297 | After an outage, a flow heard an ACK that acknowledged nothing, and kept its interval of 1.3 s. Its next resend went to a dead gateway. | A segment of the peer after 1 s of silence brings the next resend to within 250 ms. | |
 
-The fixes were swept and modelled together, in one run of each model. They change the 72 [simulated storms](../docs/performance.md#simulated-storms) no more than unrelated edits do. In the lasting overloads, two tails are shorter and completed connections differ by under 0.4%.
+The fixes were swept and modelled together, in one run of each model. They change the 72 [simulated storms](earlier-measurements.md#simulated-storms) no more than unrelated edits do. In the lasting overloads, two tails are shorter and completed connections differ by under 0.4%.
 
 | | before | after |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The storm's timed runs
 
-[The runs at `1750912`](#runs-at-1750912) are behind [the older storms' figures](../docs/performance.md#other-storms), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
+[The runs at `1750912`](#runs-at-1750912) are behind [the older storms' figures](earlier-measurements.md#other-storms), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
 One 32-vCPU AMD EPYC VM alternated `de7367b` with `4717812`, and another `9a80884` with `4fec398`.
 
 A line has the commit, the seconds that the vCPUs together waited for the host during that round (all of the commit's scenarios, once each), the scenario and its exit code.

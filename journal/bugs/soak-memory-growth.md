@@ -32,4 +32,4 @@ the scenario's `user_timeout` of 30 s. The steering had just been rewritten, so 
 | 40 | 537; 0 | 5.2 s; 5.3 s | held | within 3 s |
 | 80 | 3,554; 3,494 | 11.6 s; 11.8 s | held | within 3 s |
 
-So neither build sustains the overload, and I take the failure for starvation: no path served those flows within `user_timeout`. The next soak, at `8a788f8`, had four cores of its own and [passed](../../docs/performance.md#soak).
+So neither build sustains the overload, and I take the failure for starvation: no path served those flows within `user_timeout`. The next soak, at `8a788f8`, had four cores of its own and [passed](../earlier-measurements.md#soak).
