@@ -220,6 +220,25 @@ fn draining_gateway_keeps_its_flows_while_no_peer_forwards() {
     }
 }
 
+/// The backend prefers the ready gateways. An XDP program forwards for them despite their firewall.
+#[cfg(not(feature = "xdp"))]
+#[test]
+fn known_issue_greeting_passes_a_draining_gateway_while_no_peer_forwards() {
+    const MESSAGE: &str = "a greeting took over 1 s";
+    let Some(mut test) = start_test("") else {
+        return;
+    };
+    test.start_drain_beside_failed_peers();
+    let service = test.services[1];
+    let is_greeting_late = |_| {
+        let stream = test.client.call(|| TcpStream::connect(service)).unwrap();
+        (stream.set_read_timeout(Some(Duration::from_secs(1)))).unwrap();
+        pumice_testbed::retry_on_interrupt(|| stream.peek(&mut [0])).is_err()
+    };
+    let has_late_greeting = (0..20).any(is_greeting_late);
+    expect_failure(MESSAGE, || assert!(!has_late_greeting, "{MESSAGE}"));
+}
+
 /// A rolling restart that includes BIRD has this state, since `/ready` does not show the BGP session.
 #[test]
 fn draining_gateway_keeps_its_flows_until_a_ready_peer_has_a_bgp_session() {

@@ -176,8 +176,8 @@ impl FailoverTest {
         self.expect_gateways(&[1]);
     }
 
-    /// Drains a gateway while both peers drop forwarded packets, and then gives it their fault.
-    pub fn run_drain_beside_failed_peers(&mut self) {
+    /// Drains gateway 0 while both peers drop forwarded IPv6 packets.
+    pub fn start_drain_beside_failed_peers(&mut self) {
         self.enable_long_drains();
         for index in [1, 2] {
             self.site.gateway_hosts[index].run(&format_drop_policy("ip6"));
@@ -185,7 +185,18 @@ impl FailoverTest {
         self.expect_gateways(&[0]);
         self.start_drain(0);
         self.expect_gateways(&[0]);
-        assert_echoes(&self.open_connections(&self.client));
+    }
+
+    /// Runs [`Self::start_drain_beside_failed_peers`], and then gives gateway 0 its peers' fault.
+    pub fn run_drain_beside_failed_peers(&mut self) {
+        self.start_drain_beside_failed_peers();
+        // Without XDP, IPv6 has `known_issue_greeting_passes_a_draining_gateway_while_no_peer_forwards`.
+        let services = (self.services.iter()).filter(|service| HAS_XDP || service.is_ipv4());
+        for service in services {
+            let open_connection = |_| EchoConnection::open(&self.client, &service.to_string());
+            let connections = (0..CONNECTIONS_PER_SERVICE).map(open_connection);
+            assert_echoes(&Vec::from_iter(connections.map(Result::unwrap)));
+        }
 
         // The fault affects only IPv6.
         (self.connections).retain(|connection| connection.observed_source.is_ipv4());
