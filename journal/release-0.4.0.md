@@ -67,7 +67,7 @@ Thousands of packets a CPU-second. Each commit ran its own bench, four cases at 
 | `udp-nftables` | | 417, 352, 328 |
 | `udp-xdp` | | **panicked in all three** |
 
-Only the end of the failed runs' output was kept, and it lacks the message. Whether the bench or the gateway is at fault is unknown.
+The first runs lost the message. Three more runs of `udp-xdp` alone, on a third VM, each ended after 7 s with the load generator's "208 requests got 0 replies". Whether the bench or the gateway is at fault is unknown.
 
 ## Not run
 
