@@ -236,10 +236,10 @@ impl Load {
             let keys = cluster.get_keys();
             (1..=options.backend_count)
                 .map(|number| {
-                    (
-                        ScriptedBackend::new(keys, LocalCluster::SERVICE_NAME, number, 1),
-                        Mutex::default(),
-                    )
+                    let mut backend =
+                        ScriptedBackend::new(keys, LocalCluster::SERVICE_NAME, number, 1);
+                    backend.is_udp = options.workload.is_udp();
+                    (backend, Mutex::default())
                 })
                 .collect()
         };

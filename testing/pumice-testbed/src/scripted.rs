@@ -134,6 +134,8 @@ pub struct ScriptedBackend {
     pub link_token: LinkToken,
     /// What its heartbeats report of plain flows.
     pub threshold: Option<pumice_wire::Threshold>,
+    /// Whether it offers its first service over UDP.
+    pub is_udp: bool,
     priority_token: DatagramToken,
     start: Instant,
 }
@@ -153,6 +155,7 @@ impl ScriptedBackend {
             link_token: credential.compute_link_token(Incarnation(incarnation)),
             credential,
             threshold: None,
+            is_udp: false,
             priority_token: keys.cluster_secret.derive_priority_token(),
             start: Instant::now(),
         }
@@ -183,6 +186,7 @@ impl ScriptedBackend {
             cluster_time_millis: 1,
             thresholds: self.threshold.into_iter().collect(),
             offers: claims.services.iter().map(create_offer).collect(),
+            udp_offer_mask: self.is_udp.into(),
             ..Heartbeat::new(
                 claims.clone(),
                 self.signer.incarnation.0.into(),
