@@ -128,6 +128,8 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 | [outage-benchmark](outage-benchmark.md) | How long do Linux clients stall from a fault, beside keepalived? |
 | [lab-limits](lab-limits.md) | What did the lab itself add to its figures? |
 | [checked-manual](checked-manual.md) | How do tests keep the manual true? |
+| [release-0.4.0](release-0.4.0.md) | What did each timed run of 0.4.0 measure, beside 0.3.1 and its peers? |
+| [earlier-measurements](earlier-measurements.md) | How were the figures of earlier commits measured? |
 | [closing-checks](closing-checks.md) | What did fuzzing, planted faults and the last checks find in 0.4.0? |
 
 ## Bugs

@@ -150,7 +150,7 @@ fn print_floors() {
 }
 
 #[test]
-#[ignore = "prints the runs of \"Simulated storms\" in docs/performance.md, in about 5 CPU-minutes"]
+#[ignore = "prints the runs of \"Simulated storms\" in journal/earlier-measurements.md, in about 5 CPU-minutes"]
 fn print_stalls_over_floor() {
     let runs =
         (list_cases().into_iter()).flat_map(|case| [2, 20].map(|factor| (case.clone(), factor)));

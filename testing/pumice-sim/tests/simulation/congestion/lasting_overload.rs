@@ -149,7 +149,7 @@ fn probes_of_waiting_openers_do_not_prolong_a_storm_at_shedding_gateways() {
 }
 
 #[test]
-#[ignore = "prints the table of docs/performance.md, in a few minutes"]
+#[ignore = "prints the table of journal/earlier-measurements.md, in a few minutes"]
 fn print_twice_the_capacity() {
     let base = Storm {
         duration: 120 * SECOND,
