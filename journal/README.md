@@ -567,3 +567,4 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 - [Relays went to a peer that the gateway could not reach](bugs/relays-go-to-an-unreachable-peer.md)
 - [A restart that turned UDP on or off reset outbound flows](bugs/udp-toggle-leaks-segments.md)
 - [A backend prefers gateways that cannot forward to one that drains (open)](bugs/backend-prefers-gateways-that-cannot-forward.md)
+- [A paused XDP gateway delays outbound UDP (open)](bugs/paused-xdp-gateway-delays-outbound-udp.md)

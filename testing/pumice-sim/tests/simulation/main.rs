@@ -18,6 +18,7 @@ mod cookie_handover;
 mod credential_renewal;
 mod datagram_balancing;
 mod datagram_idle_hosts;
+mod datagram_paused_gateways;
 mod datagram_restarts;
 mod datagram_seeds;
 mod datagram_site;
