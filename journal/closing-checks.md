@@ -38,3 +38,22 @@ and after a crash the wait for the lost peer prevents the reset anyway. A new te
 ## A test above the pool's limit
 
 The bound on a decoded public pool made `equal_copies_do_not_expand_the_pool_for_each_host` fail, which the run without root found. That test added 65,536 addresses to the simulator's own, which no file could configure. Its pool now has exactly 65,536, and its assertion is the same.
+
+## The final runs
+
+These ran on `758a32f8`, on a busy machine, unless a row names another commit.
+
+| check | result |
+|---|---|
+| `mutations/run`, at `4c305854` | All 23 faults are caught. |
+| `fuzz/run 120` | No finding in 21 targets. |
+| 183 scripts of earlier bugs | 172 pass. Nine need mechanisms that 0.4.0 has removed. A push storm that needs eight idle cores failed under load, and passed when run alone. The last is below. |
+| 43 older cases | 41 pass, and two need the removed key rotation. |
+| `audit` with an upgrade from 0.3.1, seeds 31 and 44 | Both pass, in both topologies. |
+| a separate model-written check, with its own clients and checker | Four runs had 55,253 TCP flows, 3,888 UDP flows and 106 faults, with an upgrade and a rollback. P1 to P6 held, with stalls of at most 0.86 s. UDP's recovery was late at a paused XDP gateway. Connection ids, floods and fragments were not checked. |
+| the tests on two cores without root, at `9cef5370` | 2,332 pass, and the test above fails. They took 20 min 14 s. |
+| their cold build | 18 min 42 s, against 14 min 30 s for 0.3.1: 31% more CPU time. |
+
+On earlier builds, that separate check found two bugs that broke flows: [BFD with two dead gateways](bugs/dead-gateways-end-all-bfd-sessions.md) and [a restart that turned UDP on](bugs/udp-toggle-leaks-segments.md). No test of ours had kept a host dead for 30 s behind a real router.
+
+One script fills a TUN backend's accept queue and lets 100 plain clients give up. The agent still counted 5, 1 and 1 flows after 140 s, and 2 with 0.3.1. Three runs with diagnostics left none. They may be real sockets whose clients' resets were lost, but that is a guess.

@@ -43,7 +43,14 @@ No restart caused a retransmission. Restarts under `[announce]` moved 0, 85 and 
 | announce, XDP | 550, 461, 599 | 648, 583, 608 | 26662, 30690, 33283 |
 | keepalived | 330, 316, 320 | 338, 320, 324 | 17179, 13512, 14319 |
 
-At `c2adf38c`, on another VM, Pumice's p99.9 was 384, 383 and 500. The two commits were not run alternately, so a regression is neither shown nor excluded.
+At `c2adf38c`, on another VM, Pumice's p99.9 was 384, 383 and 500. The two commits were not run alternately, so a further series alternated two commits on one idle VM:
+
+| stall p99.9 | runs | frames that the gateways' veths dropped |
+|---|---|---|
+| `2d058e7f` | 411, 390, 389 | 0, 0, 0 |
+| `2e6aaa38` | 534, 471, 539 | 105, 2,400, 2,606 |
+
+**So it is a regression.** It was not bisected. The likely cause is `52a3f357`, since unbundled plain packets are more frames for the veths' rings. That change took the storm of 200,000 clients from 3.7 s to under 2, so it stays.
 
 ## 200,000 Linux clients
 
@@ -67,7 +74,7 @@ Thousands of packets a CPU-second. Each commit ran its own bench, four cases at 
 | `udp-nftables` | | 417, 352, 328 |
 | `udp-xdp` | | **panicked in all three** |
 
-The first runs lost the message. Three more runs of `udp-xdp` alone, on a third VM, each ended after 7 s with the load generator's "208 requests got 0 replies". Whether the bench or the gateway is at fault is unknown.
+The first runs lost the message. Three more runs of `udp-xdp` alone, on a third VM, each ended after 7 s with the load generator's "208 requests got 0 replies". The bench was at fault: its scripted backends offered the UDP service over TCP, which gateways now ignore. With that fixed, on another machine at a load of 16 to 21, `udp-xdp` gave 1,481, 1,534 and 1,687, alternating with 747, 854 and 633 for `udp-nftables`.
 
 ## Not run
 
