@@ -185,6 +185,10 @@ pub enum SettingsError {
         "the file changes {0}, which the cluster has changed otherwise since this gateway last read it; copy those values from `pumice config show`, or use `pumice config apply`"
     )]
     FileConflict(String),
+    #[error(
+        "the file differs from the cluster's latest file in {0}, which this gateway has not seen change; first reload a gateway that has read that file, or copy those values from `pumice config show` and change them in a second reload"
+    )]
+    OutdatedFile(String),
     #[error("this gateway is still fetching the cluster's configuration; try again")]
     CatchingUp,
     #[error("generation {0} is not in the history, or is too old to return to")]

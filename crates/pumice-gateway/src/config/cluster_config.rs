@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::entries::Entries;
 use super::generation::{Generation, Revision, join_keys};
 use super::retired::{Coverage, RetiredEntry};
-use super::{ConfigConflict, ConfigOrigin, compute_digest};
+use super::{ConfigConflict, ConfigOrigin, GenerationSummary, compute_digest};
 use crate::{SettingsError, SharedConfig};
 
 /// Every flow that any generation in its history has opened is accounted for by a current entry of the
@@ -62,6 +62,15 @@ impl ClusterConfig {
         self.heads.iter().any(|head| head.includes(version)) || version == self.get_version()
     }
 
+    /// The history of the first head. It ends with [`Self::get_version`], which an update can name.
+    pub fn list_history(&self) -> Vec<GenerationSummary> {
+        let mut history = self.get_head().list_history();
+        if let Some(last) = history.last_mut() {
+            last.version = self.get_version();
+        }
+        history
+    }
+
     /// The entries of the first head, with the revocations of all.
     pub fn get_entries(&self) -> Entries {
         let mut entries = self.get_head().entries.clone();
@@ -105,30 +114,34 @@ impl ClusterConfig {
     }
 
     /// The revision that applies a gateway's change from `old_file` to `new_file`, if one is needed. It ends a
-    /// conflict whose other sides are only the old file or the result, since that discards nobody's edit.
+    /// conflict if `new_file` becomes the cluster's file and the other sides are only `old_file` or the result,
+    /// since that discards nobody's edit.
     pub fn merge_file(
         &self,
         old_file: &Entries,
         new_file: &Entries,
     ) -> Result<Option<Revision>, SettingsError> {
         let head = self.get_head();
-        let revision = head.merge_file(old_file, new_file)?;
+        let result = head.merge_file(old_file, new_file);
+        let Err(conflict) = self.check_no_conflict() else {
+            return result;
+        };
+        let Ok(revision) = result else {
+            return Err(conflict);
+        };
         let entries = revision.as_ref().map_or(&head.entries, |own| &own.entries);
         let is_superseded = |other: &Generation| {
             other.entries == *entries || other.is_from_file() && other.entries == *old_file
         };
-        match self.check_no_conflict() {
-            Err(_) if old_file != new_file && self.heads[1..].iter().all(is_superseded) => {
-                Ok(revision.or_else(|| {
-                    Some(Revision {
-                        origin: ConfigOrigin::File,
-                        entries: head.entries.clone(),
-                        file: None,
-                    })
-                }))
-            }
-            Err(error) if revision.is_some() => Err(error),
-            _ => Ok(revision),
+        let ends_conflict = old_file != new_file && self.heads[1..].iter().all(is_superseded);
+        match revision {
+            Some(_) if !ends_conflict => Err(conflict),
+            None if ends_conflict && head.is_latest_file(new_file) => Ok(Some(Revision {
+                origin: ConfigOrigin::File,
+                entries: head.entries.clone(),
+                file: None,
+            })),
+            revision => Ok(revision),
         }
     }
 

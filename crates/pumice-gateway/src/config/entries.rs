@@ -135,6 +135,20 @@ impl Entries {
         Ok(shared)
     }
 
+    /// The service entries that decoding would change, with their values in force. Some values belong to a
+    /// service's name, so one of its addresses overrides another that disagrees.
+    pub fn find_overridden_services(&self) -> Patch {
+        let is_service = |key: &str| key.starts_with("services[");
+        let mut shared = SharedConfig::default();
+        for (key, value) in self.0.iter().filter(|(key, _)| is_service(key)) {
+            // An entry that cannot be decoded is missing below, and so in the result.
+            _ = decode_entry(&mut shared, key, value);
+        }
+        let mut patch = self.compute_patch(&Self::from_shared(&shared));
+        patch.retain(|key, _| is_service(key));
+        patch
+    }
+
     /// Records the blocks of the egress rules. A host keeps its block of the first of `previous` that has one.
     pub fn allocate_blocks(&mut self, previous: &[&SharedConfig]) -> Result<(), SettingsError> {
         let rules = self.get("egress").map(|value| serde_json::from_str(value));

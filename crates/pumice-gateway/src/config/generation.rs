@@ -46,7 +46,7 @@ pub(super) struct Generation {
     pub entries: Entries,
     /// Gives the entries as the gateways' files last had them.
     file_patch: Patch,
-    /// The digests of the files that gateways have read, and of their merged results, oldest first.
+    /// The digests of the files that have made a generation, oldest first.
     file_digests: Vec<u64>,
     /// Oldest first. It ends with this generation.
     history: Vec<HistoryEntry>,
@@ -59,8 +59,8 @@ pub(super) struct Generation {
 pub(super) struct Revision {
     pub origin: ConfigOrigin,
     pub entries: Entries,
-    /// If a file makes it: that file's digest, and the entries as all files together then have them.
-    pub file: Option<(u64, Entries)>,
+    /// The file that makes it, if one does.
+    pub file: Option<Entries>,
 }
 
 impl Generation {
@@ -98,18 +98,13 @@ impl Generation {
     ) -> Self {
         let mut file_digests = self.file_digests.clone();
         let other_digests = other_parents.iter().flat_map(|other| &other.file_digests);
-        let file_digest = revision.file.as_ref().map(|&(digest, _)| digest);
-        let merged_digest = revision.file.as_ref().map(|(_, file)| compute_digest(file));
-        for digest in other_digests
-            .copied()
-            .chain(file_digest)
-            .chain(merged_digest)
-        {
+        let file_digest = revision.file.as_ref().map(compute_digest);
+        for digest in other_digests.copied().chain(file_digest) {
             file_digests.retain(|&known| known != digest);
             file_digests.push(digest);
         }
         file_digests.drain(..file_digests.len().saturating_sub(MAX_HISTORY_LENGTH));
-        let file = (revision.file).map_or_else(|| self.get_file(), |(_, file)| file);
+        let file = revision.file.unwrap_or_else(|| self.get_file());
         let (entries, origin) = (revision.entries, revision.origin);
         let file_patch = entries.compute_patch(&file);
         let other_versions = other_parents.iter().flat_map(Self::iter_versions);
@@ -194,27 +189,49 @@ impl Generation {
         self.file_digests.contains(&compute_digest(file))
     }
 
-    /// The revision that applies a gateway's change from `old_file` to `new_file`. There is none if other
-    /// gateways have applied all of it, and the history has `new_file`.
+    /// The revision that makes `new_file` the cluster's file, at a gateway that last read `old_file`. There is none
+    /// if that gateway's edit is empty, or if an earlier generation has applied this file.
+    ///
+    /// A file is applied whole or refused: after a partial merge, no gateway's file would show what is left to remove.
     pub fn merge_file(
         &self,
         old_file: &Entries,
         new_file: &Entries,
     ) -> Result<Option<Revision>, SettingsError> {
-        let (mut patch, file) = (old_file.compute_patch(new_file), self.get_file());
-        patch.retain(|key, value| file.get(key) != value.as_ref());
-        let conflicting_keys = Vec::from_iter(patch.keys().map(String::as_str).filter(|key| {
-            ![old_file.get(key), new_file.get(key)].contains(&self.entries.get(key))
-        }));
-        if !conflicting_keys.is_empty() {
-            return Err(SettingsError::FileConflict(join_keys(&conflicting_keys)));
+        let patch = self.get_file().compute_patch(new_file);
+        let is_edited = |key: &str| old_file.get(key) != new_file.get(key);
+        if patch.is_empty()
+            || !patch.keys().any(|key| is_edited(key))
+                && (old_file == new_file || self.has_file(new_file))
+        {
+            return Ok(None);
         }
-        // An image with a file that the history lacks would later count as a change.
-        let is_unknown = old_file != new_file && !self.has_file(new_file);
-        Ok((!patch.is_empty() || is_unknown).then(|| Revision {
+        let changed_keys = (patch.keys().map(String::as_str))
+            .filter(|key| self.entries.get(key) != new_file.get(key));
+        let (mut edited_keys, outdated_keys): (Vec<_>, Vec<_>) =
+            changed_keys.partition(|key| is_edited(key));
+        edited_keys.retain(|key| self.entries.get(key) != old_file.get(key));
+        if !edited_keys.is_empty() {
+            return Err(SettingsError::FileConflict(join_keys(&edited_keys)));
+        }
+        if !outdated_keys.is_empty() {
+            return Err(SettingsError::OutdatedFile(join_keys(&outdated_keys)));
+        }
+        let entries = self.entries.clone().apply_patch(&patch);
+        // A generation of 0.4.0 may already have such entries, which must not block other edits.
+        let mut overridden = entries.find_overridden_services();
+        if !overridden.is_empty() {
+            let old_overridden = self.entries.find_overridden_services();
+            overridden.retain(|key, value| old_overridden.get(key) != Some(value));
+        }
+        if !overridden.is_empty() {
+            let keys = Vec::from_iter(overridden.keys().map(String::as_str));
+            return Err(SettingsError::FileConflict(join_keys(&keys)));
+        }
+        Ok(Some(Revision {
             origin: ConfigOrigin::File,
-            entries: self.entries.clone().apply_patch(&patch),
-            file: Some((compute_digest(new_file), file.apply_patch(&patch))),
+            entries,
+            file: Some(new_file.clone()),
         }))
     }
 

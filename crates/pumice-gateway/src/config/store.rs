@@ -37,7 +37,8 @@ pub(crate) struct ConfigStore {
     is_provisional: bool,
     /// The file of the start, until it has been compared with the cluster's configuration.
     start_file: Option<Entries>,
-    start_refusal: Option<SettingsError>,
+    /// That file and the cause, from its refusal until a reload, or until a peer has applied it.
+    start_refusal: Option<(Entries, SettingsError)>,
     /// The file from which the next reload takes its difference.
     last_file: Option<Entries>,
     /// The generation in force when that file was last read.
@@ -120,7 +121,7 @@ impl ConfigStore {
     }
 
     pub fn get_start_refusal(&self) -> Option<&SettingsError> {
-        self.start_refusal.as_ref()
+        self.start_refusal.as_ref().map(|(_, error)| error)
     }
 
     pub fn get_saved_fingerprint(&self) -> u64 {
@@ -137,7 +138,7 @@ impl ConfigStore {
     }
 
     pub fn list_history(&self) -> Vec<GenerationSummary> {
-        self.config.get_head().list_history()
+        self.config.list_history()
     }
 
     pub fn is_file_outdated(&self) -> bool {
@@ -208,7 +209,8 @@ impl ConfigStore {
         if !self.is_provisional
             && let Some(file) = self.start_file.clone()
         {
-            self.start_refusal = self.apply_file(file, context).err();
+            let result = self.apply_file(file.clone(), context);
+            self.start_refusal = result.err().map(|error| (file, error));
             self.last_file = Some(self.get_base_file());
             (self.start_file, self.is_unsaved) = (None, true);
         }
@@ -352,7 +354,7 @@ impl ConfigStore {
         if !update.resolves_conflict {
             self.config.check_no_conflict()?;
         }
-        let (origin, entries) = match &update.action {
+        let (origin, mut entries) = match &update.action {
             ConfigAction::Apply(shared) => {
                 shared.validate()?;
                 let mut entries = Entries::from_shared(shared);
@@ -363,16 +365,16 @@ impl ConfigStore {
                 let entries = self.config.get_head().find_entries(generation);
                 let mut entries = entries.ok_or(SettingsError::UnknownGeneration(generation))?;
                 entries.allocate_blocks(&[&self.settings, &entries.to_shared()?])?;
-                // Only an operator who names the version in force has seen its revocations.
-                if update.expected_version.is_none() {
-                    entries.add_revocations(&self.config.get_entries());
-                }
                 (ConfigOrigin::Rollback(generation), entries)
             }
             ConfigAction::ResetRetiredFlows => {
                 (ConfigOrigin::ResetRetiredFlows, self.config.get_entries())
             }
         };
+        // Only an operator who names the version in force has seen its revocations.
+        if update.expected_version.is_none() {
+            entries.add_revocations(&self.config.get_entries());
+        }
         Ok(Revision {
             origin,
             entries,
@@ -405,6 +407,11 @@ impl ConfigStore {
 
     fn set_config(&mut self, config: ClusterConfig, shared: SharedConfig) {
         (self.config, self.settings.shared, self.is_provisional) = (config, shared, false);
+        let head = self.config.get_head();
+        if let Some((file, _)) = (self.start_refusal).take_if(|(file, _)| head.is_latest_file(file))
+        {
+            (self.last_file, self.read_generation) = (Some(file), head.get_version().generation);
+        }
         self.mark_changed();
     }
 

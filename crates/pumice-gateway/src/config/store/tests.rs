@@ -1,5 +1,7 @@
 //! Tests of one store, and of several that exchange copies.
 
+mod files;
+
 use std::time::Duration;
 
 use proptest::prelude::*;
@@ -124,7 +126,11 @@ fn every_key_survives_a_copy() {
 #[test]
 fn saved_copy_of_this_format_opens_and_has_the_same_digests() {
     let mut expected = create_store(create_full_file());
-    apply_action(&mut expected, ConfigAction::Apply(SharedConfig::default())).unwrap();
+    let update = ConfigUpdate {
+        expected_version: Some(expected.get_version()),
+        ..ConfigAction::Apply(SharedConfig::default()).into()
+    };
+    expected.apply_update(&update, &CONTEXT).unwrap();
     apply_action(&mut expected, ConfigAction::ResetRetiredFlows).unwrap();
     let mut store = ConfigStore::new(create_full_file(), 0).unwrap();
     store.restore_copy(GOLDEN_COPY).unwrap();
@@ -262,27 +268,6 @@ fn start_applies_only_a_new_file_and_only_its_difference_from_the_last_one() {
 }
 
 #[test]
-fn image_whose_file_has_changed_no_entry_does_not_take_the_cluster_back() {
-    // The first file is a merged result, and the second is only a part of one.
-    for (ports, expected_generation) in [(&[81, 82, 83][..], 5), (&[81, 83], 6)] {
-        let mut store = create_store(create_file(&[]));
-        for port in 81..=83 {
-            let mut peer = start_beside(&mut store, create_file(&[]));
-            reload_ports(&mut peer, &[port]).unwrap();
-            copy_config(&mut peer, &mut store);
-        }
-        reload_ports(&mut store, ports).unwrap();
-        reload_ports(&mut store, &[84]).unwrap();
-        let state = get_state(&store);
-        assert_eq!(state.0, expected_generation);
-        assert_eq!(
-            get_state(&start_beside(&mut store, create_file(ports))),
-            state
-        );
-    }
-}
-
-#[test]
 fn start_with_saved_state_applies_a_reverted_edit_only_if_it_has_read_the_revert() {
     for (has_read_revert, expected) in [(false, (3, vec![80])), (true, (4, vec![80, 81]))] {
         let mut peer = create_store(create_file(&[80]));
@@ -326,19 +311,6 @@ fn rollback_reaches_over_the_removal_of_ten_thousand_services() {
     apply_ports(&mut store, &[80]);
     apply_action(&mut store, ConfigAction::Rollback(1)).unwrap();
     assert!(store.settings == create_store(create_file(&ports)).settings);
-}
-
-/// A difference from the file before the empty one would let a file with one revocation remove every service.
-#[test]
-fn file_after_one_without_shared_keys_only_adds() {
-    let mut store = create_store(create_file(&[80]));
-    let mut file = Settings::new(create_file(&[]).keys);
-    store.reload_files(file.clone(), false, &CONTEXT).unwrap();
-    assert!(!store.is_file_outdated());
-    file.revoked_endpoints.insert(EndpointId(5));
-    store.reload_files(file, false, &CONTEXT).unwrap();
-    assert_eq!(get_state(&store), (2, vec![80]));
-    assert!(store.is_file_outdated());
 }
 
 #[test]
