@@ -74,8 +74,8 @@ impl EgressConfig {
             ports: (config.ports.clone()).map_or(Destination::ALL_PORTS, |ports| ports.0),
         };
         EgressRule {
-            inner: self.inner.to_vec(),
-            public: self.public.to_vec(),
+            inner: self.inner.to_canonical(),
+            public: self.public.to_canonical(),
             ports: self.ports.0.clone(),
             destinations: (self.destinations.as_ref())
                 .map(|configs| configs.iter().map(convert_destination).collect()),
@@ -137,17 +137,20 @@ pub enum PrefixList {
 }
 
 impl PrefixList {
-    fn to_vec(&self) -> Vec<IpNet> {
+    fn to_canonical(&self) -> Vec<IpNet> {
         match self {
-            Self::One(prefix) => vec![prefix.0],
-            Self::List(prefixes) => prefixes.iter().map(|prefix| prefix.0).collect(),
+            Self::One(prefix) => vec![prefix.to_canonical()],
+            Self::List(prefixes) => prefixes
+                .iter()
+                .map(|prefix| prefix.to_canonical())
+                .collect(),
         }
     }
 }
 
 impl fmt::Display for PrefixList {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let texts = Vec::from_iter(self.to_vec().iter().map(IpNet::to_string));
+        let texts = Vec::from_iter(self.to_canonical().iter().map(IpNet::to_string));
         formatter.write_str(&texts.join(", "))
     }
 }

@@ -140,7 +140,7 @@ impl SharedKeys {
             (ServiceId::from_name(&name), name)
         });
         let routes = self.routes.iter().map(|route| OutsideRoute {
-            prefix: route.prefix.0,
+            prefix: route.prefix.to_canonical(),
             underlay: route.via,
         });
         let convert_ids = |ids: &[u32]| ids.iter().copied().map(EndpointId).collect();
@@ -399,6 +399,38 @@ mod tests {
                 .build_config(Path::new(""));
             let message = result.unwrap_err().to_string();
             assert!(message.contains(expected), "{keys}: {message}");
+        }
+    }
+
+    #[test]
+    fn every_mapped_prefix_stands_for_its_ipv4_form() {
+        let [mapped, expected] = [("::ffff:", 96), ("", 0)].map(|(mapping, offset)| {
+            let length = 24 + offset;
+            normalize_keys(&format!(
+                "public.addresses = ['203.0.113.1']
+                services = [{{name = 'a', address = '192.0.2.1:80', allowed_sources = ['{mapping}10.1.0.0/{length}']}}]
+                routes = [{{prefix = '{mapping}198.18.0.0/{length}', via = '10.1.0.1:7400'}}]
+                egress = [
+                    {{inner = '{mapping}10.0.0.7', public = '{mapping}198.51.100.7', destinations = ['{mapping}100.64.0.1']}},
+                    {{inner = ['{mapping}10.0.0.8'], public = ['198.51.100.8', '{mapping}198.51.100.9']}},
+                ]"
+            ))
+        });
+        assert_eq!(mapped, expected);
+    }
+
+    #[test]
+    fn public_address_of_a_rule_must_be_unicast() {
+        for public in [
+            "224.0.0.1",
+            "255.255.255.255",
+            "0.0.0.0",
+            "::ffff:224.0.0.1",
+        ] {
+            let text = format!("egress = [{{inner = '10.0.0.7', public = '{public}'}}]");
+            let keys: SharedKeys = toml::from_str(&text).unwrap();
+            let message = keys.build_config(Path::new("")).unwrap_err().to_string();
+            assert!(message.contains("egress[0].public"), "{public}: {message}");
         }
     }
 

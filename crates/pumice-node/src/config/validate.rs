@@ -1,7 +1,7 @@
 //! The rules that a parsed configuration must meet.
 
 use std::fmt::Display;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
@@ -244,6 +244,7 @@ impl SharedKeys {
     pub(super) fn validate(&self, path: &Path) -> Result<(), ConfigError> {
         (self.check_endpoint_ids())
             .and_then(|()| self.check_public_pool())
+            .and_then(|()| self.check_egress_addresses())
             .and_then(|()| self.check_service_ports())
             .and_then(|()| self.check_services())
             .map_err(|(key, cause)| ConfigError::for_key(path, key, cause))
@@ -274,6 +275,17 @@ impl SharedKeys {
                         format!("the pool exceeds {MAX_PUBLIC_ADDRESS_COUNT} addresses"),
                     );
                 }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_egress_addresses(&self) -> Check {
+        for (index, rule) in self.egress.iter().enumerate() {
+            let key = format!("egress[{index}].public");
+            for prefix in rule.build_rule().public {
+                check_unicast(&key, prefix.network())?;
+                check_unicast(&key, prefix.broadcast())?;
             }
         }
         Ok(())
@@ -386,7 +398,7 @@ pub(super) fn check_range<T: PartialOrd + Display>(
 }
 
 fn check_unicast(key: &str, address: IpAddr) -> Check {
-    if address.is_unspecified() || address.is_multicast() {
+    if address.is_unspecified() || address.is_multicast() || address == Ipv4Addr::BROADCAST {
         return refuse(
             key,
             format!("expected one specific unicast address, found {address}"),
