@@ -17,6 +17,7 @@ mod directory;
 mod draw_scan;
 mod flow_events;
 mod gateway_list;
+mod handle_cipher;
 mod input_backlog;
 mod keys;
 mod limits;
@@ -56,6 +57,7 @@ pub use controller::{
 pub use counters::{Counters, DropReason, Event, get_refusal_label, get_reset_label};
 pub use datagram::{Affinity, DatagramOffload, DatagramService, IdLayout, ServerIdField};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode, FlowOutcome};
+pub use handle_cipher::HandleCipher;
 pub use keys::{
     ClusterKeys, Secret, StandbySecret, format_fingerprint, issue_credential,
     issue_group_credential,

@@ -207,6 +207,32 @@ fn handle_closes_its_connection_after_a_restart_of_the_agent() {
 }
 
 #[test]
+fn handle_is_opaque_and_valid_at_every_gateway() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let _backend = site.add_echo_backend(1, HostKind::Tun);
+    let connection = site.connect(SERVICES[0]);
+    let handle = list_flows(&site, "").remove(0).handle.unwrap();
+    // In the clear, the tuple precedes an unkeyed hash of the session id.
+    let client_ip = "0a090102";
+    assert!(!handle.contains(client_ip), "{handle}");
+    let client = AdminClient::new(AdminAddress::Unix(site.get_path("1.sock")), TIMEOUT);
+    let last_digit = if handle.ends_with('0') { '1' } else { '0' };
+    let edited_handle = format!("{}{last_digit}", &handle[..handle.len() - 1]);
+    let error = client.close_flows(vec![edited_handle]).unwrap_err();
+    assert_eq!(error.get_status_code(), Some(400));
+    pumice_testbed::wait_until("the order is confirmed", || {
+        client
+            .close_flows(vec![handle.clone()])
+            .unwrap()
+            .closed_count
+            == 1
+    });
+    assert_reset(&connection.stream);
+}
+
+#[test]
 fn known_issue_service_counts_the_connections_on_its_former_port() {
     const MESSAGE: &str = "the service has one flow";
     let Some(site) = Site::start(&[]) else {

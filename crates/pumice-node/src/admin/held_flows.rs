@@ -8,7 +8,9 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use pumice_gateway::{EndpointState, HolderPage, HolderRequest, MAX_CLOSED_FLOW_COUNT};
+use pumice_gateway::{
+    EndpointState, HandleCipher, HolderPage, HolderRequest, MAX_CLOSED_FLOW_COUNT,
+};
 use pumice_io::read_clock;
 use pumice_wire::codec::{Field, List, encode};
 use pumice_wire::{EndpointId, FlowCursor, FlowFilter, FlowHandle};
@@ -18,7 +20,7 @@ use tokio::task::JoinSet;
 use super::error::ApiError;
 use super::flows::MIN_PAGE_LENGTH;
 use super::{AdminClient, AdminError, FlowEntry, FlowPage, FlowQuery};
-use crate::runtime::{ControlLoop, Node};
+use crate::runtime::{ControlLoop, Node, RequestError};
 
 /// The most flows of one request to `/cluster/flows/close`.
 pub const MAX_CLOSE_REQUEST_LENGTH: usize = 1000;
@@ -28,6 +30,8 @@ const MAX_PARALLEL_COUNT: usize = 32;
 const MAX_PAGE_DURATION: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const ATTEMPT_COUNT: usize = 8;
+/// It is no hexadecimal digit, so a gateway of version 0.4.0 refuses the handle instead of misreading it.
+const HANDLE_PREFIX: &str = "h";
 
 /// The body of `/cluster/flows/close`.
 #[derive(Serialize, Deserialize)]
@@ -80,12 +84,30 @@ async fn ask_holder(
     None
 }
 
-fn decode_hex<T: for<'a> Field<'a>>(text: &str, expected: &str) -> Result<T, ApiError> {
-    let value = (hex::decode(text).ok()).and_then(|bytes| T::read(&mut &bytes[..]).ok());
-    value.ok_or_else(|| {
-        let message = format_args!("expected {expected}, found {text:?}");
-        ApiError::new(StatusCode::BAD_REQUEST, message)
-    })
+fn parse_cursor(text: &str) -> Result<ClusterCursor, ApiError> {
+    let cursor = (hex::decode(text).ok()).and_then(|bytes| Field::read(&mut &bytes[..]).ok());
+    cursor.ok_or_else(|| refuse_text("the `next_cursor` of a page", text))
+}
+
+fn format_handle(cipher: &HandleCipher, endpoint_id: EndpointId, handle: FlowHandle) -> String {
+    HANDLE_PREFIX.to_owned() + &hex::encode(cipher.seal_handle(endpoint_id, handle))
+}
+
+fn parse_handle(cipher: &HandleCipher, text: &str) -> Result<(EndpointId, FlowHandle), ApiError> {
+    let bytes = (text.strip_prefix(HANDLE_PREFIX)).and_then(|digits| hex::decode(digits).ok());
+    (bytes.and_then(|bytes| cipher.open_handle(bytes)))
+        .ok_or_else(|| refuse_text("the `handle` of a flow", text))
+}
+
+fn refuse_text(expected: &str, text: &str) -> ApiError {
+    let message = format_args!("expected {expected}, found {text:?}");
+    ApiError::new(StatusCode::BAD_REQUEST, message)
+}
+
+async fn create_handle_cipher(node: &Node) -> Result<HandleCipher, RequestError> {
+    (node.control)
+        .call(|control| HandleCipher::new(&control.controller.get_settings().keys))
+        .await
 }
 
 /// The positions in the endpoints that have been started, and the highest identifier among those.
@@ -96,10 +118,11 @@ pub(super) async fn get_held_flows(
     Query(query): Query<FlowQuery>,
 ) -> Result<Json<FlowPage>, ApiError> {
     let (List(started), mut last_id): ClusterCursor = match &query.cursor {
-        Some(text) => decode_hex(text, "the `next_cursor` of a page")?,
+        Some(text) => parse_cursor(text)?,
         None => (List(Vec::new()), EndpointId::OUTSIDE),
     };
     let service_addresses = query.find_service_addresses(&node).await?;
+    let cipher = create_handle_cipher(&node).await?;
     let prefix = (query.address).or(query.underlay.filter(|_| query.port.is_none()));
     let filter = FlowFilter {
         ip_range: (prefix.map(|own| own.to_canonical()))
@@ -143,7 +166,7 @@ pub(super) async fn get_held_flows(
                     protocol,
                     flow: (&session).into(),
                     worker: None,
-                    handle: Some(hex::encode(encode(&(id, flow.handle)))),
+                    handle: Some(format_handle(&cipher, id, flow.handle)),
                     idle_ms: flow.idle_millis.map(u64::from),
                     is_closing: flow.is_closing,
                 });
@@ -164,9 +187,10 @@ pub(super) async fn post_close(
         let message = format_args!("expected at most {MAX_CLOSE_REQUEST_LENGTH} `handles`");
         return Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, message));
     }
+    let cipher = create_handle_cipher(&node).await?;
     let mut groups = BTreeMap::<EndpointId, Vec<FlowHandle>>::new();
     for text in &handles {
-        let (id, handle) = decode_hex(text, "the `handle` of a flow")?;
+        let (id, handle) = parse_handle(&cipher, text)?;
         groups.entry(id).or_default().push(handle);
     }
     let mut tasks = JoinSet::new();
