@@ -14,6 +14,16 @@ use crate::{build_command, create_cluster_directory, expect_exit};
 
 const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 const LOOPBACK_CONFIG: &str = "listen = '127.0.0.1:0'\nadmin = '127.0.0.1:0'\n";
+/// The method, path and a valid body of each request that the read-only token does not allow.
+const CHANGING_REQUESTS: [(&str, &str); 7] = [
+    ("PUT /config", r#"{"revoked_endpoints": [4242]}"#),
+    ("POST /config/rollback", r#"{"generation": 1}"#),
+    ("POST /config/release", r#"{"reset_flows": true}"#),
+    ("POST /reload", ""),
+    ("POST /evict", r#"{"endpoint": 7}"#),
+    ("POST /cluster/flows/close", r#"{"handles": []}"#),
+    ("POST /trace", r#"{"id": 7, "client": "198.51.100.7"}"#),
+];
 
 /// Starts a gateway with JSON logs, and reads its admin address from them.
 fn start_gateway(directory: &Path, config: &str) -> (Process, SocketAddr) {
@@ -38,12 +48,103 @@ fn connect(address: SocketAddr) -> TcpStream {
 }
 
 fn fetch_status_code(address: SocketAddr, path: &str, header: &str) -> u16 {
-    let (mut stream, mut response) = (connect(address), String::new());
-    stream
-        .write_all(format!("GET {path} HTTP/1.0\r\n{header}\r\n\r\n").as_bytes())
-        .unwrap();
+    let request = format!("GET {path} HTTP/1.0\r\n{header}\r\n\r\n");
+    send_request(connect(address), &request).0
+}
+
+/// Returns the status code and the whole response.
+fn send_request(mut stream: TcpStream, request: &str) -> (u16, String) {
+    let mut response = String::new();
+    stream.write_all(request.as_bytes()).unwrap();
     stream.read_to_string(&mut response).unwrap();
-    response.split(' ').nth(1).unwrap().parse().unwrap()
+    let code = response.split(' ').nth(1).unwrap().parse().unwrap();
+    (code, response)
+}
+
+fn format_request(method_and_path: &str, body: &str) -> String {
+    let length = body.len();
+    format!("{method_and_path} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}")
+}
+
+/// Returns a connection that `user_id` owns, or `None` if this process cannot change its user.
+fn connect_as_user(user_id: u32, address: SocketAddr) -> Option<TcpStream> {
+    let thread = std::thread::spawn(move || {
+        rustix::thread::set_thread_uid(rustix::thread::Uid::from_raw(user_id)).ok()?;
+        Some(connect(address))
+    });
+    thread.join().unwrap()
+}
+
+#[test]
+fn loopback_without_a_token_takes_changes_only_from_users_that_can_read_the_key_file() {
+    const KEY_OWNER_ID: u32 = 61001;
+    const OTHER_USER_ID: u32 = 61002;
+    let directory = create_cluster_directory();
+    let key_path = directory.path().join("keys.toml");
+    if std::os::unix::fs::chown(key_path, Some(KEY_OWNER_ID), None).is_err() {
+        return pumice_testbed::skip_test("changing a file's owner needs root");
+    }
+    let (_gateway, address) = start_gateway(directory.path(), LOOPBACK_CONFIG);
+    let send_as_user = |user_id, address, request: &str| {
+        send_request(connect_as_user(user_id, address).unwrap(), request)
+    };
+    let revocation = format_request("PUT /config", r#"{"revoked_endpoints": [4242]}"#);
+    for request in CHANGING_REQUESTS.map(|(target, body)| format_request(target, body)) {
+        let (code, response) = send_as_user(OTHER_USER_ID, address, &request);
+        assert!(code == 403 && response.contains("61002"), "{response}");
+    }
+    // Linux lists a closed socket as root's.
+    for _ in 0..20 {
+        let mut stream = connect_as_user(OTHER_USER_ID, address).unwrap();
+        stream.write_all(revocation.as_bytes()).unwrap();
+    }
+    let reading = format_request("GET /config", "");
+    let (code, response) = send_as_user(OTHER_USER_ID, address, &reading);
+    assert!(code == 200 && !response.contains("4242"), "{response}");
+
+    // A dual-stack client, such as a Java program, has an IPv6 socket.
+    let mapped_ip = std::net::Ipv4Addr::LOCALHOST.to_ipv6_mapped();
+    for address in [address, SocketAddr::from((mapped_ip, address.port()))] {
+        for (user_id, expected) in [(OTHER_USER_ID, 403), (KEY_OWNER_ID, 200), (0, 200)] {
+            let (code, response) = send_as_user(user_id, address, &revocation);
+            assert_eq!(code, expected, "user {user_id} at {address}: {response}");
+        }
+    }
+}
+
+#[test]
+fn every_route_refuses_an_unknown_parameter() {
+    let directory = create_cluster_directory();
+    let (_gateway, address) = start_gateway(directory.path(), LOOPBACK_CONFIG);
+    let reading_requests = [
+        "GET /live",
+        "GET /ready",
+        "GET /metrics",
+        "GET /status",
+        "GET /cluster",
+        "GET /settings",
+        "GET /keys",
+        "GET /flows",
+        "GET /cluster/flows",
+        "GET /explain",
+        "GET /owner",
+        "GET /config",
+        "GET /config/history",
+        "GET /config/status",
+    ];
+    let requests = reading_requests.map(|target| (target, "")).into_iter();
+    for (target, body) in requests.chain(CHANGING_REQUESTS) {
+        let has_dry_run = ["PUT /config", "POST /config/", "POST /evict"]
+            .iter()
+            .any(|prefix| target.starts_with(prefix));
+        let name = if has_dry_run { "dryrun" } else { "dry_run" };
+        let request = format_request(&format!("{target}?{name}=true"), body);
+        let (code, response) = send_request(connect(address), &request);
+        assert!(
+            code == 400 && response.contains(name),
+            "{target}: {response}"
+        );
+    }
 }
 
 #[test]

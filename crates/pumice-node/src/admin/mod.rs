@@ -11,6 +11,7 @@ mod explain;
 mod explain_datagram;
 mod flows;
 mod held_flows;
+mod local_user;
 mod metrics;
 mod operations;
 mod port_owner;

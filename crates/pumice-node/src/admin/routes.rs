@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::routing::{get, post, put};
+use axum::{Json, Router, middleware};
 use pumice_wire::GatewayState;
 
 use super::error::ApiError;
@@ -22,31 +22,39 @@ const LAST_RESORT_HEADER: &str = "pumice-last-resort";
 /// JSON names every key, so it is longer than the file with the same configuration.
 const MAX_CONFIG_BYTES: usize = 2 * pumice_config::MAX_FILE_BYTES as usize;
 
+/// Refuses every parameter, so that a request never acts although its sender has asked for a dry run.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoParameters {}
+
 /// Access is checked before any of these. A route that changes anything uses POST or PUT.
 pub(super) fn build_router() -> Router<Arc<Node>> {
-    Router::new()
+    let without_parameters = Router::new()
         .route("/keys", get(get_keys))
         .route("/reload", post(post_reload))
-        .route("/evict", post(super::eviction::post_eviction))
-        .route(
-            "/config",
-            (get(config::get_config).put(config::put_config))
-                .layer(DefaultBodyLimit::max(MAX_CONFIG_BYTES)),
-        )
+        .route("/config", get(config::get_config))
         .route("/config/history", get(config::get_history))
         .route("/config/status", get(config::get_config_status))
-        .route("/config/rollback", post(config::post_rollback))
-        .route("/config/release", post(config::post_release))
         .route("/live", get(get_liveness))
         .route("/ready", get(get_readiness))
         .route("/status", get(get_status))
         .route("/settings", get(get_settings))
         .route("/cluster", get(cluster::get_cluster))
-        .route("/cluster/flows", get(held_flows::get_held_flows))
         .route("/cluster/flows/close", post(held_flows::post_close))
         .route("/metrics", get(metrics::get_metrics))
-        .route("/flows", get(flows::get_flows))
         .route("/trace", post(super::trace::post_trace))
+        .route_layer(middleware::from_extractor::<Query<NoParameters>>());
+    // The `Query` of each of these handlers denies unknown fields.
+    without_parameters
+        .route("/evict", post(super::eviction::post_eviction))
+        .route(
+            "/config",
+            put(config::put_config).layer(DefaultBodyLimit::max(MAX_CONFIG_BYTES)),
+        )
+        .route("/config/rollback", post(config::post_rollback))
+        .route("/config/release", post(config::post_release))
+        .route("/cluster/flows", get(held_flows::get_held_flows))
+        .route("/flows", get(flows::get_flows))
         .route("/owner", get(super::port_owner::get_port_owner))
         .route("/explain", get(explain::get_explanation))
 }

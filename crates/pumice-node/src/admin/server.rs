@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, Permissions};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -12,12 +13,13 @@ use axum::routing::get;
 use axum::serve::Listener;
 use axum::{Router, middleware};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, UnixListener};
+use tokio::net::{TcpListener, TcpStream, UnixListener};
 use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 
-use super::access::check_access;
+use super::access::{LoopbackConnection, check_access, check_local_user};
 use super::routes::build_router;
 use super::scrape::Scrape;
 use crate::config::{AdminAddress, AdminToken, AdminTokens};
@@ -42,7 +44,10 @@ impl AdminServer {
         tokens: Option<AdminTokens>,
         node: Arc<Node>,
     ) -> io::Result<Self> {
-        Self::serve_router(address, tokens, build_router().with_state(node)).await
+        let key_path = node.get_config().key_file.clone();
+        let router = (build_router().with_state(node))
+            .layer(middleware::from_fn_with_state(key_path, check_local_user));
+        Self::serve_router(address, tokens, router).await
     }
 
     /// Serves only `/metrics`, with the results of `collect` and the access rules of a gateway's API.
@@ -69,14 +74,18 @@ impl AdminServer {
         let server = match address {
             AdminAddress::Tcp(address) => {
                 let listener = TcpListener::bind(address).await?;
+                let find_connection = move |stream: &TcpStream| {
+                    let duplicate = || stream.as_fd().try_clone_to_owned().map(Into::into);
+                    (!is_authenticated).then(|| LoopbackConnection(Arc::new(duplicate())))
+                };
                 Self {
                     address: AdminAddress::Tcp(listener.local_addr()?),
-                    task: tokio::spawn(serve_connections(listener, router)),
+                    task: tokio::spawn(serve_connections(listener, router, find_connection)),
                 }
             }
             AdminAddress::Unix(path) => Self {
                 address: address.clone(),
-                task: tokio::spawn(serve_connections(bind_unix(path)?, router)),
+                task: tokio::spawn(serve_connections(bind_unix(path)?, router, |_| None)),
             },
         };
         tracing::info!(address = %server.address, is_authenticated, "admin API listening");
@@ -94,7 +103,11 @@ impl Drop for AdminServer {
     }
 }
 
-async fn serve_connections(mut listener: impl Listener, router: Router) {
+async fn serve_connections<L: Listener>(
+    mut listener: L,
+    router: Router,
+    find_connection: impl Fn(&L::Io) -> Option<LoopbackConnection>,
+) {
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
@@ -111,7 +124,14 @@ async fn serve_connections(mut listener: impl Listener, router: Router) {
                 {
                     oldest.abort();
                 }
-                let service = TowerToHyperService::new(router.clone());
+                let loopback_connection = find_connection(&stream);
+                let router = TowerToHyperService::new(router.clone());
+                let service = service_fn(move |mut request| {
+                    if let Some(connection) = &loopback_connection {
+                        request.extensions_mut().insert(connection.clone());
+                    }
+                    router.call(request)
+                });
                 let connection = builder.serve_connection(TokioIo::new(stream), service);
                 abort_handles.push_back(connections.spawn(connection));
             }
