@@ -233,3 +233,45 @@ fn restart_that_adds_or_removes_udp_replaces_routes_and_deletes_none() {
         assert_eq!(routes.matches("advmss").count(), expected_count, "{routes}");
     }
 }
+
+/// Linux leaves the checksum of the innermost packet to the device.
+#[test]
+fn kernel_tunnel_carries_packets_with_valid_checksums() {
+    let Some(site) = start_site(&[]) else {
+        return;
+    };
+    let routes = "--route 10.9.1.2 --route fd09:1::2 --route-protocols udp";
+    let host = add_agent(&site, 3, routes);
+    let cases = [
+        ("10.9.1.2", "noudpcsum"),
+        ("10.9.1.2", "udpcsum"),
+        ("fd09:1::2", "noudp6zerocsumtx"),
+    ];
+    for (id, (peer_ip, checksum_option)) in (1..).zip(cases) {
+        let ends = [
+            (&site.peer, 1, format!("local {peer_ip}")),
+            (
+                &host.namespace,
+                2,
+                format!("remote {peer_ip} {checksum_option}"),
+            ),
+        ];
+        for (namespace, number, options) in ends {
+            namespace.run(&format!(
+                "ip link add vxlan{id} address 02:00:00:00:00:0{number} up type vxlan id {id} dstport 479{id} {options}"
+            ));
+            namespace.run(&format!(
+                "ip address add 172.20.{id}.{number}/24 dev vxlan{id}"
+            ));
+        }
+        (host.namespace).run(&format!(
+            "ip neighbor add 172.20.{id}.1 lladdr 02:00:00:00:00:01 dev vxlan{id}"
+        ));
+        let address = format!("172.20.{id}.1:7000");
+        let server = site.peer.call(|| UdpSocket::bind(&address)).unwrap();
+        let client = connect_socket(&host.namespace, &address);
+        transfer_message(&server, b"inner datagram", |message| {
+            client.send(message).unwrap();
+        });
+    }
+}

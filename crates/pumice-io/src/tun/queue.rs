@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
+use pumice_wire::checksum::{finish_checksum, sum_bytes};
+
 use crate::socket::check_result;
 
 /// The length of `struct virtio_net_hdr`, which precedes every packet.
@@ -44,6 +46,30 @@ impl OffloadHeader {
             TCP_CHECKSUM_OFFSET,
         ];
         std::array::from_fn(|index| words[index / 2].to_ne_bytes()[index % 2])
+    }
+}
+
+/// Finishes the checksum that `header` leaves to the device, unless it is in the header that follows the IP
+/// header. `TUN_F_CSUM` covers any offset, such as that of the innermost packet of a VXLAN datagram.
+#[inline]
+fn finish_inner_checksum(header: &[u8; OFFLOAD_HEADER_LENGTH], packet: &mut [u8]) {
+    let [start, offset] =
+        [6, 8].map(|index| usize::from(u16::from_ne_bytes([header[index], header[index + 1]])));
+    let ip_header_length = match packet.first() {
+        Some(byte) if byte >> 4 == 4 => usize::from(byte & 0xf) * 4,
+        _ => 40,
+    };
+    if header[0] & NEEDS_CHECKSUM != 0
+        && start != ip_header_length
+        && let Some(bytes) = packet.get_mut(start..)
+        && offset + 2 <= bytes.len()
+    {
+        // The field holds the sum of the pseudo-header. For UDP, 0 would mean that there is no checksum.
+        let checksum = match finish_checksum(sum_bytes(bytes)) {
+            [0, 0] => [u8::MAX; 2],
+            checksum => checksum,
+        };
+        bytes[offset..offset + 2].copy_from_slice(&checksum);
     }
 }
 
@@ -131,14 +157,21 @@ impl TunQueue {
         matches!(error.raw_os_error(), Some(libc::EBADFD | libc::EFAULT))
     }
 
-    /// Reads one IP packet, or `None` if none is queued. Its TCP checksum may be incomplete, and
-    /// it may be up to 64 KiB long whatever the MTU.
+    /// Reads one IP packet, or `None` if none is queued. The checksum of the TCP or UDP header that follows
+    /// its IP header may be incomplete, and it may be up to 64 KiB long whatever the MTU.
     pub fn read_packet<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        Ok(self.read_bytes(buffer)?.and_then(|length| match buffer[1] {
-            // It was queued while the device was being opened, and must not pass for one datagram.
-            GSO_UDP => Some(&[][..]),
-            _ => buffer.get(OFFLOAD_HEADER_LENGTH..length),
-        }))
+        let length = self.read_bytes(buffer)?;
+        let parts = length.and_then(|length| buffer[..length].split_first_chunk_mut());
+        Ok(
+            parts.map(|(header, packet): (&mut [u8; OFFLOAD_HEADER_LENGTH], _)| {
+                if header[1] == GSO_UDP {
+                    // It was queued while the device was being opened, and must not pass for one datagram.
+                    return &[][..];
+                }
+                finish_inner_checksum(header, packet);
+                &*packet
+            }),
+        )
     }
 
     /// Reads one packet with its offload header, if the queue has them, and returns the length.
