@@ -316,8 +316,8 @@ impl TunAgent {
         match result {
             Ok(repair) => {
                 self.diagnostics.finder.device_index = repair.device_index;
-                if let Some(finder) = &mut bridge.socket_finder {
-                    finder.device_index = repair.device_index;
+                if let Some(diagnostics) = &mut bridge.diagnostics {
+                    diagnostics.finder.device_index = repair.device_index;
                 }
                 (bridge.host_addresses, bridge.host_error) = (repair.host_addresses, None);
                 bridge.counters.host_repairs += u64::from(repair.change_count > 0);

@@ -17,11 +17,12 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::net::IpAddr;
 
 use pumice_agent::{Agent, FlowId};
-use pumice_io::tun::SocketFinder;
+use pumice_io::tun::SocketDiagnostics;
 use pumice_memory::prefetch::prefetch_value;
 use pumice_wire::{Backup, Instant, Origin, Tuple, get_max_segment_size};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::lifecycle::SocketCheck;
 use super::connection::{Connection, SocketLocation, Stage};
 use super::moderation::Moderator;
 use super::orphan_limit::OrphanLimit;
@@ -136,7 +137,7 @@ pub(super) struct Bridge {
     /// Each connection's `check_time`, if it has one.
     checks: BTreeSet<(Instant, FlowId)>,
     /// Absent until the device is open.
-    pub socket_finder: Option<SocketFinder>,
+    pub diagnostics: Option<SocketDiagnostics>,
     inherited_timeouts: inherited_timeouts::InheritedTimeouts,
     ack_timers: ack_prompts::AckTimers,
     /// When to see whether the kernel has answered each SYN, in order.
@@ -167,7 +168,7 @@ impl Bridge {
             connections: Connections::default(),
             conflicting_slots: Vec::new(),
             checks: BTreeSet::new(),
-            socket_finder: None,
+            diagnostics: None,
             inherited_timeouts: Default::default(),
             ack_timers: ack_prompts::AckTimers::default(),
             syn_timers: VecDeque::new(),
@@ -185,10 +186,12 @@ impl Bridge {
     /// knows whether the lack of a socket on the tuple is evidence.
     fn locate_socket(&mut self, id: FlowId) {
         if let Some(connection) = self.connections.get_mut(id) {
-            let finder = self.socket_finder.as_mut();
-            connection.location = match finder.map(|finder| finder.has_socket(&connection.tuple)) {
+            let (tuple, is_opener) = (&connection.tuple, connection.handshake.is_opener);
+            let result = (self.diagnostics.as_mut())
+                .map(|diagnostics| diagnostics.has_untranslated_socket(tuple, is_opener));
+            connection.location = match result {
                 Some(Ok(true)) => SocketLocation::Direct,
-                // The first check corrects this after a failed lookup.
+                // No check ends such a flow for the lack of a socket, so this is safe after a failure too.
                 _ => SocketLocation::Translated,
             };
         }

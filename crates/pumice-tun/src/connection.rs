@@ -63,7 +63,8 @@ pub(super) enum SocketLocation {
     /// On the flow's tuple, so it is gone if `sock_diag` does not list it.
     Direct,
     /// Behind the host's NAT, and possibly in another network namespace. It can outlive its tracking
-    /// entry, which its next segment recreates, so a missing entry is no evidence.
+    /// entry, which its next segment recreates, so a missing entry is no evidence. This is final: `sock_diag`
+    /// lists tuples before translation, so a socket with the flow's tuple belongs to another connection.
     Translated,
 }
 
@@ -186,7 +187,8 @@ pub(super) struct Connection {
     pub saved_key: Option<BackupKey>,
     /// The queue that the kernel last used for it. Writing there keeps the kernel's choice.
     pub queue_index: u8,
-    /// When to ask whether the socket still exists, and how often that was asked in this stage.
+    /// When to ask whether the socket still exists, and how often that was asked in this stage. In
+    /// [`Stage::Opening`], the count is that of the kernel's repeated SYNs.
     pub check_time: Instant,
     pub check_count: u8,
     /// When the kernel last sent a segment.
@@ -313,6 +315,17 @@ impl Connection {
         self.local_fin != Fin::Absent
     }
 
+    /// Whether either end has sent its FIN.
+    #[inline]
+    pub fn has_fin(&self) -> bool {
+        (self.local_fin, self.remote_fin) != (Fin::Absent, Fin::Absent)
+    }
+
+    /// Whether all that the socket may still have to send is the ACK of the peer's FIN.
+    pub fn is_last_ack_due(&self) -> bool {
+        self.local_fin == Fin::Acknowledged && self.remote_fin != Fin::Absent
+    }
+
     pub fn is_closed(&self) -> bool {
         (self.local_fin, self.remote_fin) == (Fin::Acknowledged, Fin::Acknowledged)
     }
@@ -338,10 +351,12 @@ impl Connection {
 
     /// Whether the socket may exist although a check finds neither it nor a tracking entry. Without an entry,
     /// the host resets any segment. That ends the flow, as it would without agents, unless the agent may
-    /// have prompted the segment and the socket can still send.
+    /// have prompted the segment and the socket can still send. A socket that only owes an ACK sends nothing
+    /// that would recreate its entry.
     pub fn may_have_untracked_socket(&self) -> bool {
         self.location == SocketLocation::Translated
             && matches!(self.stage, Stage::Unconfirmed | Stage::Established)
+            && !self.is_last_ack_due()
             && (self.pending_reset.is_none()
                 || self.is_peer_segment_redundant && self.is_stream_incomplete())
     }

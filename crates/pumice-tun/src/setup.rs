@@ -10,8 +10,8 @@ use pumice::{EndpointConfig, StartError};
 use pumice_agent::{Agent, AgentConfig, Identity};
 use pumice_io::read_clock;
 use pumice_io::tun::{
-    Device, SocketDiagnostics, SocketFinder, TunQueue, find_former_device_index,
-    find_missing_permission, get_namespace_cookie,
+    Device, SocketDiagnostics, TunQueue, find_former_device_index, find_missing_permission,
+    get_namespace_cookie,
 };
 use pumice_wire::{EndpointId, Instant};
 
@@ -237,7 +237,7 @@ pub(super) fn open_device(
     bridge.device_addresses = repair.device_addresses;
     let describe = || TunError::describe("list TCP sockets with sock_diag");
     let mut diagnostics = SocketDiagnostics::open(repair.device_index).map_err(describe())?;
-    bridge.socket_finder = Some(SocketFinder::open(repair.device_index).map_err(describe())?);
+    bridge.diagnostics = Some(SocketDiagnostics::open(repair.device_index).map_err(describe())?);
     // Flows stall until both have ended. The list follows the opening of `queues`, which thus get every
     // later segment.
     let sockets = std::thread::scope(|scope| {

@@ -103,19 +103,20 @@ pub(super) fn resolve_conflicts(
         .map(|socket| (socket.tuple, *socket))
         .collect();
     let mut evidence = HashMap::new();
-    for tuple in slots.iter().map(|saved| saved.record.tuple) {
-        evidence.entry(tuple).or_insert_with(|| {
-            let socket = sockets.get(&tuple).copied();
-            let state = match socket {
-                Some(_) => SocketState::Open,
-                None => diagnostics.find_translated_connection(&tuple),
-            };
-            Evidence {
-                state,
-                socket,
-                segment: None,
-            }
+    for saved in &slots {
+        let tuple = saved.record.tuple;
+        let evidence = evidence.entry(tuple).or_insert_with(|| Evidence {
+            state: diagnostics.find_translated_connection(&tuple),
+            socket: None,
+            segment: None,
         });
+        // A socket with the tuple of a translated flow belongs to another connection.
+        if evidence.state == SocketState::Absent
+            && !saved.trailer.is_translated
+            && let Some(&socket) = sockets.get(&tuple)
+        {
+            (evidence.state, evidence.socket) = (SocketState::Open, Some(socket));
+        }
     }
     collect_segments(&slots, &mut evidence, queues)?;
     slots.sort_by_cached_key(|saved| {

@@ -1,13 +1,15 @@
 //! Asking the kernel whether the sockets of flows still exist.
 
+use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
 use pumice_io::read_clock;
-use pumice_io::tun::{SocketDiagnostics, SocketState};
-use pumice_wire::InnerAddress;
+use pumice_io::tun::{SocketDiagnostics, SocketState, TrackingEntry};
+use pumice_wire::{InnerAddress, Tuple};
 
 use crate::TunError;
+use crate::bridge::SocketCheck;
 use crate::connection::SocketLocation;
 use crate::data_path::{DataPath, Output};
 
@@ -19,6 +21,11 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const RESET_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for the goodbye, with its repetitions.
 const DEPARTURE_DURATION: Duration = Duration::from_millis(300);
+
+/// The timeout of a half-closed flow's tracking entry. The entry needs it only while no agent runs.
+const HALF_CLOSED_ENTRY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The agent's own segments also lower that timeout, to at least 30 s by default, so it is set again this often.
+const ENTRY_EXTENSION_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Resets every flow, and says goodbye once the peers have confirmed that. It blocks until the kernel's
 /// sockets are gone.
@@ -71,6 +78,42 @@ pub(super) fn check_udp_sockets(
     });
 }
 
+/// What a check has found for a flow.
+struct CheckResult {
+    state: SocketState,
+    /// Present for an open flow that the host's NAT translates.
+    entry: Option<TrackingEntry>,
+}
+
+/// The results of `checks`, in order. `sock_diag` is never asked for a translated flow.
+fn find_sockets(
+    diagnostics: &mut SocketDiagnostics,
+    checks: &[SocketCheck],
+) -> io::Result<Vec<CheckResult>> {
+    let is_direct = |check: &&SocketCheck| check.location == SocketLocation::Direct;
+    let tuples = Vec::from_iter(checks.iter().filter(is_direct).map(|check| check.tuple));
+    let mut direct_states = diagnostics.finder.find_sockets(&tuples)?.into_iter();
+    let results = checks.iter().map(|check| {
+        let direct_state = is_direct(&check).then(|| direct_states.next()).flatten();
+        let (state, entry) = match direct_state.unwrap_or(SocketState::Absent) {
+            SocketState::Absent if check.needs_nat_lookup && check.has_failed => {
+                (diagnostics.find_translated_connection(&check.tuple), None)
+            }
+            SocketState::Absent if check.needs_nat_lookup => {
+                let entry = diagnostics.find_tracking_entry(&check.tuple);
+                (
+                    entry.map_or(SocketState::Absent, |entry| entry.state),
+                    entry,
+                )
+            }
+            state => (state, None),
+        };
+        let entry = entry.filter(|entry| entry.state != SocketState::TranslatedReset);
+        CheckResult { state, entry }
+    });
+    Ok(results.collect())
+}
+
 /// Runs every check that is due.
 pub(super) fn check_sockets(
     path: &DataPath,
@@ -78,49 +121,50 @@ pub(super) fn check_sockets(
     output: &mut Output,
 ) -> Result<(), TunError> {
     let start_time = read_clock();
+    let describe = || TunError::describe("query TCP sockets with sock_diag");
     loop {
         let checks = path.bridge.lock().take_due_checks(start_time, BATCH_LENGTH);
         if checks.is_empty() {
             return Ok(());
         }
-        let tuples: Vec<_> = checks.iter().map(|check| check.tuple).collect();
-        let mut states = (diagnostics.finder.find_sockets(&tuples))
-            .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
-        let (mut locations, mut translated_ids) = (Vec::new(), Vec::new());
-        for (check, state) in checks.iter().zip(&mut states) {
-            if *state != SocketState::Absent {
-                locations.push((check.id, SocketLocation::Direct));
-            } else if check.needs_nat_lookup {
-                *state = match check.has_failed {
-                    true => diagnostics.find_translated_connection(&check.tuple),
-                    false => diagnostics.find_open_translated_connection(&check.tuple),
-                };
-                if matches!(state, SocketState::Open | SocketState::TranslatedClosing) {
-                    locations.push((check.id, SocketLocation::Translated));
-                    translated_ids.extend(check.is_unanswered.then_some(check.id));
-                }
-            }
-        }
-        let (unanswered_ids, tuples): (Vec<_>, Vec<_>) = (checks.iter())
-            .filter(|check| check.is_unanswered)
-            .map(|check| (check.id, check.tuple))
+        let results = find_sockets(diagnostics, &checks).map_err(describe())?;
+        let (unanswered_ids, tuples): (Vec<_>, Vec<Tuple>) = (checks.iter().zip(&results))
+            .filter(|(check, result)| {
+                check.is_unanswered
+                    && check.location == SocketLocation::Direct
+                    && result.entry.is_none()
+            })
+            .map(|(check, _)| (check.id, check.tuple))
             .unzip();
-        let sockets = (diagnostics.finder.describe_sockets(&tuples))
-            .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
+        let sockets = (diagnostics.finder.describe_sockets(&tuples)).map_err(describe())?;
+        let half_closed_entries =
+            Vec::from_iter(checks.iter().zip(&results).filter_map(|(check, result)| {
+                let entry = result
+                    .entry
+                    .filter(|entry| entry.is_closing && check.is_open);
+                Some((check.id, entry?))
+            }));
         path.update_bridge(output, |bridge, now, packets| {
-            for (id, location) in locations {
-                bridge.record_location(id, location);
-            }
-            for (check, state) in checks.iter().zip(states) {
-                bridge.handle_check_result(now, check.id, state, packets);
+            for (check, result) in checks.iter().zip(&results) {
+                if result.entry.is_some() {
+                    bridge.record_translation(check.id);
+                }
+                bridge.handle_check_result(now, check.id, result.state, packets);
                 bridge.send_restored_bytes(now, check.id, packets);
+                if check.is_unanswered && result.entry.is_some() {
+                    bridge.keep_translated_socket(now, check.id, packets);
+                }
             }
             for (id, socket) in unanswered_ids.into_iter().zip(sockets) {
                 socket.inspect(|socket| bridge.keep_orphan(now, id, socket, packets));
             }
-            for id in translated_ids {
-                bridge.keep_translated_socket(now, id, packets);
+            for &(id, _) in &half_closed_entries {
+                bridge.advance_check(id, now + ENTRY_EXTENSION_INTERVAL);
             }
         });
+        for (_, entry) in &half_closed_entries {
+            // It fails if the entry has gone since the lookup, which the next check finds.
+            let _ = diagnostics.set_entry_timeout(entry, HALF_CLOSED_ENTRY_TIMEOUT);
+        }
     }
 }

@@ -14,7 +14,7 @@ use crate::orphan_limit::OrphanLimit;
 /// The start of a device's alias. Each raised setting follows, as ` name=value`.
 const ALIAS_PREFIX: &str = "pumice has raised";
 /// It exceeds the longest interval between two retransmissions.
-const RAISED_LAST_ACK_SECONDS: u8 = 150;
+const RAISED_TRACKING_SECONDS: u8 = 150;
 
 /// A setting of this thread's network namespace.
 pub(crate) struct Sysctl {
@@ -31,6 +31,11 @@ pub(crate) const ORPHAN_RETRIES: Sysctl = Sysctl {
 const LAST_ACK_TIMEOUT: Sysctl = Sysctl {
     name: "net/netfilter/nf_conntrack_tcp_timeout_last_ack",
     default_value: 30,
+};
+/// Each packet of a half-closed connection sets this timeout, which only a running agent extends.
+const CLOSE_WAIT_TIMEOUT: Sysctl = Sysctl {
+    name: "net/netfilter/nf_conntrack_tcp_timeout_close_wait",
+    default_value: 60,
 };
 
 impl Sysctl {
@@ -101,7 +106,8 @@ pub(crate) fn raise_sysctls(device_name: &str, user_timeout: Duration) {
             ORPHAN_RETRIES,
             OrphanLimit::compute_raised_setting(user_timeout),
         ),
-        (LAST_ACK_TIMEOUT, Some(RAISED_LAST_ACK_SECONDS)),
+        (LAST_ACK_TIMEOUT, Some(RAISED_TRACKING_SECONDS)),
+        (CLOSE_WAIT_TIMEOUT, Some(RAISED_TRACKING_SECONDS)),
     ];
     for (sysctl, value) in values {
         // A host without connection tracking lacks its setting.
@@ -118,7 +124,7 @@ pub(crate) fn raise_sysctls(device_name: &str, user_timeout: Duration) {
 pub(crate) fn delete_device_and_restore_sysctls(device: Device) -> io::Result<()> {
     let alias = device.get_alias().unwrap_or_default().to_owned();
     device.delete()?;
-    for sysctl in [ORPHAN_RETRIES, LAST_ACK_TIMEOUT] {
+    for sysctl in [ORPHAN_RETRIES, LAST_ACK_TIMEOUT, CLOSE_WAIT_TIMEOUT] {
         if let Some(value) = sysctl.find_raised_value(&alias)
             && let Err(error) = sysctl.restore_value(value)
         {

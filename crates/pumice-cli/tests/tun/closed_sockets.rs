@@ -173,9 +173,10 @@ fn open_socket_behind_the_hosts_nat_keeps_its_data_through_a_restart_late_in_an_
 
 #[test]
 fn agents_raise_the_default_limits_of_closed_sockets_until_the_last_has_stopped() {
-    const NAMES: [&str; 2] = [
+    const NAMES: [&str; 3] = [
         "net/ipv4/tcp_orphan_retries",
         "net/netfilter/nf_conntrack_tcp_timeout_last_ack",
+        "net/netfilter/nf_conntrack_tcp_timeout_close_wait",
     ];
     let Some(network) = start_network_with("0") else {
         return;
@@ -193,11 +194,11 @@ fn agents_raise_the_default_limits_of_closed_sockets_until_the_last_has_stopped(
     first.restart(host);
     first.stop();
     second.process.kill();
-    assert_eq!(read_values(), ["9", "150"]);
+    assert_eq!(read_values(), ["9", "150", "150"]);
     second.restart(host);
     second.stop();
-    assert_eq!(read_values(), ["0", "30"]);
-    for values in [["3", "10"], ["9", "300"]] {
+    assert_eq!(read_values(), ["0", "30", "60"]);
+    for values in [["3", "10", "20"], ["9", "300", "3600"]] {
         std::iter::zip(NAMES, values).for_each(|(name, value)| host.set_sysctl(name, value));
         let mut agent = network.start_client_agent("");
         assert_eq!(read_values(), values);

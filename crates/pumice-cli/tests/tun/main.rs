@@ -29,3 +29,4 @@ mod stale_segments;
 mod streams;
 mod time_wait;
 mod translated_closed_sockets;
+mod translated_lifecycle;

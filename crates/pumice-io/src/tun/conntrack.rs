@@ -5,7 +5,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use netlink_packet_core::NLM_F_DUMP;
+use netlink_packet_core::{NLM_F_ACK, NLM_F_DUMP};
 use netlink_packet_core_09::{DefaultNla, Nla};
 use netlink_packet_netfilter::conntrack::{
     self, ConntrackAttribute, ConntrackMessage, IPTuple, ProtoInfo, ProtoInfoTCP, ProtoTuple,
@@ -21,6 +21,7 @@ use super::netlink::Netlink;
 
 /// From `linux/netfilter/nf_conntrack_tcp.h`.
 const TCP_CONNTRACK_ESTABLISHED: u8 = 3;
+const TCP_CONNTRACK_FIN_WAIT: u8 = 4;
 const TCP_CONNTRACK_TIME_WAIT: u8 = 7;
 const TCP_CONNTRACK_CLOSE: u8 = 8;
 /// From `linux/netfilter/nfnetlink_conntrack.h`.
@@ -32,6 +33,17 @@ const DEFAULT_ZONE: u16 = 0;
 const ZONE_SEARCH_PAUSE_FACTOR: u32 = 20;
 /// Below the age at which an open flow's socket is first checked.
 const MAX_ZONE_SEARCH_PAUSE: Duration = Duration::from_secs(30);
+
+/// The tracking entry of a TCP connection that the host's NAT translates.
+#[derive(Clone, Copy, Debug)]
+pub struct TrackingEntry {
+    /// What it shows of the socket.
+    pub state: SocketState,
+    /// Whether it has seen a FIN and no RST. Each packet then sets its timeout to 30 to 120 s by default.
+    pub is_closing: bool,
+    tuple: Tuple,
+    zone: u16,
+}
 
 /// Queries the connection tracking table of one network namespace.
 pub(super) struct ConnectionTracker {
@@ -52,37 +64,57 @@ impl ConnectionTracker {
         }
     }
 
-    /// The state of the translated connection that has `tuple` on the wire. If it `is_expected` and
+    /// The entry of the translated connection that has `tuple` on the wire. If it `is_expected` and
     /// in no known zone, the whole table is searched for other zones.
-    pub fn find_translated(&mut self, tuple: &Tuple, is_expected: bool) -> SocketState {
-        let state = self.read_state(tuple);
+    pub fn find_translated(&mut self, tuple: &Tuple, is_expected: bool) -> Option<TrackingEntry> {
+        let entry = self.read_entry(tuple);
         let start_time = Instant::now();
         let is_search_due =
             (self.next_search_time).is_none_or(|time| is_expected && time <= start_time);
-        if state != SocketState::Absent || !is_search_due {
-            return state;
+        if entry.is_some() || !is_search_due {
+            return entry;
         }
+        self.netlink = self.netlink.take().or_else(|| Netlink::open().ok());
         self.zones.clear();
         visit_translated_entries(|entry| self.zones.extend(entry.zones));
         let pause = (start_time.elapsed() * ZONE_SEARCH_PAUSE_FACTOR).min(MAX_ZONE_SEARCH_PAUSE);
         self.next_search_time = Some(Instant::now() + pause);
-        self.read_state(tuple)
+        self.read_entry(tuple)
     }
 
-    fn read_state(&mut self, tuple: &Tuple) -> SocketState {
-        let read_zone = |zone: &u16| {
-            let replies = self
-                .netlink
-                .as_mut()?
-                .send_request(build_request(tuple, *zone), 0);
-            match TranslatedEntry::from_reply(replies.ok()?.pop()?)?.tcp_state {
-                TCP_CONNTRACK_CLOSE => Some(SocketState::TranslatedReset),
-                TCP_CONNTRACK_TIME_WAIT => Some(SocketState::TranslatedClosing),
-                _ => Some(SocketState::Open),
+    /// Like [`Self::find_translated`], but only in the known zones.
+    pub fn read_entry(&mut self, tuple: &Tuple) -> Option<TrackingEntry> {
+        let read_zone = |&zone: &u16| {
+            let request = build_request(tuple, zone, ConntrackMessage::Get);
+            let replies = self.netlink.as_mut()?.send_request(request, 0);
+            // Linux would try to load the missing module again for each request, so only a search retries.
+            if (replies.as_ref()).is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL)) {
+                self.netlink = None;
             }
+            let tcp_state = TranslatedEntry::from_reply(replies.ok()?.pop()?)?.tcp_state;
+            Some(TrackingEntry {
+                state: match tcp_state {
+                    TCP_CONNTRACK_CLOSE => SocketState::TranslatedReset,
+                    TCP_CONNTRACK_TIME_WAIT => SocketState::TranslatedClosing,
+                    _ => SocketState::Open,
+                },
+                is_closing: (TCP_CONNTRACK_FIN_WAIT..TCP_CONNTRACK_CLOSE).contains(&tcp_state),
+                tuple: *tuple,
+                zone,
+            })
         };
-        let state = [DEFAULT_ZONE].iter().chain(&self.zones).find_map(read_zone);
-        state.unwrap_or(SocketState::Absent)
+        [DEFAULT_ZONE].iter().chain(&self.zones).find_map(read_zone)
+    }
+
+    /// Makes `entry` expire after `timeout`, unless another packet of its connection comes first.
+    pub fn set_timeout(&mut self, entry: &TrackingEntry, timeout: Duration) -> io::Result<()> {
+        let seconds = timeout.as_secs().try_into().unwrap_or(u32::MAX);
+        let request = build_request(&entry.tuple, entry.zone, |mut attributes| {
+            attributes.push(ConntrackAttribute::CtaTimeout(seconds));
+            ConntrackMessage::New(attributes)
+        });
+        let netlink = self.netlink.as_mut().ok_or(io::ErrorKind::Unsupported)?;
+        netlink.send_request(request, NLM_F_ACK).map(drop)
     }
 }
 
@@ -206,7 +238,11 @@ fn parse_key(key: &[conntrack::Tuple]) -> Option<Tuple> {
 
 /// The table has each direction's tuple as it was before translation, so the key is the inbound
 /// one. A lookup matches either direction.
-fn build_request(tuple: &Tuple, zone: u16) -> NetfilterMessage {
+fn build_request(
+    tuple: &Tuple,
+    zone: u16,
+    build_message: impl FnOnce(Vec<ConntrackAttribute>) -> ConntrackMessage,
+) -> NetfilterMessage {
     let Tuple {
         source,
         destination,
@@ -234,6 +270,8 @@ fn build_request(tuple: &Tuple, zone: u16) -> NetfilterMessage {
             zone.to_be_bytes().into(),
         )));
     }
-    let request = ConntrackMessage::Get(attributes);
-    NetfilterMessage::new(NetfilterHeader::new(family, 0, 0), request)
+    NetfilterMessage::new(
+        NetfilterHeader::new(family, 0, 0),
+        build_message(attributes),
+    )
 }

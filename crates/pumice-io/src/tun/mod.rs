@@ -17,7 +17,7 @@ mod settings;
 mod socket_diagnostics;
 mod transient_device;
 
-pub use conntrack::list_translated_tuples;
+pub use conntrack::{TrackingEntry, list_translated_tuples};
 pub use device::transit::TransitPrefixes;
 pub use device::{
     Device, HostAddress, RoutingMonitor, find_routed_prefix, get_namespace_cookie,

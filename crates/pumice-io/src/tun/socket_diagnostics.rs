@@ -10,14 +10,14 @@ use netlink_packet_core::NLM_F_DUMP;
 use netlink_packet_sock_diag::SockDiagMessage;
 use netlink_packet_sock_diag::constants::{
     AF_INET, AF_INET6, IPPROTO_TCP, IPPROTO_UDP, TCP_CLOSE_WAIT, TCP_CLOSING, TCP_FIN_WAIT1,
-    TCP_FIN_WAIT2, TCP_LAST_ACK, TCP_LISTEN, TCP_SYN_RECV, TCP_TIME_WAIT,
+    TCP_FIN_WAIT2, TCP_LAST_ACK, TCP_LISTEN, TCP_SYN_RECV, TCP_SYN_SENT, TCP_TIME_WAIT,
 };
 use netlink_packet_sock_diag::inet::{
     ExtensionFlags, InetRequest, InetResponse, SocketId, StateFlags, Timer, nlas::Nla,
 };
 use pumice_wire::{InnerAddress, Tuple};
 
-use super::conntrack::ConnectionTracker;
+use super::conntrack::{ConnectionTracker, TrackingEntry};
 use super::netlink::Netlink;
 
 /// `INET_DIAG_NOCOOKIE`: a lookup by tuple alone.
@@ -99,14 +99,6 @@ pub struct SocketFinder {
     pub device_index: u32,
 }
 
-impl std::fmt::Debug for SocketFinder {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter
-            .debug_struct("SocketFinder")
-            .finish_non_exhaustive()
-    }
-}
-
 impl SocketFinder {
     /// Opens a netlink socket in this thread's network namespace.
     pub fn open(device_index: u32) -> io::Result<Self> {
@@ -114,11 +106,6 @@ impl SocketFinder {
             netlink: Netlink::open()?,
             device_index,
         })
-    }
-
-    /// Whether a socket other than a listener has `tuple`.
-    pub fn has_socket(&mut self, tuple: &Tuple) -> io::Result<bool> {
-        Ok(self.find_sockets(&[*tuple])? != [SocketState::Absent])
     }
 
     /// The state of each of `tuples`.
@@ -177,6 +164,14 @@ pub struct SocketDiagnostics {
     tracker: ConnectionTracker,
 }
 
+impl std::fmt::Debug for SocketDiagnostics {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("SocketDiagnostics")
+            .finish_non_exhaustive()
+    }
+}
+
 impl SocketDiagnostics {
     /// Opens the netlink sockets in this thread's network namespace.
     pub fn open(device_index: u32) -> io::Result<Self> {
@@ -186,19 +181,42 @@ impl SocketDiagnostics {
         })
     }
 
+    /// Whether the socket of a new connection has `tuple`, which is that on the wire. An opener is in SYN-SENT.
+    ///
+    /// A socket's tuple is that before the host's NAT, so one with `tuple` may belong to another connection.
+    /// This never reads the whole tracking table, so in an unknown zone only the socket's state shows that.
+    pub fn has_untranslated_socket(&mut self, tuple: &Tuple, is_opener: bool) -> io::Result<bool> {
+        let is_match = |socket: Option<&InetResponse>| match socket.map(|own| own.header.state) {
+            None | Some(TCP_LISTEN | TCP_TIME_WAIT) => false,
+            Some(state) => (state == TCP_SYN_SENT) == is_opener,
+        };
+        let matches = (self.finder).query_sockets(&[*tuple], ExtensionFlags::empty(), is_match)?;
+        Ok(matches == [true] && self.tracker.read_entry(tuple).is_none())
+    }
+
     /// The state of the connection that the host's own NAT translates to `tuple`. Its socket has
     /// another tuple, and may be in another network namespace. One that was reset is absent.
     pub fn find_translated_connection(&mut self, tuple: &Tuple) -> SocketState {
-        match self.tracker.find_translated(tuple, false) {
-            SocketState::TranslatedReset => SocketState::Absent,
-            state => state,
+        let state = (self.tracker.find_translated(tuple, false)).map(|entry| entry.state);
+        match state {
+            None | Some(SocketState::TranslatedReset) => SocketState::Absent,
+            Some(state) => state,
         }
     }
 
     /// Like [`Self::find_translated_connection`], for a flow that has not ended. It also reports a
     /// reset, and finds a connection in a tracking zone that is new, for which it may read the whole table.
-    pub fn find_open_translated_connection(&mut self, tuple: &Tuple) -> SocketState {
+    pub fn find_tracking_entry(&mut self, tuple: &Tuple) -> Option<TrackingEntry> {
         self.tracker.find_translated(tuple, true)
+    }
+
+    /// Makes `entry` expire after `timeout`, unless another packet of its connection comes first.
+    pub fn set_entry_timeout(
+        &mut self,
+        entry: &TrackingEntry,
+        timeout: Duration,
+    ) -> io::Result<()> {
+        self.tracker.set_timeout(entry, timeout)
     }
 
     /// The local addresses of all UDP sockets. That of a wildcard socket is unspecified.

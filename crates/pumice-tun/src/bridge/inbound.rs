@@ -51,7 +51,7 @@ impl Bridge {
                     Some(connection)
                         if is_plain
                             && connection.stage == Stage::Established
-                            && !connection.is_closing()
+                            && !connection.has_fin()
                             && !connection.has_pinned_bytes
                             && connection.filled_gap.is_none() =>
                     {
@@ -122,11 +122,10 @@ impl Bridge {
     ) {
         if let Some(connection) = self.connections.get_mut(id) {
             connection.handshake.syn_ack = SynFields::from_header(header);
-            connection.stage = Stage::Unconfirmed;
+            (connection.stage, connection.check_count) = (Stage::Unconfirmed, 0);
             connection.added_timestamps = (connection.added_timestamps.zip(header.timestamps))
                 .map(|(added, peer)| AddedTimestamps::new(added.option.value, peer.value));
         }
-        self.locate_socket(id);
         self.schedule_check(id, now + OPEN_CHECK_INTERVAL);
         if self.save_flow(now, id)
             && let Some(connection) = self.connections.get_mut(id)

@@ -28,14 +28,22 @@ const MIN_TIME_WAIT_CHECK_COUNT: u8 = 3;
 /// The interval between attempts to replace a flow's slot.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Twice Linux's first SYN timeout, which at most doubles with each repeated SYN.
+const SYN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// From a segment of a half-closed, translated flow to the check that extends its tracking entry again.
+const ENTRY_EXTENSION_DELAY: Duration = Duration::from_secs(1);
+
 /// A request to find the socket of a flow.
 pub(crate) struct SocketCheck {
     pub id: FlowId,
     pub tuple: Tuple,
+    pub location: SocketLocation,
     /// Whether the lack of a socket would end a connection that the host's NAT may translate.
     pub needs_nat_lookup: bool,
     /// Whether the socket has been reset, so that its absence is expected.
     pub has_failed: bool,
+    /// Whether either end may still send data.
+    pub is_open: bool,
     /// Whether the flow awaits an answer, so that its socket may time out.
     pub is_unanswered: bool,
 }
@@ -45,6 +53,18 @@ fn advance_backoff(connection: &mut Connection) -> Duration {
     let factor = 1 << connection.check_count.min(MAX_DOUBLING_COUNT);
     connection.check_count = connection.check_count.wrapping_add(1);
     FIRST_RETRY_INTERVAL * factor
+}
+
+/// Whether the program has closed the connecting socket of `connection`, which sends nothing then. Its
+/// tracking entry remains, so behind the host's NAT only the lack of a repeated SYN shows it.
+fn is_connect_abandoned(now: Instant, connection: &Connection, state: SocketState) -> bool {
+    match connection.location {
+        SocketLocation::Direct => state == SocketState::Absent,
+        SocketLocation::Translated => {
+            let factor = 1 << connection.check_count.min(MAX_DOUBLING_COUNT);
+            connection.last_send_time + SYN_SILENCE_TIMEOUT * factor <= now
+        }
+    }
 }
 
 impl Bridge {
@@ -68,6 +88,7 @@ impl Bridge {
                         &connection.handshake.build_syn(),
                         [&[], &[]],
                     );
+                    self.advance_check(id, now);
                 }
                 NoticeKind::Resend => {
                     let is_stream_incomplete = connection.is_stream_incomplete();
@@ -138,6 +159,8 @@ impl Bridge {
                 checks.push(SocketCheck {
                     id,
                     tuple: connection.tuple,
+                    location: connection.location,
+                    is_open: !connection.is_last_ack_due(),
                     has_failed: connection.stage == Stage::Failed,
                     is_unanswered: connection.is_stream_incomplete()
                         && (self.agent.is_awaiting_answer(id) || connection.has_pinned_bytes),
@@ -161,13 +184,13 @@ impl Bridge {
             .any(|connection| connection.stage == Stage::Failed)
     }
 
-    /// Records where a check has found the socket of `id`. The slot of an earlier release may not say so.
-    pub fn record_location(&mut self, id: FlowId, location: SocketLocation) {
+    /// Records that the host's NAT translates `id`. The slot of an earlier release may not say so.
+    pub fn record_translation(&mut self, id: FlowId) {
         if let Some(connection) = self.connections.get_mut(id)
-            && matches!(connection.stage, Stage::Unconfirmed | Stage::Established)
-            && std::mem::replace(&mut connection.location, location) != location
+            && connection.location == SocketLocation::Direct
         {
-            connection.set_slot_stale(&mut self.agent, true);
+            connection.location = SocketLocation::Translated;
+            connection.set_slot_stale(&mut self.agent, connection.slot.is_some());
         }
     }
 
@@ -209,6 +232,10 @@ impl Bridge {
         let interval = match stage {
             // The connection has changed since the lookup, and has another check.
             _ if connection.check_time != Instant::MAX => return,
+            Stage::Opening if is_connect_abandoned(now, connection, state) => {
+                self.abort_connection(now, id);
+                return self.release_connection(now, id);
+            }
             Stage::Aborting => return self.abort_connection(now, id),
             Stage::Completing | Stage::Replaying => return self.retry_handshake(now, id, output),
             // Resends complete the stream without a socket, or end at `user_timeout`.
@@ -333,16 +360,25 @@ impl Bridge {
     }
 
     /// Makes the check of `id` due at `time`, unless it is due earlier.
-    pub(super) fn advance_check(&mut self, id: FlowId, time: Instant) {
+    pub fn advance_check(&mut self, id: FlowId, time: Instant) {
         if (self.connections.get_mut(id)).is_some_and(|connection| time < connection.check_time) {
             self.schedule_check(id, time);
         }
     }
 
+    /// Follows each segment of a flow with a FIN.
     pub(super) fn check_close(&mut self, now: Instant, id: FlowId) {
-        let connection = self.connections.get_mut(id);
-        if connection.is_some_and(|open| open.stage == Stage::Established && open.is_closed()) {
-            self.hold_connection(now, id, Stage::Closed, Ending::TimeWait);
+        match self.connections.get_mut(id) {
+            Some(connection) if connection.stage != Stage::Established => {}
+            Some(connection) if connection.is_closed() => {
+                self.hold_connection(now, id, Stage::Closed, Ending::TimeWait)
+            }
+            Some(connection)
+                if connection.location == SocketLocation::Translated && connection.has_fin() =>
+            {
+                self.advance_check(id, now + ENTRY_EXTENSION_DELAY)
+            }
+            _ => {}
         }
     }
 

@@ -69,11 +69,14 @@ impl Bridge {
             self.moderator
                 .record_packet(now, now - previous_time.min(now));
         }
-        // A SYN with another sequence number comes from a new socket.
+        // A SYN with another sequence number comes from a new socket. One with the same number can come from
+        // a socket that was taken for abandoned.
         let is_new = header.flags == TcpFlags::SYN
             && connection.as_ref().is_none_or(|connection| {
                 let handshake = &connection.handshake;
-                !handshake.is_opener || handshake.syn.sequence != header.sequence.0
+                connection.stage == Stage::Released
+                    || !handshake.is_opener
+                    || handshake.syn.sequence != header.sequence.0
             });
         let flow = (connection.as_ref()).map(|connection| (connection.id, connection.stage));
         if let Some(connection) = connection.filter(|_| !is_new) {
@@ -184,7 +187,7 @@ impl Bridge {
             Some(header) => connection.record_sent(header, payload),
             None => connection.record_sent(&header, rest),
         }
-        let is_closing = connection.is_closing();
+        let has_fin = connection.has_fin();
         if is_save_due {
             self.write_flow(id);
         }
@@ -192,7 +195,7 @@ impl Bridge {
             // A keepalive or a window probe needs an answer, and looks like an ACK until then.
             self.agent.probe_flow(now, id);
         }
-        if is_closing {
+        if has_fin {
             self.check_close(now, id);
         }
     }
@@ -257,6 +260,8 @@ impl Bridge {
         let connection = Connection::new(id, tuple, Stage::Opening, handshake);
         let connection = self.connections.insert(connection);
         (connection.queue_index, connection.added_timestamps) = (queue_index, added_timestamps);
+        connection.last_send_time = now;
+        self.locate_socket(id);
         self.agent.send_segment(now, id, &syn, EMPTY);
         true
     }
@@ -286,6 +291,7 @@ impl Bridge {
         {
             Some(connection) if connection.stage == Stage::Opening => {
                 connection.handshake.syn = SynFields::from_header(header);
+                connection.check_count = connection.check_count.saturating_add(1);
                 self.agent.send_segment(now, id, header, EMPTY);
             }
             Some(connection) => {

@@ -164,12 +164,23 @@ impl Bridge {
         let (mut backoffs, mut other_tuples) = (Vec::new(), Vec::new());
         let slots = std::mem::take(&mut self.conflicting_slots);
         self.restore_ranked_slots(now, resolve_conflicts(slots, sockets, diagnostics, queues)?);
+        // Version 0.4.0 saves a translated flow as direct if a socket has its tuple. That socket's own flow is
+        // translated too.
+        let may_have_wrong_slots = (self.connections.0.iter().flatten())
+            .any(|connection| connection.location == SocketLocation::Translated);
         for batch in sockets.chunks(BATCH_LENGTH) {
             let tuples = ArrayVec::<_, BATCH_LENGTH>::from_iter(batch.iter().map(|own| own.tuple));
             (self.agent)
                 .prefetch_tuples(&tuples, |index| self.connections.prefetch_connection(index));
             for socket in batch {
                 match self.agent.find_flow_by_tuple(&socket.tuple) {
+                    Some(id)
+                        if may_have_wrong_slots
+                            && diagnostics.find_translated_connection(&socket.tuple)
+                                != SocketState::Absent =>
+                    {
+                        self.record_translation(id)
+                    }
                     Some(id) => backoffs.extend(self.adopt_socket(now, id, socket)),
                     None if self.device_addresses.contains(&socket.tuple.source.ip) => {
                         other_tuples.push(socket.tuple)
@@ -211,7 +222,7 @@ impl Bridge {
                 // The table has the tuple of a translated socket in its outbound direction.
                 && diagnostics.find_translated_connection(&tuple.reverse()) == SocketState::Absent
             {
-                self.reset_orphan(now, tuple);
+                self.reset_orphan(now, tuple, SocketLocation::Direct);
             }
         }
         // The table may be large, and has no orphan if every slot was restored.
@@ -220,7 +231,7 @@ impl Bridge {
                 if !self.host_addresses.contains(&tuple.destination.ip)
                     && self.agent.find_flow_by_tuple(&tuple).is_none()
                 {
-                    self.reset_orphan(now, tuple);
+                    self.reset_orphan(now, tuple, SocketLocation::Translated);
                 }
             }
         }
@@ -262,9 +273,11 @@ impl Bridge {
         }
     }
 
-    /// Gives the restored flow `id` the state of `socket`, and returns the socket's backoff.
+    /// Gives the restored flow `id` the state of `socket`, and returns the socket's backoff. A socket with
+    /// the tuple of a translated flow belongs to another connection.
     fn adopt_socket(&mut self, now: Instant, id: FlowId, socket: &SocketInfo) -> Option<Backoff> {
-        let connection = self.connections.get_mut(id)?;
+        let connection = (self.connections.get_mut(id))
+            .filter(|connection| connection.location == SocketLocation::Direct)?;
         if let Some(duration) = socket.unanswered_duration {
             (self.inherited_timeouts).insert_flow(now, &self.agent, id, duration);
         }
@@ -292,12 +305,12 @@ impl Bridge {
     }
 
     /// Resets the socket on `tuple`, which has no flow, unless its peer is an inner address too.
-    fn reset_orphan(&mut self, now: Instant, tuple: Tuple) {
+    fn reset_orphan(&mut self, now: Instant, tuple: Tuple, location: SocketLocation) {
         if !self.device_addresses.contains(&tuple.destination.ip)
             && let Ok(id) = self.agent.open_flow(now, tuple, 0)
         {
             let connection = Connection::new(id, tuple, Stage::Opening, Handshake::default());
-            self.connections.insert(connection);
+            self.connections.insert(connection).location = location;
             self.fail_connection(now, id);
             self.counters.orphaned_sockets += 1;
         }
