@@ -80,6 +80,7 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
         TcpSocket::new_v6()?
     };
     socket.set_reuseaddr(true)?;
+    ConnectProxy::prepare_listener(&socket)?;
     socket.bind(address)?;
     socket.listen(BACKLOG_LENGTH)
 }

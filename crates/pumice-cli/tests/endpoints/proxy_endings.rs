@@ -107,6 +107,30 @@ fn drain_of_connect_carries_the_connections_in_its_accept_queue() {
     }
 }
 
+/// The test takes the place of a proxy that is killed between `accept` and the start of the connection's task.
+#[test]
+fn connection_that_connect_has_only_accepted_ends_with_a_reset() {
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    let endpoints = run(&runtime, Endpoints::start(&mut fixture, |_| {}));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let _guard = runtime.enter();
+    let proxy = pumice::proxy::ConnectProxy {
+        endpoint: endpoints.client.clone(),
+        listener: tokio::net::TcpListener::from_std(listener.try_clone().unwrap()).unwrap(),
+        destination: SERVICE_ADDRESS,
+        drain_timeout: Duration::ZERO,
+    };
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    let future = std::pin::pin!(proxy.run(std::future::pending()));
+    assert!(future.poll(&mut context).is_pending());
+    let client = connect_tcp(listener.local_addr().unwrap()).unwrap();
+    drop(wait_for_value("a connection is queued", || {
+        listener.accept().ok()
+    }));
+    assert_eq!(read_until_reset(&client), b"");
+}
+
 #[test]
 fn closed_connection_leaves_its_data_to_the_kernel_at_the_drain_timeout() {
     const LENGTH: usize = 512 << 10;

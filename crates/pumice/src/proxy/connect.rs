@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -35,13 +36,21 @@ pub struct ConnectProxy {
 }
 
 impl ConnectProxy {
+    /// Sets the options that sockets must inherit from `listener`: urgent bytes may arrive before `accept`, and the
+    /// process may be killed right after it, which must reset the connection. [`Self::run`] calls this. Call it before
+    /// `listen` too, if clients may connect earlier.
+    pub fn prepare_listener(listener: &impl AsFd) -> io::Result<()> {
+        let listener = socket2::SockRef::from(listener);
+        listener.set_out_of_band_inline(true)?;
+        listener.set_linger(Some(Duration::ZERO))
+    }
+
     /// Runs until `shutdown` completes, then drains and closes the endpoint. It fails if the
     /// endpoint stops first.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         let (endpoint, destination) = (&self.endpoint, self.destination);
         let is_source_configured = endpoint.get_configured_source(destination.ip())?.is_some();
-        // Urgent bytes may arrive before `accept`, and sockets inherit the option.
-        socket2::SockRef::from(&self.listener).set_out_of_band_inline(true)?;
+        Self::prepare_listener(&self.listener)?;
         let mut connections = Connections::default();
         let mut spawn_connection = |socket, client: SocketAddr| {
             let client = SocketAddr::new(client.ip().to_canonical(), client.port());
