@@ -48,9 +48,14 @@ impl DatagramSocket {
         let (port, weight) = match service {
             Some((_, port, weight)) => (Some(port).filter(is_free), weight),
             None => {
-                // A port that was just closed may still have mappings.
+                // The flows of a dropped socket last until their timeouts, and their peers may still send.
+                let has_flow = |port| {
+                    (claims.iter_addresses())
+                        .any(|ip| agent.has_outbound_udp_flow(InnerAddress { ip, port }))
+                };
                 let start = rand::random_range(OUTBOUND_PORTS);
-                ((start..=u16::MAX).chain(OUTBOUND_PORTS).find(is_free), 0)
+                let mut ports = (start..=u16::MAX).chain(*OUTBOUND_PORTS.start()..start);
+                (ports.find(|port| is_free(port) && !has_flow(*port)), 0)
             }
         };
         let port = port.ok_or(ErrorKind::AddrInUse)?;

@@ -88,6 +88,11 @@ impl Agent {
         (self.datagrams.as_ref()).is_some_and(|table| table.has_client(now, tuple))
     }
 
+    /// Whether a new UDP socket at the inner address `source` would receive what is sent to a former one.
+    pub fn has_outbound_udp_flow(&self, source: InnerAddress) -> bool {
+        (self.datagrams.as_ref()).is_some_and(|table| table.has_outbound_flow(source))
+    }
+
     /// The next notice about UDP and ping.
     pub fn poll_datagram_notice(&mut self) -> Option<DatagramNotice> {
         self.datagrams.as_mut()?.poll_notice()

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Uplink;
 use super::flow_records::{FlowRecords, SavedRecord, Stage};
-use super::reply_records::{ReplyRecords, iter_inner_tuples};
+use super::reply_records::ReplyRecords;
 use super::reservations::{Request, Reservations};
 use crate::cluster::Arrival;
 use crate::cluster::registration::Publication;
@@ -128,8 +128,9 @@ impl TupleAffinity {
             && self.records.has_room();
         // A flow that has begun without affinity keeps the tuple of its reply record.
         let own_tuple = server.replies.find_inner_tuple(uplink.now, tuple, address);
-        let unused_tuples = iter_inner_tuples(tuple, address)
-            .filter(|own| !server.replies.has_record(uplink.now, own));
+        let unused_tuples = server
+            .replies
+            .iter_unused_tuples(uplink.now, tuple, address);
         own_tuple
             .into_iter()
             .chain(unused_tuples)

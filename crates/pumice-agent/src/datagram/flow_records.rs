@@ -18,7 +18,7 @@ use crate::plain::Thresholds;
 /// flow from the backend that has answered it meanwhile.
 const UNUSED_TIMEOUT: Duration = Duration::from_millis(250);
 /// A record whose server has sent nothing ends this long after its first datagram.
-const UNANSWERED_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const UNANSWERED_TIMEOUT: Duration = Duration::from_secs(30);
 /// A record ends once its server's port has been closed this long. A restart of the server takes less.
 const CLOSED_PORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A provisional record with traffic asks for a lookup at this interval.

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::{FlowKey, InnerAddress, Instant, PortGrant, Protocol, RecentMap};
 
+use super::mappings::{ALL_IPS, get_flow_range};
+
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// The packets of a flow are dropped after this many unanswered requests.
 const MAX_REQUEST_COUNT: u8 = 30;
@@ -59,6 +61,15 @@ impl Grants {
         let grant = (self.cache).get(now, &(flow.protocol, flow.tuple.destination))?;
         (grant.generation >= min_generation && !self.pending_flows.contains_key(flow))
             .then_some(*grant)
+    }
+
+    /// Whether any flow from the source of `flow` is waiting.
+    pub fn has_source(&self, flow: FlowKey) -> bool {
+        (self
+            .pending_flows
+            .range(get_flow_range(flow, ALL_IPS))
+            .next())
+        .is_some()
     }
 
     /// Holds `packet` until `flow` is answered, and returns whether there was room. A new flow is due at once.

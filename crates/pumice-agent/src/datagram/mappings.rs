@@ -25,6 +25,7 @@ const ECHO_TIMEOUT: Duration = Duration::from_secs(60);
 /// With [`IDLE_TIMEOUT`], 4,032 ports would carry only 33 queries a second.
 const QUERY_PORTS: [u16; 2] = [53, 123];
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A query that has had all its answers for this long gives way to a new one that finds no room.
 const ANSWERED_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// These take 40 MB, and 64 MB of a state file. Beyond it, new flows are refused.
 const MAX_FLOW_COUNT: usize = 1 << 17;
@@ -34,6 +35,8 @@ const MAX_IDLE_FLOWS_PER_SOCKET: usize = 1024;
 const RANDOM_ATTEMPT_COUNT: u32 = 16;
 /// Bounds the cost of a packet while a large block is exhausted.
 const MAX_ATTEMPT_COUNT: u32 = 4096;
+pub(super) const ALL_IPS: RangeInclusive<IpAddr> =
+    IpAddr::V4(Ipv4Addr::UNSPECIFIED)..=IpAddr::V6(Ipv6Addr::from_bits(u128::MAX));
 
 wire_struct! {
     /// What a successor needs to continue an outbound flow.
@@ -60,8 +63,9 @@ struct Entry {
     mapping: SavedMapping,
     sent_time: Instant,
     received_time: Instant,
-    /// The queries sent, less the answers received.
-    unanswered_count: u8,
+    /// The queries sent, less the answers received. A duplicated answer makes it too low. It is unknown for a
+    /// restored mapping.
+    unanswered_count: Option<u32>,
     /// Its time in `Mappings::timers`, which is not after its deadline.
     timer: Instant,
 }
@@ -70,9 +74,6 @@ impl Entry {
     fn get_deadline(&self) -> Instant {
         let (flow, latest_time) = (&self.mapping.flow, self.sent_time.max(self.received_time));
         match flow.protocol {
-            _ if is_query(flow) && self.unanswered_count == 0 => {
-                (latest_time + ANSWERED_QUERY_TIMEOUT).min(self.sent_time + QUERY_TIMEOUT)
-            }
             _ if is_query(flow) => self.sent_time + QUERY_TIMEOUT,
             Protocol::Udp => {
                 // Whole seconds let one list of the host's sockets serve many flows.
@@ -82,6 +83,12 @@ impl Entry {
             }
             _ => self.sent_time + ECHO_TIMEOUT,
         }
+    }
+
+    fn is_reclaimable(&self, now: Instant) -> bool {
+        is_query(&self.mapping.flow)
+            && self.unanswered_count == Some(0)
+            && self.received_time + ANSWERED_QUERY_TIMEOUT <= now
     }
 }
 
@@ -134,7 +141,8 @@ impl Mappings {
     /// Records a packet of the inner `flow`, and returns its outer flow if it has a mapping.
     pub fn record_sent(&mut self, now: Instant, flow: &FlowKey) -> Option<FlowKey> {
         let entry = self.entries.get_mut(&get_key(*flow))?;
-        (entry.sent_time, entry.unanswered_count) = (now, entry.unanswered_count.saturating_add(1));
+        entry.sent_time = now;
+        entry.unanswered_count = (entry.unanswered_count).and_then(|count| count.checked_add(1));
         Some(entry.mapping.get_outer_flow())
     }
 
@@ -155,37 +163,67 @@ impl Mappings {
     pub fn record_received(&mut self, now: Instant, flow: &FlowKey) {
         if let Some(entry) = self.entries.get_mut(&get_key(*flow)) {
             entry.received_time = now;
-            entry.unanswered_count = entry.unanswered_count.saturating_sub(1);
-            if entry.get_deadline() < entry.timer {
-                self.schedule_flow(*flow);
-            }
+            entry.unanswered_count = entry.unanswered_count.map(|count| count.saturating_sub(1));
         }
     }
 
-    /// Maps the new inner `flow` to a port of `grant`, unless none is free or the table is full.
+    /// Whether the source of the inner `flow` has any mapping.
+    pub fn has_source(&self, flow: FlowKey) -> bool {
+        [false, true].into_iter().any(|is_query| {
+            let (first, last) = get_flow_range(flow, ALL_IPS).into_inner();
+            let mut entries = self.entries.range((is_query, first)..=(is_query, last));
+            entries.next().is_some()
+        })
+    }
+
+    /// Maps the new inner `flow` to a port of `grant`, unless none is free or the table is full. A query
+    /// that gives way to it is passed to `handle_end`.
     pub fn open_flow(
         &mut self,
         now: Instant,
         flow: FlowKey,
         grant: &PortGrant,
         rng: &mut impl Rng,
+        mut handle_end: impl FnMut(SavedMapping),
     ) -> Option<SavedMapping> {
         let ports = grant.port_range.0..=grant.port_range.1;
         let siblings = (!is_query(&flow)).then(|| self.entries.range(get_source_range(flow)));
         let public = (siblings.into_iter().flatten())
             .map(|(_, entry)| entry.mapping.public)
             .find(|public| public.ip == grant.public_ip && ports.contains(&public.port))
-            .or_else(|| self.find_free_port(flow, grant, rng))?;
+            .or_else(|| self.find_free_port(now, flow, grant, rng))?;
+        let reclaimed_flow = (self.find_reclaimable_owner(now, with_source(flow, public)))
+            .or_else(|| self.find_reclaimable_entry(now))
+            .map(|entry| entry.mapping.flow);
+        if let Some(mapping) = reclaimed_flow.and_then(|flow| self.remove_flow(flow)) {
+            handle_end(mapping);
+        }
         let mapping = SavedMapping {
             flow,
             public,
             generation: grant.generation,
         };
-        self.insert_mapping(now, mapping).then_some(mapping)
+        (self.insert_mapping(now, mapping, Some(0))).then_some(mapping)
     }
 
+    /// One of the queries that end first, if the table is full.
+    fn find_reclaimable_entry(&self, now: Instant) -> Option<&Entry> {
+        let timers = (self.entries.len() >= MAX_FLOW_COUNT).then_some(&self.timers)?;
+        (timers.iter().take(MAX_ATTEMPT_COUNT as usize))
+            .filter_map(|&(_, flow)| self.entries.get(&get_key(flow)))
+            .find(|entry| entry.is_reclaimable(now))
+    }
+
+    fn find_reclaimable_owner(&self, now: Instant, outer_flow: FlowKey) -> Option<&Entry> {
+        let socket = self.sockets.get(&(true, outer_flow))?;
+        (self.entries.get(&(true, with_source(outer_flow, *socket))))
+            .filter(|entry| entry.is_reclaimable(now))
+    }
+
+    /// A port without a mapping or, if no random one is free, the one with the oldest answered query among those.
     fn find_free_port(
         &self,
+        now: Instant,
         flow: FlowKey,
         grant: &PortGrant,
         rng: &mut impl Rng,
@@ -193,9 +231,12 @@ impl Mappings {
         let (first_port, last_port) = grant.port_range;
         let port_count = u32::from(last_port.checked_sub(first_port)?) + 1;
         let attempt_count = MAX_ATTEMPT_COUNT.min(RANDOM_ATTEMPT_COUNT + port_count);
-        let mut offset = 0;
-        (0..attempt_count).find_map(|attempt| {
+        let (mut offset, mut oldest_query) = (0, None);
+        for attempt in 0..attempt_count {
             let is_random = attempt < RANDOM_ATTEMPT_COUNT;
+            if !is_random && oldest_query.is_some() {
+                break;
+            }
             offset = match is_random {
                 true => rng.random_range(0..port_count),
                 false => (offset + 1) % port_count,
@@ -209,8 +250,16 @@ impl Mappings {
                 ip: grant.public_ip,
                 port,
             };
-            (self.find_port_owner(with_source(flow, public)).is_none()).then_some(public)
-        })
+            let outer_flow = with_source(flow, public);
+            if self.find_port_owner(outer_flow).is_none() {
+                return Some(public);
+            }
+            let query = self.find_reclaimable_owner(now, outer_flow);
+            oldest_query = (query.map(|entry| (entry.sent_time, public)).into_iter())
+                .chain(oldest_query)
+                .min();
+        }
+        oldest_query.map(|(_, public)| public)
     }
 
     fn find_port_owner(&self, outer_flow: FlowKey) -> Option<InnerAddress> {
@@ -218,8 +267,17 @@ impl Mappings {
         owners.next().map(|(_, &socket)| socket)
     }
 
-    /// Adds `mapping`, and returns whether it is valid, conflicts with no other, and found room.
-    pub fn insert_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
+    /// Adds a predecessor's `mapping`, and returns whether it is valid, conflicts with no other, and found room.
+    pub fn restore_mapping(&mut self, now: Instant, mapping: SavedMapping) -> bool {
+        self.insert_mapping(now, mapping, None)
+    }
+
+    fn insert_mapping(
+        &mut self,
+        now: Instant,
+        mapping: SavedMapping,
+        unanswered_count: Option<u32>,
+    ) -> bool {
         let (flow, outer_flow) = (mapping.flow, mapping.get_outer_flow());
         if self.entries.len() >= MAX_FLOW_COUNT
             || !(flow.tuple.has_one_family() && outer_flow.tuple.has_one_family())
@@ -232,7 +290,7 @@ impl Mappings {
             mapping,
             sent_time: now,
             received_time: now,
-            unanswered_count: 0,
+            unanswered_count,
             timer: Instant::ZERO,
         };
         self.entries.insert(get_key(flow), entry);
@@ -326,8 +384,7 @@ fn with_source(flow: FlowKey, source: InnerAddress) -> FlowKey {
 
 /// The flows that share the source port of `flow`.
 fn get_source_range(flow: FlowKey) -> RangeInclusive<Key> {
-    let last_ip = Ipv6Addr::from_bits(u128::MAX);
-    get_range(flow, Ipv4Addr::UNSPECIFIED.into()..=last_ip.into())
+    get_range(flow, ALL_IPS)
 }
 
 /// Those of them that go to the IP address of its destination.
@@ -337,17 +394,25 @@ fn get_peer_range(flow: FlowKey) -> RangeInclusive<Key> {
 
 /// A query shares its port with no other flow.
 fn get_range(flow: FlowKey, ips: RangeInclusive<IpAddr>) -> RangeInclusive<Key> {
-    let build_key = |ip, port| {
-        let tuple = Tuple {
-            destination: InnerAddress { ip, port },
-            ..flow.tuple
-        };
-        (false, flow.with_tuple(tuple))
-    };
+    let (first, last) = get_flow_range(flow, ips).into_inner();
     match is_query(&flow) {
         true => get_key(flow)..=get_key(flow),
-        false => build_key(*ips.start(), 0)..=build_key(*ips.end(), u16::MAX),
+        false => (false, first)..=(false, last),
     }
+}
+
+/// The flows from the source of `flow` to any port of `ips`.
+pub(super) fn get_flow_range(
+    flow: FlowKey,
+    ips: RangeInclusive<IpAddr>,
+) -> RangeInclusive<FlowKey> {
+    let build_flow = |ip, port| {
+        flow.with_tuple(Tuple {
+            destination: InnerAddress { ip, port },
+            ..flow.tuple
+        })
+    };
+    build_flow(*ips.start(), 0)..=build_flow(*ips.end(), u16::MAX)
 }
 
 #[cfg(test)]

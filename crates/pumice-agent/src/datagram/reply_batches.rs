@@ -1,6 +1,6 @@
-//! Saves the flows that have had only one reply. Most get no other, like a DNS query, so consecutive ones share an entry.
+//! Saves flows at their first request. Most end soon after it, like a DNS query, so consecutive ones share an entry.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use pumice_wire::codec::{Field, List};
@@ -10,13 +10,15 @@ use super::{DatagramNotice, EntryKey, SavedEntry, SavedReply};
 
 /// The encoding fits a slot of the state file, and has 14 flows with IPv4.
 const MAX_BATCH_LENGTH: usize = 480;
-/// A batch takes further flows for this long, so it outlasts none of their records by more.
+/// A batch takes further flows for this long.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(100);
+/// A batch also covers the datagrams that follow a flow's first within this time.
+pub(super) const EXCHANGE_DURATION: Duration = Duration::from_millis(100);
 /// Their slots take 50 MB. A further batch displaces the oldest.
 const MAX_BATCH_COUNT: usize = 100_000;
 
 wire_struct! {
-    /// The flows whose first replies have left together. It lasts as long as their records do without more datagrams.
+    /// The flows whose first requests have arrived together. It lasts as long as their records do without later datagrams.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub struct SavedReplyBatch {
         /// No other batch of the state file has it.
@@ -30,8 +32,8 @@ wire_struct! {
 pub(super) struct ReplyBatches {
     /// The changes that the state file needs.
     pub notices: VecDeque<DatagramNotice>,
-    /// The end and the id of each batch, the oldest first.
-    timers: VecDeque<(Instant, u64)>,
+    /// The end and the id of each batch, which both order them.
+    timers: BTreeSet<(Instant, u64)>,
     /// The latest batch, and when it began.
     open_batch: Option<(Instant, SavedReplyBatch)>,
     next_id: u64,
@@ -39,13 +41,11 @@ pub(super) struct ReplyBatches {
 
 impl ReplyBatches {
     pub fn save_reply(&mut self, now: Instant, reply: SavedReply) {
-        let end_time = now + reply.get_lifetime();
         if let Some((start_time, batch)) = &mut self.open_batch
             && now - *start_time < MAX_BATCH_DURATION
             && batch.get_length() + reply.get_length() <= MAX_BATCH_LENGTH
-            && let Some(timer) = self.timers.back_mut().filter(|own| own.1 == batch.id)
+            && batch.replies.0[0].reply_seconds == reply.reply_seconds
         {
-            timer.0 = end_time;
             batch.replies.0.push(reply);
             // The latest notice that is not a removal is this batch's.
             match self.notices.back_mut() {
@@ -72,12 +72,13 @@ impl ReplyBatches {
     /// Starts the timer of a new or a restored `batch`.
     pub fn insert_batch(&mut self, now: Instant, batch: &SavedReplyBatch) {
         let lifetime = batch.replies.0.first().map(SavedReply::get_lifetime);
-        (self.timers).push_back((now + lifetime.unwrap_or_default(), batch.id));
+        let end_time = now + MAX_BATCH_DURATION + EXCHANGE_DURATION + lifetime.unwrap_or_default();
+        self.timers.insert((end_time, batch.id));
         self.next_id = self.next_id.max(batch.id.saturating_add(1));
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.timers.front().map(|&(time, _)| time)
+        self.timers.first().map(|&(time, _)| time)
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
@@ -87,7 +88,7 @@ impl ReplyBatches {
     }
 
     fn remove_oldest_batch(&mut self) {
-        let key = (self.timers.pop_front()).map(|(_, id)| EntryKey::ReplyBatch(id));
+        let key = (self.timers.pop_first()).map(|(_, id)| EntryKey::ReplyBatch(id));
         self.notices.extend(key.map(DatagramNotice::Remove));
     }
 }
@@ -130,9 +131,10 @@ mod tests {
             batches.notices.pop_front(),
             Some(DatagramNotice::Save(SavedEntry::ReplyBatch(batch)))
         );
-        batches.remove_expired(create_instant(5));
+        let margin = MAX_BATCH_DURATION + EXCHANGE_DURATION;
+        batches.remove_expired(create_instant(5) + margin);
         let expected = [0, 1].map(|id| DatagramNotice::Remove(EntryKey::ReplyBatch(id)));
         assert_eq!(batches.notices, expected);
-        assert_eq!(batches.get_deadline(), Some(create_instant(6)));
+        assert_eq!(batches.get_deadline(), Some(create_instant(6) + margin));
     }
 }

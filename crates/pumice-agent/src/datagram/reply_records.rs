@@ -9,9 +9,10 @@ use pumice_wire::{
     wire_struct,
 };
 
+use super::flow_records::UNANSWERED_TIMEOUT;
 use super::listing::{ListedEntry, describe_flow, iter_timers};
-use super::reply_batches::ReplyBatches;
-use super::{DatagramNotice, EntryKey, SavedEntry};
+use super::reply_batches::{EXCHANGE_DURATION, ReplyBatches};
+use super::{DatagramNotice, EntryKey, SavedEntry, SavedRecord};
 use crate::cluster::discovery::GatewayKey;
 
 /// A flood of this many tuples displaces a record, which then loses its reply. Twice as many take 70 MB.
@@ -28,7 +29,8 @@ wire_struct! {
         pub inner_tuple: Tuple,
         /// The same as the client receives them.
         pub outer_tuple: Tuple,
-        /// How long it lasts after the flow's latest datagram.
+        /// How long it lasts after the flow's latest datagram. With 0 it translates no reply, and only reserves
+        /// `inner_tuple` for a flow with affinity that the server has not answered.
         pub reply_seconds: u32,
         /// Whether the client is an inside host at its inner address.
         pub is_internal: bool,
@@ -37,7 +39,10 @@ wire_struct! {
 
 impl SavedReply {
     pub(super) fn get_lifetime(&self) -> Duration {
-        Duration::from_secs(self.reply_seconds.into())
+        match self.reply_seconds {
+            0 => UNANSWERED_TIMEOUT,
+            seconds => Duration::from_secs(seconds.into()),
+        }
     }
 }
 
@@ -46,8 +51,9 @@ pub(super) struct ReplyRecord {
     service: InnerAddress,
     client_port: u16,
     pub placement: Placement,
-    /// Whether the next reply gets an entry of its own. A first one is only in a batch, which takes fewer writes.
-    is_lasting: bool,
+    /// A datagram from this time on, or after the first reply, gives the flow an entry of its own, which is listed.
+    /// A batch takes fewer writes.
+    batched_until: Instant,
 }
 
 /// How a client's latest datagram has reached the backend.
@@ -71,6 +77,15 @@ impl ReplyRecord {
             },
         }
     }
+
+    fn to_saved(self, inner_tuple: Tuple) -> SavedReply {
+        SavedReply {
+            inner_tuple,
+            outer_tuple: self.get_outer_tuple(&inner_tuple),
+            reply_seconds: self.placement.offer.reply_seconds,
+            is_internal: self.placement.is_internal,
+        }
+    }
 }
 
 /// The keys are the tuples of the server's replies.
@@ -80,6 +95,8 @@ pub(super) struct ReplyRecords {
     pub notices: VecDeque<DatagramNotice>,
     pub batches: ReplyBatches,
     records: RecentMap<Tuple, ReplyRecord>,
+    /// The outer tuple of each flow with affinity that a predecessor has opened, and the server may yet answer.
+    reserved_tuples: RecentMap<Tuple, Tuple>,
     /// At most [`CAPACITY`], each with its time in `timers`.
     saved_replies: HashMap<Tuple, (SavedReply, Instant)>,
     /// When to check whether the record of each saved reply has ended.
@@ -92,13 +109,15 @@ impl ReplyRecords {
             notices: VecDeque::new(),
             batches: ReplyBatches::default(),
             records: RecentMap::new(CAPACITY),
+            reserved_tuples: RecentMap::new(CAPACITY),
             saved_replies: HashMap::new(),
             timers: BTreeSet::new(),
         }
     }
 
     /// Records a client's datagram with `tuple` for `server`, and returns the tuple that the server sees. That
-    /// has the client's own port, unless the client also uses it for another address of the service.
+    /// has the client's own port, unless the client also uses it for another address of the service. A successor
+    /// must know that before the server replies, so the record is saved now, unless anybody could have forged its id.
     pub fn insert_record(
         &mut self,
         now: Instant,
@@ -109,24 +128,57 @@ impl ReplyRecords {
     ) -> Option<Tuple> {
         let own_tuple = self.find_inner_tuple(now, tuple, server);
         let inner_tuple = own_tuple.or_else(|| {
-            iter_inner_tuples(tuple, server).find(|own| !self.has_record(now, own) && !is_held(own))
+            self.iter_unused_tuples(now, tuple, server)
+                .find(|own| !is_held(own))
         })?;
         let key = inner_tuple.reverse();
         if own_tuple.is_none() {
             self.remove_saved_reply(&key);
         }
-        let record = ReplyRecord {
+        let mut record = ReplyRecord {
             service: tuple.destination,
             client_port: tuple.source.port,
             placement,
-            is_lasting: placement.identified_at.is_some()
-                || self
-                    .records
-                    .get(now, &key)
-                    .is_some_and(|own| own.is_lasting),
+            batched_until: Instant::ZERO,
         };
+        match self.records.get(now, &key) {
+            _ if placement.identified_at.is_some() => {}
+            Some(old) => {
+                record.batched_until = old.batched_until;
+                self.save_record(now, key, record);
+            }
+            None => {
+                record.batched_until = now + EXCHANGE_DURATION;
+                self.batches.save_reply(now, record.to_saved(key));
+            }
+        }
         self.renew_record(now, key, record);
         Some(inner_tuple)
+    }
+
+    /// Keeps a successor from giving the inner tuple of the new `record` to another flow. That would get the server's
+    /// first reply, at which `record` itself is saved.
+    pub fn save_reservation(&mut self, now: Instant, record: &SavedRecord) {
+        let reservation = SavedReply {
+            inner_tuple: record.inner_tuple.reverse(),
+            outer_tuple: record.tuple.reverse(),
+            reply_seconds: 0,
+            is_internal: false,
+        };
+        self.batches.save_reply(now, reservation);
+    }
+
+    /// Those of [`iter_inner_tuples`] that have no record, and no reservation for another flow.
+    pub fn iter_unused_tuples(
+        &self,
+        now: Instant,
+        tuple: &Tuple,
+        server: InnerAddress,
+    ) -> impl Iterator<Item = Tuple> {
+        iter_inner_tuples(tuple, server).filter(move |own| {
+            let reserved_tuple = self.reserved_tuples.get(now, &own.reverse());
+            !self.has_record(now, own) && reserved_tuple.is_none_or(|&own| own == tuple.reverse())
+        })
     }
 
     /// Continues a predecessor's record that has an entry of its own, unless its tuple is in use.
@@ -141,6 +193,10 @@ impl ReplyRecords {
     /// The same for one of a batch.
     pub fn restore_record(&mut self, now: Instant, saved: SavedReply) -> bool {
         let key = saved.inner_tuple;
+        if saved.reply_seconds == 0 {
+            (self.reserved_tuples).insert(now, key, saved.outer_tuple, saved.get_lifetime());
+            return true;
+        }
         let record = ReplyRecord {
             service: saved.outer_tuple.source,
             client_port: saved.outer_tuple.destination.port,
@@ -153,7 +209,7 @@ impl ReplyRecords {
                 is_internal: saved.is_internal,
                 identified_at: None,
             },
-            is_lasting: true,
+            batched_until: Instant::ZERO,
         };
         let is_valid = !self.saved_replies.contains_key(&key)
             && key.has_one_family()
@@ -169,7 +225,8 @@ impl ReplyRecords {
         Some(self.records.get(now, &inner_tuple.reverse())?.placement)
     }
 
-    /// Whether the state file has the flow that the server sees with `inner_tuple`. The server has then answered it.
+    /// Whether the flow that the server sees with `inner_tuple` has an entry of its own. If it has connection ids, the
+    /// server has then answered it.
     pub fn is_saved(&self, inner_tuple: &Tuple) -> bool {
         self.saved_replies.contains_key(&inner_tuple.reverse())
     }
@@ -194,32 +251,28 @@ impl ReplyRecords {
     /// Renews and returns the record for the server's reply with `tuple`.
     pub fn use_record(&mut self, now: Instant, tuple: &Tuple) -> Option<ReplyRecord> {
         let record = *self.records.get(now, tuple)?;
-        let saved = SavedReply {
-            inner_tuple: *tuple,
-            outer_tuple: record.get_outer_tuple(tuple),
-            reply_seconds: record.placement.offer.reply_seconds,
-            is_internal: record.placement.is_internal,
-        };
-        if !record.is_lasting {
-            self.batches.save_reply(now, saved);
-        } else if self
-            .saved_replies
-            .get(tuple)
-            .is_none_or(|own| own.0 != saved)
-        {
-            self.insert_saved_reply(now, saved);
-            (self.notices).push_back(DatagramNotice::Save(SavedEntry::Reply(saved)));
-        }
-        let is_lasting = true;
+        self.save_record(now, *tuple, record);
+        let batched_until = Instant::ZERO;
         self.renew_record(
             now,
             *tuple,
             ReplyRecord {
-                is_lasting,
+                batched_until,
                 ..record
             },
         );
         Some(record)
+    }
+
+    /// Gives `record` an entry of its own for a datagram at `now`, unless that or its batch covers the datagram.
+    fn save_record(&mut self, now: Instant, key: Tuple, record: ReplyRecord) {
+        let saved = record.to_saved(key);
+        if now >= record.batched_until
+            && (self.saved_replies.get(&key)).is_none_or(|own| own.0 != saved)
+        {
+            self.insert_saved_reply(now, saved);
+            (self.notices).push_back(DatagramNotice::Save(SavedEntry::Reply(saved)));
+        }
     }
 
     pub fn iter_held_flows(
@@ -291,10 +344,7 @@ impl ReplyRecords {
 }
 
 /// The tuples that `server` may see for a client's `tuple`, the preferred one first.
-pub(super) fn iter_inner_tuples(
-    tuple: &Tuple,
-    server: InnerAddress,
-) -> impl Iterator<Item = Tuple> {
+fn iter_inner_tuples(tuple: &Tuple, server: InnerAddress) -> impl Iterator<Item = Tuple> {
     let substitutes = (1..CANDIDATE_COUNT).map(|seed| {
         MIN_SUBSTITUTE_PORT + hash_tuple(seed, tuple) as u16 % (u16::MAX - MIN_SUBSTITUTE_PORT)
     });

@@ -205,14 +205,11 @@ impl DatagramTable {
             self.listeners.has_port(server.port)
                 && claims.get_address_for(server.ip) == Some(server.ip)
         };
-        let is_own_reply =
-            |reply: &SavedReply| is_own_server(reply.inner_tuple.source) && reply.reply_seconds > 0;
+        let is_own_reply = |reply: &SavedReply| is_own_server(reply.inner_tuple.source);
         match entry {
             SavedEntry::Mapping(mapping) => {
-                // A query may still be unanswered.
                 self.outbound_protocols.contains(&mapping.flow.protocol)
-                    && self.mappings.insert_mapping(now, mapping)
-                    && self.mappings.record_sent(now, &mapping.flow).is_some()
+                    && self.mappings.restore_mapping(now, mapping)
             }
             SavedEntry::Record(record) => {
                 // Gateways may have given the predecessor up.
@@ -241,7 +238,9 @@ impl DatagramTable {
                 is_restored
             }
             SavedEntry::Reply(reply) => {
-                is_own_reply(&reply) && self.replies.restore_reply(now, reply)
+                is_own_reply(&reply)
+                    && reply.reply_seconds > 0
+                    && self.replies.restore_reply(now, reply)
             }
             SavedEntry::ReplyBatch(batch) => {
                 self.replies.batches.insert_batch(now, &batch);
@@ -314,6 +313,18 @@ impl DatagramTable {
     pub fn has_client(&self, now: Instant, tuple: &Tuple) -> bool {
         self.affinity.records.find_tuple(&tuple.reverse()).is_some()
             || self.replies.has_record(now, &tuple.reverse())
+    }
+
+    /// Whether the UDP socket at `source` has an outbound flow, or one that waits for its grant.
+    pub fn has_outbound_flow(&self, source: InnerAddress) -> bool {
+        let flow = FlowKey {
+            protocol: Protocol::Udp,
+            tuple: Tuple {
+                source,
+                destination: source,
+            },
+        };
+        self.mappings.has_source(flow) || self.grants.has_source(flow)
     }
 
     fn handle_whole_packet(
@@ -601,8 +612,12 @@ impl DatagramTable {
         grant: Option<PortGrant>,
         packets: &[(Vec<u8>, u16)],
     ) -> Result<(), ParseError> {
-        let mapping = grant
-            .and_then(|grant| (self.mappings).open_flow(uplink.now, flow, &grant, &mut self.rng));
+        let handle_end = |ended: SavedMapping| {
+            (self.notices).push_back(DatagramNotice::Remove(EntryKey::Mapping(ended.flow)));
+        };
+        let mapping = grant.and_then(|grant| {
+            (self.mappings).open_flow(uplink.now, flow, &grant, &mut self.rng, handle_end)
+        });
         let Some(mapping) = mapping else {
             self.counters.refused_count += u64::from(grant.is_none());
             self.counters.exhausted_count += u64::from(grant.is_some());
@@ -715,7 +730,10 @@ impl DatagramTable {
                 let (affinity, server) = self.split_affinity();
                 let is_opened =
                     affinity.open_flow(uplink, &server, (tuple, reservation, is_complete));
-                self.counters.opened_count += u64::from(is_opened);
+                if let Some(record) = self.affinity.records.get(&tuple).filter(|_| is_opened) {
+                    self.replies.save_reservation(uplink.now, &record.saved);
+                    self.counters.opened_count += 1;
+                }
             }
             Frame::DatagramYield { tuple, reservation } => {
                 let is_ended = self.affinity.yield_flow(uplink, &tuple, reservation);

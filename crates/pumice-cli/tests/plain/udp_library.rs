@@ -133,12 +133,8 @@ async fn exchange_datagram(socket: &DatagramSocket, server: SocketAddr, length: 
     panic!("{server} has not echoed {length} bytes");
 }
 
-#[test]
-fn library_serves_and_keeps_its_public_port_through_new_gateways() {
-    let Some(mut site) = Site::start_edited(&[], "", |config| set_affinity(config, "")) else {
-        return;
-    };
-    let mut host = add_proxy(&site, 1);
+fn start_library(site: &Site) -> (InsideHost, tokio::runtime::Runtime, Endpoint) {
+    let mut host = add_proxy(site, 1);
     host.process.send_signal(Signal::TERM);
     host.process.wait_for_success();
     let config = pumice::EndpointConfig {
@@ -154,6 +150,59 @@ fn library_serves_and_keeps_its_public_port_through_new_gateways() {
         let endpoint = runtime.block_on(Endpoint::start(config)).unwrap();
         (runtime, endpoint)
     });
+    (host, runtime, endpoint)
+}
+
+#[test]
+fn new_socket_gets_no_port_with_the_flow_of_a_dropped_one() {
+    let Some(site) = start_site(&[]) else {
+        return;
+    };
+    let (_host, runtime, endpoint) = start_library(&site);
+    let address = "10.9.1.2:7000";
+    let _server = EchoServer::start(&site.peer, &[address.into()]);
+    // The text has the inner port.
+    let old_names = BTreeSet::from_iter((0..8).map(|_| {
+        let socket = endpoint.bind_udp().unwrap();
+        runtime.block_on(exchange_datagram(&socket, address.parse().unwrap(), 8));
+        format!("{socket:?}")
+    }));
+    // A random choice would take each port about three times.
+    for _ in 0..200_000 {
+        let name = format!("{:?}", endpoint.bind_udp().unwrap());
+        assert!(
+            !old_names.contains(&name),
+            "{name} has a former socket's flow"
+        );
+    }
+}
+
+#[test]
+fn serve_gives_no_client_the_address_of_a_recently_ended_flow() {
+    let Some(site) = start_site(&["ss"]) else {
+        return;
+    };
+    let (mut host, server) = add_echo_proxy(&site, 1);
+    let path = "/proc/sys/net/ipv4/ip_local_port_range";
+    (host.namespace.call(|| std::fs::write(path, "40000 40015"))).unwrap();
+    site.restart_endpoint(&mut host);
+    let clients = [(); 2].map(|()| [(); 10].map(|()| connect_socket(&site.peer, UDP_SERVICES[0])));
+    let [first_sources, second_sources] = clients.each_ref().map(|sockets| {
+        wait_until("the proxy has closed its sockets", || {
+            (host.namespace.run(&format!("ss -Hun dst {LOCAL_SERVER}"))).is_empty()
+        });
+        sockets.iter().for_each(|socket| assert_echo(socket, 10));
+        BTreeSet::from_iter(server.sources.try_iter())
+    });
+    assert_eq!(first_sources.intersection(&second_sources).next(), None);
+}
+
+#[test]
+fn library_serves_and_keeps_its_public_port_through_new_gateways() {
+    let Some(mut site) = Site::start_edited(&[], "", |config| set_affinity(config, "")) else {
+        return;
+    };
+    let (_host, runtime, endpoint) = start_library(&site);
     drop(endpoint.bind_udp_service("udp", 1).unwrap());
     let service = Arc::new(endpoint.bind_udp_service("udp", 1).unwrap());
     let error_kinds =

@@ -25,7 +25,7 @@ pub(super) fn is_rp_filter_strict(device_name: &str) -> bool {
 }
 
 /// The ranges of ports that Linux gives to unbound sockets of both IP versions.
-pub(super) fn read_ephemeral_ports() -> Vec<(u16, u16)> {
+pub fn read_ephemeral_ports() -> Vec<(u16, u16)> {
     parse_ephemeral_ports(
         &read_setting("ip_local_port_range"),
         &read_setting("ip_local_reserved_ports"),

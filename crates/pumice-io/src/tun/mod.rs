@@ -24,6 +24,7 @@ pub use device::{
     has_rejected_prefix, list_host_addresses,
 };
 pub use interface::Interface;
+pub use kernel_settings::read_ephemeral_ports;
 pub use next_hop::NextHops;
 pub use policy_rules::find_former_device_index;
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};

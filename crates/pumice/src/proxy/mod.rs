@@ -10,6 +10,7 @@ mod protocol_header;
 mod relay;
 mod serve;
 mod serve_udp;
+mod source_addresses;
 
 pub use connect::ConnectProxy;
 pub use protocol_header::{ProxySource, encode_local_header};

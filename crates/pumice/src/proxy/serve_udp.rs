@@ -1,14 +1,15 @@
 //! Carries a UDP service's datagrams to a local server.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use pumice_io::tun::read_ephemeral_ports;
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
@@ -17,6 +18,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
 use super::connections::Connections;
+use super::source_addresses::{REUSE_DELAY, SourceAddresses};
 use crate::offer::Offer;
 use crate::{DatagramSocket, Endpoint};
 
@@ -24,6 +26,10 @@ use crate::{DatagramSocket, Endpoint};
 const MAX_SESSION_COUNT: usize = 20_000;
 /// How often a session asks whether its flow has ended. It exceeds the 5 s of a flow without affinity.
 const SESSION_CHECK_INTERVAL: Duration = Duration::from_secs(6);
+/// A session with a more recent datagram is not evicted, so that new clients cannot displace each other's requests.
+const MIN_EVICTION_IDLE_TIME: Duration = Duration::from_secs(5);
+/// Sessions with fewer replies are evicted first. A server that has sent several may be notifying a subscriber.
+const MAX_REPLY_COUNT: usize = 2;
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DATAGRAM_LENGTH: usize = 1 << 16;
 
@@ -33,6 +39,9 @@ thread_local! {
 }
 
 /// Carries the datagrams of a [`DatagramSocket`] to a local UDP server, from one socket for each client address.
+///
+/// No other client gets a socket's address within 30 s of its last datagram. While none is free, the datagrams of
+/// new clients are dropped.
 #[derive(Debug)]
 pub struct UdpServeProxy {
     /// The endpoint of `socket`.
@@ -51,7 +60,8 @@ impl UdpServeProxy {
     /// Runs until `shutdown` completes, then drains and closes the endpoint. It fails if the endpoint stops first.
     pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         let socket = Arc::new(self.socket);
-        let mut sessions = Sessions::new(socket.clone(), self.server, MAX_SESSION_COUNT);
+        let ports = (read_ephemeral_ports().into_iter()).flat_map(|(first, last)| first..=last);
+        let mut sessions = Sessions::new(socket.clone(), self.server, ports, MAX_SESSION_COUNT);
         let (mut shutdown, mut buffer) = (pin!(shutdown), vec![0; MAX_DATAGRAM_LENGTH]);
         let mut drain_timer = tokio::time::interval(DRAIN_CHECK_INTERVAL);
         let (mut drain_deadline, mut current_offer) = (None, None);
@@ -65,7 +75,7 @@ impl UdpServeProxy {
             tokio::select! {
                 result = socket.recv_from(&mut buffer) => {
                     let (length, client) = result?;
-                    sessions.forward_datagram(client, &buffer[..length]);
+                    sessions.forward_datagram(Instant::now(), client, &buffer[..length]);
                 }
                 Some(result) = sessions.tasks.join_next_with_id() => {
                     if let Ok((task_id, client)) = result {
@@ -95,14 +105,23 @@ impl UdpServeProxy {
 /// What a session shares with the task that returns its replies.
 struct Upstream {
     socket: UdpSocket,
-    is_answered: AtomicBool,
+    activity: Mutex<Activity>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Activity {
+    /// At most [`MAX_REPLY_COUNT`].
+    reply_count: usize,
+    /// The time of the latest datagram in either direction.
+    used_at: Instant,
 }
 
 struct Session {
     upstream: Arc<Upstream>,
+    source: SocketAddr,
     task: AbortHandle,
-    /// Its key in [`Sessions::new_clients`].
-    number: u64,
+    /// What orders it in [`Sessions::new_clients`], if it is there. Its actual activity may be later.
+    queued_activity: Option<Activity>,
 }
 
 struct Sessions {
@@ -110,92 +129,141 @@ struct Sessions {
     server: SocketAddr,
     capacity: usize,
     sessions: HashMap<SocketAddr, Session>,
-    /// Those that have sent nothing since the server's first reply, the oldest first. Anybody can forge them.
-    new_clients: BTreeMap<u64, SocketAddr>,
-    opened_count: u64,
+    sources: SourceAddresses,
+    /// Those that have sent nothing since the server's first reply, indexed by the number of replies, the least
+    /// recently used first. Anybody can forge them.
+    new_clients: [BTreeSet<(Instant, SocketAddr)>; MAX_REPLY_COUNT + 1],
     failure_count: u64,
     /// Each returns its client once the flow has ended.
     tasks: JoinSet<SocketAddr>,
 }
 
 impl Sessions {
-    fn new(socket: Arc<DatagramSocket>, server: SocketAddr, capacity: usize) -> Self {
+    fn new(
+        socket: Arc<DatagramSocket>,
+        server: SocketAddr,
+        ports: impl IntoIterator<Item = u16>,
+        capacity: usize,
+    ) -> Self {
         Self {
             socket,
             server,
             capacity,
             sessions: HashMap::new(),
-            new_clients: BTreeMap::new(),
-            opened_count: 0,
+            sources: SourceAddresses::new(server, ports),
+            new_clients: Default::default(),
             failure_count: 0,
             tasks: JoinSet::new(),
         }
     }
 
     fn has_room(&self) -> bool {
-        self.sessions.len() - self.new_clients.len() < self.capacity
+        let new_count: usize = self.new_clients.iter().map(BTreeSet::len).sum();
+        self.sessions.len() - new_count < self.capacity
     }
 
-    fn forward_datagram(&mut self, client: SocketAddr, payload: &[u8]) {
+    fn forward_datagram(&mut self, now: Instant, client: SocketAddr, payload: &[u8]) {
         if !self.sessions.contains_key(&client)
-            && let Err(error) = self.open_session(client)
+            && let Err(error) = self.open_session(now, client)
         {
             self.failure_count += 1;
             if self.failure_count.is_power_of_two() {
                 tracing::warn!(%client, %error, count = self.failure_count, "cannot open a socket to the local server");
             }
         }
-        let Some(Session {
-            upstream, number, ..
-        }) = self.sessions.get(&client)
-        else {
+        let Some(Session { upstream, .. }) = self.sessions.get(&client) else {
             return;
         };
-        if upstream.is_answered.load(Relaxed) {
-            self.new_clients.remove(number);
-        }
         // Tokio would not try a new socket before its first event. A full buffer drops the datagram.
         if let Err(error) = SockRef::from(&upstream.socket).send(payload) {
             report_error(&self.socket, client, &error);
         }
+        let mut activity = upstream.activity.lock();
+        activity.used_at = now;
+        if activity.reply_count > 0 {
+            drop(activity);
+            self.set_queued_activity(client, None);
+        }
     }
 
-    fn open_session(&mut self, client: SocketAddr) -> io::Result<()> {
-        if self.sessions.len() >= self.capacity && !self.evict_new_client() {
+    fn open_session(&mut self, now: Instant, client: SocketAddr) -> io::Result<()> {
+        if self.sessions.len() >= self.capacity
+            && !self.evict_new_client(now, MIN_EVICTION_IDLE_TIME)
+        {
             return Err(io::Error::other(format!(
-                "{} flows are established",
+                "{} flows are established or active",
                 self.capacity
             )));
         }
-        // The host may have fewer ports or descriptors, which an aborted task frees for the next client.
-        let socket = connect_socket(self.server).inspect_err(|_| _ = self.evict_new_client())?;
+        let server = self.server;
+        let result = (self.sources).bind_address(now, client, |own| connect_socket(own, server));
+        // An aborted task frees its descriptor for the next client, and its port only after the delay.
+        let (source, socket) = result.inspect_err(|error| {
+            let min_idle_time = match error.kind() {
+                ErrorKind::AddrInUse => REUSE_DELAY,
+                _ => MIN_EVICTION_IDLE_TIME,
+            };
+            self.evict_new_client(now, min_idle_time);
+        })?;
+        let activity = Activity {
+            reply_count: 0,
+            used_at: now,
+        };
         let upstream = Arc::new(Upstream {
             socket,
-            is_answered: AtomicBool::new(false),
+            activity: Mutex::new(activity),
         });
         let task = (self.tasks).spawn(return_replies(
             upstream.clone(),
             self.socket.clone(),
             client,
         ));
-        self.opened_count += 1;
-        let number = self.opened_count;
-        self.new_clients.insert(number, client);
-        self.sessions.insert(
-            client,
-            Session {
-                upstream,
-                task,
-                number,
-            },
-        );
+        let session = Session {
+            upstream,
+            source,
+            task,
+            queued_activity: None,
+        };
+        self.sessions.insert(client, session);
+        self.set_queued_activity(client, Some(activity));
         Ok(())
     }
 
-    fn evict_new_client(&mut self) -> bool {
-        let entry = self.new_clients.pop_first();
-        let session = entry.and_then(|(_, client)| self.sessions.remove(&client));
-        session.inspect(|own| own.task.abort()).is_some()
+    fn set_queued_activity(&mut self, client: SocketAddr, activity: Option<Activity>) {
+        let Some(session) = self.sessions.get_mut(&client) else {
+            return;
+        };
+        if let Some(old) = std::mem::replace(&mut session.queued_activity, activity) {
+            self.new_clients[old.reply_count].remove(&(old.used_at, client));
+        }
+        if let Some(new) = activity {
+            self.new_clients[new.reply_count].insert((new.used_at, client));
+        }
+    }
+
+    /// Closes the first of [`Self::new_clients`] that has had no datagram for `min_idle_time`, if there is one.
+    fn evict_new_client(&mut self, now: Instant, min_idle_time: Duration) -> bool {
+        while let Some(&(_, client)) = (self.new_clients.iter().filter_map(BTreeSet::first))
+            .find(|&&(used_at, _)| used_at + min_idle_time <= now)
+        {
+            let session = &self.sessions[&client];
+            let activity = Some(*session.upstream.activity.lock());
+            if activity == session.queued_activity {
+                self.close_session(client);
+                return true;
+            }
+            self.set_queued_activity(client, activity);
+        }
+        false
+    }
+
+    fn close_session(&mut self, client: SocketAddr) {
+        self.set_queued_activity(client, None);
+        if let Some(session) = self.sessions.remove(&client) {
+            session.task.abort();
+            let used_at = session.upstream.activity.lock().used_at;
+            (self.sources).release_address(session.source, client, used_at);
+        }
     }
 
     fn handle_task_end(&mut self, task_id: tokio::task::Id, client: SocketAddr) {
@@ -208,23 +276,14 @@ impl Sessions {
             let replies = return_replies(session.upstream.clone(), self.socket.clone(), client);
             session.task = self.tasks.spawn(replies);
         } else {
-            self.new_clients.remove(&session.number);
-            self.sessions.remove(&client);
+            self.close_session(client);
         }
     }
 }
 
-fn connect_socket(server: SocketAddr) -> io::Result<UdpSocket> {
-    let ip: IpAddr = match server {
-        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    let socket = std::net::UdpSocket::bind((ip, 0))?;
+fn connect_socket(source: SocketAddr, server: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = std::net::UdpSocket::bind(source)?;
     socket.connect(server)?;
-    // Without a server, the kernel may give this socket the server's own port.
-    if socket.local_addr()? == socket.peer_addr()? {
-        return Err(ErrorKind::ConnectionRefused.into());
-    }
     socket.set_nonblocking(true)?;
     UdpSocket::from_std(socket)
 }
@@ -246,7 +305,10 @@ async fn return_replies(
     let mut check_timer = pin!(tokio::time::sleep(SESSION_CHECK_INTERVAL));
     let forward_reply = |buffer: &mut Vec<u8>| {
         let length = upstream.socket.try_recv(buffer)?;
-        upstream.is_answered.store(true, Relaxed);
+        let mut activity = upstream.activity.lock();
+        activity.reply_count = MAX_REPLY_COUNT.min(activity.reply_count + 1);
+        activity.used_at = Instant::now();
+        drop(activity);
         socket.queue_datagram(&buffer[..length], client)
     };
     let take_error = || {
@@ -284,32 +346,69 @@ mod tests {
     use super::*;
     use crate::state::SharedState;
 
+    fn create_client(port: u16) -> SocketAddr {
+        ([192, 0, 2, 1], port).into()
+    }
+
+    async fn create_sessions(capacity: usize) -> (Sessions, UdpSocket) {
+        let server = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let (socket, address) = (Arc::new(create_socket()), server.local_addr().unwrap());
+        let ports = (read_ephemeral_ports().into_iter()).flat_map(|(first, last)| first..=last);
+        (Sessions::new(socket, address, ports, capacity), server)
+    }
+
+    /// Sends a datagram from `server` to the session of the client with `port`, and waits until that has read it.
+    async fn send_reply(sessions: &Sessions, server: &UdpSocket, port: u16) {
+        let session = &sessions.sessions[&create_client(port)];
+        let old_activity = *session.upstream.activity.lock();
+        server.send_to(b"reply", session.source).await.unwrap();
+        while *session.upstream.activity.lock() == old_activity {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn list_ports(sessions: &Sessions) -> Vec<u16> {
+        Vec::from_iter(BTreeSet::from_iter(
+            sessions.sessions.keys().map(SocketAddr::port),
+        ))
+    }
+
     #[tokio::test]
     async fn flood_evicts_only_new_clients() {
-        let server = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let socket = Arc::new(create_socket());
-        let mut sessions = Sessions::new(socket, server.local_addr().unwrap(), 2);
-        let create_client = |port| SocketAddr::from(([192, 0, 2, 1], port));
-        for port in [1, 2] {
+        let ((mut sessions, server), mut now) = (create_sessions(2).await, Instant::now());
+        for (port, expected_ports) in [(1, [1, 109]), (2, [1, 2])] {
             assert!(sessions.has_room());
-            sessions.forward_datagram(create_client(port), b"request");
-            let (_, source) = server.recv_from(&mut [0; 10]).await.unwrap();
-            server.send_to(b"reply", source).await.unwrap();
-            while !sessions.sessions[&create_client(port)]
-                .upstream
-                .is_answered
-                .load(Relaxed)
-            {
-                tokio::task::yield_now().await;
-            }
+            now += MIN_EVICTION_IDLE_TIME;
+            sessions.forward_datagram(now, create_client(port), b"request");
+            send_reply(&sessions, &server, port).await;
             for port in [port].into_iter().chain(100..110) {
-                sessions.forward_datagram(create_client(port), b"request");
+                now += MIN_EVICTION_IDLE_TIME;
+                sessions.forward_datagram(now, create_client(port), b"request");
             }
-            assert_eq!(sessions.sessions.len(), 2);
-            assert!(sessions.sessions.contains_key(&create_client(1)));
-            while server.try_recv_from(&mut [0; 10]).is_ok() {}
+            assert_eq!(list_ports(&sessions), expected_ports);
         }
         assert!(!sessions.has_room() && sessions.failure_count == 10);
+    }
+
+    #[tokio::test]
+    async fn eviction_takes_idle_sessions_by_their_reply_count_and_then_by_their_latest_datagram() {
+        let (mut sessions, server) = create_sessions(5).await;
+        for port in 1..=5 {
+            sessions.forward_datagram(Instant::now(), create_client(port), b"request");
+        }
+        for port in [1, 1, 2, 2, 1, 4, 3] {
+            send_reply(&sessions, &server, port).await;
+        }
+        let now = Instant::now() + MIN_EVICTION_IDLE_TIME;
+        for evicted_port in [5, 4, 3, 2, 1] {
+            let mut expected_ports = list_ports(&sessions);
+            expected_ports.retain(|&port| port != evicted_port);
+            sessions.forward_datagram(now, create_client(110 - evicted_port), b"request");
+            expected_ports.push(110 - evicted_port);
+            assert_eq!(list_ports(&sessions), expected_ports);
+        }
+        sessions.forward_datagram(now, create_client(200), b"request");
+        assert_eq!(list_ports(&sessions), [105, 106, 107, 108, 109]);
     }
 
     /// A socket of an endpoint without a driver.

@@ -1,7 +1,8 @@
 //! The UDP flows that continue through an agent's restart.
 
-use pumice_sim::{SECOND, SERVICE};
-use pumice_wire::{DatagramPacket, build_datagram_packet};
+use pumice_gateway::{Affinity, DatagramService, Service};
+use pumice_sim::{ProcessId, SECOND, SERVICE};
+use pumice_wire::{DatagramPacket, InnerAddress, ServiceId, build_datagram_packet};
 
 use crate::datagram_site::*;
 
@@ -75,4 +76,91 @@ fn stream_of_replies_outlasts_a_restart_of_its_agent() {
 #[test]
 fn second_reply_follows_a_restart_of_its_agent() {
     assert_replies_outlast_a_restart(1);
+}
+
+/// The server's reply to each of the `packets`, with the same payload.
+fn build_echoes(packets: Vec<Vec<u8>>) -> impl Iterator<Item = Vec<u8>> {
+    packets.into_iter().map(|bytes| {
+        let packet = DatagramPacket::parse(&bytes).unwrap();
+        build_datagram_packet(&packet.flow.reverse(), packet.get_payload())
+    })
+}
+
+/// One client port asks two addresses of the service, with a restart in between, and the server answers afterwards.
+#[test]
+fn reply_to_a_request_from_before_a_restart_comes_from_the_address_that_was_asked() {
+    let addresses = [
+        SERVICE,
+        InnerAddress {
+            port: 81,
+            ..SERVICE
+        },
+    ];
+    for (affinity, request_count, expected_count) in [
+        (Affinity::None, 1, 2),
+        (Affinity::None, 10, 11),
+        (Affinity::Tuple, 1, 1),
+        (Affinity::Tuple, 20, 1),
+    ] {
+        let mut site = DatagramSite::with_affinity(0, affinity);
+        let service = Service::new_public(ServiceId::from_name("udp"), addresses[1]);
+        (site.cluster.settings.datagram_services).push(DatagramService::new(service, affinity));
+        let (mut site, [gateway, _], mut host) = site.start_default();
+        let send_request = |site: &mut DatagramSite, host, index: u8| {
+            let flow = create_udp_flow(get_peer_address(0, 7000), addresses[usize::from(index)]);
+            let address = site.cluster.get_address(gateway);
+            site.send_from_peer(address, &build_datagram_packet(&flow, &[index]));
+            site.cluster.run_for(SECOND);
+            site.receive_packets(Some(host))
+        };
+        let mut requests = Vec::new();
+        (0..request_count).for_each(|_| requests.extend(send_request(&mut site, host, 0)));
+        host = site.restart_host(host, 1);
+        site.cluster.run_for(2 * SECOND);
+        requests.extend(send_request(&mut site, host, 1));
+        assert_eq!(requests.len(), request_count + 1, "{affinity:?}");
+        build_echoes(requests).for_each(|reply| site.send_from_host(host, reply));
+        site.cluster.run_for(SECOND);
+        let replies = site.receive_packets(None);
+        for bytes in &replies {
+            let packet = DatagramPacket::parse(bytes).unwrap();
+            let expected = addresses[usize::from(packet.get_payload()[0])];
+            assert_eq!(packet.flow.tuple.source, expected, "{affinity:?}");
+        }
+        assert_eq!(replies.len(), expected_count, "{affinity:?}");
+    }
+}
+
+/// Each of 16 sockets has two queries on the block's 16 ports, and further sockets ask between their answers.
+#[test]
+fn second_answer_reaches_its_socket_after_a_restart() {
+    let (mut site, [gateway, _], mut host) = DatagramSite::new(0).start_default();
+    let (server, gateway) = (get_peer_address(0, 53), site.cluster.get_address(gateway));
+    let send_queries = |site: &mut DatagramSite, host: ProcessId, ports: std::ops::Range<u16>| {
+        for port in ports {
+            let flow = create_udp_flow(site.get_socket_address(host, server.ip, port), server);
+            site.send_from_host(host, build_datagram_packet(&flow, &port.to_be_bytes()));
+        }
+        site.cluster.run_for(SECOND / 10);
+        site.receive_packets(None)
+    };
+    let rounds = [(); 2].map(|()| send_queries(&mut site, host, 5000..5016));
+    host = site.restart_host(host, 1);
+    site.cluster.run_for(2 * SECOND);
+    for queries in rounds {
+        build_echoes(queries).for_each(|answer| site.send_from_peer(gateway, &answer));
+        site.cluster.run_for(SECOND / 10);
+        let mut answer_count = 0;
+        for bytes in site.receive_packets(Some(host)) {
+            let packet = DatagramPacket::parse(&bytes).unwrap();
+            let port = packet.flow.tuple.destination.port;
+            if packet.kind == pumice_wire::PacketKind::Udp {
+                assert_eq!(packet.get_payload(), port.to_be_bytes());
+                answer_count += 1;
+            }
+        }
+        assert_eq!(answer_count, 16);
+        site.cluster.run_for(3 * SECOND / 2);
+        send_queries(&mut site, host, 6000..6016);
+    }
 }

@@ -29,9 +29,18 @@ fn get_time(seconds: u64) -> Instant {
 
 /// Opens `flow` at time 0, and sends its first packet.
 fn open_flow(mappings: &mut Mappings, flow: FlowKey) -> Option<SavedMapping> {
+    open_flow_at(mappings, Instant::ZERO, flow, |_| {})
+}
+
+fn open_flow_at(
+    mappings: &mut Mappings,
+    now: Instant,
+    flow: FlowKey,
+    handle_end: impl FnMut(SavedMapping),
+) -> Option<SavedMapping> {
     let mut rng = ChaCha8Rng::seed_from_u64(mappings.count_flows() as u64);
-    let mapping = mappings.open_flow(Instant::ZERO, flow, &GRANT, &mut rng)?;
-    mappings.record_sent(Instant::ZERO, &flow);
+    let mapping = mappings.open_flow(now, flow, &GRANT, &mut rng, handle_end)?;
+    mappings.record_sent(now, &flow);
     Some(mapping)
 }
 
@@ -65,17 +74,55 @@ fn exhausted_block_refuses_new_sockets_but_not_queries_or_new_peers() {
 }
 
 #[test]
-fn query_ends_one_second_after_its_last_answer() {
-    let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, 53));
-    let mapping = open_flow(&mut mappings, flow);
-    mappings.record_sent(get_time(0), &flow);
-    mappings.record_received(get_time(0), &flow);
-    assert_eq!(mappings.poll_expired(get_time(2)), None);
-    mappings.record_received(get_time(2), &flow);
-    assert_eq!(mappings.poll_expired(get_time(3)), mapping);
-    let mapping = open_flow(&mut mappings, flow);
-    assert_eq!(mappings.poll_expired(get_time(4)), None);
-    assert_eq!(mappings.poll_expired(get_time(5)), mapping);
+fn query_ends_five_seconds_after_its_last_datagram_however_many_answers_it_has() {
+    for answer_count in 0..3 {
+        let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, 53));
+        let mapping = open_flow(&mut mappings, flow);
+        (0..answer_count).for_each(|_| mappings.record_received(get_time(0), &flow));
+        assert_eq!(mappings.poll_expired(get_time(4)), None);
+        assert_eq!(mappings.poll_expired(get_time(5)), mapping);
+    }
+}
+
+#[test]
+fn exhausted_block_reclaims_a_query_only_one_second_after_its_last_answer() {
+    let mut mappings = Mappings::default();
+    let flows = Vec::from_iter((0..16).map(|port| create_flow(port, 1, 53)));
+    let saved = Vec::from_iter((flows.iter()).map(|&flow| open_flow(&mut mappings, flow).unwrap()));
+    mappings.remove_flow(flows[0]);
+    assert!(mappings.restore_mapping(get_time(0), saved[0]));
+    (0..300).for_each(|_| _ = mappings.record_sent(get_time(0), &flows[1]));
+    mappings.record_sent(get_time(0), &flows[2]);
+    for (index, answer_count) in [(0, 2), (1, 300), (2, 2)] {
+        (0..answer_count).for_each(|_| mappings.record_received(get_time(1), &flows[index]));
+    }
+    let mut ended_mappings = Vec::new();
+    let publics = [(1, 100), (2, 101), (4, 102)].map(|(seconds, port)| {
+        let (now, flow) = (get_time(seconds), create_flow(port, 1, 53));
+        Some(open_flow_at(&mut mappings, now, flow, |own| ended_mappings.push(own))?.public)
+    });
+    assert_eq!(publics, [None, Some(saved[2].public), None]);
+    assert_eq!(ended_mappings, [saved[2]]);
+}
+
+#[test]
+fn full_table_reclaims_an_answered_query() {
+    let mut mappings = Mappings::default();
+    let query = open_flow(&mut mappings, create_flow(5000, 1, 53)).unwrap();
+    mappings.record_received(get_time(0), &query.flow);
+    let flows =
+        (1..=3).flat_map(|peer| (1000..=u16::MAX).map(move |port| create_flow(1, peer, port)));
+    for flow in flows.take(MAX_FLOW_COUNT - 1) {
+        assert!(mappings.restore_mapping(get_time(0), SavedMapping { flow, ..query }));
+    }
+    let results = [0, 1, 2].map(|index| {
+        let (now, flow) = (
+            get_time(index.into()),
+            create_flow(index.into(), 2 + index, 53),
+        );
+        open_flow_at(&mut mappings, now, flow, |own| assert_eq!(own, query)).is_some()
+    });
+    assert_eq!(results, [false, true, false]);
 }
 
 #[test]
@@ -119,5 +166,5 @@ fn restored_mapping_cannot_take_the_port_of_another_socket() {
     let mut mappings = Mappings::default();
     let mapping = open_flow(&mut mappings, create_flow(5000, 1, 9)).unwrap();
     let flow = create_flow(5002, 2, 9);
-    assert!(!mappings.insert_mapping(Instant::ZERO, SavedMapping { flow, ..mapping }));
+    assert!(!mappings.restore_mapping(Instant::ZERO, SavedMapping { flow, ..mapping }));
 }
