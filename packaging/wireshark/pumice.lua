@@ -486,6 +486,9 @@ local frames = {
     [105] = { "ConfigSummary", {
         define_address("sender"), read_config_version, define_integer("is_provisional", 1),
         define_integer("hears_all_holders", 1), define_suffix(1, { define_list(define_hex("awaited_id", 8)) }),
+        define_suffix(10, {
+            define_integer("is_discovering", 1), define_integer("stopped_at_millis", 8), define_integer("is_saved", 1),
+        }),
     } },
     [106] = { "ConfigOffer", { define_address("data address"), read_config_version } },
     [107] = { "ConfigRequest", { read_token, define_address("gateway address"), read_page_index } },

@@ -29,7 +29,7 @@ use pumice_wire::{
     Signer, get_datagram_limit, is_heartbeat_datagram,
 };
 
-use self::configuration::ConfigCoordinator;
+use self::configuration::{ClockReading, ConfigCoordinator, FormerMember, LastRun};
 use self::context::{
     Context, LeaseSummary, borrow_context, borrow_view, encode_pages, send_to_peer,
 };
@@ -575,7 +575,7 @@ impl Controller {
     /// Counts `catch_up_timeout` from `now`. Call it before the first turn if that follows the creation by
     /// a long time, as after an XDP attach. The gateway would otherwise be ready with an empty directory.
     pub fn restart_catch_up_timeout(&mut self, now: Instant) {
-        (self.configuration).set_discovery_deadline(now + self.config.discovery_timeout);
+        (self.configuration.discovery).set_deadline(now + self.config.discovery_timeout);
         self.membership.restart_catch_up_timeout(now, &self.config);
     }
 
@@ -703,8 +703,8 @@ impl Controller {
     /// Continues from the bytes of an earlier process's [`Self::poll_config_to_save`]. Call it before the
     /// first turn. An error changes nothing.
     pub fn restore_config(&mut self, now: Instant, bytes: &[u8]) -> Result<(), SettingsError> {
-        self.configuration.store.restore_copy(bytes)?;
-        self.advance_config(now);
+        self.configuration.restore_copy(bytes)?;
+        self.publish_config(now);
         Ok(())
     }
 
@@ -715,7 +715,45 @@ impl Controller {
 
     /// Records that `bytes` of [`Self::poll_config_to_save`] are on the disk.
     pub fn record_saved_config(&mut self, bytes: &[u8]) {
-        self.configuration.store.record_saved_copy(bytes);
+        self.configuration.record_saved_copy(bytes);
+    }
+
+    /// Continues from the bytes of an earlier process's [`Self::poll_last_run_to_save`]. Call it before the first
+    /// turn and before [`Self::restore_config`]. An error changes nothing.
+    pub fn restore_last_run(&mut self, now: Instant, bytes: &[u8]) -> Result<(), SettingsError> {
+        let last_run = LastRun::decode_file(bytes, &self.policy.settings.keys.hash_secret)?;
+        (self.directory).advance_cluster_time(now, last_run.clocks.cluster_time_millis);
+        self.configuration.discovery.restore_last_run(last_run);
+        Ok(())
+    }
+
+    /// What to save for [`Self::restore_last_run`], if it has changed since the last call: the cluster time's lead
+    /// over the wall clock, and the result of [`Self::record_stop`].
+    pub fn poll_last_run_to_save(&mut self, now: Instant) -> Option<Vec<u8>> {
+        let clocks = self.read_clocks(now);
+        let last_run = self.configuration.discovery.poll_last_run_to_save(clocks)?;
+        Some(last_run.encode_file(&self.policy.settings.keys.hash_secret))
+    }
+
+    /// Records which peers outlive this process, and so can make changes that it misses. Call it at the end of a drain.
+    pub fn record_stop(&mut self, now: Instant) {
+        let peers = (self.membership.get_peers().iter_reports()).map(|report| report.gateway);
+        let members =
+            (peers.filter(|peer| peer.state != GatewayState::Draining)).map(|peer| FormerMember {
+                data_address: peer.data_address,
+                control_address: peer.control_address,
+                zone: self.evictor.exchange.get_zone(peer.control_address),
+            });
+        let clocks = self.read_clocks(now);
+        (self.configuration.discovery).record_stop(clocks, members.collect());
+    }
+
+    fn read_clocks(&self, now: Instant) -> ClockReading {
+        ClockReading {
+            wall_clock_millis: (now.as_micros()).wrapping_add(self.config.wall_clock_offset_micros)
+                / 1000,
+            cluster_time_millis: self.directory.read_cluster_time(now),
+        }
     }
 
     /// Takes the keys of `settings`, and the difference of its shared keys from those of the previous call
@@ -794,8 +832,14 @@ impl Controller {
         Ok(())
     }
 
-    /// Sends due requests, settles the file of the start, and publishes any change.
+    /// Advances the discovery, sends due requests, settles the file of the start, and publishes any change.
     fn advance_config(&mut self, now: Instant) {
+        let (view, evictions) = (borrow_view!(self, now), &self.directory.evictions);
+        if let Some(clocks) = self.configuration.advance_discovery(view, evictions) {
+            // No running gateway has the cluster time, and the endpoints that know it may be silent.
+            let millis = clocks.estimate_cluster_time(self.read_clocks(now).wall_clock_millis);
+            self.directory.advance_cluster_time(now, millis);
+        }
         let outboxes = (&mut self.outbox, &mut self.endpoint_outbox);
         let receivers = (self.configuration).send_requests(borrow_view!(self, now), outboxes);
         borrow_responder!(self, now).send_challenges(receivers);

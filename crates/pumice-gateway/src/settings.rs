@@ -199,6 +199,8 @@ pub enum SettingsError {
     InvalidConfigCopy(String),
     #[error("the saved evictions are damaged, or are of another cluster or a later release")]
     InvalidEvictionFile,
+    #[error("the record of the last run is damaged, or is of another cluster or a later release")]
+    InvalidLastRunFile,
     #[error(
         "{0} is the address of another gateway or a route's `via`, which a gateway with `[plain]` would no longer reach; use an address that no host has"
     )]
@@ -364,8 +366,8 @@ pub struct GatewayConfig {
     pub shedding_syn_count: u32,
     /// The longest that a starting gateway waits for its peers' directory and those endpoints.
     pub catch_up_timeout: Duration,
-    /// The longest that a starting gateway waits for an endpoint with a copy of the configuration, before it
-    /// registers those without one. Only a gateway that is known to be of a new cluster may omit that.
+    /// How long a starting gateway without an informed peer collects the endpoints' copies of the configuration, before
+    /// it opens flows and registers new processes. Only a gateway that is known to be of a new cluster may omit that.
     pub discovery_timeout: Duration,
     /// Whether other gateways are configured, so that a starting gateway waits to hear of one.
     pub expects_peers: bool,

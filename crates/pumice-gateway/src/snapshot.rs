@@ -52,8 +52,10 @@ pub(crate) struct Snapshot {
     /// The backends that may have just fallen silent here, and that a peer may still hear.
     pub late_backends: Arc<BTreeSet<(ServiceId, EndpointId)>>,
     /// Since then, `policy` has had the latest generation that the gateway knows of. It is [`Instant::MAX`]
-    /// while a later one is fetched.
+    /// during the discovery, and while a later one is fetched.
     pub config_current_since: Instant,
+    /// Whether the gateway has started and may lack the latest generation, so that it must open no flow.
+    pub is_discovering: bool,
     /// Whether the directory is complete enough for the release of a retired entry.
     pub knows_all_holders: bool,
     pub relay_groups: crate::controller::RelayGroups,

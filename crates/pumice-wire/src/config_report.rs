@@ -106,15 +106,44 @@ wire_struct! {
         pub is_provisional: bool,
         /// Whether the sender knows every endpoint that may hold flows, and all of them are in lease.
         pub hears_all_holders: bool,
+        /// The fields that are omitted while they have their defaults.
+        pub suffix: Suffix<SummarySuffix>,
+    }
+}
+
+wire_struct! {
+    /// The end of a [`ConfigSummary`].
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
+    pub struct SummarySuffix {
         /// The lowest ids of the retired entries that a silent endpoint may use.
-        pub awaited_ids: Suffix<ArrayVec<u64, MAX_AWAITED_IDS>>,
+        pub awaited_ids: ArrayVec<u64, MAX_AWAITED_IDS>,
+        /// Version 0.4.0 neither sends nor reads it.
+        pub copy_state: Suffix<CopyState>,
+    }
+}
+
+wire_struct! {
+    /// How far a gateway's copy can be relied on.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct CopyState {
+        /// Whether the sender has started, and a later generation may still reach it.
+        pub is_discovering: bool,
+        /// While it is discovering: the cluster time at which its former process stopped with peers still running, or 0.
+        pub stopped_at_millis: u64,
+        /// Whether the version in force is on the sender's disk.
+        pub is_saved: bool,
     }
 }
 
 impl ConfigSummary {
+    /// It is the default for a sender of version 0.4.0.
+    pub fn get_copy_state(&self) -> CopyState {
+        self.suffix.0.copy_state.0
+    }
+
     /// Whether the sender may know a silent endpoint with flows on the retired entry `id`.
     pub fn is_awaited(&self, id: u64) -> bool {
-        let Suffix(ids) = &self.awaited_ids;
+        let ids = &self.suffix.0.awaited_ids;
         (ids.binary_search(&id).err()).is_none_or(|index| index == MAX_AWAITED_IDS)
     }
 }
@@ -137,6 +166,7 @@ wire_struct! {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::codec::{Field, encode};
 
     #[test]
     fn report_says_nothing_of_ids_outside_its_range() {
@@ -154,5 +184,22 @@ mod tests {
         assert_eq!(report.find_flow_count(25), Some(0));
         report.first_id = 2;
         assert_eq!(report.find_flow_count(1), None);
+    }
+
+    #[test]
+    fn copy_state_follows_the_list_that_version_0_4_0_reads() {
+        let suffix = Suffix(SummarySuffix {
+            awaited_ids: ArrayVec::new(),
+            copy_state: Suffix(CopyState {
+                is_discovering: true,
+                stopped_at_millis: 0x0102,
+                is_saved: false,
+            }),
+        });
+        let bytes = encode(&suffix);
+        assert_eq!(bytes, [0, 1, 0, 0, 0, 0, 0, 0, 1, 2, 0]);
+        let former_field = Suffix::<ArrayVec<u64, MAX_AWAITED_IDS>>::read(&mut &bytes[..]);
+        assert_eq!(former_field, Ok(Suffix::default()));
+        assert_eq!(Field::read(&mut &bytes[..]), Ok(suffix));
     }
 }

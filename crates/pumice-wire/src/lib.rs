@@ -72,8 +72,8 @@ pub use config_copy::{
     iter_config_pages,
 };
 pub use config_report::{
-    ConfigReport, ConfigSummary, ConfigVersion, MAX_AWAITED_IDS, MAX_RETIRED_COUNTS, PageHeader,
-    RetiredCount,
+    ConfigReport, ConfigSummary, ConfigVersion, CopyState, MAX_AWAITED_IDS, MAX_RETIRED_COUNTS,
+    PageHeader, RetiredCount, SummarySuffix,
 };
 pub use connection_id::{
     ConnectionId, ConnectionOffer, find_dtls_id, find_quic_id, is_handshake_datagram,

@@ -550,13 +550,16 @@ impl Registration {
     /// A heartbeat without a sequence number, a nonce, flows, offers and key usages.
     pub fn build_heartbeat(&self, now: Instant) -> Heartbeat {
         let (epoch, uptime_millis) = (self.epoch.get_millis(), self.get_uptime_millis(now));
+        let is_leased = self.leases.values().any(|lease| lease.is_valid(now));
+        // A starting gateway must tell this process from a new one, even if it has had only one lease.
+        let is_settled = self.is_settled || self.first_accepted_at.is_some() && !is_leased;
         Heartbeat {
             cluster_time_millis: self.get_cluster_time_millis(now).max(1),
             takeover_count: self.takeover_count,
             precedence: Precedence {
-                settled_epoch: self.is_settled.then_some(epoch),
+                settled_epoch: is_settled.then_some(epoch),
                 moved_at_millis: self.moved_at_millis,
-                is_leased: self.leases.values().any(|lease| lease.is_valid(now)),
+                is_leased,
             },
             is_goodbye: self.is_leaving,
             zone: self.zone,

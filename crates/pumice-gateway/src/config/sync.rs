@@ -1,6 +1,7 @@
 //! Tracks the versions that peers and endpoints report, and fetches those that this gateway lacks.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
 use std::net::SocketAddr;
 
 use pumice_wire::{
@@ -11,7 +12,7 @@ use super::{ConfigStore, CopyError};
 use crate::SettingsError;
 use crate::keys::KeyedHasher;
 
-/// The downloads from peers, and as many from endpoints. With several, one slow sender delays nothing.
+/// The downloads from each kind of [`Source`]. With several, one slow sender delays nothing.
 const MAX_DOWNLOAD_COUNT: usize = 3;
 const MAX_JOINED_COUNT: usize = 64;
 /// Bounds the summaries of gateways that are not members.
@@ -24,6 +25,9 @@ pub(crate) enum Source {
     Peer(SocketAddr),
     /// The endpoint that has proved this address.
     Endpoint(SocketAddr, Signer),
+    /// Likewise, with a credential that this gateway's generation revokes. A later one may have lifted that. Its
+    /// fetch delays nothing else, and the first unusable copy is its last.
+    RevokedEndpoint(SocketAddr, Signer),
 }
 
 /// [`EndpointId::OUTSIDE`] and a peer's control address, or an endpoint's identifier.
@@ -33,8 +37,14 @@ impl Source {
     fn get_key(&self) -> SourceKey {
         match self {
             Self::Peer(address) => (EndpointId::OUTSIDE, Some(*address)),
-            Self::Endpoint(_, signer) => (signer.endpoint_id, None),
+            Self::Endpoint(_, signer) | Self::RevokedEndpoint(_, signer) => {
+                (signer.endpoint_id, None)
+            }
         }
+    }
+
+    fn is_revoked(&self) -> bool {
+        matches!(self, Self::RevokedEndpoint(..))
     }
 }
 
@@ -67,7 +77,7 @@ impl ConfigSync {
     }
 
     pub fn is_fetching(&self) -> bool {
-        !self.fetches.is_empty()
+        self.fetches.values().any(|own| !own.source.is_revoked())
     }
 
     pub fn get_deadline(&self) -> Instant {
@@ -92,6 +102,15 @@ impl ConfigSync {
         self.summaries.insert(summary.sender, summary);
     }
 
+    /// Whether `store` includes the version of a peer whose discovery has ended.
+    pub fn has_informed_peer(&self, store: &ConfigStore) -> bool {
+        self.summaries.values().any(|summary| {
+            !summary.is_provisional
+                && !summary.get_copy_state().is_discovering
+                && self.is_included(summary.version, store)
+        })
+    }
+
     fn is_included(&self, version: ConfigVersion, store: &ConfigStore) -> bool {
         store.includes(version) || self.joined_versions.contains(&version)
     }
@@ -106,18 +125,18 @@ impl ConfigSync {
     ) -> bool {
         let key = source.get_key();
         if self.is_included(version, store) {
-            self.rejections.remove(&key);
+            if !source.is_revoked() {
+                self.rejections.remove(&key);
+            }
             return true;
         }
-        if (self.rejections.get(&key)).is_some_and(|&(rejected, _)| rejected == version) {
-            return true;
-        }
-        let keys = self.fetches.keys();
-        if keys
-            .filter(|other| other.0.is_inside() == key.0.is_inside())
-            .count()
-            < MAX_DOWNLOAD_COUNT
+        if (self.rejections.get(&key))
+            .is_some_and(|&(rejected, _)| rejected == version || source.is_revoked())
         {
+            return true;
+        }
+        let is_same_kind = |other: &&Fetch| discriminant(&other.source) == discriminant(&source);
+        if self.fetches.values().filter(is_same_kind).count() < MAX_DOWNLOAD_COUNT {
             let input = (now.as_micros(), key);
             self.fetches.entry(key).or_insert_with(|| Fetch {
                 source,

@@ -1,6 +1,8 @@
 //! Connects the [`ConfigStore`] to operators, peers and endpoints.
 
+mod discovery;
 mod holder_coverage;
+mod last_run;
 #[cfg(test)]
 mod tests;
 
@@ -10,15 +12,18 @@ use std::time::Duration;
 
 use pumice_wire::codec::{Field, Suffix, encode};
 use pumice_wire::{
-    CONFIG_PAGE_LENGTH, ConfigSummary, ConfigVersion, EndpointId, Frame, GatewayState, Heartbeat,
-    Instant, Outbox, Signer, iter_config_pages,
+    CONFIG_PAGE_LENGTH, ConfigSummary, ConfigVersion, CopyState, EndpointId, Frame, GatewayState,
+    Heartbeat, Instant, Outbox, Signer, SummarySuffix, iter_config_pages,
 };
 
+use self::discovery::{Discovery, PeerEvidence};
 use self::holder_coverage::{HolderCoverage, Observations};
+pub(super) use self::last_run::{ClockReading, FormerMember, LastRun};
 use super::LEASE_PERIOD_COUNT;
 use super::context::{ClusterView, Context, send_to_peer};
-use super::endpoint_directory::{Entry, Receiver};
+use super::endpoint_directory::{Entry, Receiver, is_survivor};
 use super::endpoint_outbox::EndpointOutbox;
+use super::eviction::EvictionLog;
 use crate::config::{
     Completeness, ConfigStore, ConfigSync, Evidence, Holder, Source, Underlay, UpdateContext,
 };
@@ -44,14 +49,17 @@ pub(super) struct ConfigCoordinator {
     pub copy_refusal: Option<SettingsError>,
     /// See [`Snapshot::config_current_since`](crate::snapshot::Snapshot::config_current_since).
     pub current_since: Instant,
+    pub discovery: Discovery,
+    /// The version of the configuration on the disk.
+    saved_version: ConfigVersion,
     sync: ConfigSync,
     coverage: HolderCoverage,
     /// The version that the peers were last told, and whether it was provisional.
     announced: (ConfigVersion, bool),
     /// The endpoints whose heartbeats a fetch has left unanswered. They are challenged when it ends.
-    deferred_senders: BTreeMap<SocketAddr, Receiver>,
-    /// Present until an endpoint has shown its copy, one has been fetched, or `discovery_timeout` has passed.
-    discovery_deadline: Option<Instant>,
+    deferred_survivors: BTreeMap<SocketAddr, Receiver>,
+    /// Likewise for the discovery.
+    deferred_newcomers: BTreeMap<SocketAddr, Receiver>,
     is_snapshot_stale: bool,
 }
 
@@ -65,15 +73,17 @@ impl ConfigCoordinator {
             current_since: Instant::ZERO,
             sync: ConfigSync::new(token_hasher),
             coverage: HolderCoverage::new(context.now),
-            deferred_senders: BTreeMap::new(),
-            discovery_deadline: Some(context.now + context.config.discovery_timeout),
+            deferred_survivors: BTreeMap::new(),
+            deferred_newcomers: BTreeMap::new(),
+            discovery: Discovery::new(context.now, context.config.discovery_timeout),
+            saved_version: ConfigVersion::default(),
             is_snapshot_stale: false,
         }
     }
 
-    /// When [`Self::send_requests`] next has work.
+    /// When [`Self::advance_discovery`] or [`Self::send_requests`] next has work.
     pub fn get_deadline(&self) -> Instant {
-        self.sync.get_deadline()
+        self.sync.get_deadline().min(self.discovery.get_deadline())
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -90,9 +100,50 @@ impl ConfigCoordinator {
         std::mem::take(&mut self.is_snapshot_stale)
     }
 
-    /// Moves the end of the wait for an endpoint's copy, unless that has passed.
-    pub fn set_discovery_deadline(&mut self, deadline: Instant) {
-        self.discovery_deadline = self.discovery_deadline.and(Some(deadline));
+    /// Continues from what an earlier process has saved. An error changes nothing.
+    pub fn restore_copy(&mut self, bytes: &[u8]) -> Result<(), SettingsError> {
+        self.store.restore_copy(bytes)?;
+        self.saved_version = self.store.get_version();
+        self.discovery.record_restored_config();
+        Ok(())
+    }
+
+    pub fn record_saved_copy(&mut self, mut bytes: &[u8]) {
+        self.store.record_saved_copy(bytes);
+        self.saved_version = Field::read(&mut bytes).unwrap_or_default();
+    }
+
+    /// Whether the version in force is on the disk of this gateway or of a member.
+    pub fn is_saved_in_cluster(&self, view: &ClusterView<'_>) -> bool {
+        let version = self.store.get_version();
+        self.saved_version == version
+            || (iter_summaries(&self.sync, view).filter_map(|(_, summary)| summary))
+                .any(|summary| summary.version == version && summary.get_copy_state().is_saved)
+    }
+
+    /// See [`Discovery::advance`].
+    pub fn advance_discovery(
+        &mut self,
+        view: &ClusterView<'_>,
+        evictions: &EvictionLog,
+    ) -> Option<ClockReading> {
+        if !self.discovery.is_active() {
+            return None;
+        }
+        let stop_times = view.membership.get_peers().iter_reports().map(|report| {
+            let summary = self.sync.find_summary(report.gateway.control_address);
+            let millis = summary.map_or(0, |own| own.get_copy_state().stopped_at_millis);
+            (report.gateway.data_address, millis)
+        });
+        let evidence = PeerEvidence {
+            is_fetching: self.sync.is_fetching(),
+            has_informed_peer: self.sync.has_informed_peer(&self.store),
+            stop_times: stop_times.collect(),
+            evictions,
+        };
+        let clocks = self.discovery.advance(view.context.now, &evidence);
+        self.is_snapshot_stale |= !self.discovery.is_active();
+        clocks
     }
 
     /// Call it when the keys change, since they may now verify more copies.
@@ -138,7 +189,7 @@ impl ConfigCoordinator {
     fn is_catching_up(&self, view: &ClusterView<'_>) -> bool {
         self.sync.is_fetching()
             || view.membership.get_catch_up().is_waiting()
-            || self.store.is_provisional() && self.discovery_deadline.is_some()
+            || self.discovery.is_active()
     }
 
     fn build_update_context(&self, view: &ClusterView<'_>) -> UpdateContext {
@@ -165,7 +216,7 @@ impl ConfigCoordinator {
         let (context, was_provisional) =
             (self.build_update_context(view), self.store.is_provisional());
         let result = change(&mut self.store, &context);
-        self.coverage.is_first_gateway |= was_provisional && !self.store.is_provisional();
+        self.coverage.has_made_first_generation |= was_provisional && !self.store.is_provisional();
         result
     }
 
@@ -194,17 +245,25 @@ impl ConfigCoordinator {
                     address,
                     &create_request(config.control_address),
                 ),
-                Source::Endpoint(address, signer) => endpoints.push_frames(
-                    view,
-                    (address, signer),
-                    [create_request(config.data_address)],
-                ),
+                Source::Endpoint(address, signer) | Source::RevokedEndpoint(address, signer) => {
+                    endpoints.push_frames(
+                        view,
+                        (address, signer),
+                        [create_request(config.data_address)],
+                    )
+                }
             }
         }
-        self.discovery_deadline.take_if(|deadline| *deadline <= now);
-        match self.sync.is_fetching() || self.discovery_deadline.is_some() {
+        let is_discovering = self.discovery.is_active();
+        match self.sync.is_fetching() {
             true => Vec::new(),
-            false => Vec::from_iter(std::mem::take(&mut self.deferred_senders).into_values()),
+            false => {
+                let mut senders = std::mem::take(&mut self.deferred_survivors);
+                if !is_discovering {
+                    senders.append(&mut self.deferred_newcomers);
+                }
+                Vec::from_iter(senders.into_values())
+            }
         }
     }
 
@@ -244,9 +303,9 @@ impl ConfigCoordinator {
                 }
             }
         }
-        let is_fetching = self.sync.is_fetching();
-        if is_fetching != (self.current_since == Instant::MAX) {
-            self.current_since = if is_fetching { Instant::MAX } else { now };
+        let may_be_stale = self.sync.is_fetching() || self.discovery.is_active();
+        if may_be_stale != (self.current_since == Instant::MAX) {
+            self.current_since = if may_be_stale { Instant::MAX } else { now };
             self.is_snapshot_stale = true;
         }
     }
@@ -266,6 +325,9 @@ impl ConfigCoordinator {
         let holder_timeout = config.holder_timeout.unwrap_or(DEFAULT_HOLDER_TIMEOUT);
         let iter_peer_summaries =
             || iter_summaries(&self.sync, view).filter_map(|(_, summary)| summary);
+        // Only version 0.3 sends its status without a summary.
+        self.coverage.has_predecessor |= (peers.iter_reports())
+            .any(|report| (self.sync.find_summary(report.gateway.control_address)).is_none());
         let observations = Observations {
             hears_cluster: view.membership.get_info().state != GatewayState::Starting
                 && now >= visibility.first_lease_end
@@ -298,7 +360,14 @@ impl ConfigCoordinator {
             version: self.store.get_version(),
             is_provisional: self.store.is_provisional(),
             hears_all_holders: self.coverage.has_every_holder && context.leases.lapsed_count == 0,
-            awaited_ids: Suffix(self.store.get_awaited_ids().clone()),
+            suffix: Suffix(SummarySuffix {
+                awaited_ids: self.store.get_awaited_ids().clone(),
+                copy_state: Suffix(CopyState {
+                    is_discovering: self.discovery.is_active(),
+                    stopped_at_millis: self.discovery.get_stop_time_millis(),
+                    is_saved: self.saved_version == self.store.get_version(),
+                }),
+            }),
         });
         send_to_peer(
             outbox,
@@ -316,23 +385,44 @@ impl ConfigCoordinator {
         heartbeat: &Heartbeat,
         sender: Receiver,
     ) -> bool {
-        let now = view.context.now;
-        let version = (heartbeat.config.as_ref()).map_or_else(Default::default, |own| own.version);
+        let (now, version) = (view.context.now, get_copy_version(heartbeat));
         let has_copy = version != ConfigVersion::default();
-        if has_copy && (view.registry.entries.get(&heartbeat.claims.endpoint_id)).is_none() {
-            (self.coverage).record_copy_holder(now, Duration::from_millis(heartbeat.uptime_millis));
+        let is_registered = (view.registry.entries.get(&heartbeat.claims.endpoint_id)).is_some();
+        let (is_survivor, is_discovering) = (is_survivor(heartbeat), self.discovery.is_active());
+        // After the discovery, a lease alone may be that of a peer which has started with this gateway.
+        let is_settled = has_copy || heartbeat.precedence.settled_epoch.is_some();
+        if !is_registered && (is_settled || is_survivor && is_discovering) {
+            (self.coverage).record_survivor(now, Duration::from_millis(heartbeat.uptime_millis));
         }
         let source = Source::Endpoint(sender.address, sender.signer);
-        let is_known = match has_copy {
-            true => self.sync.check_version(now, source, version, &self.store),
-            // It shows nothing of the cluster. Only one of an earlier release has flows, which must not wait.
-            false => self.discovery_deadline.is_none() || heartbeat.flow_count > 0,
+        let deferred_senders = if !self.sync.check_version(now, source, version, &self.store) {
+            &mut self.deferred_survivors
+        } else if is_discovering && !is_survivor {
+            // It may be revoked, and the cluster time that would fix its epoch may be behind.
+            &mut self.deferred_newcomers
+        } else {
+            if has_copy && !is_registered && version == self.store.get_version() {
+                self.discovery.record_current_holder();
+            }
+            return true;
         };
-        self.discovery_deadline.take_if(|_| has_copy && is_known);
-        if !is_known && self.deferred_senders.len() < view.context.config.max_endpoint_count {
-            self.deferred_senders.insert(sender.address, sender);
+        if deferred_senders.len() < view.context.config.max_endpoint_count {
+            deferred_senders.insert(sender.address, sender);
         }
-        is_known
+        false
+    }
+
+    /// Whether the sender of `heartbeat`, which this gateway's generation revokes, may be told so. That ends its
+    /// process, so no later generation may be in sight.
+    pub fn check_revocation(
+        &mut self,
+        now: Instant,
+        heartbeat: &Heartbeat,
+        sender: Receiver,
+    ) -> bool {
+        let source = Source::RevokedEndpoint(sender.address, sender.signer);
+        (self.sync).check_version(now, source, get_copy_version(heartbeat), &self.store)
+            && !self.discovery.is_active()
     }
 
     /// Offers the copy to a registered endpoint whose own is earlier, or has the previous secret's signature.
@@ -388,8 +478,6 @@ impl ConfigCoordinator {
                     self.copy_refusal = Some(error);
                     return Err(DropReason::InvalidBackup);
                 }
-                let has_copy = !self.store.is_provisional() && !self.sync.is_fetching();
-                self.discovery_deadline.take_if(|_| has_copy);
                 return Ok(true);
             }
             Frame::ConfigRequest {
@@ -415,6 +503,11 @@ impl ConfigCoordinator {
         }
         Ok(false)
     }
+}
+
+/// It is the default if the sender has no copy.
+fn get_copy_version(heartbeat: &Heartbeat) -> ConfigVersion {
+    (heartbeat.config.as_ref()).map_or_else(Default::default, |own| own.version)
 }
 
 /// The members' data addresses, each with its latest summary.

@@ -29,7 +29,7 @@ pub(super) use self::acks::{Receiver, push_ack};
 use self::cluster_clock::ClusterClock;
 pub use self::events::{DirectoryEvent, DirectoryEventKind};
 use self::heartbeat::{AdmissionEffects, HeartbeatRules, compute_missing_epoch};
-pub(super) use self::heartbeat::{HeartbeatSender, LeaseTerms, Verification};
+pub(super) use self::heartbeat::{HeartbeatSender, LeaseTerms, Verification, is_survivor};
 use self::leases::LeaseCheck;
 pub use self::leases::compute_min_lease;
 pub(super) use self::pages::{FIRST_ID, record_revoked_host, send_directory_pages};
@@ -113,7 +113,7 @@ impl EndpointDirectory {
         )
     }
 
-    /// Handles a revoked credential or a goodbye, and otherwise checks the nonce.
+    /// Handles a goodbye, and otherwise checks the nonce and the revocations.
     pub fn verify_heartbeat(
         &mut self,
         context: &Context<'_>,
@@ -121,6 +121,16 @@ impl EndpointDirectory {
         sender: &HeartbeatSender<'_>,
     ) -> Verification {
         self.create_rules(context, counters).verify(sender)
+    }
+
+    /// See [`HeartbeatRules::record_revocation`].
+    pub fn record_revocation(
+        &mut self,
+        context: &Context<'_>,
+        counters: &mut Counters,
+        sender: &HeartbeatSender<'_>,
+    ) {
+        (self.create_rules(context, counters)).record_revocation(sender);
     }
 
     /// See [`HeartbeatSender::load_service_table`].

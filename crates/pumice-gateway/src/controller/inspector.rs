@@ -114,6 +114,17 @@ impl<'a> Inspector<'a> {
         self.0.configuration.get_status(borrow_view!(self.0, now))
     }
 
+    /// Whether the version in force is on the disk of this gateway or of a peer.
+    pub fn is_config_saved(self, now: Instant) -> bool {
+        (self.0.configuration).is_saved_in_cluster(borrow_view!(self.0, now))
+    }
+
+    /// The data addresses of the gateways that may have changed the configuration since this one stopped. It opens no
+    /// flow until they are heard or evicted, or an endpoint shows a current copy.
+    pub fn get_awaited_gateways(self) -> &'a [SocketAddr] {
+        self.0.configuration.discovery.get_awaited_addresses()
+    }
+
     /// Why the file that the gateway has started with is not applied.
     pub fn get_start_refusal(self) -> Option<SettingsError> {
         self.0.configuration.store.get_start_refusal().cloned()

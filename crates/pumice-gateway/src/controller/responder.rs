@@ -55,6 +55,13 @@ impl Responder<'_> {
                 self.membership.record_round_trip(now, issued_at);
                 Verdict::Challenge
             }
+            Verification::Revoked => {
+                if !(self.configuration).check_revocation(now, heartbeat, sender.get_receiver()) {
+                    return Ok(());
+                }
+                (self.directory).record_revocation(context, self.counters, &sender);
+                Verdict::Revoked
+            }
             Verification::Valid(terms) => {
                 self.membership.record_round_trip(now, terms.issued_at);
                 return self.admit_heartbeat(heartbeat, sender, terms);

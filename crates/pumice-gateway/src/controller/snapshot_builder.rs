@@ -42,6 +42,7 @@ pub(super) fn build_snapshot(
         has_partial_directory: visibility.has_partial_directory,
         late_backends: Arc::clone(&visibility.late_backends),
         config_current_since: configuration.current_since,
+        is_discovering: configuration.discovery.is_active(),
         knows_all_holders: configuration.knows_all_holders(),
         relay_groups: Arc::clone(&relay_hints.groups),
         redirect_targets: Arc::clone(&relay_hints.redirect_targets),

@@ -156,7 +156,7 @@ impl<'a> Turn<'a> {
         tuple: Tuple,
         claimed_id: EndpointId,
     ) -> Result<(), Failure> {
-        if self.state.flow_events.mode == FlowLogMode::Blocked {
+        if self.snapshot.is_discovering || self.state.flow_events.mode == FlowLogMode::Blocked {
             return Err(Failure::Unreachable);
         }
         let mut is_permitted = claimed_id == endpoint.map_or(EndpointId::OUTSIDE, Endpoint::get_id);

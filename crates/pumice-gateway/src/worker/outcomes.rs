@@ -51,7 +51,10 @@ impl<'a> Turn<'a> {
         let Purpose::Forward(key) = recovery.purpose else {
             return self.wait_for_holder(id, &recovery, holder);
         };
-        if self.snapshot.policy.is_revoked(key.peer_id) {
+        // A later generation may have lifted the revocation.
+        if self.snapshot.policy.is_revoked(key.peer_id)
+            && self.snapshot.config_current_since <= self.now
+        {
             return self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted);
         }
         let cached = self.touch_session(&key, Usage::Open);

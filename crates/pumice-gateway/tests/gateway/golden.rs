@@ -205,7 +205,7 @@ fn every_frame_type_has_its_bytes() {
         version,
         is_provisional: false,
         hears_all_holders: true,
-        awaited_ids: Default::default(),
+        suffix: Default::default(),
     });
     let flow = pumice_wire::FlowKey {
         protocol: pumice_wire::Protocol::Udp,

@@ -35,10 +35,8 @@ impl Run<'_> {
             addresses.data.ip(),
             offset_millis,
         );
-        // The load starts at once, so the gateways of time zero skip the wait for an endpoint with a copy.
-        // So do later ones while no endpoint has a copy, since that wait is a known issue.
-        let has_discovery_wait =
-            self.has_config_copy() || self.waits_without_copy && self.cluster.now() > 0;
+        // The load starts at once, so the gateways of time zero stand for those of a new cluster after their discovery.
+        let has_discovery_wait = self.cluster.now() > 0;
         let config = GatewayConfig {
             wall_clock_offset_micros: wall_clock_micros.wrapping_sub(clock.as_micros()),
             zone: self.get_zone(Target::new(Role::Gateway, index)),
@@ -90,14 +88,6 @@ impl Run<'_> {
         }
         self.set_superseded_addresses(id);
         id
-    }
-
-    /// Whether any running inside endpoint has a copy of the cluster configuration.
-    fn has_config_copy(&self) -> bool {
-        (self.list_hosts().into_iter().map(|(id, _)| id))
-            .chain(self.iter_superseded_hosts().map(|(_, id)| id))
-            .filter_map(|id| self.cluster.get_endpoint(id))
-            .any(|own| own.host.get_stack().get_agent().get_config_copy().is_some())
     }
 
     /// A table that the seed has shrunk to a few entries is an injected loss: the 2 s bounds cannot

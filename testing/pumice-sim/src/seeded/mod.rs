@@ -72,15 +72,6 @@ pub fn trace_seed(seed: u64) -> SeedResult {
     execute_seed(seed, true)
 }
 
-/// Runs `seed`, which has no plain peers. Every gateway that starts after time zero has its `discovery_timeout`.
-pub fn run_seed_with_discovery_wait(seed: u64) -> SeedResult {
-    let script = Script::generate(seed);
-    let (plan, tally) = (create_plan(&script), MemoryTally::default());
-    let mut run = Run::new(&script, &plan, &tally, false);
-    run.waits_without_copy = true;
-    run.run_to_end()
-}
-
 fn execute_seed(seed: u64, is_tracing: bool) -> SeedResult {
     let result = catch_unwind(|| {
         if seed >= FIRST_PLAIN_SEED {

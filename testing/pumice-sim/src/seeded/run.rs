@@ -103,8 +103,6 @@ pub struct Run<'a> {
     pub epoch_log: EpochLog,
     /// Present if the script has updates of the configuration.
     pub operator: Option<Operator>,
-    /// Whether a restarted gateway has its `discovery_timeout` even if no endpoint has a configuration copy.
-    pub waits_without_copy: bool,
     task_queue: BTreeMap<(Micros, u64), Task>,
     task_count: u64,
 }
@@ -216,7 +214,6 @@ impl<'a> Run<'a> {
             backlog_arrivals: BTreeMap::new(),
             late_acceptors: HashMap::new(),
             epoch_log: EpochLog::default(),
-            waits_without_copy: false,
             task_queue: BTreeMap::new(),
             task_count: 0,
         };

@@ -2,7 +2,9 @@
 
 mod changed_files;
 mod conflicts;
+mod discovery;
 mod egress_edits;
+mod last_runs;
 mod releases;
 mod removals;
 mod restarts;

@@ -142,24 +142,6 @@ fn regression_seeds_keep_every_promise() {
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
 }
 
-/// Runs a `seed` in which every gateway is replaced before any endpoint has a copy of the configuration.
-fn assert_prompt_reset_with_discovery_wait(seed: u64) {
-    let failures = pumice_sim::run_seed_with_discovery_wait(seed).failures;
-    assert!(failures.is_empty(), "{}", failures.join("; "));
-}
-
-#[test]
-#[should_panic(expected = "(device:0, session 0xceb622565153bad1) was reset")]
-fn known_issue_inbound_flow_is_reset_promptly_before_the_first_config_copy() {
-    assert_prompt_reset_with_discovery_wait(4000890200205);
-}
-
-#[test]
-#[should_panic(expected = "(client:0, session 0x668ae807f3f97cd7) was reset")]
-fn known_issue_internal_flow_is_reset_promptly_before_the_first_config_copy() {
-    assert_prompt_reset_with_discovery_wait(2000890301988);
-}
-
 #[test]
 fn a_seed_sends_the_same_bytes_at_the_same_times() {
     for seed in 0..200 {
@@ -273,8 +255,7 @@ fn known_issue_unreachable_ends_the_wait_after_queued() {
 }
 
 #[test]
-#[should_panic(expected = "after its deadline")]
-fn known_issue_gateway_with_an_unset_clock_resets_a_flow_promptly_before_the_first_config_copy() {
+fn gateway_with_an_unset_clock_resets_a_flow_promptly_before_the_first_config_copy() {
     assert_seeds_pass(&[
         563_199_694,
         1_564_085_982,
@@ -302,15 +283,8 @@ fn known_issue_late_config_copy_keeps_the_flows_of_a_rule_that_it_has_released()
 }
 
 #[test]
-#[should_panic(expected = "reached the former address")]
-fn known_issue_checker_allows_a_restarted_gateway_the_lease_of_a_superseded_process() {
-    assert_seeds_pass(&[563_090_254]);
-}
-
-#[test]
-#[should_panic(expected = "completed an exchange after its peer was gone")]
-fn known_issue_checker_allows_an_exchange_with_a_resumed_process() {
-    assert_seeds_pass(&[1_564_090_896]);
+fn restarted_gateway_gives_no_flow_to_a_superseded_process_that_it_hears_first() {
+    assert_seeds_pass(&[563_090_254, 1_564_090_896, 650_000_354]);
 }
 
 #[test]
@@ -334,10 +308,10 @@ fn assert_older_process_wins(seed: u64) {
     assert_eq!(directories.len(), 1, "seed {seed}: {failures:#?}");
 }
 
-/// Only the predecessor has the cluster time, and the gateway accepts the successor before it hears that one.
+/// Only the predecessor has the cluster time, and a restarted gateway hears the successor first.
 #[test]
-fn older_process_wins_if_the_first_survivor_has_missed_a_jump_of_the_cluster_time() {
-    assert_older_process_wins(620_033_508);
+fn successor_wins_although_the_first_survivor_has_missed_a_jump_of_the_cluster_time() {
+    assert_seeds_pass(&[620_033_508, 650_054_149, 4_670_003_220, 2_000_566_093_727]);
 }
 
 /// The processes start 22 ms apart, and the round trip takes 24 ms.
@@ -351,54 +325,6 @@ fn older_process_can_win_after_a_jump_if_both_start_within_a_round_trip() {
 #[test]
 fn eviction_of_a_young_endpoint_spares_a_replacement_whose_clock_is_behind() {
     assert_seeds_pass(&[4_000_891_201_470]);
-}
-
-/// The only gateway restarts, and a backend that has missed the jump ends its wait for the cluster time.
-#[test]
-fn older_client_wins_if_the_first_survivor_has_missed_a_jump_of_the_cluster_time() {
-    assert_older_process_wins(650_054_149);
-}
-
-/// As above. The simulator closes no flow of the older process, so a device keeps one with it.
-#[test]
-fn older_backend_wins_with_its_flow_if_the_first_survivor_has_missed_a_jump() {
-    let failures = run_seed(4_670_003_220).failures;
-    let expected_prefixes = [
-        "leak: device:0 still holds 1 flows",
-        "leak: gateway:0 still has WorkerGauges { cached_flow_count: 1,",
-        "divergence: gateway:0 is Ready and serves [(EndpointId(1), 10.1.0.0:7001, true)]",
-        "divergence: a superseded backend:0 is Ready",
-    ];
-    assert_eq!(failures.len(), expected_prefixes.len(), "{failures:#?}");
-    for (failure, prefix) in failures.iter().zip(expected_prefixes) {
-        assert!(failure.starts_with(prefix), "{failure}");
-    }
-}
-
-/// The restarted gateway learns the time from a process that has missed the jump. The fence resets the newest one's flows.
-#[test]
-fn older_process_fences_a_successor_with_flows_if_the_first_survivor_has_missed_a_jump() {
-    let failures = run_seed(2_000_566_093_727).failures;
-    let is_fence_effect = |failure: &String| {
-        failure.starts_with("divergence:") || failure.ends_with("was reset without cause")
-    };
-    assert!(failures.iter().all(is_fence_effect), "{failures:#?}");
-    assert_eq!(
-        failures.last().map(String::as_str),
-        Some("divergence: a superseded backend:0 is Ready")
-    );
-}
-
-/// A restarted gateway hears an old process first, gives it a flow, and then fences it. The checker
-/// holds that process's own request to P4, although no gateway may forward it.
-#[test]
-fn only_the_request_of_a_fenced_process_waits_after_a_gateway_restart() {
-    let failures = run_seed(650_000_354).failures;
-    let [failure] = &failures[..] else {
-        panic!("{failures:#?}");
-    };
-    let expected = "the acceptor (backend:0, session 0xb4734c431e605759) waited";
-    assert!(failure.contains(expected), "{failure}");
 }
 
 #[test]

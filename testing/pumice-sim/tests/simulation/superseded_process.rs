@@ -781,10 +781,9 @@ fn gateway_with_an_unset_clock_waits_for_the_time_of_a_survivor() {
     assert!(is_reset(&cluster.get_flow(opener).error));
 }
 
-/// The successor's `flow_count` includes its pending connect, so the gateway takes it for a survivor.
+/// The successor's `flow_count` includes its pending connect, which must not make it a survivor.
 #[test]
-#[should_panic(expected = "the lost flow has no reset")]
-fn known_issue_pending_connect_does_not_end_the_wait_of_a_gateway_with_an_unset_clock() {
+fn pending_connect_does_not_end_the_wait_of_a_gateway_with_an_unset_clock() {
     let (cluster, opener) = restart_before_survivor_is_heard(UNSET_LAG_MILLIS, DAY_MILLIS, true);
     let error = cluster.get_flow(opener).error;
     assert!(is_reset(&error), "the lost flow has no reset: {error:?}");

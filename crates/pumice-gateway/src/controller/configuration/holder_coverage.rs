@@ -23,8 +23,10 @@ pub(super) struct HolderCoverage {
     pub completeness: Completeness,
     /// Whether the directory has every endpoint that may hold flows, if only as a lapsed one.
     pub has_every_holder: bool,
-    /// Whether this process has made generation 1, and no older endpoint has arrived with a copy.
-    pub is_first_gateway: bool,
+    /// Whether this process has made generation 1.
+    pub has_made_first_generation: bool,
+    /// Whether it has seen that other gateways ran before it. They may have known hosts that are silent now.
+    pub has_predecessor: bool,
     started_at: Instant,
     lost_peer_count: usize,
     /// When `lost_peer_count` last rose, and when it last was not 0.
@@ -36,16 +38,17 @@ impl HolderCoverage {
         Self {
             completeness: Completeness::Partial,
             has_every_holder: false,
-            is_first_gateway: false,
+            has_made_first_generation: false,
+            has_predecessor: false,
             started_at: now,
             lost_peer_count: 0,
             loss_times: None,
         }
     }
 
-    /// Records an unregistered endpoint that has a copy. If it is the older, an earlier gateway has made that.
-    pub fn record_copy_holder(&mut self, now: Instant, uptime: Duration) {
-        self.is_first_gateway &= uptime < now - self.started_at;
+    /// Records an unregistered endpoint that some gateway has accepted. If it is the older, that was an earlier gateway.
+    pub fn record_survivor(&mut self, now: Instant, uptime: Duration) {
+        self.has_predecessor |= uptime >= now - self.started_at;
     }
 
     /// Returns whether `completeness` has changed.
@@ -63,7 +66,8 @@ impl HolderCoverage {
         } = observations;
         // A directory lacks the endpoints that have been silent since before the gateway's start.
         let has_listened = now - self.started_at >= holder_timeout;
-        let is_presumed = self.is_first_gateway || observations.has_informed_peer;
+        let is_first_gateway = self.has_made_first_generation && !self.has_predecessor;
+        let is_presumed = is_first_gateway || observations.has_informed_peer;
         // No timeout shows that an unknown host is dead. Only a reset order declares that.
         self.has_every_holder |=
             hears_cluster && (is_presumed || has_listened && reset_ordered_at.is_some());
@@ -122,7 +126,7 @@ mod tests {
 
     fn create_first_gateway() -> HolderCoverage {
         HolderCoverage {
-            is_first_gateway: true,
+            has_made_first_generation: true,
             ..HolderCoverage::new(Instant::ZERO)
         }
     }
@@ -135,7 +139,7 @@ mod tests {
             [Partial, Observed]
         );
         let mut coverage = create_first_gateway();
-        coverage.record_copy_holder(create_instant(1000), PERIOD * 2);
+        coverage.record_survivor(create_instant(1000), PERIOD * 2);
         assert_eq!(run_steps(coverage, [(1000, 0, None)]), [Partial]);
     }
 

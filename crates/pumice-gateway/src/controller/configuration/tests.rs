@@ -62,6 +62,7 @@ impl Gateway {
 
     fn count_challenges(&mut self, millis: u64) -> usize {
         self.call(millis, |own, view, outboxes| {
+            own.advance_discovery(view, &EvictionLog::default());
             own.send_requests(view, outboxes).len()
         })
     }
@@ -106,7 +107,7 @@ fn endpoints_without_a_copy_and_updates_wait_for_the_discovery_timeout() {
 }
 
 #[test]
-fn copy_of_a_peer_ends_the_discovery_and_stops_resets_while_it_is_fetched() {
+fn copy_of_an_informed_peer_ends_the_discovery_and_stops_resets_while_it_is_fetched() {
     let [mut gateway, mut peer] = [1, 2].map(Gateway::new);
     peer.count_challenges(2000);
     peer.revoke_endpoint(2000).unwrap();
@@ -124,6 +125,7 @@ fn copy_of_a_peer_ends_the_discovery_and_stops_resets_while_it_is_fetched() {
 
     gateway.deliver_to(&mut peer);
     peer.deliver_to(&mut gateway);
+    assert_eq!(gateway.count_challenges(200), 1);
     gateway.call(200, |own, view, outboxes| {
         own.announce_change(view, outboxes)
     });
@@ -135,5 +137,57 @@ fn copy_of_a_peer_ends_the_discovery_and_stops_resets_while_it_is_fetched() {
         gateway.coordinator.current_since,
         Instant::from_micros(200_000)
     );
-    assert_eq!(gateway.count_challenges(200), 1);
+}
+
+#[test]
+fn copy_of_a_peer_that_has_just_started_does_not_end_the_discovery() {
+    let [mut gateway, mut peer, mut former] = [1, 2, 2].map(Gateway::new);
+    former.count_challenges(2000);
+    former.revoke_endpoint(2000).unwrap();
+    let bytes = former.coordinator.store.poll_copy_to_save().unwrap();
+    peer.coordinator.restore_copy(&bytes).unwrap();
+    let address = gateway.fixture.config.control_address;
+    peer.call(100, |own, view, (outbox, _)| {
+        own.send_summary(view.context, outbox, address)
+    });
+    peer.deliver_to(&mut gateway);
+    gateway.count_challenges(100);
+    gateway.deliver_to(&mut peer);
+    peer.deliver_to(&mut gateway);
+    assert_eq!(gateway.coordinator.store.get_version().generation, 2);
+    for own in [&mut gateway, &mut peer] {
+        own.count_challenges(1999);
+        assert!(!own.admit_new_endpoint(1999));
+        assert_eq!(own.revoke_endpoint(1999), Err(SettingsError::CatchingUp));
+        assert_eq!(own.count_challenges(2000), 1);
+    }
+}
+
+/// An endpoint of version 0.3 has no copy. Its former gateways may have known a host that is silent now.
+#[test]
+fn gateway_is_not_the_first_if_an_older_endpoint_has_been_accepted_before() {
+    for (settled_epoch, uptime_millis, is_first) in [
+        (None, 60_000, true),
+        (Some(1), 50, true),
+        (Some(1), 60_000, false),
+    ] {
+        let mut gateway = Gateway::new(1);
+        let receiver = Receiver::for_endpoint(
+            &gateway
+                .registry
+                .entries
+                .get(&EndpointId(7))
+                .unwrap()
+                .endpoint,
+        );
+        let mut heartbeat = Heartbeat::new(create_claims(8), 1, uptime_millis);
+        heartbeat.precedence.settled_epoch = settled_epoch;
+        gateway.call(100, |own, view, _| {
+            own.admit_endpoint(view, &heartbeat, receiver)
+        });
+        gateway.count_challenges(2000);
+        gateway.revoke_endpoint(2000).unwrap();
+        gateway.call(10_000, |own, view, _| own.release_retired_entries(view));
+        assert_eq!(gateway.coordinator.knows_all_holders(), is_first);
+    }
 }

@@ -187,6 +187,20 @@ pub(super) fn compute_missing_epoch(
         .filter(|&start_millis| is_new && heartbeat.epoch < start_millis)
 }
 
+/// Whether some gateway has accepted the sender's incarnation, which then has the cluster time and may hold flows.
+pub(crate) fn is_survivor(heartbeat: &Heartbeat) -> bool {
+    // `flow_count` includes pending connects. An established flow has a backup, or is of a service.
+    let has_established_flow = heartbeat.flow_count > 0
+        && (!heartbeat.key_usages.is_empty()
+            || heartbeat.offers.iter().any(|offer| offer.flow_count > 0));
+    // Only an endpoint in lease gets a copy of the configuration.
+    let has_copy = (heartbeat.config.as_ref()).is_some_and(|own| own.version.generation > 0);
+    heartbeat.precedence.is_leased
+        || heartbeat.precedence.settled_epoch.is_some()
+        || has_established_flow
+        || has_copy
+}
+
 /// The result of [`HeartbeatRules::verify`].
 pub(crate) enum Verification {
     /// The heartbeat gets this verdict, and shows no round trip.
@@ -195,6 +209,8 @@ pub(crate) enum Verification {
     Expired {
         issued_at: Instant,
     },
+    /// The credential is revoked, and the nonce shows that the heartbeat's version is recent.
+    Revoked,
     Valid(LeaseTerms),
 }
 
@@ -241,40 +257,33 @@ impl HeartbeatRules<'_> {
         });
     }
 
+    /// Follows [`Verification::Revoked`], once no later generation can have lifted the revocation.
+    pub fn record_revocation(&mut self, sender: &HeartbeatSender<'_>) {
+        self.report_sender(DirectoryEventKind::Revoked, sender);
+        let endpoint_id = sender.heartbeat.claims.endpoint_id;
+        record_revoked_host(self.context, self.registry, endpoint_id, sender.incarnation);
+    }
+
     /// Applies the rules that precede the check of the sender's configuration.
     pub fn verify(&mut self, sender: &HeartbeatSender<'_>) -> Verification {
         let now = self.context.now;
         let (heartbeat, endpoint_id) = (sender.heartbeat, sender.heartbeat.claims.endpoint_id);
-        if self
-            .context
-            .policy
-            .is_credential_revoked(&sender.credential)
-        {
-            self.report_sender(DirectoryEventKind::Revoked, sender);
-            record_revoked_host(self.context, self.registry, endpoint_id, sender.incarnation);
-            return Verification::Decided(Verdict::Revoked);
-        }
-        if let Some(event) = self
-            .cluster_clock
-            .advance_to(now, heartbeat.get_cluster_time_millis())
-        {
-            self.counters.count_event(event);
-        }
-        let precedence = heartbeat.precedence;
-        // Only an endpoint in lease gets a copy of the configuration.
-        let has_copy = (heartbeat.config.as_ref()).is_some_and(|own| own.version.generation > 0);
-        if precedence.is_leased
-            || precedence.settled_epoch.is_some()
-            || heartbeat.flow_count > 0
-            || has_copy
-        {
-            self.cluster_clock.record_survivor();
+        let is_revoked = (self.context.policy).is_credential_revoked(&sender.credential);
+        if !is_revoked {
+            let reported_millis = heartbeat.get_cluster_time_millis();
+            if let Some(event) = self.cluster_clock.advance_to(now, reported_millis) {
+                self.counters.count_event(event);
+            }
+            if is_survivor(heartbeat) {
+                self.cluster_clock.record_survivor();
+            }
         }
         let own_entry = (self.registry.entries.get(&endpoint_id))
             .filter(|entry| entry.endpoint.get_incarnation() == sender.incarnation);
         // A replayed goodbye is still true, so it needs no nonce. It counts only from the registered
         // address, since a cloned VM has the same incarnation.
         if heartbeat.is_goodbye
+            && !is_revoked
             && own_entry.is_some_and(|entry| entry.endpoint.address == sender.address)
         {
             return Verification::Decided(self.accept_goodbye(sender));
@@ -296,6 +305,9 @@ impl HeartbeatRules<'_> {
                 entry.has_stale_heartbeat |= is_registered;
             }
             return Verification::Expired { issued_at };
+        }
+        if is_revoked {
+            return Verification::Revoked;
         }
         // A lapsed lease means an outage of the endpoint rather than a lossy path.
         let lost_count = (own_entry.filter(|entry| entry.endpoint.is_leased(now)))

@@ -94,6 +94,7 @@ impl Gateway {
             .ok_or(DropReason::Unauthenticated)?;
         let counters = &mut Counters::default();
         let verdict = match self.directory.verify_heartbeat(&context, counters, &sender) {
+            Verification::Revoked => Some(Verdict::Revoked),
             Verification::Decided(verdict) => Some(verdict),
             Verification::Expired { .. } => Some(Verdict::Challenge),
             Verification::Valid(terms) => {

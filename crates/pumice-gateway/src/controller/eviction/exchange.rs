@@ -56,6 +56,11 @@ impl EvictionExchange {
             .filter_map(|report| Some(self.peers.get(&report.gateway.control_address)?.zone))
     }
 
+    /// The zone that the peer at `control_address` has reported.
+    pub fn get_zone(&self, control_address: SocketAddr) -> ZoneId {
+        (self.peers.get(&control_address)).map_or(ZoneId::NONE, |peer| peer.zone)
+    }
+
     /// Whether the peer at `control_address` has the log up to `sequence`.
     pub(crate) fn is_acknowledged(&self, control_address: SocketAddr, sequence: u64) -> bool {
         (self.peers.get(&control_address))

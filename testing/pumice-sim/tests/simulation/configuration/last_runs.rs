@@ -1,0 +1,167 @@
+//! Gateways that know from their last run that they may be stale, or that their wall clock is behind the cluster time.
+
+use pumice_wire::EvictionTarget;
+
+use super::discovery::REVOKED_ID;
+use super::*;
+
+#[derive(Clone, Default)]
+struct Disk {
+    config: Option<Vec<u8>>,
+    last_run: Option<Vec<u8>>,
+}
+
+impl Site {
+    /// Ends the gateway, with a drain if `is_drained`, and returns what it has saved.
+    fn stop_gateway(&mut self, index: usize, is_drained: bool) -> Disk {
+        if is_drained {
+            self.call_gateway(index, |own, now| own.start_drain(now));
+            self.cluster.run_for(SECOND);
+            self.call_gateway(index, |own, now| own.record_stop(now));
+        }
+        let disk = self.call_gateway(index, |own, now| Disk {
+            config: own.poll_config_to_save(),
+            last_run: own.poll_last_run_to_save(now),
+        });
+        self.cluster.kill(self.gateways[index]);
+        self.cluster.update_membership();
+        disk
+    }
+
+    fn start_gateway(&mut self, index: usize, disk: &Disk) {
+        // A cluster's first gateway otherwise skips the discovery while no endpoint runs.
+        self.cluster.gateway_config.discovery_timeout = pumice_gateway::DISCOVERY_TIMEOUT;
+        self.gateways[index] = self.cluster.restart_gateway(self.gateways[index]);
+        self.call_gateway(index, |own, now| {
+            (disk.last_run.iter()).for_each(|bytes| own.restore_last_run(now, bytes).unwrap());
+            (disk.config.iter()).for_each(|bytes| own.restore_config(now, bytes).unwrap());
+        });
+    }
+
+    /// Whether a new backend with `endpoint_id` gets a connection through gateway `index` within 10 s.
+    fn is_new_backend_served(&mut self, index: usize, endpoint_id: u32) -> bool {
+        self.route_through(index);
+        let backend = self.cluster.add_backend(endpoint_id);
+        for _ in 0..10 {
+            self.cluster.start_connect(self.peer, 0, SERVICE);
+            self.cluster.run_for(SECOND);
+        }
+        let flow_count = self.count_flows(backend);
+        self.cluster.kill(backend);
+        flow_count > 0
+    }
+}
+
+/// Gateway 1 stops, gateway 0 revokes a backend and crashes, and the only host with a copy is paused.
+fn stop_gateways_around_a_change(is_drained: bool) -> (Site, ProcessId, [Disk; 2]) {
+    let mut site = Site::new();
+    let holder = site.cluster.add_client(40);
+    site.cluster.run_for(5 * SECOND);
+    let stale_disk = site.stop_gateway(1, is_drained);
+    site.revoke_backend_and_move_block();
+    site.cluster.set_paused(holder, true);
+    let current_disk = site.stop_gateway(0, false);
+    (site, holder, [current_disk, stale_disk])
+}
+
+#[test]
+fn drained_gateway_opens_no_flow_until_it_hears_a_former_member_or_a_copy() {
+    for is_member_heard in [true, false] {
+        let (mut site, holder, disks) = stop_gateways_around_a_change(true);
+        site.start_gateway(1, &disks[1]);
+        assert!(!site.is_new_backend_served(1, REVOKED_ID));
+        let awaited = site.call_gateway(1, |own, _| own.inspect().get_awaited_gateways().to_vec());
+        assert_eq!(awaited, [site.cluster.get_address(site.gateways[0])]);
+        assert_eq!(
+            site.apply_edit(1, rename_service),
+            Err(SettingsError::CatchingUp)
+        );
+        match is_member_heard {
+            true => site.start_gateway(0, &disks[0]),
+            false => site.cluster.set_paused(holder, false),
+        }
+        assert!(!site.is_new_backend_served(1, REVOKED_ID));
+        assert!(site.is_new_backend_served(1, 2));
+    }
+}
+
+#[test]
+fn drained_gateway_opens_flows_once_its_former_members_are_evicted() {
+    let (mut site, _, disks) = stop_gateways_around_a_change(true);
+    site.start_gateway(1, &disks[1]);
+    assert!(!site.is_new_backend_served(1, 2));
+    let target = EvictionTarget::Gateway(site.cluster.get_address(site.gateways[0]));
+    site.cluster.evict(site.gateways[1], target);
+    assert!(site.is_new_backend_served(1, 2));
+}
+
+/// A new gateway fetches the stale copy, and must neither use it nor confirm it.
+#[test]
+fn gateway_without_state_waits_with_a_drained_peer() {
+    let (mut site, _, disks) = stop_gateways_around_a_change(true);
+    site.start_gateway(1, &disks[1]);
+    [site.gateways[0]] = site.cluster.add_gateways();
+    for index in [0, 1] {
+        assert!(!site.is_new_backend_served(index, REVOKED_ID));
+    }
+}
+
+#[test]
+fn whole_site_restarts_without_an_operator() {
+    // Whether each gateway drains, and the gateways that start again.
+    let cases: [(bool, &[usize]); 4] =
+        [(false, &[0]), (false, &[1]), (true, &[1]), (true, &[0, 1])];
+    for (is_drained, indexes) in cases {
+        let mut site = Site::new();
+        let host = site.cluster.add_client(40);
+        site.cluster.run_for(5 * SECOND);
+        site.cluster.kill(host);
+        let disks = [0, 1].map(|index| site.stop_gateway(index, is_drained));
+        (indexes.iter()).for_each(|&index| site.start_gateway(index, &disks[index]));
+        for &index in indexes {
+            assert!(
+                site.is_new_backend_served(index, 2),
+                "{is_drained} {indexes:?}"
+            );
+        }
+    }
+}
+
+/// Each has missed the other's drain.
+#[test]
+fn gateways_that_await_each_other_both_open_flows() {
+    let mut site = Site::new();
+    let host = site.cluster.add_client(40);
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.kill(host);
+    for index in [0, 1] {
+        site.call_gateway(index, |own, now| own.record_stop(now));
+        site.cluster.run_for(SECOND / 10);
+    }
+    let disks = [0, 1].map(|index| site.stop_gateway(index, false));
+    (0..2).for_each(|index| site.start_gateway(index, &disks[index]));
+    (0..2).for_each(|index| assert!(site.is_new_backend_served(index, 2)));
+}
+
+/// The old process's clock has advanced the cluster time by an hour, and no other process knows that.
+#[test]
+fn successor_wins_after_a_restart_of_all_gateways_with_their_saved_cluster_time() {
+    const HOUR_MILLIS: u64 = 3_600_000;
+    let mut site = Site::new();
+    site.cluster.wall_clock_millis += HOUR_MILLIS;
+    let old_backend = site.cluster.add_backend(1);
+    site.cluster.wall_clock_millis -= HOUR_MILLIS;
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.set_paused(old_backend, true);
+    // Its uptime at the first contact exceeds the time that the old process had run at the save.
+    let address = site.cluster.create_address(1, 9);
+    let successor = site.cluster.add_backend_at(1, address);
+    let disks = [0, 1].map(|index| site.stop_gateway(index, false));
+    site.cluster.run_for(30 * SECOND);
+    (0..2).for_each(|index| site.start_gateway(index, &disks[index]));
+    site.cluster.run_for(10 * SECOND);
+    let connection = site.connect_ends([site.peer, successor], SERVICE);
+    site.cluster.set_paused(old_backend, false);
+    site.cluster.run_for(10 * SECOND);
+    site.assert_request_arrives(connection);
+}
