@@ -15,7 +15,7 @@ The deadline is on the [cluster time](epochs.md), so it also covers a queue befo
 | A frame of its own | Version 0.3.1 skips it and forwards the packet. The XDP program passes such a datagram to a worker, so it needs no clock. A full segment has no room for the 11 bytes, and is split in two. |
 | Not the urgent pointer or the IP identification | They cost no bytes, but XDP and 0.3.1 would send the value to the server, and XDP would not obey it after a pause of its VM. |
 | At least 250 ms | The earlier attempts dropped every copy after 40 or 150 ms, so throttled gateways took 0.8 s. A plain flow's first move comes after about 285 ms anyway. |
-| No deadline after 2.5 s without an answer | Otherwise a queue of over 1 s would drop every copy, and break the flow. |
+| No deadline after 2.5 s without an answer | Otherwise a queue of over 1 s would drop every copy, and break the flow. This [repeated requests](bugs/late-copy-of-first-bytes-repeats-a-request.md), so lifetimes now grow instead. |
 | The gateway converts a deadline with the offset that it last told that host | With its present offset, one host with a fast clock would expire every other host's copies until their next heartbeats. |
 | The worker reads the clock just before it writes the packet | The signal of `SendDeadline` would close the last microseconds too, but it discards the whole turn, and needs two more system calls for each connection. |
 

@@ -81,17 +81,19 @@ impl Agent {
         (self.flows.get_by_id(id)).is_some_and(|flow| flow.sequences.is_answer_required())
     }
 
-    /// Whether the RST of a flow may take seconds to reach its plain peer: the flow was restored, and may lack
-    /// the exact sequence number.
+    /// Whether the RST of a flow may take seconds to reach its plain peer: it waits for a copy of the first
+    /// bytes to expire, or the flow was restored and may lack the exact sequence number.
     pub fn has_slow_plain_reset(&self, id: FlowId) -> bool {
         (self.flows.get_by_id(id).zip(self.plain.get(id.index))).is_some_and(|(flow, plain)| {
-            flow.sequences.is_reset_unconfirmed() && plain.window.is_restored
+            flow.sequences.is_reset_unconfirmed()
+                && (plain.window.is_restored || plain.first_bytes.is_reset_withheld)
         })
     }
 
     /// Reports that the connection is gone. [`NoticeKind::Expired`] follows after the linger.
     pub fn end_flow(&mut self, now: Instant, id: FlowId, ending: Ending) {
-        self.set_ending(now, id, ending, now + LINGER);
+        let start = self.find_replay_deadline(now, id.index).unwrap_or(now);
+        self.set_ending(now, id, ending, start + LINGER);
     }
 
     /// Reports that the connection has ended but still occupies its tuple, until [`Self::end_flow`].
@@ -112,6 +114,9 @@ impl Agent {
         match ending {
             Ending::Aborted => self.report_end(id.index, EndCause::Reset),
             Ending::Closed | Ending::TimeWait => self.report_end(id.index, EndCause::Closed),
+        }
+        if let Some(time) = self.find_replay_deadline(now, id.index) {
+            self.plain.schedule_resend(time, id);
         }
         self.set_phase(id.index, Phase::Ended { ending, deadline });
         self.schedule_flow(id.index);

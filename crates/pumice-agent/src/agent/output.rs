@@ -103,12 +103,8 @@ impl Agent {
     ) {
         let length = payload[0].len() + payload[1].len();
         if length > 0
-            && find_copy_deadline(
-                now,
-                (&self.flows[index], &self.plain, index),
-                header.sequence,
-            )
-            .is_some()
+            && let Some(plain) = self.plain.get(index)
+            && find_copy_deadline(now, (&self.flows[index], plain), header.sequence).is_some()
         {
             return;
         }

@@ -518,6 +518,7 @@ impl Agent {
                 }
             } else {
                 self.resend_final_ack(now, id);
+                self.handle_replay_deadline(now, id);
             }
         }
     }

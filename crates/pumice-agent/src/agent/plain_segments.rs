@@ -10,8 +10,10 @@ use super::input::{Deliver, Segment};
 use super::{Agent, Arrival, Delivery};
 use crate::cluster::DropReason;
 use crate::cluster::link::Target;
-use crate::flow::Phase;
-use crate::plain::{CookieMatch, Direction, Match, PlainFlow, start_expiring_copy};
+use crate::flow::{Flow, Phase};
+use crate::plain::{
+    CookieMatch, Direction, Match, PlainFlow, start_expiring_copy, try_withhold_ending,
+};
 use crate::{Ending, FlowError, FlowId};
 
 /// ICMP errors cannot lower the path MTU below this (RFC 5927, 7.2). IPv6 packets never exceed
@@ -72,6 +74,14 @@ impl Agent {
             _ if flow.is_aborted() && is_reset => {
                 flow.sequences.set_reset_unconfirmed(false);
                 self.schedule_flow(index);
+                return Ok(());
+            }
+            _ if flow.is_aborted()
+                && plain
+                    .first_bytes
+                    .find_replay_deadline(arrival.now)
+                    .is_some() =>
+            {
                 return Ok(());
             }
             _ if flow.is_aborted() => segment.header.build_reset_reply(),
@@ -325,7 +335,10 @@ impl Agent {
             self.plain.get_mut(index),
         ) {
             (Some(mtu), Some(flow)) if mtu < flow.path_mtu.into() => {
-                (flow.path_mtu, flow.copy_deadline) = (mtu as u16, Instant::ZERO);
+                flow.path_mtu = mtu as u16;
+                if error.sequence == flow.window.send_unacknowledged.0 {
+                    flow.first_bytes.handle_drop();
+                }
                 (self.plain.path_mtus).insert(now, error.tuple.destination.ip, mtu as u16);
                 self.request_resend(index);
             }
@@ -351,16 +364,24 @@ impl Agent {
         let cached_mtu =
             (self.plain.path_mtus).get_mtu(now, self.flows[index].tuple.destination.ip);
         let length = payload[0].len() + payload[1].len();
-        let deadline_millis = (self.cluster.registration.as_ref())
-            .filter(|_| length > 0)
-            .and_then(|registration| {
-                let flow = (&self.flows[index], &mut self.plain, index);
-                start_expiring_copy(now, flow, (registration, target), header.sequence)
-            });
         let (Some(token), Some(flow)) = (self.plain.token, self.plain.get_mut(index)) else {
             return;
         };
+        let deadline_millis = (self.cluster.registration.as_ref())
+            .filter(|_| length > 0)
+            .and_then(|registration| {
+                let copy = (header.sequence, self.config.user_timeout);
+                start_expiring_copy(
+                    now,
+                    (&self.flows[index], flow),
+                    (registration, target),
+                    copy,
+                )
+            });
         let (tuple, header) = (flow.record.outer_tuple, flow.translate_sent(header, length));
+        if length == 0 && try_withhold_ending(now, (&self.flows[index], flow), &header) {
+            return;
+        }
         if let Some(final_ack) = flow.build_final_ack()
             && final_ack.sequence != header.sequence
             && self.flows[index].is_active()
@@ -383,6 +404,27 @@ impl Agent {
                     link.push_expiring_packet(target, (token, millis), flow.take_ip_fields(), part);
                 },
             ),
+        }
+    }
+
+    /// The time until which a gateway may deliver a repeated copy of the first bytes of the flow at `index`.
+    pub(super) fn find_replay_deadline(&self, now: Instant, index: u32) -> Option<Instant> {
+        self.plain.get(index)?.first_bytes.find_replay_deadline(now)
+    }
+
+    /// Sends the last ACK that the ended flow `id` has withheld, and offers its port again.
+    pub(super) fn handle_replay_deadline(&mut self, now: Instant, id: FlowId) {
+        if self.flows.get_by_id(id).is_none_or(Flow::is_active) {
+            return;
+        }
+        self.plain.release_port(id.index);
+        if let Some(plain) = self.plain.get_mut(id.index)
+            && plain.first_bytes.take_due_last_ack(now)
+            && let (outer_tuple, Some(ack)) =
+                (plain.record.outer_tuple, plain.build_challenge_ack())
+            && let Some(target) = self.route_segment(now, id.index, false)
+        {
+            self.push_plain_reply(target, outer_tuple, &ack);
         }
     }
 

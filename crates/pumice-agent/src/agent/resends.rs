@@ -22,7 +22,12 @@ impl Agent {
     pub(super) fn handle_resend_timeout(&mut self, now: Instant, index: u32) {
         if let Some(deadline) = (self.plain.get(index)).and_then(|plain| {
             let sequence = plain.window.send_unacknowledged - plain.get_sequence_offset();
-            find_copy_deadline(now, (&self.flows[index], &self.plain, index), sequence)
+            match &self.flows[index] {
+                flow if flow.sequences.is_reset_unconfirmed() => {
+                    plain.first_bytes.find_replay_deadline(now)
+                }
+                flow => find_copy_deadline(now, (flow, plain), sequence),
+            }
         }) {
             // The timer rounds down to milliseconds.
             return (self.flows[index].resend_timer)

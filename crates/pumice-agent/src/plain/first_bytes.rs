@@ -1,14 +1,15 @@
-//! Keeps at most one copy of an outbound plain flow's first bytes deliverable.
+//! Keeps every copy of an outbound plain flow's first bytes from arriving after the server's connection has ended.
 //!
 //! A server that uses SYN cookies accepts a late copy as a new connection once it has forgotten the first one,
-//! and reads the bytes again. So each copy has a deadline, after which a gateway drops it, and before which the
-//! host sends no other.
+//! and reads the bytes again. So each copy has a deadline, after which a gateway drops it. Before the deadline, the
+//! host sends no other copy. If an earlier copy may have arrived, it also withholds the segment that would end the
+//! server's connection: its RST, or the ACK of the server's FIN.
 
 use std::time::Duration;
 
-use pumice_wire::{Instant, SequenceNumber};
+use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
 
-use super::PlainTable;
+use super::PlainFlow;
 use crate::cluster::link::Target;
 use crate::cluster::registration::Registration;
 use crate::failover::{MAX_EARLY_SILENCE, MIN_RESEND_INTERVAL};
@@ -17,25 +18,66 @@ use crate::flow::Flow;
 /// A gateway discards its queue after a pause of 2 s, and needs some time to read it after a shorter one. That is
 /// the only deadline that one of version 0.3 obeys.
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(2500);
-/// Later copies have no deadline, so that they pass a queue of any length. A gateway discards its queue after a
-/// pause of 2 s, so a late one of those takes a second fault.
-const MAX_EXPIRING_WAIT: Duration = Duration::from_millis(2500);
+/// Linux adds the index of the MSS to a cookie, so it takes a segment that starts this many bytes after the first
+/// for the ACK of a cookie with another MSS.
+const MAX_COOKIE_OFFSET: u32 = 3;
+/// A copy lives for at least the flow's wait divided by this, so that some copy passes a queue of any length.
+const WAIT_DIVISOR: u32 = 3;
+/// That lifetime is at most `user_timeout` divided by this, so that many copies precede the timeout.
+const MIN_COPY_COUNT: u32 = 12;
 
-/// Whether the content of `flow` from `sequence` on is an opener's first bytes.
+/// The latest copy of an opener's first bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct FirstBytes {
+    /// Until then a gateway may deliver it.
+    deadline: Instant,
+    /// Whether another copy has preceded it, which the server may have read.
+    is_repeated: bool,
+    /// Whether the ACK of the server's FIN is due at `deadline`.
+    is_last_ack_withheld: bool,
+    /// Whether an RST has had to wait for `deadline`.
+    pub is_reset_withheld: bool,
+}
+
+impl FirstBytes {
+    /// The time until which the server must keep its connection, if that is after `now`.
+    #[inline]
+    pub fn find_replay_deadline(&self, now: Instant) -> Option<Instant> {
+        (self.is_repeated && now < self.deadline).then_some(self.deadline)
+    }
+
+    /// Takes a router's report that it has dropped the copy.
+    pub fn handle_drop(&mut self) {
+        self.deadline = Instant::ZERO;
+    }
+
+    /// Returns true once, when a withheld last ACK is due.
+    pub fn take_due_last_ack(&mut self, now: Instant) -> bool {
+        self.deadline <= now && std::mem::take(&mut self.is_last_ack_withheld)
+    }
+}
+
+/// Whether a server could take the payload of `flow` at `sequence` for the first bytes of a connection.
 #[inline]
 fn is_first_sequence(flow: &Flow, sequence: SequenceNumber) -> bool {
-    flow.is_opener && sequence == SequenceNumber(flow.flow_key) + 1
+    flow.is_opener && sequence - (SequenceNumber(flow.flow_key) + 1) <= MAX_COOKIE_OFFSET
+}
+
+/// Whether the payload at the transport's `sequence` may have been sent before.
+fn is_repetition(plain: &PlainFlow, sequence: SequenceNumber) -> bool {
+    (sequence + plain.get_sequence_offset()).is_before(plain.window.get_send_limit())
 }
 
 /// The deadline of an earlier copy of the payload at `sequence`, if a gateway may still deliver that copy.
 #[inline]
 pub(crate) fn find_copy_deadline(
     now: Instant,
-    (flow, table, index): (&Flow, &PlainTable, u32),
+    (flow, plain): (&Flow, &PlainFlow),
     sequence: SequenceNumber,
 ) -> Option<Instant> {
-    let deadline = table.get(index)?.copy_deadline;
-    (now < deadline && is_first_sequence(flow, sequence)).then_some(deadline)
+    let deadline = plain.first_bytes.deadline;
+    (now < deadline && is_first_sequence(flow, sequence) && is_repetition(plain, sequence))
+        .then_some(deadline)
 }
 
 /// Returns the deadline on the cluster time for the payload at `sequence`, if it needs one. That is the time
@@ -43,23 +85,46 @@ pub(crate) fn find_copy_deadline(
 #[inline]
 pub(crate) fn start_expiring_copy(
     now: Instant,
-    (flow, table, index): (&Flow, &mut PlainTable, u32),
+    (flow, plain): (&Flow, &mut PlainFlow),
     (registration, target): (&Registration, Target),
-    sequence: SequenceNumber,
+    (sequence, user_timeout): (SequenceNumber, Duration),
 ) -> Option<u64> {
-    let timer = &flow.resend_timer;
-    if !is_first_sequence(flow, sequence) || now - timer.wait_start >= MAX_EXPIRING_WAIT {
+    if !is_first_sequence(flow, sequence) {
         return None;
     }
+    let timer = &flow.resend_timer;
     // Routers or a relay may pass the copy to any gateway.
     let lifetime = match registration.has_gateway_without_cluster_time() {
         true => MAX_QUEUE_TIME,
         false => (timer.get_deadline() - now).min(MAX_EARLY_SILENCE),
     };
+    let queue_time = ((now - timer.wait_start) / WAIT_DIVISOR).min(user_timeout / MIN_COPY_COUNT);
     // This host's cluster time lags by the delay from the gateway, and the copy takes the delay to it.
     let min_lifetime = registration.estimate_round_trip(target.address) + MIN_RESEND_INTERVAL;
-    let deadline = now + lifetime.max(min_lifetime);
-    let deadline_millis = registration.get_cluster_time_millis(deadline);
-    table.get_mut(index)?.copy_deadline = deadline;
-    Some(deadline_millis)
+    let deadline = now + lifetime.max(min_lifetime).max(queue_time);
+    plain.first_bytes.is_repeated |= is_repetition(plain, sequence);
+    plain.first_bytes.deadline = deadline.max(plain.first_bytes.deadline);
+    Some(registration.get_cluster_time_millis(deadline))
+}
+
+/// Returns whether the segment with `header`, in the peer's numbering, must not be sent because it would end the
+/// server's connection too early. The resend timer repeats an RST, and [`FirstBytes::take_due_last_ack`] an ACK.
+#[inline]
+pub(crate) fn try_withhold_ending(
+    now: Instant,
+    (flow, plain): (&Flow, &mut PlainFlow),
+    header: &SegmentHeader,
+) -> bool {
+    if plain.first_bytes.find_replay_deadline(now).is_none() {
+        return false;
+    }
+    // A server that has closed first keeps its state in TIME-WAIT.
+    let is_last_ack = flow.sequences.is_last_ack_sender()
+        && flow.sequences.has_received_fin()
+        && !header.flags.intersects(TcpFlags::FIN | TcpFlags::RST)
+        && header.acknowledgment == plain.window.get_receive_next();
+    plain.first_bytes.is_last_ack_withheld |= is_last_ack;
+    let is_reset = header.flags.contains(TcpFlags::RST);
+    plain.first_bytes.is_reset_withheld |= is_reset;
+    is_last_ack || is_reset
 }

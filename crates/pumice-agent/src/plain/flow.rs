@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    AddressCounter, Backup, BackupContents, Instant, IpFields, KeyId, MAX_BACKUP_LENGTH,
-    SegmentHeader, SequenceNumber, SessionId, TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
+    AddressCounter, Backup, BackupContents, IpFields, KeyId, MAX_BACKUP_LENGTH, SegmentHeader,
+    SequenceNumber, SessionId, TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
 };
 
 use super::cookies::COOKIE_WINDOW_SCALE;
 use super::duplicate_acks::DuplicateAcks;
+use super::first_bytes::FirstBytes;
 use super::port_pools::FinalNumbers;
 use super::sequence_window::SequenceWindow;
 use crate::failover::ReturnRoute;
@@ -97,8 +98,7 @@ pub(crate) struct PlainFlow {
     /// The sequence number of an opener's final ACK, until the server shows that it has the connection.
     /// A server that uses SYN cookies has no state before that ACK, and resets any later segment.
     pub final_ack_sequence: Option<SequenceNumber>,
-    /// Until then a gateway may deliver the latest copy of an opener's first bytes.
-    pub copy_deadline: Instant,
+    pub first_bytes: FirstBytes,
     /// Lowered by the ICMP errors that quote this flow, each of which causes one resend.
     pub path_mtu: u16,
     pub return_route: ReturnRoute,
@@ -123,7 +123,7 @@ impl PlainFlow {
             window: SequenceWindow::default(),
             handshake: None,
             final_ack_sequence: None,
-            copy_deadline: Instant::ZERO,
+            first_bytes: FirstBytes::default(),
             path_mtu: u16::MAX,
             return_route: ReturnRoute::UNKNOWN,
             is_peer_window_zero: false,

@@ -78,6 +78,11 @@ impl SequenceWindow {
         self.send_next + self.unseen_length
     }
 
+    /// The end of the highest segment received.
+    pub fn get_receive_next(&self) -> SequenceNumber {
+        self.receive_next
+    }
+
     /// How far the peer's sequence number may be from `last_acknowledgment`: ahead of it after a lost
     /// segment, or behind it after lost ACKs.
     #[inline]

@@ -200,18 +200,18 @@ impl PlainTable {
         })
     }
 
-    /// `tuple` with a source port of `block`. If a flow has that tuple, `has_ended` holds for its index.
+    /// `tuple` with a source port of `block`. If a flow has that tuple, `has_ended` holds for its index and state.
     pub fn find_port(
         &mut self,
         now: Instant,
         (tuple, block): (Tuple, RangeInclusive<u16>),
-        has_ended: impl Fn(u32) -> bool,
+        has_ended: impl Fn(u32, &PlainFlow) -> bool,
     ) -> Option<Tuple> {
         let (by_tuple, flows, hash_seed) = (&self.by_tuple, &self.flows, self.hash_seed);
         self.port_pools.find_port(now, tuple, block, |tuple| {
             (by_tuple.iter_values(hash_tuple(hash_seed, tuple)))
                 .filter_map(|index| Some((index, flows[index as usize].as_ref()?)))
-                .all(|(index, flow)| flow.record.outer_tuple != *tuple || has_ended(index))
+                .all(|(index, flow)| flow.record.outer_tuple != *tuple || has_ended(index, flow))
         })
     }
 

@@ -64,6 +64,103 @@ fn paused_gateway_delivers_no_second_copy_of_the_first_bytes() {
     }
 }
 
+/// Runs until `opener` sends a payload, and takes its datagrams off the network.
+fn intercept_next_copy(cluster: &mut TestCluster, opener: End) -> Vec<Datagram> {
+    let host_address = cluster.get_address(opener.process);
+    let rule = (cluster.network).add_filter(FilterAction::Hold, move |datagram| {
+        datagram.source == host_address
+            && (datagram
+                .iter_frames()
+                .filter_map(|frame| frame.get_packet()))
+            .any(|bytes| !Packet::parse(bytes).unwrap().payload.is_empty())
+    });
+    cluster.wait_until(|cluster| !cluster.network.held.is_empty());
+    cluster.network.remove_rule(rule);
+    std::mem::take(&mut cluster.network.held)
+}
+
+/// A server with a full accept queue drops the request for as long as it is busy.
+#[test]
+fn gateway_delivers_no_delayed_copy_after_a_long_wait() {
+    for wait in (1..40).map(|count| count * count * SECOND / 25) {
+        let (mut cluster, Connection { opener, acceptor }, _) = open_flow();
+        let server_underlay = cluster.get_address(acceptor.process);
+        let loss = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.destination == server_underlay
+        });
+        cluster.send(opener, b"request");
+        cluster.run_for(wait);
+        let copies = intercept_next_copy(&mut cluster, opener);
+        cluster.network.remove_rule(loss);
+        cluster.wait_until(|cluster| cluster.get_flow(acceptor).received == b"request");
+        cluster.network.sent.clear();
+        (copies.into_iter()).for_each(|datagram| cluster.inject(0, datagram));
+        cluster.run_for(SECOND);
+        let sequences = list_delivered_sequences(&cluster, acceptor.process);
+        assert_eq!(sequences.len(), 0, "a wait of {wait} us");
+    }
+}
+
+/// Linux takes a segment that starts up to 3 bytes late for a cookie's ACK with a smaller MSS.
+#[test]
+fn gateway_delivers_no_delayed_copy_of_bytes_that_follow_a_short_greeting() {
+    for greeting_length in 1..=3 {
+        let (mut cluster, Connection { opener, acceptor }, _) = open_flow();
+        cluster.transfer(opener, acceptor, &vec![7; greeting_length]);
+        cluster.run_for(SECOND);
+        cluster.network.sent.clear();
+        cluster.send(opener, b"request");
+        for datagram in intercept_next_copy(&mut cluster, opener) {
+            cluster.inject(3 * SECOND / 2, datagram);
+        }
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.get_flow(acceptor).received.ends_with(b"request"));
+        let sequences = list_delivered_sequences(&cluster, acceptor.process);
+        assert_eq!(sequences.len(), 1, "after {greeting_length} bytes");
+    }
+}
+
+/// The first copy arrives and its ACK is lost. A gateway delays the second, while the flow ends through another.
+#[test]
+fn no_copy_follows_the_segment_that_ends_the_servers_connection() {
+    for should_abort in [false, true] {
+        for delay in (1..30).map(|count| count * SECOND / 20) {
+            let (mut cluster, Connection { opener, acceptor }, _) = open_flow();
+            let server_underlay = cluster.get_address(acceptor.process);
+            cluster.send(opener, b"request");
+            let loss = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+                datagram.source == server_underlay
+            });
+            cluster.run_for(SECOND / 10);
+            for datagram in intercept_next_copy(&mut cluster, opener) {
+                cluster.inject(delay, datagram);
+            }
+            cluster.network.remove_rule(loss);
+            cluster.transfer(acceptor, opener, b"response");
+            if should_abort {
+                cluster.update_flow(opener, |stack, flow, now| stack.abort(now, flow));
+            } else {
+                cluster.shutdown(opener);
+                cluster.wait_until(|cluster| cluster.get_flow(acceptor).has_reached_end);
+                cluster.shutdown(acceptor);
+            }
+            let end_delay = cluster.wait_until(|cluster| {
+                let flow = cluster.get_flow(acceptor);
+                flow.is_closed || flow.error.is_some()
+            });
+            assert!(end_delay <= SECOND, "{end_delay} us");
+            cluster.network.sent.clear();
+            cluster.run_for(3 * SECOND);
+            let sequences = list_delivered_sequences(&cluster, acceptor.process);
+            assert_eq!(
+                sequences.len(),
+                0,
+                "a delay of {delay} us, abort: {should_abort}"
+            );
+        }
+    }
+}
+
 /// Like [`open_flow`], but the last answer of the flow's gateway had no cluster time, as in version 0.3.1.
 fn open_flow_through_outdated_gateway() -> (TestCluster, Connection, ProcessId) {
     let (mut cluster, connection, gateway) = open_flow();
@@ -198,6 +295,9 @@ fn jump_of_the_cluster_time_delays_no_first_bytes() {
     assert_eq!(cluster.get_flow(acceptor).received, b"request");
 }
 
+/// Bounds the lifetime of the second copy in [`deliver_resent_request`].
+const RESENT_COPY_LIFETIME: Micros = 2 * SECOND / 5;
+
 /// Opens a flow to the plain server and delivers a request, whose first copy is lost.
 fn deliver_resent_request() -> (TestCluster, Connection) {
     let (mut cluster, connection, _) = open_flow();
@@ -214,25 +314,30 @@ fn deliver_resent_request() -> (TestCluster, Connection) {
 }
 
 #[test]
-fn fin_of_a_plain_server_is_acknowledged_at_once_after_a_resent_request() {
-    let (mut cluster, Connection { opener, acceptor }) = deliver_resent_request();
-    cluster.shutdown(opener);
-    cluster.run_for(SECOND / 100);
-    assert!(cluster.get_flow(acceptor).has_reached_end);
-    cluster.shutdown(acceptor);
-    cluster.run_for(SECOND / 100);
-    assert!(
-        [opener, acceptor]
-            .iter()
-            .all(|&end| cluster.get_flow(end).is_closed)
-    );
+fn fin_of_a_plain_server_is_acknowledged_when_a_resent_request_has_expired() {
+    for idle_time in [0, RESENT_COPY_LIFETIME] {
+        let (mut cluster, Connection { opener, acceptor }) = deliver_resent_request();
+        cluster.run_for(idle_time);
+        cluster.shutdown(opener);
+        cluster.run_for(SECOND / 100);
+        assert!(cluster.get_flow(acceptor).has_reached_end);
+        cluster.shutdown(acceptor);
+        cluster.run_for(SECOND / 100);
+        assert!(cluster.get_flow(opener).is_closed);
+        cluster.run_for(RESENT_COPY_LIFETIME - idle_time);
+        assert!(cluster.get_flow(acceptor).is_closed);
+    }
 }
 
 #[test]
-fn abort_after_a_resent_request_is_prompt_and_is_repeated() {
-    for loss_duration in [0, 4 * SECOND] {
+fn abort_is_sent_when_a_resent_request_has_expired_and_is_repeated() {
+    for (idle_time, loss_duration) in [
+        (SECOND / 10, 0),
+        (RESENT_COPY_LIFETIME, 0),
+        (SECOND / 10, 4 * SECOND),
+    ] {
         let (mut cluster, Connection { opener, acceptor }) = deliver_resent_request();
-        cluster.run_for(SECOND / 10);
+        cluster.run_for(idle_time);
         let underlay = cluster.get_address(acceptor.process);
         let loss = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
             datagram.destination == underlay && loss_duration > 0
@@ -242,6 +347,7 @@ fn abort_after_a_resent_request_is_prompt_and_is_repeated() {
         assert_eq!(cluster.get_flow(acceptor).error, None);
         cluster.network.remove_rule(loss);
         let delay = cluster.wait_until(|cluster| cluster.get_flow(acceptor).error.is_some());
-        assert!(loss_duration > 0 || delay < SECOND / 100, "{delay}");
+        let max_delay = RESENT_COPY_LIFETIME - idle_time + SECOND / 100;
+        assert!(loss_duration > 0 || delay < max_delay, "{delay}");
     }
 }

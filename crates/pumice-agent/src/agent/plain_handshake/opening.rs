@@ -8,7 +8,7 @@ use super::{
     Agent, Arrival, Deliver, DropReason, FIRST_RESEND_INTERVAL, FlowError, MAX_DOUBLING_COUNT,
     Phase, PlainSegment,
 };
-use crate::plain::FinalNumbers;
+use crate::plain::{FinalNumbers, PlainFlow};
 use crate::{Ending, FlowId};
 
 /// The least distance from a former connection's numbers. A late copy of its SYN leaves a request at the server,
@@ -39,7 +39,10 @@ impl Agent {
             return Err(DropReason::Unexpected);
         }
         self.record_handshake_duration(now, index);
-        let has_ended = |index| !self.flows[index].is_active();
+        // The SYN of a successor would end the server's connection.
+        let has_ended = |index, plain: &PlainFlow| {
+            !self.flows[index].is_active() && plain.first_bytes.find_replay_deadline(now).is_none()
+        };
         match (self.plain).find_port(now, (tuple, ports.0..=ports.1), has_ended) {
             Some(outer_tuple) => {
                 if let Some((old_index, _)) = self.plain.find(&outer_tuple) {
