@@ -34,6 +34,7 @@ mod recovery_rate;
 mod rotation;
 mod scheduler;
 mod sealer;
+mod service_filter;
 mod session_cache;
 mod settings;
 mod snapshot;
@@ -72,6 +73,7 @@ pub use pool_use::OfferCounts;
 pub use pumice_wire::ConfigVersion;
 pub use record::{Locator, Session};
 pub use rotation::{ClusterKeyReports, EndpointCoverage, KeyInUse, RotationBlocker};
+pub use service_filter::{ServiceFilter, ServiceMatch};
 pub use session_cache::{CachedFlow, Position, Region, ScanCursor, SessionStore};
 pub use settings::{
     Access, Algorithm, Balancing, DISCOVERY_TIMEOUT, GatewayConfig, OutsideRoute, Service,

@@ -15,6 +15,7 @@ use crate::table::{format_list, write_table};
 
 /// A longer list is printed as several tables, so that memory does not grow with it.
 const TABLE_LENGTH: usize = 10_000;
+pub const PARTIAL_DIRECTORY_WARNING: &str = "this gateway may not hear every endpoint, and the flows of such endpoints are missing; ask another gateway";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -80,12 +81,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut output = BufWriter::new(io::stdout().lock());
     let (mut pending_flows, mut handles) = (Vec::new(), BTreeSet::new());
     let (mut silent_endpoints, mut is_truncated) = (BTreeSet::new(), false);
+    let (mut may_lack_endpoints, mut ambiguous_count) = (false, 0);
     loop {
         let mut page = match arguments.cached {
             true => client.fetch_flows(&query)?,
             false => client.fetch_held_flows(&query)?,
         };
         silent_endpoints.append(&mut page.silent_endpoints);
+        may_lack_endpoints |= page.may_lack_endpoints;
+        if !arguments.cached {
+            ambiguous_count += (page.flows.iter())
+                .filter(|entry| entry.handle.is_none())
+                .count();
+        }
         if arguments.close {
             handles.extend(page.flows.iter().filter_map(|entry| entry.handle.clone()));
         }
@@ -115,11 +123,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             format_list(&silent_endpoints)
         );
     }
+    if may_lack_endpoints {
+        eprintln!("warning: {PARTIAL_DIRECTORY_WARNING}");
+    }
+    if ambiguous_count > 0 {
+        eprintln!(
+            "warning: {ambiguous_count} flows may belong to another service that has had their address or their backend's port; --close skips them unless they are selected without --service"
+        );
+    }
     if !arguments.close {
         return Ok(ExitCode::SUCCESS);
     }
     close_flows(&client, Vec::from_iter(handles), arguments.yes)?;
-    Ok(ExitCode::from(u8::from(!silent_endpoints.is_empty())))
+    let is_incomplete = !silent_endpoints.is_empty() || may_lack_endpoints || ambiguous_count > 0;
+    Ok(ExitCode::from(u8::from(is_incomplete)))
 }
 
 fn close_flows(

@@ -172,6 +172,73 @@ fn service_is_found_by_its_base_name_and_after_its_port_is_retired() {
 }
 
 #[test]
+fn service_filter_spares_the_flows_of_the_former_service_at_an_address() {
+    const ENTRIES: &str = "{ name = 'web:1', address = '192.0.2.8:80', access = 'public' },
+        { name = 'web:2', address = '192.0.2.9:80', access = 'public' },";
+    let add_entries =
+        |config: String| config.replace("services = [", &format!("services = [{ENTRIES}"));
+    let Some(site) = Site::start_edited(&[], "", add_entries) else {
+        return;
+    };
+    let mut hosts = [1, 2].map(|id| {
+        let host = add_agent(&site, id, &format!("--service web:{id}={SERVER_PORT}"));
+        start_echo_server(&host.namespace, id);
+        host
+    });
+    let old_connections = [site.connect("192.0.2.8:80")];
+    let moved_entries = (ENTRIES.replace(".8:", ".7:")).replace(".9:", ".8:");
+    for index in [0, 1] {
+        let (is_reloaded, output) = site.reload_gateway(index, ENTRIES, &moved_entries);
+        assert!(is_reloaded, "{output}");
+    }
+    let new_connection = site.connect("192.0.2.8:80");
+    let close_command = "flows --service web:2 --close --yes";
+    let (code, output) = run_command(&site, close_command);
+    assert!(code == 0 && output.contains("Closed flows: 1."), "{output}");
+    assert_reset(&new_connection.stream);
+    assert_echoes(&old_connections);
+    let source = old_connections[0].stream.local_addr().unwrap();
+    assert_eq!(list_sources(&site, "--service web:1"), [source]);
+
+    // The credential allows both services, and no offer has the flow's port any longer.
+    let old_option = format!("web:1={SERVER_PORT}");
+    hosts[0].arguments = hosts[0].arguments.replace(&old_option, "web:1=7000");
+    site.restart_endpoint(&mut hosts[0]);
+    pumice_testbed::wait_until("the flow is ambiguous", || {
+        let (code, output) = run_command(&site, close_command);
+        code == 1 && output.contains("1 flows may belong to another service")
+    });
+    assert_echoes(&old_connections);
+}
+
+#[test]
+fn gateway_that_has_never_heard_a_backend_does_not_report_success() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    let _backends = [1, 2].map(|id| site.add_echo_backend(id, HostKind::Tun));
+    site.kill_gateway(0);
+    let rule = "from 10.9.22.2 to 10.9.10.2 blackhole";
+    site.router.run(&format!("ip rule add {rule}"));
+    site.start_gateway(0);
+    pumice_testbed::wait_until("the gateway has the other backend", || {
+        run_command(&site, "status").1.contains("leased")
+    });
+    let close_command = "flows --address 10.9.1.2 --close --yes";
+    let (code, output) = run_command(&site, close_command);
+    let warning = "may not hear every endpoint";
+    assert!(code == 1 && output.contains(warning), "{output}");
+    std::fs::write(site.get_path("site.toml"), "revoked_endpoints = [9]").unwrap();
+    let (_, output) = run_command(&site, "config apply --dry-run site.toml");
+    assert!(output.contains(warning), "{output}");
+
+    site.router.run(&format!("ip rule del {rule}"));
+    pumice_testbed::wait_until("the gateway has both backends", || {
+        run_command(&site, close_command).0 == 0
+    });
+}
+
+#[test]
 fn handle_closes_its_connection_after_a_restart_of_the_agent() {
     let Some(site) = Site::start(&[]) else {
         return;

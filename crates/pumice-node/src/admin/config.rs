@@ -54,6 +54,9 @@ pub struct UpdateOutcome {
     pub effects: UpdatePreview,
     /// Why this gateway has not saved the change in its `state_directory`.
     pub save_failure: Option<String>,
+    /// Whether this gateway may not know some endpoint, so that the counts of flows may be too low.
+    #[serde(default)]
+    pub may_lack_endpoints: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -225,9 +228,13 @@ async fn run_update(
             true => controller.get_config_version(),
             false => controller.update_config(now, &update)?,
         };
-        Ok((version, effects))
+        Ok((
+            version,
+            effects,
+            controller.inspect().may_lack_endpoints(now),
+        ))
     };
-    let (version, effects) = call_with_retries(node, apply_update).await??;
+    let (version, effects, may_lack_endpoints) = call_with_retries(node, apply_update).await??;
     let save_failure = match options.dry_run {
         true => None,
         false => commit_change(node).await?,
@@ -236,6 +243,7 @@ async fn run_update(
         version,
         effects,
         save_failure,
+        may_lack_endpoints,
     };
     Ok(tag_body(version, outcome))
 }

@@ -1,14 +1,14 @@
 //! `/flows`: the cached flows of one gateway, a page at a time.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use pumice_gateway::{Locator, ScanCursor, Session};
+use pumice_gateway::{Locator, ScanCursor, ServiceFilter, ServiceMatch, Session};
 use pumice_io::read_clock;
 use pumice_wire::Protocol;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,9 @@ pub struct FlowPage {
     /// The endpoints that have no lease or did not answer, so that flows of theirs are missing.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub silent_endpoints: BTreeSet<u32>,
+    /// Whether the gateway may not know some endpoint at all, so that flows of that one are missing too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_endpoints: bool,
 }
 
 /// One flow.
@@ -70,7 +73,8 @@ pub struct FlowEntry {
     /// In `/flows`, the worker that caches it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub worker: Option<usize>,
-    /// In `/cluster/flows`, its name for `/cluster/flows/close`.
+    /// In `/cluster/flows`, its name for `/cluster/flows/close`. Absent if it may belong to another service than the
+    /// query's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub handle: Option<String>,
     /// The milliseconds since that worker or its holder received one of its packets, if that is known.
@@ -87,30 +91,26 @@ impl AdminClient {
 }
 
 impl FlowQuery {
-    /// The addresses of `service`, which are none without that filter.
-    pub(super) async fn find_service_addresses(
+    /// The filter for `service`, if that is present.
+    pub(super) async fn create_service_filter(
         &self,
         node: &Node,
-    ) -> Result<Vec<(Protocol, SocketAddr)>, ApiError> {
+    ) -> Result<Option<ServiceFilter>, ApiError> {
         let Some(name) = self.service.clone() else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         let error = ApiError::new(
             StatusCode::BAD_REQUEST,
             format_args!("no service is named {name:?}"),
         );
-        let addresses = (node.control)
-            .call(move |control| control.controller.inspect().list_service_addresses(&name))
+        let filter = (node.control)
+            .call(move |control| control.controller.inspect().create_service_filter(&name))
             .await?;
-        (!addresses.is_empty()).then_some(addresses).ok_or(error)
+        filter.map(Some).ok_or(error)
     }
 
-    pub(super) fn is_match(
-        &self,
-        protocol: Protocol,
-        session: &Session,
-        service_addresses: &[(Protocol, SocketAddr)],
-    ) -> bool {
+    /// Whether the flow passes every filter but `service`.
+    pub(super) fn is_match(&self, protocol: Protocol, session: &Session) -> bool {
         let (opener_tuple, public_tuple) = (session.opener_tuple, session.public_tuple);
         let is_in_prefix = |ip: IpAddr| {
             self.address
@@ -133,9 +133,7 @@ impl FlowQuery {
             [session.opener, session.acceptor].iter().any(
                 |end| matches!(end, Locator::Outside(address) if prefix.to_canonical().contains(&address.ip())),
             )
-        }) && (self.service.is_none()
-            || service_addresses.contains(&(protocol, opener_tuple.destination.into())))
- && self.protocol.is_none_or(|own| own == protocol)
+        }) && self.protocol.is_none_or(|own| own == protocol)
     }
 }
 
@@ -163,7 +161,7 @@ pub(super) async fn get_flows(
         })?,
         None => (0, ScanCursor::START),
     };
-    let service_addresses = query.find_service_addresses(&node).await?;
+    let service_filter = query.create_service_filter(&node).await?;
     let mut flows = Vec::new();
     for _ in 0..MAX_STEP_COUNT {
         let Some(handle) = node
@@ -177,7 +175,13 @@ pub(super) async fn get_flows(
             handle.call(move |state| state.worker.scan_flows(read_clock(), cursor, STEP_LENGTH));
         let (cached_flows, next_cursor) = step.await?;
         let matches = (cached_flows.iter())
-            .filter(|cached| query.is_match(Protocol::Tcp, &cached.session, &service_addresses));
+            .filter(|cached| query.is_match(Protocol::Tcp, &cached.session))
+            .filter(|cached| {
+                (service_filter.as_ref()).is_none_or(|filter| {
+                    filter.match_flow(Protocol::Tcp, &cached.session, false)
+                        != ServiceMatch::Excluded
+                })
+            });
         flows.extend(matches.map(|cached| FlowEntry {
             flow: (&cached.session).into(),
             protocol: Protocol::Tcp,
@@ -194,6 +198,6 @@ pub(super) async fn get_flows(
     Ok(Json(FlowPage {
         flows,
         next_cursor,
-        silent_endpoints: BTreeSet::new(),
+        ..FlowPage::default()
     }))
 }

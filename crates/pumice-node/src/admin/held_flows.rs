@@ -9,7 +9,7 @@ use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pumice_gateway::{
-    EndpointState, HandleCipher, HolderPage, HolderRequest, MAX_CLOSED_FLOW_COUNT,
+    EndpointState, HandleCipher, HolderPage, HolderRequest, MAX_CLOSED_FLOW_COUNT, ServiceMatch,
 };
 use pumice_io::read_clock;
 use pumice_wire::codec::{Field, List, encode};
@@ -30,6 +30,10 @@ const MAX_PARALLEL_COUNT: usize = 32;
 const MAX_PAGE_DURATION: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const ATTEMPT_COUNT: usize = 8;
+/// Directories differ briefly after a start, and whenever an endpoint joins. With the page's duration and the
+/// attempts, this stays below the 10 s for which the command waits.
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(4);
+const DIRECTORY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// It is no hexadecimal digit, so a gateway of version 0.4.0 refuses the handle instead of misreading it.
 const HANDLE_PREFIX: &str = "h";
 
@@ -110,6 +114,24 @@ async fn create_handle_cipher(node: &Node) -> Result<HandleCipher, RequestError>
         .await
 }
 
+/// Returns whether the gateway has every endpoint of its peers, at the latest after [`DIRECTORY_TIMEOUT`].
+async fn wait_for_all_endpoints(node: &Node) -> Result<bool, RequestError> {
+    let deadline = Instant::now() + DIRECTORY_TIMEOUT;
+    let check_directory = |control: &mut ControlLoop| {
+        control
+            .controller
+            .inspect()
+            .may_lack_endpoints(read_clock())
+    };
+    while node.control.call(check_directory).await? {
+        if Instant::now() >= deadline {
+            return Ok(false);
+        }
+        tokio::time::sleep(DIRECTORY_POLL_INTERVAL).await;
+    }
+    Ok(true)
+}
+
 /// The positions in the endpoints that have been started, and the highest identifier among those.
 type ClusterCursor = (List<(EndpointId, FlowCursor)>, EndpointId);
 
@@ -121,7 +143,9 @@ pub(super) async fn get_held_flows(
         Some(text) => parse_cursor(text)?,
         None => (List(Vec::new()), EndpointId::OUTSIDE),
     };
-    let service_addresses = query.find_service_addresses(&node).await?;
+    // Later pages read the directory again, and so have every endpoint that the first page's had.
+    let may_lack_endpoints = query.cursor.is_none() && !wait_for_all_endpoints(&node).await?;
+    let service_filter = query.create_service_filter(&node).await?;
     let cipher = create_handle_cipher(&node).await?;
     let prefix = (query.address).or(query.underlay.filter(|_| query.port.is_none()));
     let filter = FlowFilter {
@@ -139,6 +163,7 @@ pub(super) async fn get_held_flows(
     let mut remaining_ids = node.control.call(list_ids).await?;
     let (mut started, mut tasks) = (VecDeque::from(started), JoinSet::new());
     let (mut page, deadline) = (FlowPage::default(), Instant::now() + MAX_PAGE_DURATION);
+    page.may_lack_endpoints = may_lack_endpoints;
     loop {
         while tasks.len() < MAX_PARALLEL_COUNT
             && page.flows.len() < MIN_PAGE_LENGTH
@@ -161,12 +186,16 @@ pub(super) async fn get_held_flows(
         started.extend(answer.next_cursor.map(|cursor| (id, cursor)));
         for (flow, session) in answer.flows {
             let protocol = flow.handle.key.protocol;
-            if query.is_match(protocol, &session, &service_addresses) {
+            let service_match = (service_filter.as_ref()).map_or(ServiceMatch::Certain, |filter| {
+                filter.match_flow(protocol, &session, flow.backup.is_empty())
+            });
+            if service_match != ServiceMatch::Excluded && query.is_match(protocol, &session) {
                 page.flows.push(FlowEntry {
                     protocol,
                     flow: (&session).into(),
                     worker: None,
-                    handle: Some(format_handle(&cipher, id, flow.handle)),
+                    handle: (service_match == ServiceMatch::Certain)
+                        .then(|| format_handle(&cipher, id, flow.handle)),
                     idle_ms: flow.idle_millis.map(u64::from),
                     is_closing: flow.is_closing,
                 });

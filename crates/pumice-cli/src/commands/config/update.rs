@@ -14,6 +14,7 @@ use pumice_node::config::{CommonSettings, NodeConfig, PlainConfig, SharedKeys, S
 
 use super::output::{warn_of_save_failure, write_changes, write_conflict, write_retired_entries};
 use crate::commands::admin_arguments::{AdminArguments, CHANGE_TIMEOUT};
+use crate::commands::flows::PARTIAL_DIRECTORY_WARNING;
 use crate::table::{escape_controls, format_list};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -239,6 +240,9 @@ fn write_outcome(
     if !effects.retired.is_empty() {
         // No holder has counted its flows on an entry that this update retires.
         write_retired_entries(output, &effects.retired, usize::MAX, "FLOWS AT MOST")?;
+        if outcome.may_lack_endpoints {
+            eprintln!("warning: {PARTIAL_DIRECTORY_WARNING}");
+        }
     } else if is_release {
         writeln!(output, "No retired entry has flows.")?;
     } else if effects.changes.is_empty() {
