@@ -3,10 +3,12 @@
 //! `docs/development/protocol.md` has the rules, and `journal/cluster-configuration.md` the reasons.
 
 mod cluster_config;
+mod coverage;
 mod entries;
 mod generation;
 mod holders;
 mod partial_reports;
+mod protocols;
 mod release;
 mod reservation;
 mod retired;

@@ -209,17 +209,29 @@ impl Policy {
     /// The inner addresses of the hosts that may send the connectionless `flow` from its public address. Unlike
     /// a TCP flow, it ends when its rule no longer lists its protocol.
     pub fn iter_mapping_owners(&self, flow: &FlowKey) -> impl Iterator<Item = IpAddr> + use<'_> {
+        (self.find_mapping_owner(flow).into_iter()).chain(self.retired.iter_mapping_owners(flow))
+    }
+
+    /// Those of [`Self::iter_mapping_owners`] that may have a mapping for `flow`. There are several only after
+    /// conflicting changes, and each host filters by its own mappings. Some may repeat.
+    pub fn iter_reply_receivers(&self, flow: &FlowKey) -> impl Iterator<Item = IpAddr> + use<'_> {
+        let current = self.find_mapping_owner(flow);
+        let is_shared = current.is_none_or(|ip| self.is_block_shared(ip, flow.tuple.source.ip));
+        let retired = is_shared.then(|| self.retired.iter_mapping_owners(flow));
+        current.into_iter().chain(retired.into_iter().flatten())
+    }
+
+    fn find_mapping_owner(&self, flow: &FlowKey) -> Option<IpAddr> {
         let (address, peer) = (flow.tuple.source, flow.tuple.destination);
-        let current = (self.egress.has_protocol(address.ip, flow.protocol))
-            .then(|| self.egress.find_owner(address, peer));
-        let retired = self
-            .retired
-            .iter_owners(address, peer)
-            .filter_map(|entry| match entry {
-                (Owner::Host(inner_ip), false) => Some(inner_ip),
-                _ => None,
-            });
-        current.flatten().into_iter().chain(retired)
+        (self.egress.has_protocol(address.ip, flow.protocol))
+            .then(|| self.egress.find_owner(address, peer))?
+    }
+
+    /// Whether a retired entry may give another host some of the ports that the host `inner_ip` has on `public_ip`.
+    pub fn is_block_shared(&self, inner_ip: IpAddr, public_ip: IpAddr) -> bool {
+        !self.retired.is_empty()
+            && (self.egress.find_range(inner_ip, public_ip))
+                .is_some_and(|(_, range)| self.retired.is_range_blocked(range))
     }
 
     /// The ports of the first egress rule that takes a new flow with `protocol` and the inner `tuple`.

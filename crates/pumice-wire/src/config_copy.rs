@@ -52,8 +52,9 @@ wire_struct! {
         pub exempt_destinations: List<(IpAddr, IpAddr)>,
         /// Whether gateways still refuse every other entry that has these tuples.
         pub is_reserved: bool,
-        /// The peers' ports, as inclusive ranges. An empty list stands for all.
-        pub peer_ports: Suffix<List<(u16, u16)>>,
+        /// The peers' ports as inclusive ranges, where an empty list stands for all. Then the protocols that the entry
+        /// does not carry, which only gateways read: 1 for TCP, 2 for UDP and 4 for ping. Version 0.4.0 omits those.
+        pub suffix: Suffix<(List<(u16, u16)>, Suffix<u8>)>,
     }
 }
 

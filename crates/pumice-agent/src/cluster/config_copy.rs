@@ -185,11 +185,24 @@ impl ConfigCopy {
         self.recount_at = now;
         self.update_flow_counts(now);
         let matches = select_flows(ordered_selectors.iter(), flows).into_iter();
-        let reset_ids = matches.filter(|&(selector, id)| !is_exempt(selector, flows, id));
+        let reset_ids = matches.filter(|&(selector, id)| {
+            !is_exempt(selector, flows, id) && !self.has_later_route(selector, id)
+        });
         Ok(reset_ids.map(|(_, id)| id).collect())
     }
 
-    /// Updates the report. Returns the flows that have opened on an entry between its reset and its fence.
+    /// Whether the flow `id`, which `selector` matches, is known to use a route that has been added since.
+    fn has_later_route(&self, selector: &FlowSelector, id: FlowId) -> bool {
+        let is_unlisted = |entry: &RetiredEntry| {
+            entry.is_final && (entry.flow_ids.iter()).all(|ids| ids.binary_search(&id).is_err())
+        };
+        selector.kind == FlowKind::Routed
+            && (self.exclusions.contains(&(selector.id, id))
+                || self.retired.get(&selector.id).is_some_and(is_unlisted))
+    }
+
+    /// Updates the report. Returns the plain flows that have opened on an entry between its reset and its fence.
+    /// A routed one is only counted, since it may be of a route that has been added since.
     pub fn count_flows(&mut self, now: Instant, flows: &impl FlowSource) -> Vec<FlowId> {
         let mut reset_ids = Vec::new();
         if self.retired.is_empty() && self.exclusions.is_empty() || now < self.recount_at {
@@ -209,7 +222,7 @@ impl ConfigCopy {
         let mut new_ids = BTreeMap::<_, Vec<_>>::new();
         for (selector, id) in select_flows(due_entries.map(|entry| &entry.selector), flows) {
             let is_reset = self.retired[&selector.id].is_reset && selector.is_reserved;
-            match is_reset && !is_exempt(selector, flows, id) {
+            match is_reset && selector.kind != FlowKind::Routed {
                 true => reset_ids.push(id),
                 false => new_ids.entry(selector.id).or_default().push(id),
             }
@@ -291,7 +304,7 @@ fn select_flows<'a>(
 
 fn is_match(selector: &FlowSelector, flow: &FlowAddresses) -> bool {
     let (source, (first_port, last_port)) = (flow.tuple.source, selector.ports);
-    let List(peer_ports) = &selector.peer_ports.0;
+    let (List(peer_ports), _) = &selector.suffix.0;
     (selector.kind, selector.service_id) == (flow.kind, flow.service_id)
         && (flow.kind == FlowKind::Routed
             || has_item(&selector.sources.0, source.ip)
@@ -378,7 +391,7 @@ mod tests {
                 reset_generation,
                 exempt_destinations: List(vec![create_range(3, 3)]),
                 is_reserved: true,
-                peer_ports: Default::default(),
+                suffix: Default::default(),
             }],
         })
     }
@@ -400,6 +413,34 @@ mod tests {
         flows.0.push(Some(3));
         flows.0[2] = None;
         assert_eq!(count_flows(5, &flows), Some(1));
+    }
+
+    #[test]
+    fn routed_flow_that_opens_after_an_order_is_counted_and_not_reset() {
+        let (mut copy, mut flows) = (ConfigCopy::default(), RoutedFlows(Vec::new()));
+        copy.record_period(PERIOD);
+        for bytes in [create_copy(2, 0), create_copy(3, 3)] {
+            copy.replace_copy(Instant::ZERO, &bytes, &flows).unwrap();
+        }
+        flows.0.push(Some(1));
+        assert_eq!(copy.count_flows(Instant::ZERO + PERIOD * 4, &flows), []);
+        assert_eq!(copy.get_report().find_flow_count(7), Some(1));
+    }
+
+    #[test]
+    fn late_order_spares_the_flows_of_a_later_route() {
+        for is_final in [false, true] {
+            let (mut copy, mut flows) = (ConfigCopy::default(), RoutedFlows(vec![Some(1)]));
+            copy.record_period(PERIOD);
+            (copy.replace_copy(Instant::ZERO, &create_copy(2, 0), &flows)).unwrap();
+            let now = Instant::ZERO + PERIOD * if is_final { 4 } else { 1 };
+            copy.count_flows(now, &flows);
+            flows.0.push(Some(1));
+            let ids = Vec::from_iter(flows.iter_flow_ids());
+            copy.exclude_flow(ids[1], &encode(&7u64));
+            let reset_ids = copy.replace_copy(now, &create_copy(4, 3), &flows);
+            assert_eq!(reset_ids, Ok(vec![ids[0]]), "is_final={is_final}");
+        }
     }
 
     #[test]

@@ -1,13 +1,16 @@
 //! The replicated value, and the two pure functions that produce a new one: a transition and a join.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use pumice_wire::ConfigVersion;
 use serde::{Deserialize, Serialize};
 
+use super::coverage::Coverage;
 use super::entries::Entries;
 use super::generation::{Generation, Revision, join_keys};
-use super::retired::{Coverage, RetiredEntry};
+use super::protocols::ProtocolLosses;
+use super::retired::RetiredEntry;
 use super::{ConfigConflict, ConfigOrigin, GenerationSummary, compute_digest};
 use crate::{SettingsError, SharedConfig};
 
@@ -152,13 +155,13 @@ impl ClusterConfig {
         unix_seconds: u64,
     ) -> Result<Transition, SettingsError> {
         let (shared, origin) = (revision.entries.to_shared()?, revision.origin);
-        let (old_coverage, coverage) = (
-            Coverage::new(&self.decode_shared()?),
-            Coverage::new(&shared),
-        );
+        let old_shared = self.decode_shared()?;
+        let (old_coverage, coverage) = (Coverage::new(&old_shared), Coverage::new(&shared));
+        let losses = ProtocolLosses::new(&old_shared.egress_rules, &shared.egress_rules);
         let head = (self.get_head()).create_child(&self.heads[1..], revision, unix_seconds);
         let generation = head.get_version().generation;
-        let old_refusals = old_coverage.list_refusals(&self.retired);
+        let old_refusals = old_coverage.list_refusals(&self.retired).into_iter();
+        let overlapped_ids = BTreeSet::from_iter(old_refusals.map(|(id, _)| id));
         let old_entries =
             old_coverage.into_entries(self.get_head().get_version().digest, generation);
         let entries = self.retired.iter().cloned().chain(old_entries);
@@ -168,6 +171,9 @@ impl ClusterConfig {
             if origin == ConfigOrigin::ResetRetiredFlows && entry.is_reserved {
                 entry.order_reset(generation, &coverage);
             }
+            if let Some(reservation) = entry.get_egress_reservation() {
+                losses.remove_protocols(reservation);
+            }
             // The ancestors now include the other branches, whose copies lack the entry.
             if self.is_forked() {
                 entry.generation = generation;
@@ -175,7 +181,7 @@ impl ClusterConfig {
         }
         // An overlap that a fork has caused cannot be undone, and its entries open no flow until the release.
         let mut refusals = coverage.list_refusals(&retired);
-        refusals.retain(|(id, _)| old_refusals.iter().all(|(old_id, _)| old_id != id));
+        refusals.retain(|(id, _)| !overlapped_ids.contains(id));
         if self.is_forked() && self.heads.iter().any(|old| old.entries == head.entries) {
             refusals.clear();
         }
@@ -223,7 +229,17 @@ impl ClusterConfig {
             (entries.into_iter()).flat_map(|entry| coverage.subtract_from(entry, generation)),
         );
         retired.sort_by_key(|entry| (entry.id, entry.reset.is_none(), !entry.is_reserved));
-        retired.dedup_by_key(|entry| entry.id);
+        retired.dedup_by(|duplicate, entry| {
+            let is_duplicate = duplicate.id == entry.id;
+            if let (true, Some(own), Some(other)) = (
+                is_duplicate,
+                entry.get_egress_reservation(),
+                duplicate.get_egress_reservation(),
+            ) {
+                own.protocols = own.protocols.intersection(other.protocols);
+            }
+            is_duplicate
+        });
         Ok(Some(Self { heads, retired }))
     }
 }

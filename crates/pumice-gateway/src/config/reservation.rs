@@ -7,9 +7,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
+use pumice_wire::Protocol;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet, StepLite};
 use serde::{Deserialize, Serialize};
 
+use super::protocols::ProtocolSet;
 use crate::plain::intersect_ports;
 use crate::{BlockRange, Destination, SharedConfig};
 
@@ -60,6 +62,9 @@ pub(super) struct Reservation {
     pub arbiters: RangeInclusiveMap<Address, Arbiter>,
     #[serde(default = "list_all_ports", skip_serializing_if = "has_all_ports")]
     pub peer_ports: PortSet,
+    /// Version 0.4.0 refuses any new field, so a copy has this one in its selectors.
+    #[serde(skip)]
+    pub protocols: ProtocolSet,
 }
 
 type PortSet = RangeInclusiveSet<u16>;
@@ -77,6 +82,7 @@ impl Reservation {
         blocks: BlockRange,
         destinations: impl Iterator<Item = RangeInclusive<Address>>,
         peer_ports: PortSet,
+        protocols: ProtocolSet,
     ) -> Self {
         let arbiter = Arbiter::Egress(blocks.clone());
         Self {
@@ -84,6 +90,7 @@ impl Reservation {
             ports: blocks.ports,
             arbiters: destinations.map(|range| (range, arbiter.clone())).collect(),
             peer_ports,
+            protocols,
         }
     }
 
@@ -101,7 +108,8 @@ impl Reservation {
 
     /// What remains without the tuples that have the same arbiter in `other`, unless that is all of it.
     pub fn subtract(&self, other: &Self) -> Option<Vec<Self>> {
-        if !self.may_share_tuple(other) {
+        let has_tcp = |own: &Self| own.protocols.contains(Protocol::Tcp);
+        if !self.may_share_tuple(other) || has_tcp(self) && !has_tcp(other) {
             return None;
         }
         let (Some(blocks), Some(other_blocks)) = (self.get_blocks(), other.get_blocks()) else {
@@ -127,7 +135,8 @@ impl Reservation {
         Some(Vec::from_iter(parts.flat_map(
             |(ranges, destinations, ports)| {
                 (ranges.iter()).map(|blocks| {
-                    Self::for_blocks(blocks.clone(), destinations.iter().cloned(), ports.clone())
+                    let destinations = destinations.iter().cloned();
+                    Self::for_blocks(blocks.clone(), destinations, ports.clone(), self.protocols)
                 })
             },
         )))
@@ -153,6 +162,7 @@ impl Reservation {
             (own.partition(other).1.iter()).any(|rest| rest.shares_port(other))
         };
         let may_conflict = self.may_share_tuple(other)
+            && self.protocols.intersects(other.protocols)
             && (self.get_blocks().zip(other.get_blocks())).is_none_or(has_other_owner);
         let ranges = may_conflict.then(|| self.iter_intersections(other));
         (ranges.into_iter().flatten())
@@ -181,7 +191,8 @@ impl Reservation {
     }
 }
 
-/// The reservations under which `shared` has opened or may open flows.
+/// The reservations under which `shared` has opened or may open flows. Their order determines the ids of retired
+/// entries, which must equal those of version 0.4.0. So the ones that it lacks come last.
 pub(super) fn list_reservations(shared: &SharedConfig) -> Vec<Reservation> {
     let mut routes = shared.routes.clone();
     routes.sort_by_key(|route| route.prefix.prefix_len());
@@ -201,19 +212,41 @@ pub(super) fn list_reservations(shared: &SharedConfig) -> Vec<Reservation> {
                 })
                 .collect(),
             peer_ports: list_all_ports(),
+            protocols: ProtocolSet::TCP,
         }
     }));
     let routed = AddressSet::from_iter(routes.iter().map(|route| get_address_range(route.prefix)));
+    let mut datagram_reservations = Vec::new();
     for (rule, ranges) in shared.egress_rules.iter().zip(shared.list_block_ranges()) {
+        let datagram_protocols = ProtocolSet::from_rule(rule).difference(ProtocolSet::TCP);
         for (ports, prefixes) in rule.list_destinations() {
-            let destinations = Vec::from_iter(prefixes.into_iter().map(get_address_range));
-            reservations.extend(ranges.iter().map(|blocks| {
-                // Routes take precedence over egress rules.
-                let unrouted = destinations.iter().flat_map(|range| routed.gaps(range));
-                Reservation::for_blocks(blocks.clone(), unrouted, PortSet::from([ports.clone()]))
-            }));
+            let destinations = AddressSet::from_iter(prefixes.into_iter().map(get_address_range));
+            let add_reservations = |list: &mut Vec<_>, parts: Vec<_>, protocols| {
+                let ranges = ranges.iter().take_while(|_| !parts.is_empty());
+                list.extend(ranges.map(|blocks| {
+                    let peer_ports = PortSet::from([ports.clone()]);
+                    Reservation::for_blocks(
+                        blocks.clone(),
+                        parts.iter().cloned(),
+                        peer_ports,
+                        protocols,
+                    )
+                }));
+            };
+            // Routes take precedence over egress rules, but carry only TCP.
+            let unrouted = destinations.iter().flat_map(|range| routed.gaps(range));
+            add_reservations(
+                &mut reservations,
+                unrouted.collect(),
+                ProtocolSet::from_rule(rule),
+            );
+            if !datagram_protocols.is_empty() {
+                let parts = destinations.intersection(&routed).collect();
+                add_reservations(&mut datagram_reservations, parts, datagram_protocols);
+            }
         }
     }
+    reservations.append(&mut datagram_reservations);
     reservations.retain(|reservation| !reservation.arbiters.is_empty());
     reservations
 }

@@ -1,20 +1,18 @@
-//! Retired entries, which serve their established flows and open none, and the check of a transition.
+//! Retired entries, which serve their established flows and open none.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::{HashMap, HashSet};
 use ipnet::IpNet;
 use pumice_wire::codec::{List, Suffix, encode};
-use pumice_wire::{Claims, FlowKind, FlowSelector, InnerAddress, ServiceId};
+use pumice_wire::{Claims, FlowKey, FlowKind, FlowSelector, InnerAddress, Protocol, ServiceId};
 use serde::{Deserialize, Serialize};
 
-use super::compute_digest;
-use super::reservation::{
-    Address, AddressSet, Arbiter, Reservation, has_all_ports, list_reservations,
-};
-use crate::{BlockRange, SettingsError, SharedConfig};
+use super::coverage::Coverage;
+use super::protocols::ProtocolSet;
+use super::reservation::{Address, AddressSet, Arbiter, Reservation, has_all_ports};
+use crate::{BlockRange, SharedConfig};
 
 /// Bounds a `CurrentRoute` frame. A new flow counts for the entries beyond it, which only delays their release.
 const MAX_ROUTE_IDS_LENGTH: usize = 256;
@@ -113,20 +111,35 @@ impl RetiredEntry {
     }
 
     pub fn order_reset(&mut self, generation: u64, coverage: &Coverage) {
-        let mut exempt_destinations = AddressSet::new();
-        if let Resource::Outbound(own) = &self.resource
-            && own.get_blocks().is_none()
-        {
-            for routes in
-                (coverage.reservations.iter()).filter(|other| other.get_blocks().is_none())
-            {
-                exempt_destinations.extend(own.iter_intersections(routes).map(|(range, _)| range));
+        let exempt_destinations = match &self.resource {
+            Resource::Outbound(own) if own.get_blocks().is_none() => {
+                coverage.find_routed_destinations(own)
             }
-        }
+            _ => AddressSet::new(),
+        };
         self.reset = Some(ResetOrder {
             generation,
             exempt_destinations,
         });
+    }
+
+    /// Its reservation, if that is of an egress rule.
+    pub fn get_egress_reservation(&mut self) -> Option<&mut Reservation> {
+        match &mut self.resource {
+            Resource::Outbound(own) if own.get_blocks().is_some() => Some(own),
+            _ => None,
+        }
+    }
+
+    /// Takes the protocols from `selector`, which is the entry's own.
+    pub fn restore_protocols(&mut self, selector: &FlowSelector) {
+        if let Resource::Outbound(own) = &mut self.resource {
+            let (_, Suffix(excluded_bits)) = selector.suffix.0;
+            own.protocols = match own.get_blocks() {
+                Some(_) => ProtocolSet::from_excluded_bits(excluded_bits),
+                None => ProtocolSet::TCP,
+            };
+        }
     }
 
     pub fn build_selector(&self) -> FlowSelector {
@@ -145,7 +158,7 @@ impl RetiredEntry {
             reset_generation: 0,
             exempt_destinations: List(Vec::new()),
             is_reserved: self.is_reserved,
-            peer_ports: Suffix::default(),
+            suffix: Suffix::default(),
         };
         match &self.resource {
             Resource::Service {
@@ -162,9 +175,13 @@ impl RetiredEntry {
                 selector.sources = list_ranges(&reservation.sources);
                 selector.ports = reservation.ports.clone().into_inner();
                 selector.destinations = list_ranges(&reservation.iter_destinations().collect());
+                let (peer_ports, Suffix(excluded_bits)) = &mut selector.suffix.0;
                 if !has_all_ports(&reservation.peer_ports) {
                     let ranges = reservation.peer_ports.iter().cloned();
-                    selector.peer_ports.0 = List(ranges.map(|own| own.into_inner()).collect());
+                    *peer_ports = List(ranges.map(|own| own.into_inner()).collect());
+                }
+                if selector.kind == FlowKind::Egress {
+                    *excluded_bits = reservation.protocols.get_excluded_bits();
                 }
             }
         }
@@ -173,154 +190,6 @@ impl RetiredEntry {
             selector.exempt_destinations = list_ranges(&order.exempt_destinations);
         }
         selector
-    }
-}
-
-/// The resources of the current entries of a configuration.
-pub(super) struct Coverage {
-    services: BTreeMap<SocketAddr, ServiceId>,
-    balancing: BTreeMap<ServiceId, crate::Balancing>,
-    /// A UDP service is never retired: its flows end with it.
-    datagram_addresses: Vec<InnerAddress>,
-    reservations: Vec<Reservation>,
-}
-
-/// The current entries whose new flows could get the tuple of a flow on a retired entry.
-#[derive(Default)]
-pub(super) struct Overlap {
-    service_addresses: Vec<InnerAddress>,
-    block_ranges: Vec<BlockRange>,
-    routed_destinations: AddressSet,
-}
-
-impl Overlap {
-    /// The configuration key of one of them, unless there is none.
-    fn find_key(&self) -> Option<&'static str> {
-        [
-            ("services", self.service_addresses.is_empty()),
-            ("egress", self.block_ranges.is_empty()),
-            ("routes", self.routed_destinations.is_empty()),
-        ]
-        .into_iter()
-        .find_map(|(key, is_empty)| (!is_empty).then_some(key))
-    }
-}
-
-impl Coverage {
-    pub fn new(shared: &SharedConfig) -> Self {
-        let services = shared.services.iter();
-        Self {
-            services: (services.map(|service| (service.address.into(), service.service_id)))
-                .collect(),
-            balancing: shared.balancing.clone(),
-            datagram_addresses: Vec::from_iter(
-                shared
-                    .datagram_services
-                    .iter()
-                    .map(|own| own.service.address),
-            ),
-            reservations: list_reservations(shared),
-        }
-    }
-
-    /// The resources as entries of `generation`. `digest` is that of the configuration that has them.
-    pub fn into_entries(self, digest: u64, generation: u64) -> impl Iterator<Item = RetiredEntry> {
-        let services = (self.services.into_iter()).map(|(address, service_id)| Resource::Service {
-            address,
-            service_id,
-        });
-        let resources = services.chain(self.reservations.into_iter().map(Resource::Outbound));
-        (0..)
-            .zip(resources)
-            .map(move |(index, resource)| RetiredEntry {
-                id: pumice_wire::mix_bits(digest.wrapping_add(index)),
-                generation,
-                holder_timeout_millis: (resource.get_service_id())
-                    .and_then(|service_id| self.balancing.get(&service_id)?.holder_timeout)
-                    .map(|timeout| timeout.as_millis() as u64),
-                resource,
-                reset: None,
-                is_reserved: true,
-                is_dormant: false,
-            })
-    }
-
-    /// What remains of `entry` in `generation`, without the flows that a current entry accounts for.
-    pub fn subtract_from(&self, entry: RetiredEntry, generation: u64) -> Vec<RetiredEntry> {
-        let reservation = match &entry.resource {
-            Resource::Service {
-                address,
-                service_id,
-            } => {
-                let is_retired = self.services.get(address) != Some(service_id);
-                return Vec::from_iter(is_retired.then_some(entry));
-            }
-            Resource::Outbound(reservation) => reservation,
-        };
-        let mut parts = vec![reservation.clone()];
-        for current in &self.reservations {
-            for index in (0..parts.len()).rev() {
-                if let Some(rest) = parts[index].subtract(current) {
-                    parts.splice(index..=index, rest);
-                }
-            }
-        }
-        if parts == std::slice::from_ref(reservation) {
-            return vec![entry];
-        }
-        Vec::from_iter(
-            parts
-                .into_iter()
-                .map(Resource::Outbound)
-                .map(|resource| RetiredEntry {
-                    id: compute_digest(&(entry.id, &resource)),
-                    generation,
-                    resource,
-                    reset: entry.reset.clone(),
-                    ..entry
-                }),
-        )
-    }
-
-    /// The clients of one service address choose its tuples, so two names of it never share one.
-    fn find_overlap(&self, entry: &RetiredEntry) -> Overlap {
-        let mut overlap = Overlap::default();
-        match &entry.resource {
-            _ if !entry.is_reserved => {}
-            &Resource::Service { address, .. } => {
-                let ranges = self.reservations.iter().filter_map(Reservation::get_blocks);
-                let ranges = ranges.filter(|range| range.find_owner(address.into()).is_some());
-                overlap.block_ranges.extend(ranges.cloned());
-            }
-            Resource::Outbound(retired) => {
-                for current in &self.reservations {
-                    let destinations = retired.find_shared_destinations(current);
-                    match current.get_blocks() {
-                        _ if destinations.is_empty() => {}
-                        Some(blocks) => overlap.block_ranges.push(blocks.clone()),
-                        None => overlap.routed_destinations.extend(destinations),
-                    }
-                }
-                if let Some(blocks) = retired.get_blocks() {
-                    let addresses = (self.services.keys().map(|&address| address.into()))
-                        .chain(self.datagram_addresses.iter().copied());
-                    (overlap.service_addresses)
-                        .extend(addresses.filter(|&address| blocks.find_owner(address).is_some()));
-                }
-            }
-        }
-        overlap
-    }
-
-    /// The ids of those `retired` entries with which a current one could share a tuple, each with a refusal.
-    pub fn list_refusals(&self, retired: &[RetiredEntry]) -> Vec<(u64, SettingsError)> {
-        Vec::from_iter(retired.iter().filter_map(|entry| {
-            let refusal = SettingsError::SharedTuples {
-                key: self.find_overlap(entry).find_key()?,
-                retired: entry.resource.to_string(),
-            };
-            Some((entry.id, refusal))
-        }))
     }
 }
 
@@ -404,16 +273,22 @@ impl RetiredIndex {
         (self.services.values().flatten()).filter_map(|&(id, is_reset)| (!is_reset).then_some(id))
     }
 
-    /// The owners of the plain flows between `address` and `peer`, each with whether they are reset.
+    /// The owners of the plain TCP flows between `address` and `peer`, each with whether they are reset.
     pub fn iter_owners(
         &self,
         address: InnerAddress,
         peer: InnerAddress,
     ) -> impl Iterator<Item = (Owner, bool)> {
         let services = self.services.get(&address).into_iter().flatten();
-        let hosts = (self.iter_hosts(address, peer))
+        let hosts = (self.iter_hosts(Protocol::Tcp, address, peer))
             .map(|(inner_ip, _, is_reset)| (Owner::Host(inner_ip), is_reset));
         (services.map(|&(id, is_reset)| (Owner::Service(id), is_reset))).chain(hosts)
+    }
+
+    /// The inner addresses of the hosts that may still send the connectionless `flow` from its public address.
+    pub fn iter_mapping_owners(&self, flow: &FlowKey) -> impl Iterator<Item = IpAddr> + use<'_> {
+        (self.iter_hosts(flow.protocol, flow.tuple.source, flow.tuple.destination))
+            .filter_map(|(inner_ip, _, is_reset)| (!is_reset).then_some(inner_ip))
     }
 
     /// The addresses of the retired TCP services.
@@ -429,7 +304,7 @@ impl RetiredIndex {
         peer: InnerAddress,
         inner_ip: IpAddr,
     ) -> Option<std::ops::RangeInclusive<u16>> {
-        let (_, reservation, _) = (self.iter_hosts(address, peer))
+        let (_, reservation, _) = (self.iter_hosts(Protocol::Tcp, address, peer))
             .find(|&(own_ip, _, is_reset)| own_ip == inner_ip && !is_reset)?;
         let (block, ports) = (
             reservation.get_blocks()?.find_block(inner_ip)?.ports,
@@ -440,6 +315,7 @@ impl RetiredIndex {
 
     fn iter_hosts(
         &self,
+        protocol: Protocol,
         address: InnerAddress,
         peer: InnerAddress,
     ) -> impl Iterator<Item = (IpAddr, &Reservation, bool)> {
@@ -447,7 +323,8 @@ impl RetiredIndex {
             let reservation = Some(reservation).filter(|own| own.ports.contains(&address.port))?;
             let inner_ip = reservation.get_blocks()?.find_owner(address)?;
             (reservation.arbiters.contains_key(&Address(peer.ip))
-                && reservation.peer_ports.contains(&peer.port))
+                && reservation.peer_ports.contains(&peer.port)
+                && reservation.protocols.contains(protocol))
             .then_some((inner_ip, reservation, *is_reset))
         })
     }

@@ -109,8 +109,11 @@ pub(super) fn verify_copy(
     let describe = |cause: String| CopyError::Unsupported(SettingsError::InvalidConfigCopy(cause));
     let json = decompress_to_vec_with_limit(&compressed, MAX_JSON_LENGTH)
         .map_err(|error| describe(error.to_string()))?;
-    let body: Body<ClusterConfig> = serde_json::from_slice(&json)
+    let mut body: Body<ClusterConfig> = serde_json::from_slice(&json)
         .map_err(|error| describe(format!("{error}; a later release may have written it")))?;
+    for (entry, selector) in body.config.retired.iter_mut().zip(&header.selectors) {
+        entry.restore_protocols(selector);
+    }
     (body.config.decode_shared()).map_err(CopyError::Unsupported)?;
     Ok((
         body.config,

@@ -220,24 +220,35 @@ impl<'a> Turn<'a> {
         } else if let Some(service) = snapshot.policy.datagrams.find_service(flow) {
             return self.forward_to_service(service, packet, origin);
         }
-        let inner_ip = origin.info.is_internal.then_some(flow.tuple.destination.ip);
-        // Several entries account for a port only after conflicting changes, and each host filters.
-        let mut owners = snapshot.policy.iter_mapping_owners(&flow.reverse());
-        let Some(inner_ip) = inner_ip.or_else(|| owners.next()) else {
-            return self.refuse_packet(packet, origin, DropReason::UnknownDestination);
+        let reverse_flow = flow.reverse();
+        let iter_receivers = || {
+            let (policy, is_internal) = (&snapshot.policy, origin.info.is_internal);
+            let owners = (!is_internal).then(|| policy.iter_reply_receivers(&reverse_flow));
+            (is_internal.then_some(flow.tuple.destination.ip).into_iter())
+                .chain(owners.into_iter().flatten())
         };
-        let host = snapshot.directory.find_by_inner_address(inner_ip);
-        let Some(host) = host.filter(|host| host.is_leased(self.now)) else {
-            return self.relay_to_peer(packet, origin, None);
-        };
-        let frame = Frame::DatagramForward {
-            token: host.link_token,
-            info: origin.info,
-            packet: packet.ip.bytes,
-        };
-        self.record_datagram_grant(host, flow);
-        self.forward_to_endpoint(host, &frame);
-        Ok(())
+        let (mut has_receiver, mut is_forwarded) = (false, false);
+        for (index, inner_ip) in iter_receivers().enumerate() {
+            has_receiver = true;
+            let host = snapshot.directory.find_by_inner_address(inner_ip);
+            if let Some(host) = host.filter(|host| host.is_leased(self.now))
+                && (index == 0 || iter_receivers().take(index).all(|ip| ip != inner_ip))
+            {
+                let frame = Frame::DatagramForward {
+                    token: host.link_token,
+                    info: origin.info,
+                    packet: packet.ip.bytes,
+                };
+                self.record_datagram_grant(host, flow);
+                self.forward_to_endpoint(host, &frame);
+                is_forwarded = true;
+            }
+        }
+        match (has_receiver, is_forwarded) {
+            (false, _) => self.refuse_packet(packet, origin, DropReason::UnknownDestination),
+            (true, false) => self.relay_to_peer(packet, origin, None),
+            (true, true) => Ok(()),
+        }
     }
 
     fn forward_to_service(

@@ -54,7 +54,7 @@ impl Turn<'_> {
 }
 
 /// The peers and the local ports of the flows that `endpoint` may hold for the same reason as that of `tuple`. A
-/// retired rule gives no grant, since a current one takes precedence toward the inside.
+/// retired rule gives no grant, and nor does a block that shares ports with one: a grant has only one receiver.
 #[cold]
 fn find_grant_extent(
     policy: &Policy,
@@ -72,7 +72,8 @@ fn find_grant_extent(
     }
     let inner_ip = (policy.egress.find_owner(address, tuple.source))
         .filter(|_| policy.egress.has_protocol(address.ip, Protocol::Udp))
-        .filter(|&ip| claims.get_address_for(ip) == Some(ip))?;
+        .filter(|&ip| claims.get_address_for(ip) == Some(ip))
+        .filter(|&ip| !policy.is_block_shared(ip, address.ip))?;
     let (block, is_any_server) = policy.egress.find_block(address, inner_ip)?;
     let has_service = (policy.settings.datagram_services.iter())
         .map(|own| own.service.address)

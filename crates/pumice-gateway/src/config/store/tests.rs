@@ -1,5 +1,6 @@
 //! Tests of one store, and of several that exchange copies.
 
+mod egress;
 mod files;
 
 use std::time::Duration;
@@ -132,6 +133,12 @@ fn saved_copy_of_this_format_opens_and_has_the_same_digests() {
     };
     expected.apply_update(&update, &CONTEXT).unwrap();
     apply_action(&mut expected, ConfigAction::ResetRetiredFlows).unwrap();
+    // Version 0.4.0 has stored no protocols.
+    for entry in &mut expected.config.retired {
+        if let Some(reservation) = entry.get_egress_reservation() {
+            reservation.protocols = Default::default();
+        }
+    }
     let mut store = ConfigStore::new(create_full_file(), 0).unwrap();
     store.restore_copy(GOLDEN_COPY).unwrap();
     assert_eq!(
