@@ -1,5 +1,6 @@
 //! Starting, running and stopping the agent.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,7 +66,7 @@ impl TunAgent {
         {
             *server_ip = saved.and_then(|_| state_file.read_cluster()?.server_ip);
         }
-        let mut bridge = setup::create_bridge(
+        let (mut bridge, passing_checks) = setup::create_bridge(
             &config,
             agent_config,
             state_file,
@@ -108,8 +109,6 @@ impl TunAgent {
         let named_ids = credential.map_or_else(Default::default, |own| own.claims.services.clone());
         let required_addresses = if is_inside { &addresses[..] } else { &[] };
         let former_addresses = FormerAddresses::new(&bridge.device_addresses, required_addresses);
-        let was_healthy =
-            (bridge.state_file.read_cluster()).is_some_and(|cluster| cluster.is_healthy);
         let path = DataPath::new(
             bridge,
             socket,
@@ -129,8 +128,12 @@ impl TunAgent {
         tasks.spawn(follow_credential(credential_watcher, path.clone()));
         let lookup_trigger = resolver.get_trigger();
         tasks.spawn(follow_seeds(resolver, path.clone()));
-        let mut monitor = pumice::offer::OfferMonitor::new(was_healthy);
+        let mut monitor = pumice::offer::OfferMonitor::new(false);
         for listener in &config.listeners {
+            let check = listener.offer.health_check.clone();
+            if let Some(check) = check.filter(|own| passing_checks.contains(&own.compute_id())) {
+                monitor.resume_check(check);
+            }
             let source = monitor.spawn_source(listener.offer.clone());
             tasks.spawn(services.follow_source(listener, source));
             // Gateways say only which of the credential's names they lack.
@@ -287,8 +290,8 @@ impl TunAgent {
             has_host_error: self.path.bridge.lock().host_error.is_some(),
         };
         let (services, mut output) = (self.services.clone(), std::mem::take(&mut self.output));
-        services.apply_offers(&mut output, availability, |is_healthy| {
-            self.save_cluster(is_healthy)
+        services.apply_offers(&mut output, availability, |is_healthy, passing_checks| {
+            self.save_cluster(is_healthy, passing_checks)
         });
         self.output = output;
         (self.path).update_bridge_without_tick(&mut self.output, |bridge, now, _| {
@@ -339,8 +342,12 @@ impl TunAgent {
         }
     }
 
-    fn save_cluster(&mut self, is_healthy: bool) {
+    fn save_cluster(&mut self, is_healthy: bool, passing_checks: BTreeSet<u64>) {
         let mut bridge = self.path.bridge.lock();
+        let result = bridge.state_file.write_passing_checks(passing_checks);
+        if let Err(error) = &result {
+            bridge.count_state_file_error(error);
+        }
         let order = bridge.agent.get_saved_order();
         let cluster = ClusterRecord {
             epoch: order.map(|order| order.epoch),
@@ -352,7 +359,7 @@ impl TunAgent {
                 .and_then(|mut table| *table.get_server_ip_mut()?),
             ..ClusterRecord::default()
         };
-        self.has_save_failed = !bridge.save_cluster(cluster);
+        self.has_save_failed = !bridge.save_cluster(cluster) || result.is_err();
     }
 }
 

@@ -40,6 +40,9 @@ wire_struct! {
         pub anycast: Option<SocketAddr>,
         /// Absolute. Empty if there is no credential, or if its path is too long.
         pub credential_path: arrayvec::ArrayVec<u8, 255>,
+        /// Whether the writer keeps the file of passing checks current. Version 0.4.0 omits it, and has only
+        /// [`ClusterRecord::is_healthy`].
+        pub saves_checks: pumice_wire::codec::Suffix<bool>,
     }
 }
 
@@ -53,6 +56,7 @@ impl AccessRecord {
         Self {
             anycast: config.anycast,
             credential_path: bytes.unwrap_or_default(),
+            saves_checks: pumice_wire::codec::Suffix(true),
         }
     }
 }
@@ -69,7 +73,7 @@ wire_struct! {
         pub gateways: arrayvec::ArrayVec<SocketAddr, MAX_SAVED_GATEWAYS>,
         /// The address at which gateways reach an outside server that is bound to a wildcard.
         pub server_ip: Option<std::net::IpAddr>,
-        /// Whether every listener has a health check that passes, or none.
+        /// Whether every listener has a health check that passes, or none. See [`AccessRecord::saves_checks`].
         pub is_healthy: bool,
         /// Version 0.3 omits it, and counts its takeovers in `epoch`.
         pub takeover_count: Option<u64>,

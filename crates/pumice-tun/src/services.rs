@@ -1,10 +1,11 @@
 //! The ports on which the agent accepts flows, and the offer of each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use pumice::health::HealthCheck;
 use pumice::offer::{Offer, OfferState, ResetPolicy};
 use pumice_agent::{Agent, Listener};
 use pumice_wire::{InnerAddress, Instant, Protocol, ServiceId};
@@ -27,6 +28,8 @@ pub(crate) struct Availability {
 struct PortState {
     service_id: Option<ServiceId>,
     offer: Offer,
+    /// That of the health check that `offer` follows.
+    check_id: Option<u64>,
     /// See [`OfferState::has_failed`].
     has_failed: bool,
     /// See [`OfferState::is_provisional`].
@@ -77,6 +80,7 @@ impl TunServices {
         let port = PortState {
             service_id: listener.service.as_deref().map(ServiceId::from_name),
             offer: state.offer,
+            check_id: (listener.offer.health_check.as_ref()).map(HealthCheck::compute_id),
             has_failed: state.has_failed,
             is_provisional: state.is_provisional,
             applied_offer: None,
@@ -123,6 +127,7 @@ impl TunServices {
         let mut new_state = PortState {
             service_id,
             offer,
+            check_id: None,
             has_failed: !offer.is_healthy,
             is_provisional: false,
             applied_offer: known.and_then(|own| own.applied_offer),
@@ -149,6 +154,13 @@ impl TunServices {
         }
     }
 
+    /// The same for the UDP `port`, whose flows only [`ResetPolicy::resets_when_unhealthy`] ends.
+    pub fn set_udp_reset_policy(&self, port: u16, policy: ResetPolicy) {
+        if let Some(own) = self.state.lock().ports.get_mut(&(Protocol::Udp, port)) {
+            own.reset_policy.resets_when_unhealthy = policy.resets_when_unhealthy;
+        }
+    }
+
     /// Withdraws the service on `port`, if there is one. Its flows continue.
     pub fn remove_service(&self, protocol: Protocol, port: u16) {
         let (mut state, address) = (self.state.lock(), get_listener_address(port));
@@ -160,16 +172,20 @@ impl TunServices {
         }
     }
 
-    /// Gives the agent the offers that have changed. `save_health` first gets whether all are healthy, so that no
-    /// gateway learns of a health that a restart would forget.
+    /// Gives the agent the offers that have changed. `save_health` first gets whether all are healthy, and the ids of
+    /// the checks that pass, so that no gateway learns of a health that a restart would forget.
     pub(crate) fn apply_offers(
         &self,
         output: &mut Output,
         availability: Availability,
-        save_health: impl FnOnce(bool),
+        save_health: impl FnOnce(bool, BTreeSet<u64>),
     ) {
         let mut state = self.state.lock();
-        save_health((state.ports.values()).all(|own| own.offer.is_healthy || !own.is_followed));
+        let healthy_ports = state.ports.values().filter(|own| own.offer.is_healthy);
+        save_health(
+            (state.ports.values()).all(|own| own.offer.is_healthy || !own.is_followed),
+            healthy_ports.filter_map(|own| own.check_id).collect(),
+        );
         state.availability = availability;
         let mut changed_ports = (state.ports.iter_mut())
             .filter(|(_, own)| {
@@ -218,7 +234,11 @@ impl PortState {
     ) {
         let (offer, period) = self.compute_settings(availability);
         if std::mem::replace(&mut self.applied_period, period) != period {
-            agent.schedule_resets(key.1, period);
+            match key.0 {
+                Protocol::Tcp => agent.schedule_resets(key.1, period),
+                _ if period.is_some() => agent.end_datagram_flows(key.1),
+                _ => {}
+            }
         }
         let is_changed = std::mem::replace(&mut self.applied_offer, offer) != offer;
         let Some(offer) = offer.filter(|_| is_changed) else {

@@ -1,10 +1,12 @@
 //! Starting from the state file, and creating and deleting the device.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use pumice::health::HealthCheck;
 use pumice::underlay::{Underlay, compute_socket_identity, read_wall_clock_millis};
 use pumice::{EndpointConfig, StartError};
 use pumice_agent::{Agent, AgentConfig, Identity};
@@ -79,6 +81,7 @@ pub(super) async fn open_underlay(
 }
 
 /// Creates the agent: as `saved` if that can continue, and otherwise as a new incarnation.
+/// It also returns the ids of the health checks that the predecessor has seen pass.
 pub(super) fn create_bridge(
     config: &TunConfig,
     mut agent_config: AgentConfig,
@@ -86,7 +89,7 @@ pub(super) fn create_bridge(
     saved: Option<IdentityRecord>,
     underlay_address: SocketAddr,
     addresses: Vec<IpAddr>,
-) -> Result<Bridge, TunError> {
+) -> Result<(Bridge, BTreeSet<u64>), TunError> {
     let now = read_clock();
     let state_path = config.instance.get_state_path();
     agent_config.socket_identity = compute_socket_identity(underlay_address, Some(&state_path));
@@ -102,21 +105,20 @@ pub(super) fn create_bridge(
                 || saved.underlay_address == underlay_address)
     });
     let mut agent = create_agent(agent_config, &state_file, saved, rand::random(), now);
-    let was_healthy = saved
-        .and_then(|_| state_file.read_cluster())
-        .is_some_and(|cluster| cluster.is_healthy);
+    let checks = (config.listeners.iter()).filter_map(|own| own.offer.health_check.as_ref());
+    let passing_checks = saved.map_or_else(BTreeSet::new, |_| {
+        state_file.read_passing_checks(checks.map(HealthCheck::compute_id).collect())
+    });
     agent.set_outbound_protocols(&config.route_protocols);
     // Each read of a weight file can block until its timeout, while all flows wait.
     let mut weights = std::collections::HashMap::new();
     for listener in &config.listeners {
         let (name, source) = (listener.service.as_deref(), &listener.offer);
+        let is_healthy = (source.health_check.as_ref())
+            .is_none_or(|check| passing_checks.contains(&check.compute_id()));
         let weight = *weights
-            .entry((
-                &source.weight_file,
-                source.weight,
-                source.health_check.is_some(),
-            ))
-            .or_insert_with(|| source.read_initial_weight(was_healthy));
+            .entry((&source.weight_file, source.weight, is_healthy))
+            .or_insert_with(|| source.read_initial_weight(is_healthy));
         add_listener(
             &mut agent,
             now,
@@ -132,6 +134,8 @@ pub(super) fn create_bridge(
         start_micros: saved.map_or(now.as_micros(), |saved| saved.start_micros),
         underlay_address,
     };
+    // The first tick repeats a failed write, and reports it.
+    let _ = state_file.write_passing_checks(passing_checks.clone());
     let result = (saved.map_or_else(|| state_file.clear_all(), |_| Ok(()))).and_then(|()| {
         state_file.write_identity(identity, AccessRecord::from_config(&config.endpoint))
     });
@@ -142,7 +146,7 @@ pub(super) fn create_bridge(
     });
     let result = result.and_then(|()| state_file.write_cluster(&cluster));
     result.map_err(TunError::describe("write the state file"))?;
-    Ok(Bridge::new(agent, state_file, addresses))
+    Ok((Bridge::new(agent, state_file, addresses), passing_checks))
 }
 
 /// Creates the agent that continues the incarnation `saved` of `state_file`, or starts a new one.

@@ -3,6 +3,7 @@
 //! It is an array of slots, each `magic (4) | version (2) | length (2) | body | CRC-32 (4)` or all
 //! zeros. Nothing is synchronized to disk, because the kernel's sockets end with its page cache.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -66,6 +67,10 @@ pub(super) struct StateFile {
     config_copy: Arc<[u8]>,
     /// When that write is repeated, if it has failed.
     copy_retry_at: Option<Instant>,
+    /// The ids of the health checks that pass have another such file, unless there is none.
+    checks_path: PathBuf,
+    /// What that file has, if this process has written it.
+    passing_checks: Option<BTreeSet<u64>>,
 }
 
 impl StateFile {
@@ -110,6 +115,8 @@ impl StateFile {
             copy_path: path.with_added_extension("config"),
             config_copy: Arc::default(),
             copy_retry_at: None,
+            checks_path: path.with_added_extension("health"),
+            passing_checks: None,
         })
     }
 
@@ -240,17 +247,42 @@ impl StateFile {
 
     /// The saved copy of the cluster configuration, if it is intact and the cluster has not run version 0.3.1 since.
     pub fn read_config_copy(&self) -> Option<Vec<u8>> {
-        let open_file = |path: &Path| open_trusted_file(path, File::options().read(true).clone());
+        let plan_path = self.copy_path.with_extension("plan");
         // Each write of the copy deletes the plan file, so one that exists is newer.
-        if open_file(&self.copy_path.with_extension("plan")).is_ok() {
+        if open_trusted_file(&plan_path, File::options().read(true).clone()).is_ok() {
             return None;
         }
-        let (file, _) = open_file(&self.copy_path).ok()?;
-        let mut bytes = Vec::new();
-        let mut reader = file.take(4 + MAX_CONFIG_COPY_LENGTH as u64);
-        reader.read_to_end(&mut bytes).ok()?;
-        let input = &mut bytes.as_slice();
-        (u32::read(input).ok()? == crc32fast::hash(input)).then(|| input.to_vec())
+        read_checked_file(&self.copy_path)
+    }
+
+    /// Those of `check_ids` that passed when the previous process ended. Call it before [`Self::write_identity`].
+    pub fn read_passing_checks(&self, mut check_ids: BTreeSet<u64>) -> BTreeSet<u64> {
+        if self.read_access().is_some_and(|own| !own.saves_checks.0) {
+            let is_healthy = self.read_cluster().is_some_and(|own| own.is_healthy);
+            check_ids.retain(|_| is_healthy);
+            return check_ids;
+        }
+        let bytes = read_checked_file(&self.checks_path).unwrap_or_default();
+        let saved_ids = bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes);
+        saved_ids.filter(|id| check_ids.contains(id)).collect()
+    }
+
+    /// Saves `check_ids`, unless they are saved already. After a failure no check passes for a successor.
+    pub fn write_passing_checks(&mut self, check_ids: BTreeSet<u64>) -> io::Result<()> {
+        if self.passing_checks.as_ref() == Some(&check_ids) {
+            return Ok(());
+        }
+        self.passing_checks = None;
+        match fs::remove_file(&self.checks_path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+        if !check_ids.is_empty() {
+            let bytes = Vec::from_iter(check_ids.iter().flat_map(|id| id.to_be_bytes()));
+            self.write_checked_file(&self.checks_path, &bytes)?;
+        }
+        self.passing_checks = Some(check_ids);
+        Ok(())
     }
 
     /// Saves `copy`, unless it is saved already. Only its first failure is returned, and later calls retry.
@@ -260,23 +292,25 @@ impl StateFile {
             return Ok(());
         }
         self.config_copy = Arc::clone(copy);
-        let result = self.write_copy_file(copy);
+        let result = self.write_checked_file(&self.copy_path, copy);
+        if result.is_ok() {
+            self.remove_plan_file();
+        }
         self.copy_retry_at = (result.is_err()).then(|| Instant::now() + COPY_RETRY_INTERVAL);
         if is_new { result } else { Ok(()) }
     }
 
-    fn write_copy_file(&self, copy: &[u8]) -> io::Result<()> {
+    /// Writes `CRC-32 (4) | bytes` to `path`.
+    fn write_checked_file(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
         // A cleanup runs an agent after `delete`.
         if self.file.metadata()?.nlink() == 0 {
             return Ok(());
         }
         let mut options = File::options();
         options.write(true).create(true).mode(FILE_MODE);
-        let (file, _) = open_trusted_file(&self.copy_path, options)?;
+        let (file, _) = open_trusted_file(path, options)?;
         file.set_len(0)?;
-        file.write_all_at(&[&crc32fast::hash(copy).to_be_bytes(), copy].concat(), 0)?;
-        self.remove_plan_file();
-        Ok(())
+        file.write_all_at(&[&crc32fast::hash(bytes).to_be_bytes(), bytes].concat(), 0)
     }
 
     /// Version 0.3.1 kept an extract of the gateways' file there, which a configuration copy includes.
@@ -288,6 +322,7 @@ impl StateFile {
     pub fn delete(&self) -> io::Result<()> {
         // It may not exist, and no agent reads it without restored flows.
         let _ = fs::remove_file(&self.copy_path);
+        let _ = fs::remove_file(&self.checks_path);
         self.remove_plan_file();
         fs::remove_file(&self.path)
     }
@@ -305,6 +340,16 @@ impl StateFile {
     fn write_slot<'a>(&self, magic: [u8; 4], slot: u32, record: &impl Field<'a>) -> io::Result<()> {
         (self.file).write_all_at(&encode_slot(magic, record), get_offset(slot))
     }
+}
+
+/// The bytes that [`StateFile::write_checked_file`] has written to `path`, if they are intact.
+fn read_checked_file(path: &Path) -> Option<Vec<u8>> {
+    let (file, _) = open_trusted_file(path, File::options().read(true).clone()).ok()?;
+    let mut bytes = Vec::new();
+    let mut reader = file.take(4 + MAX_CONFIG_COPY_LENGTH as u64);
+    reader.read_to_end(&mut bytes).ok()?;
+    let input = &mut bytes.as_slice();
+    (u32::read(input).ok()? == crc32fast::hash(input)).then(|| input.to_vec())
 }
 
 fn encode_udp_entry(entry: &SavedEntry) -> SlotBytes {
@@ -614,6 +659,7 @@ mod tests {
             ..file.read_identity().unwrap()
         };
         let access = AccessRecord {
+            saves_checks: pumice_wire::codec::Suffix(true),
             anycast: Some(get_address()),
             credential_path: [b'a'; 255].into(),
         };
@@ -719,6 +765,46 @@ mod tests {
         assert_eq!(file.read_config_copy(), None);
         file.write_config_copy(&Arc::from(*b"new")).unwrap();
         assert_eq!(file.read_config_copy(), Some(b"new".to_vec()));
+    }
+
+    #[test]
+    fn passing_checks_are_restored_unless_a_writer_without_them_has_run_since() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = create_file(&directory.path().join("state"), 0);
+        let check = pumice::health::HealthCheck {
+            address: "127.0.0.1:8008".parse().unwrap(),
+            http_path: Some("/primary".parse().unwrap()),
+            preamble: Vec::new(),
+            interval: Duration::ZERO,
+            timeout: Duration::ZERO,
+            rise_count: std::num::NonZeroU32::MIN,
+            fall_count: std::num::NonZeroU32::MIN,
+        };
+        let check_id = check.compute_id();
+        file.write_passing_checks([1, check_id].into()).unwrap();
+        let contents = include_bytes!("../../../golden/v3/agent-health.bin");
+        assert_eq!(fs::read(&file.checks_path).unwrap(), contents);
+        for (saves_checks, is_healthy, expected) in [
+            (true, true, &[check_id][..]),
+            (true, false, &[check_id]),
+            (false, true, &[2, check_id]),
+            (false, false, &[]),
+        ] {
+            let access = AccessRecord {
+                saves_checks: pumice_wire::codec::Suffix(saves_checks),
+                ..Default::default()
+            };
+            (file.write_identity(file.read_identity().unwrap(), access)).unwrap();
+            let cluster = ClusterRecord {
+                is_healthy,
+                ..Default::default()
+            };
+            file.write_cluster(&cluster).unwrap();
+            let check_ids = file.read_passing_checks([2, check_id].into());
+            assert_eq!(Vec::from_iter(check_ids), expected);
+        }
+        file.delete().unwrap();
+        assert!(!file.checks_path.exists());
     }
 
     #[test]

@@ -53,6 +53,11 @@ impl<K: Hash + Eq, V> RecentMap<K, V> {
             .for_each(|map| _ = map.remove(key));
     }
 
+    /// Removes the values whose keys do not satisfy `is_kept`.
+    pub fn retain(&mut self, is_kept: impl Fn(&K) -> bool) {
+        (self.generations.iter_mut()).for_each(|map| map.retain(|key, _| is_kept(key)));
+    }
+
     /// The number of entries, of which some may have expired.
     pub fn count_entries(&self) -> usize {
         self.generations.iter().map(HashMap::len).sum()

@@ -172,6 +172,13 @@ impl DatagramSocket {
         self.update_offer(|offer| offer.is_healthy = is_healthy);
     }
 
+    /// Ends the flows of a service's clients.
+    pub(crate) fn end_flows(&self) {
+        let mut state = self.shared.state.lock();
+        state.stack.get_agent_mut().end_datagram_flows(self.port);
+        state.wake_driver();
+    }
+
     /// Answers a datagram of `client` with "port unreachable".
     pub(crate) fn refuse_client(&self, client: SocketAddr) -> io::Result<()> {
         let tuple = self.build_tuple(client)?.reverse();

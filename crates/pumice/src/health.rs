@@ -93,6 +93,19 @@ impl std::str::FromStr for HttpPath {
 }
 
 impl HealthCheck {
+    /// A hash of the server and the request, without the timing. It is the same in every release, so that a process
+    /// can tell its successor which checks pass.
+    pub fn compute_id(&self) -> u64 {
+        let mut fields = vec![self.address.to_string()];
+        if let Some(http_path) = &self.http_path {
+            fields.push(http_path.path.clone());
+            #[cfg(feature = "https")]
+            fields.extend(http_path.tls.as_ref().map(TlsClient::format_arguments));
+        }
+        let bytes = [fields.join(" ").as_bytes(), b"\0", &self.preamble].concat();
+        siphasher::sip::SipHasher24::new().hash(&bytes)
+    }
+
     /// Checks the server on a new task until every receiver is dropped, and publishes each change from
     /// `initial_health` on.
     pub fn spawn(self, initial_health: Health) -> watch::Receiver<Health> {

@@ -22,12 +22,12 @@ pub struct Offer {
     pub is_healthy: bool,
 }
 
-/// Which states of its [`Offer`] make a backend reset its TCP connections. By default none does.
+/// Which states of its [`Offer`] make a backend reset its connections. By default none does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ResetPolicy {
-    /// Whether it resets all when its server becomes unhealthy.
+    /// Whether it resets all when its server becomes unhealthy. UDP flows then end, and begin anew elsewhere.
     pub resets_when_unhealthy: bool,
-    /// It resets them evenly over this time once its weight falls to 0, and stops if that rises again.
+    /// It resets those of TCP evenly over this time once its weight falls to 0, and stops if that rises again.
     pub drain_period: Option<Duration>,
 }
 
@@ -113,6 +113,11 @@ impl OfferMonitor {
             checks: HashMap::new(),
             weights: HashMap::new(),
         }
+    }
+
+    /// Starts `check`, which has passed in a previous process, as healthy. Call it before a source with it is spawned.
+    pub fn resume_check(&mut self, check: HealthCheck) {
+        (self.checks.entry(check)).or_insert_with_key(|check| check.clone().spawn(Health::Healthy));
     }
 
     /// Like [`OfferSource::spawn`]. The tasks outlive the monitor.

@@ -59,6 +59,13 @@ impl Agent {
         }
     }
 
+    /// Ends the flows of the UDP service on the local `port`. A client's next datagram begins a new one.
+    pub fn end_datagram_flows(&mut self, port: u16) {
+        if let Some(table) = &mut self.datagrams {
+            table.end_service_flows(port);
+        }
+    }
+
     /// Sends an IP packet of the host that is UDP, ICMP or a fragment of either.
     pub fn send_ip_packet(&mut self, now: Instant, bytes: &[u8]) -> Result<(), ParseError> {
         let (table, mut uplink) = self.open_uplink(now).ok_or(ParseError::UnsupportedPacket)?;

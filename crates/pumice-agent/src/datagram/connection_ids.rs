@@ -220,6 +220,18 @@ impl ConnectionIds {
         }
     }
 
+    /// Removes the ids of the services that satisfy `is_removed`.
+    pub fn remove_services(
+        &mut self,
+        is_removed: impl Fn(ServiceId) -> bool,
+        thresholds: &mut Thresholds,
+    ) {
+        let keys = self.timers.iter().map(|&(_, key)| key);
+        for key in Vec::from_iter(keys.filter(|key| is_removed(key.0))) {
+            self.remove_id(key, thresholds);
+        }
+    }
+
     fn remove_id(&mut self, key: Key, thresholds: &mut Thresholds) {
         let Some(claim) = self.claims.remove(&key) else {
             return;

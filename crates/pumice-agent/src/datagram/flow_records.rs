@@ -244,6 +244,18 @@ impl FlowRecords {
         }
     }
 
+    /// Ends the flows of the server on `port`.
+    pub fn remove_port(&mut self, port: u16) {
+        if self.count_flows(port) > 0 {
+            let tuples = self.timers.iter().flatten().map(|&(_, tuple)| tuple);
+            let has_port = |tuple: &Tuple| {
+                self.get(tuple)
+                    .is_some_and(|own| own.saved.offer.port == port)
+            };
+            (Vec::from_iter(tuples.filter(has_port)).iter()).for_each(|tuple| self.remove(tuple));
+        }
+    }
+
     /// Records a datagram of the client. Returns whether the flow must ask for a lookup.
     pub fn record_request(
         &mut self,

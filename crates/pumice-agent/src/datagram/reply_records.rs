@@ -296,6 +296,15 @@ impl ReplyRecords {
         self.remove_saved_reply(tuple);
     }
 
+    /// Ends the flows of the server on `port`.
+    pub fn remove_port(&mut self, port: u16) {
+        self.records.retain(|tuple| tuple.source.port != port);
+        let tuples = self.timers.iter().map(|&(_, tuple)| tuple);
+        for tuple in Vec::from_iter(tuples.filter(|tuple| tuple.source.port == port)) {
+            self.remove_saved_reply(&tuple);
+        }
+    }
+
     pub fn get_deadline(&self) -> Option<Instant> {
         let deadline = self.timers.first().map(|&(time, _)| time);
         deadline

@@ -173,6 +173,15 @@ impl DatagramTable {
         }
     }
 
+    /// Removes whatever makes a gateway find a client of the server on `port` here.
+    pub fn end_service_flows(&mut self, port: u16) {
+        let records = &mut self.affinity.records;
+        records.remove_port(port);
+        self.replies.remove_port(port);
+        let has_port = |service_id| self.listeners.find_port(service_id) == Some(port);
+        (self.connection_ids).remove_services(has_port, &mut records.thresholds);
+    }
+
     pub fn is_serving(&self, now: Instant) -> bool {
         now < self.drain_end || self.affinity.records.has_answered_flows()
     }

@@ -186,10 +186,10 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn run_agent(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (metrics, offer) = (arguments.metrics.clone(), arguments.offer.clone());
     let config = build_config(arguments)?;
-    let tcp_listeners = config.listeners.iter().filter(|own| own.protocol.is_tcp());
-    let policies = Vec::from_iter(
-        tcp_listeners.map(|own| (own.port, offer.build_reset_policy(own.service.as_deref()))),
-    );
+    let policies = Vec::from_iter(config.listeners.iter().map(|own| {
+        let policy = offer.build_reset_policy(own.service.as_deref());
+        (own.protocol.is_tcp(), own.port, policy)
+    }));
     let start_and_run = |config| {
         run_with_stop_count(async |stop_count| {
             // After one signal the agent still starts, to drain the flows of its state file.
@@ -199,8 +199,11 @@ fn run_agent(arguments: Arguments) -> anyhow::Result<ExitCode> {
                     anyhow::bail!("a second signal interrupted the start")
                 }
             };
-            for &(port, policy) in &policies {
-                agent.get_services().set_reset_policy(port, policy);
+            for &(is_tcp, port, policy) in &policies {
+                match is_tcp {
+                    true => agent.get_services().set_reset_policy(port, policy),
+                    false => agent.get_services().set_udp_reset_policy(port, policy),
+                }
             }
             let _metrics_server = metrics.start_server(agent.create_status_reader()).await?;
             notify_ready();

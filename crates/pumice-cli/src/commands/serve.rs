@@ -124,6 +124,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let message = "--address needs --bind: the UDP address that the gateways' route names\n";
         clap::Error::raw(clap::error::ErrorKind::MissingRequiredArgument, message).exit();
     }
+    let policy = arguments.offer.build_reset_policy(name.as_deref());
     run_proxy(config, async |endpoint, stop_count| {
         let _metrics_server = arguments.metrics.start_proxy_server(&endpoint).await?;
         let listener = match arguments.address {
@@ -142,7 +143,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                         drain_timeout: arguments.drain_timeout.0,
                     };
                     notify_ready();
-                    return Ok(proxy.run(wait_for_signals(stop_count, 1)).await?);
+                    return Ok(proxy
+                        .run_with_policy(policy, wait_for_signals(stop_count, 1))
+                        .await?);
                 }
                 (endpoint.listen_service(&name, 0)).map_err(describe_listen_error)?
             }
@@ -158,7 +161,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 .extend_drain_timeout(arguments.drain_timeout.0),
         };
         notify_ready();
-        let policy = arguments.offer.build_reset_policy(name.as_deref());
         Ok(proxy
             .run_with_policy(policy, wait_for_signals(stop_count, 1))
             .await?)

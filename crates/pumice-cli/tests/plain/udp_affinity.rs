@@ -216,3 +216,39 @@ fn ngtcp2_keeps_its_quic_connections_through_changes_of_port() {
         true,
     );
 }
+
+#[test]
+fn flows_leave_a_backend_that_resets_them_when_its_check_fails() {
+    let commands = [
+        format!("agent --state-file 1.state --service udp=udp/{UDP_PORT}"),
+        format!("serve --service udp --protocol udp --to 127.0.0.1:{UDP_PORT}"),
+    ];
+    for command in commands {
+        let Some(site) = start_affine_site(&[]) else {
+            return;
+        };
+        let options = "--health-check tcp --health-address 127.0.0.1:9000 --health-interval 100ms --on-unhealthy reset";
+        let mut host = site.add_inside_host(1, &format!("{command} {options}"));
+        let listen = || std::net::TcpListener::bind("127.0.0.1:9000");
+        let checked = host.namespace.call(listen).unwrap();
+        let accepter = checked.try_clone().unwrap();
+        std::thread::spawn(move || while accepter.accept().is_ok() {});
+        host.process.wait_for_output("the server is healthy");
+        let ip = if command.starts_with("agent") {
+            "10.0.0.1"
+        } else {
+            "127.0.0.1"
+        };
+        let _server = EchoServer::start(&host.namespace, &[format!("{ip}:{UDP_PORT}")]);
+        let socket = connect_socket(&site.peer, UDP_SERVICES[0]);
+        assert_echo(&socket, 8);
+        let (_other_host, other_server) = add_echo_backend(&site, 2, "");
+        assert_echo(&socket, 8);
+        assert!(other_server.sources.try_recv().is_err());
+        (socket2::SockRef::from(&checked).shutdown(std::net::Shutdown::Both)).unwrap();
+        wait_until("the healthy backend has the flow", || {
+            assert_echo(&socket, 8);
+            other_server.sources.try_recv().is_ok()
+        });
+    }
+}

@@ -43,6 +43,33 @@ fn restarted_agent_keeps_its_health_until_its_first_check_ends() {
 }
 
 #[test]
+fn service_that_a_restart_adds_waits_for_its_first_check_while_the_others_continue() {
+    const ADDED_ADDRESS: &str = "192.0.2.1:81";
+    let Some(network) = Network::start_with(&[], |config| {
+        (config.services).push(ServiceConfig::new("web:81", ADDED_ADDRESS.parse().unwrap()));
+    }) else {
+        return;
+    };
+    let [checked, added_checked, _added_listener] = [9000, 9001, 81]
+        .map(|port| (network.backend.call(|| TcpListener::bind(("::", port)))).unwrap());
+    let (listener, _client_agent) = (network.listen(), network.start_client_agent(""));
+    let options = "--health-check /health --health-address 127.0.0.1:9000 --health-interval 1h --health-timeout 1h";
+    let mut agent = network.start_backend_agent(options);
+    let _first_check = answer_check(accept_stream(&checked), 200);
+    let _client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
+    let _server = accept_stream(&listener);
+
+    agent.process.kill();
+    let _agent = network.start_backend_agent(&format!(
+        "{options} --service web:81 --health-address web:81=127.0.0.1:9001"
+    ));
+    network.open_pair(&listener, SERVICE_IPV4);
+    assert!(network.connect(ADDED_ADDRESS).is_err());
+    let _added_check = answer_check(accept_stream(&added_checked), 200);
+    wait_until("a connection", || network.connect(ADDED_ADDRESS).is_ok());
+}
+
+#[test]
 fn flows_continue_after_a_restart_while_the_weight_file_cannot_be_read() {
     let Some(network) = Network::start(&["mkfifo"]) else {
         return;

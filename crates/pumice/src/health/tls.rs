@@ -41,6 +41,12 @@ impl Hash for TlsClient {
 }
 
 impl TlsClient {
+    /// The arguments of [`Self::new`], as text.
+    pub(super) fn format_arguments(&self) -> String {
+        let ca_file = self.ca_file.as_deref().unwrap_or(Path::new(""));
+        format!("{} {}", self.server_name.to_str(), ca_file.display())
+    }
+
     /// The server's certificate must be for `server_name`, and from an authority in the PEM file `ca_file`. Without
     /// that file any certificate passes, since a check sends no secret.
     pub fn new(server_name: &str, ca_file: Option<&Path>) -> Result<Self, String> {

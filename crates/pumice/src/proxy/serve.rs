@@ -88,9 +88,10 @@ impl ServeProxy {
                 stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &server, &overdue),
                 Ok(()) = self.offer.changed() => {
                     let offer = *self.offer.borrow();
-                    schedule_resets(offer);
                     self.listener.set_healthy(offer.is_healthy);
                     self.listener.set_weight(offer.weight);
+                    // The driver may run on another thread, and must accept no connection after the resets.
+                    schedule_resets(offer);
                 }
                 () = &mut shutdown => break,
             }

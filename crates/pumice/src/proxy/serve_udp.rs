@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use super::connections::Connections;
 use super::source_addresses::{REUSE_DELAY, SourceAddresses};
-use crate::offer::Offer;
+use crate::offer::{Offer, ResetPolicy};
 use crate::{DatagramSocket, Endpoint};
 
 /// Each takes one of Linux's 28,232 ephemeral ports, and the host needs some too.
@@ -58,7 +58,16 @@ pub struct UdpServeProxy {
 
 impl UdpServeProxy {
     /// Runs until `shutdown` completes, then drains and closes the endpoint. It fails if the endpoint stops first.
-    pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+    pub async fn run(self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+        self.run_with_policy(ResetPolicy::default(), shutdown).await
+    }
+
+    /// Like [`Self::run`], and ends all flows as [`ResetPolicy::resets_when_unhealthy`] says.
+    pub async fn run_with_policy(
+        mut self,
+        policy: ResetPolicy,
+        shutdown: impl Future<Output = ()>,
+    ) -> io::Result<()> {
         let socket = Arc::new(self.socket);
         let ports = (read_ephemeral_ports().into_iter()).flat_map(|(first, last)| first..=last);
         let mut sessions = Sessions::new(socket.clone(), self.server, ports, MAX_SESSION_COUNT);
@@ -68,9 +77,14 @@ impl UdpServeProxy {
         loop {
             let mut offer = *self.offer.borrow();
             offer.weight *= u16::from(drain_deadline.is_none() && sessions.has_room());
-            if current_offer.replace(offer) != Some(offer) {
+            let old_offer = current_offer.replace(offer);
+            if old_offer != Some(offer) {
                 socket.set_healthy(offer.is_healthy);
                 socket.set_weight(offer.weight);
+                let has_failed = !offer.is_healthy && old_offer.is_none_or(|old| old.is_healthy);
+                if has_failed && policy.resets_when_unhealthy {
+                    socket.end_flows();
+                }
             }
             tokio::select! {
                 result = socket.recv_from(&mut buffer) => {
