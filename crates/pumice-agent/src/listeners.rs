@@ -126,6 +126,11 @@ impl Listeners {
         Some(self.addresses.get(&service_id)?.port)
     }
 
+    pub fn find_service(&self, port: u16) -> Option<ServiceId> {
+        self.iter_entries(port)
+            .find_map(|entry| entry.listener.service)
+    }
+
     pub fn set_weight(&mut self, address: InnerAddress, weight: u16) {
         self.update_entry(address, |entry| entry.listener.weight = weight);
     }
@@ -146,7 +151,12 @@ impl Listeners {
         }
     }
 
-    /// A backend's health does not count here: a gateway picks an unhealthy one only for lack of another.
+    /// Whether `port` has no unhealthy listener of a service.
+    pub fn is_healthy(&self, port: u16) -> bool {
+        (self.iter_entries(port)).all(|entry| entry.is_healthy || entry.listener.service.is_none())
+    }
+
+    /// A service's health counts apart, in [`Self::is_healthy`], since a gateway may override it.
     pub fn is_accepting(&self, destination: InnerAddress) -> bool {
         self.iter_entries(destination.port).any(|entry| {
             let (listener, ip) = (entry.listener, entry.listener.address.ip);

@@ -1,6 +1,6 @@
 //! The resets with which a backend ends the flows of a listener.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pumice_wire::Instant;
@@ -13,6 +13,8 @@ pub(crate) struct ResetSchedule {
     requests: BTreeMap<u16, Option<Duration>>,
     /// The latest first.
     resets: Vec<(Instant, u16, FlowId)>,
+    /// Those that have reset all flows at once, and have issued no SYN cookie since.
+    reset_ports: BTreeSet<u16>,
 }
 
 impl ResetSchedule {
@@ -22,6 +24,16 @@ impl ResetSchedule {
         if *request != Some(Duration::ZERO) {
             *request = period;
         }
+        (self.reset_ports).extend((period == Some(Duration::ZERO)).then_some(port));
+    }
+
+    /// Whether a client that returns a SYN cookie of `port` was established when all its flows were reset.
+    pub fn covers_cookies(&self, port: u16) -> bool {
+        self.reset_ports.contains(&port)
+    }
+
+    pub fn record_cookie(&mut self, port: u16) {
+        self.reset_ports.remove(&port);
     }
 
     #[inline]

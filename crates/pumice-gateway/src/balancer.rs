@@ -60,6 +60,8 @@ pub(crate) struct Balancer {
     seeds: Vec<DrawSeed>,
     /// The backends that have far fewer flows than their share, in order.
     pub underloaded_ids: Vec<EndpointId>,
+    /// Whether the backends are unhealthy, and get flows because no other is healthy.
+    pub is_failing_open: bool,
     branches: Vec<Branch>,
     root: Node,
     max_weight: u32,
@@ -94,6 +96,7 @@ impl Balancer {
             likely_score_gap: 4.0 / total_weight as f64,
             backends,
             underloaded_ids: Vec::new(),
+            is_failing_open: false,
             branches,
             root,
         }

@@ -428,7 +428,15 @@ wire_message! {
         /// With [`Verdict::Fenced`]: the receiver is evicted if its epoch is lower. A process that has resumed
         /// its incarnation at this cluster time or later may start a new one.
         pub min_epoch: u64 = 11,
+        /// Has [`Self::MARKS_FAIL_OPEN`]. Bits 4 to 7 are reserved for the gateway's rank. It is never set with
+        /// [`Verdict::Fenced`], so it lengthens no padding.
+        pub flags: u8 = 17,
     }
+}
+
+impl HeartbeatAck {
+    /// The gateway sends [`Frame::FailOpen`](crate::Frame::FailOpen). Version 0.4.0 does not.
+    pub const MARKS_FAIL_OPEN: u8 = 1;
 }
 
 wire_struct! {

@@ -277,6 +277,8 @@ frames! {
     PortChange = 173 { sequence: u32, backup: Backup<'a> }
     /// Gateway to inside acceptor, ahead of the [`Frame::Syn`] of a device that has committed to a key.
     Binding = 170 { session_id: SessionId, binding: crate::DeviceBinding }
+    /// Gateway to backend: the next frame of this datagram places a new flow while the service has no healthy backend.
+    FailOpen = 190 {}
     /// Device to gateway: keeps a NAT mapping open, and has no reply.
     NatRefresh = 33 {}
     /// Device to gateway, and back with the hash of the device's address as the gateway sees it.

@@ -138,7 +138,7 @@ impl Agent {
         if let Some(reason) = self
             .quotas
             .check_quota(arrival.now, quota, is_validated)
-            .or_else(|| self.check_admission(arrival.now, &segment, is_validated))
+            .or_else(|| self.check_admission(arrival, &segment, is_validated))
         {
             let mut free_port = None;
             if reason == RejectReason::Conflict {
@@ -160,6 +160,16 @@ impl Agent {
                     .find_free_port(&mut self.rng, ports, suggestion, make_tuple);
             } else {
                 self.counters.rejection_count += 1;
+            }
+            // The gateway may be about to fail open, so the opener repeats its SYN if no other backend takes it.
+            if reason == RejectReason::Overloaded
+                && self.is_health_outdated(arrival, tuple.source.port)
+            {
+                let receipt = Frame::SynReceipt {
+                    session_id,
+                    is_dropped: true,
+                };
+                self.cluster.link.push_frame(arrival.sender, &receipt);
             }
             let free_port = free_port.unwrap_or(0);
             let (buffer, tuple) = (&mut self.handshake_packet, segment.packet.tuple);
@@ -338,9 +348,10 @@ impl Agent {
     /// Why no new flow is accepted on `address`, whoever opens it.
     pub(super) fn check_listener(
         &self,
-        now: Instant,
+        arrival: &Arrival,
         address: InnerAddress,
     ) -> Option<RejectReason> {
+        let now = arrival.now;
         // The flows of a process that is being fenced would fail within seconds.
         let has_incarnation_conflict = (self.cluster.registration.as_ref())
             .is_some_and(|state| state.has_incarnation_conflict(now));
@@ -351,8 +362,16 @@ impl Agent {
             return Some(RejectReason::NotListening);
         }
         (self.flows.count_limited_flows(now) >= self.config.max_flow_count
-            || self.flows.handshake_count >= MAX_HANDSHAKES)
-            .then_some(RejectReason::Overloaded)
+            || self.flows.handshake_count >= MAX_HANDSHAKES
+            || self.is_health_outdated(arrival, address.port))
+        .then_some(RejectReason::Overloaded)
+    }
+
+    /// Whether the gateway of `arrival` has taken the unhealthy service on `port` for healthy. A flow that it places
+    /// would escape the resets of that failure.
+    fn is_health_outdated(&self, arrival: &Arrival, port: u16) -> bool {
+        !self.listeners.is_healthy(port)
+            && !arrival.may_ignore_health(self.cluster.registration.as_ref())
     }
 
     /// Whether an opener must prove its address, while `handshake_count` others have not.
@@ -363,12 +382,12 @@ impl Agent {
 
     fn check_admission(
         &self,
-        now: Instant,
+        arrival: &Arrival,
         syn: &Segment<'_>,
         is_validated: bool,
     ) -> Option<RejectReason> {
         let flows = &self.flows;
-        if let Some(reason) = self.check_listener(now, syn.packet.tuple.destination) {
+        if let Some(reason) = self.check_listener(arrival, syn.packet.tuple.destination) {
             Some(reason)
         } else if !is_validated && self.is_cookie_required(flows.unvalidated_count) {
             Some(RejectReason::CookieRequired)

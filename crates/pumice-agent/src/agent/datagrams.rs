@@ -29,7 +29,7 @@ impl Agent {
             .datagrams
             .as_mut()
             .ok_or(ListenError::ServiceNotAllowed)?;
-        table.listeners.insert(listener, claims)?;
+        table.insert_listener(listener, claims)?;
         self.set_datagram_offer(now, listener.address, listener.weight, true);
         Ok(())
     }

@@ -68,7 +68,7 @@ impl Agent {
         let Ok(datagram) = Datagram::parse(bytes) else {
             return self.count_drop(DropReason::Malformed);
         };
-        let arrival = Arrival {
+        let mut arrival = Arrival {
             now,
             sender: Target {
                 address: source,
@@ -76,6 +76,7 @@ impl Agent {
             },
             key: GatewayKey::from_address(source),
             header: datagram.header,
+            is_failing_open: false,
         };
         if let Some(registration) = &mut self.cluster.registration {
             registration.record_datagram(now, arrival.key);
@@ -83,6 +84,7 @@ impl Agent {
         self.cluster.link.unanswered_flush_count = 0;
         let trust = self.authenticate_datagram(&datagram);
         for frame in datagram.iter_frames() {
+            let is_marker = matches!(frame, Ok(Frame::FailOpen {})) && trust == Trust::Full;
             let result = match frame {
                 Ok(frame) if trust == Trust::Full || !frame.requires_authentication() => {
                     self.handle_frame(&arrival, frame, deliver)
@@ -96,6 +98,7 @@ impl Agent {
             if let Err(reason) = result {
                 self.count_drop(reason);
             }
+            arrival.is_failing_open = is_marker;
         }
     }
 
@@ -168,6 +171,7 @@ impl Agent {
             | Frame::DatagramYield { .. }
             | Frame::MappingAnswer { .. }
             | Frame::MappingRevoked { .. } => self.handle_datagram_frame(arrival, &frame),
+            Frame::FailOpen {} => Ok(()),
             Frame::Syn { .. } => self.handle_syn(arrival, &frame, deliver),
             Frame::Accept {
                 nonce,

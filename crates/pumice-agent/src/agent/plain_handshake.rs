@@ -99,7 +99,7 @@ impl Agent {
         let needs_cookie = quota_reason == Some(RejectReason::CookieRequired);
         if let Some(reason) = quota_reason
             .filter(|_| !needs_cookie)
-            .or_else(|| self.check_listener(arrival.now, local_address))
+            .or_else(|| self.check_listener(arrival, local_address))
         {
             let rejection = Frame::PlainReject {
                 reason,
@@ -127,6 +127,7 @@ impl Agent {
             && !self.config.is_plain_peer
             && !self.has_established_flow(&local_tuple)
         {
+            self.reset_schedule.record_cookie(offer.port);
             let limit = self.get_segment_limit(&outer_tuple);
             let syn_ack = self.plain.cookies.issue_cookie(
                 arrival.now,
@@ -351,14 +352,15 @@ impl Agent {
         {
             return Err(DropReason::Unexpected);
         }
-        if self
-            .quotas
-            .check_quota(
-                arrival.now,
-                self.plain.localize_quota(offer, &outer_tuple),
-                true,
-            )
-            .is_some()
+        if self.reset_schedule.covers_cookies(offer.port)
+            || self
+                .quotas
+                .check_quota(
+                    arrival.now,
+                    self.plain.localize_quota(offer, &outer_tuple),
+                    true,
+                )
+                .is_some()
         {
             let reset = segment
                 .header

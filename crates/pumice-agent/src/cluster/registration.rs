@@ -150,6 +150,11 @@ impl Registration {
         (self.leases.get(&key)).is_some_and(|lease| lease.last_heard > time)
     }
 
+    /// Whether the gateway `key` marks the flows that it gives to unhealthy backends.
+    pub fn is_fail_open_marked(&self, key: GatewayKey) -> bool {
+        (self.leases.get(&key)).is_some_and(|lease| lease.marks_fail_open)
+    }
+
     /// Records a datagram from the gateway `key`.
     #[inline]
     pub fn record_datagram(&mut self, now: Instant, key: GatewayKey) {
@@ -457,6 +462,7 @@ impl Registration {
             Verdict::Accepted => {
                 self.is_list_stale |= lease.accepted_until.is_none();
                 lease.accepted_until = Some(now + lease_duration);
+                lease.marks_fail_open = ack.flags & HeartbeatAck::MARKS_FAIL_OPEN != 0;
                 lease.fenced_since = None;
                 self.is_settled |=
                     now - *self.first_accepted_at.get_or_insert(now) >= lease_duration;

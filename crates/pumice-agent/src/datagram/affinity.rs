@@ -62,6 +62,7 @@ impl TupleAffinity {
             lookup_id,
             tuple,
             offer,
+            may_ignore_health: arrival.may_ignore_health(uplink.cluster.registration.as_ref()),
         };
         self.answer_request(uplink, server, request);
     }
@@ -75,7 +76,15 @@ impl TupleAffinity {
         if state == RecordState::Absent {
             if !self.records.is_within_quota(&offer) {
                 state = RecordState::OverQuota;
-            } else if (self.find_inner_tuple(uplink, server, &tuple, &offer)).is_none() {
+            } else if (self.find_inner_tuple(
+                uplink,
+                server,
+                &tuple,
+                &offer,
+                request.may_ignore_health,
+            ))
+            .is_none()
+            {
                 state = RecordState::Rejected;
             }
         }
@@ -118,13 +127,15 @@ impl TupleAffinity {
         server: &Server<'_>,
         tuple: &Tuple,
         offer: &FlowOffer,
+        may_ignore_health: bool,
     ) -> Option<Tuple> {
         let address = InnerAddress {
             ip: uplink.claims.get_address_for(tuple.destination.ip)?,
             port: offer.port,
         };
         let is_accepted = server.listeners.is_accepting(address)
-            && uplink.claims.allows_service(offer.threshold.service_id)
+            && (may_ignore_health || server.listeners.is_healthy(offer.port))
+            && server.listeners.find_port(offer.threshold.service_id) == Some(offer.port)
             && self.records.has_room();
         // A flow that has begun without affinity keeps the tuple of its reply record.
         let own_tuple = server.replies.find_inner_tuple(uplink.now, tuple, address);
@@ -148,6 +159,7 @@ impl TupleAffinity {
         &mut self,
         uplink: &mut Uplink<'_>,
         server: &Server<'_>,
+        arrival: &Arrival,
         (tuple, reservation, is_complete): (Tuple, u64, bool),
     ) -> bool {
         let Some(offer) = (self.reservations).take_offer(uplink.now, &tuple, reservation) else {
@@ -162,7 +174,8 @@ impl TupleAffinity {
             }
             return false;
         }
-        let inner_tuple = self.find_inner_tuple(uplink, server, &tuple, &offer);
+        let may_ignore_health = arrival.may_ignore_health(uplink.cluster.registration.as_ref());
+        let inner_tuple = self.find_inner_tuple(uplink, server, &tuple, &offer, may_ignore_health);
         (inner_tuple.filter(|_| self.records.is_within_quota(&offer))).is_some_and(|inner_tuple| {
             let saved = SavedRecord {
                 tuple,

@@ -220,14 +220,9 @@ impl ConnectionIds {
         }
     }
 
-    /// Removes the ids of the services that satisfy `is_removed`.
-    pub fn remove_services(
-        &mut self,
-        is_removed: impl Fn(ServiceId) -> bool,
-        thresholds: &mut Thresholds,
-    ) {
+    pub fn remove_service(&mut self, service_id: ServiceId, thresholds: &mut Thresholds) {
         let keys = self.timers.iter().map(|&(_, key)| key);
-        for key in Vec::from_iter(keys.filter(|key| is_removed(key.0))) {
+        for key in Vec::from_iter(keys.filter(|key| key.0 == service_id)) {
             self.remove_id(key, thresholds);
         }
     }

@@ -31,6 +31,8 @@ pub(super) struct Request {
     pub lookup_id: u64,
     pub tuple: Tuple,
     pub offer: FlowOffer,
+    /// See [`Arrival::may_ignore_health`](crate::cluster::Arrival::may_ignore_health).
+    pub may_ignore_health: bool,
 }
 
 #[derive(Debug)]

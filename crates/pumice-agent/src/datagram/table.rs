@@ -31,6 +31,7 @@ use crate::cluster::link::Target;
 use crate::cluster::{Arrival, ClusterClient, DropReason};
 use crate::listeners::Listeners;
 use crate::plain::Thresholds;
+use crate::{ListenError, Listener};
 
 /// A draining backend stays this long after its latest datagram, for the reply and for lagging gateways.
 const DRAIN_DELAY: Duration = Duration::from_secs(2);
@@ -173,13 +174,35 @@ impl DatagramTable {
         }
     }
 
-    /// Removes whatever makes a gateway find a client of the server on `port` here.
+    /// Adds `listener`. The flows of a removed one end if it had the same port or the same service, but not both.
+    pub fn insert_listener(
+        &mut self,
+        listener: Listener,
+        claims: Option<&Claims>,
+    ) -> Result<(), ListenError> {
+        let port = listener.address.port;
+        let former_port = listener.service.and_then(|id| self.listeners.find_port(id));
+        let former_owners = [former_port, Some(port)]
+            .map(|port| Some((self.listeners.find_service(port?)?, port?)));
+        self.listeners.insert(listener, claims)?;
+        if former_port != Some(port) {
+            (former_owners.into_iter().flatten()).for_each(|(id, port)| self.end_flows(id, port));
+        }
+        Ok(())
+    }
+
     pub fn end_service_flows(&mut self, port: u16) {
+        if let Some(service_id) = self.listeners.find_service(port) {
+            self.end_flows(service_id, port);
+        }
+    }
+
+    /// Removes whatever makes a gateway find a client of `service_id`, whose server has `port`, here.
+    fn end_flows(&mut self, service_id: ServiceId, port: u16) {
         let records = &mut self.affinity.records;
         records.remove_port(port);
         self.replies.remove_port(port);
-        let has_port = |service_id| self.listeners.find_port(service_id) == Some(port);
-        (self.connection_ids).remove_services(has_port, &mut records.thresholds);
+        (self.connection_ids).remove_service(service_id, &mut records.thresholds);
     }
 
     pub fn is_serving(&self, now: Instant) -> bool {
@@ -228,7 +251,8 @@ impl DatagramTable {
                 };
                 let service_id = record.offer.threshold.service_id;
                 let is_restored = is_own_server(record.inner_tuple.destination)
-                    && claims.allows_service(service_id)
+                    && self.listeners.find_port(service_id)
+                        == Some(record.inner_tuple.destination.port)
                     && (self.affinity.records).insert(now, record, Stage::Established);
                 if is_restored {
                     (self.connection_ids).set_recorded(record.tuple, service_id, true);
@@ -738,7 +762,7 @@ impl DatagramTable {
             } => {
                 let (affinity, server) = self.split_affinity();
                 let is_opened =
-                    affinity.open_flow(uplink, &server, (tuple, reservation, is_complete));
+                    affinity.open_flow(uplink, &server, arrival, (tuple, reservation, is_complete));
                 if let Some(record) = self.affinity.records.get(&tuple).filter(|_| is_opened) {
                     self.replies.save_reservation(uplink.now, &record.saved);
                     self.counters.opened_count += 1;

@@ -253,6 +253,8 @@ impl EndpointDirectory {
             logs_flow_ends: has_extensions
                 && verdict != Verdict::Fenced
                 && context.config.logs_flow_ends,
+            flags: u8::from(has_extensions && verdict != Verdict::Fenced)
+                * HeartbeatAck::MARKS_FAIL_OPEN,
             host_failure_count: u16::from(has_extensions) * self.host_failure_count,
             zone: match has_extensions {
                 true => context.config.zone,

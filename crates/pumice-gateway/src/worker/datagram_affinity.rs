@@ -345,13 +345,31 @@ impl<'a> Turn<'a> {
             },
         };
         self.state.datagrams.lookups.record_query(tuple);
-        self.send_to_backend(endpoint_id, &query);
+        match offer {
+            Some(_) => self.send_flow_placement(endpoint_id, tuple, query),
+            None => self.send_to_backend(endpoint_id, &query),
+        }
         self.count_event(Event::QuerySent);
     }
 
     fn send_to_backend(&mut self, endpoint_id: EndpointId, frame: &Frame<'_>) {
         if let Some(backend) = self.snapshot.directory.get_leased(self.now, endpoint_id) {
             self.send_frame(&self.get_inside_route(backend), frame);
+        }
+    }
+
+    /// The same for a `frame` that may open the flow of `tuple`.
+    fn send_flow_placement(&mut self, endpoint_id: EndpointId, tuple: &Tuple, frame: Frame<'_>) {
+        let snapshot = self.snapshot;
+        let balancer = self.find_affine_service(tuple).and_then(|service| {
+            snapshot.balancers.get(&BalancerKey {
+                service_id: service.common.service_id,
+                is_ipv4: tuple.source.ip.is_ipv4(),
+            })
+        });
+        if let Some(backend) = snapshot.directory.get_leased(self.now, endpoint_id) {
+            let route = self.get_inside_route(backend);
+            self.send_placement(&route, balancer.map(Arc::as_ref), None, frame);
         }
     }
 
@@ -563,7 +581,7 @@ impl<'a> Turn<'a> {
             reservation,
             is_complete,
         };
-        self.send_to_backend(id, &frame);
+        self.send_flow_placement(id, &tuple, frame);
     }
 
     /// Opens, relays or refuses a flow that no candidate holds. An ICMP error opens none.

@@ -75,22 +75,17 @@ impl Turn<'_> {
             .ok_or(Failure::Unreachable)?,
             packet,
         };
-        match (offer.commitment)
+        let binding = (offer.commitment)
             .filter(|_| session.is_device(Side::Opener) && route.signer.is_some())
-        {
-            Some(commitment) => {
-                let network = NetworkId::from_ip(offer.opener_address.ip());
-                let binding = Frame::Binding {
-                    session_id: session.session_id,
-                    binding: DeviceBinding {
-                        commitment,
-                        network,
-                    },
-                };
-                self.state.outbox.push_frames(&route, &[binding, frame]);
-            }
-            None => self.send_frame(&route, &frame),
-        }
+            .map(|commitment| Frame::Binding {
+                session_id: session.session_id,
+                binding: DeviceBinding {
+                    commitment,
+                    network: NetworkId::from_ip(offer.opener_address.ip()),
+                },
+            });
+        let balancer = self.find_service_balancer(session.opener_tuple.destination);
+        self.send_placement(&route, balancer, binding, frame);
         let acceptor_id = session.acceptor.get_endpoint_id();
         self.trace_session(
             crate::Decision::from_placement(acceptor_id, offer.attempt),

@@ -7,6 +7,7 @@ use pumice_wire::{
 };
 
 use super::Turn;
+use crate::balancer::Balancer;
 use crate::counters::RESET_LABELS;
 use crate::directory::Endpoint;
 use crate::record::Side;
@@ -82,6 +83,24 @@ impl<'a> Turn<'a> {
 
     pub(super) fn send_frame(&mut self, route: &Route<'_>, frame: &Frame<'_>) {
         self.state.outbox.push_frame(route, frame);
+    }
+
+    /// Sends `frame`, which offers a backend a new flow of the service with `balancer`, behind any `prefix`. An
+    /// unhealthy backend takes it only behind a [`Frame::FailOpen`].
+    pub(super) fn send_placement(
+        &mut self,
+        route: &Route<'_>,
+        balancer: Option<&Balancer>,
+        prefix: Option<Frame<'_>>,
+        frame: Frame<'_>,
+    ) {
+        let (outbox, marker) = (&mut self.state.outbox, Frame::FailOpen {});
+        match (prefix, balancer.is_some_and(|own| own.is_failing_open)) {
+            (None, false) => outbox.push_frame(route, &frame),
+            (None, true) => outbox.push_frames(route, &[marker, frame]),
+            (Some(prefix), false) => outbox.push_frames(route, &[prefix, frame]),
+            (Some(prefix), true) => outbox.push_frames(route, &[prefix, marker, frame]),
+        }
     }
 
     /// Counts `name` for the flow whose segment with `tuple` came from `underlay`.

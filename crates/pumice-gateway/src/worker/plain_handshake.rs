@@ -90,9 +90,11 @@ impl<'a> Turn<'a> {
             // The new holder sends no SYN-ACK.
             self.record_accepted_flow(backend, &tuple);
             let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
-            self.send_frame(
+            self.send_placement(
                 &self.get_inside_route(backend),
-                &Frame::CookieSyn {
+                self.find_service_balancer(tuple.destination),
+                None,
+                Frame::CookieSyn {
                     offer,
                     cookie,
                     packet,
@@ -168,9 +170,11 @@ impl<'a> Turn<'a> {
         self.trace_segment(decision, tuple, None);
         header.flags = TcpFlags::SYN;
         let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
-        self.send_frame(
+        self.send_placement(
             &self.get_inside_route(backend),
-            &Frame::PlainSyn { offer, packet },
+            self.find_service_balancer(tuple.destination),
+            None,
+            Frame::PlainSyn { offer, packet },
         );
         self.count_event(Event::SynForwarded);
         Ok(())

@@ -130,6 +130,7 @@ fn every_frame_type_has_its_bytes() {
             host_failure_count: 0,
             may_have_confirmed_records: false,
             logs_flow_ends: false,
+            flags: 0,
             zone: Default::default(),
             min_epoch: 0,
             is_order_unknown: false,
@@ -346,6 +347,7 @@ fn every_frame_type_has_its_bytes() {
         },
         Frame::PeerTrace { token, body: &[1, 2, 3] },
         Frame::FlowEnded { cause: pumice_wire::EndCause::TimedOut, usage: Some(pumice_wire::FlowUsage { duration_ms: 1, opener_bytes: 2, acceptor_bytes: 3 }), flow: &held_flow },
+        Frame::FailOpen {},
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -1,5 +1,8 @@
 //! The UDP flows that continue through an agent's restart.
 
+use std::net::SocketAddr;
+
+use pumice_agent::{DatagramNotice, Listener};
 use pumice_gateway::{Affinity, DatagramService, Service};
 use pumice_sim::{ProcessId, SECOND, SERVICE};
 use pumice_wire::{DatagramPacket, InnerAddress, ServiceId, build_datagram_packet};
@@ -162,5 +165,61 @@ fn second_answer_reaches_its_socket_after_a_restart() {
         assert_eq!(answer_count, 16);
         site.cluster.run_for(3 * SECOND / 2);
         send_queries(&mut site, host, 6000..6016);
+    }
+}
+
+/// The service `udp` moves to another port, and `other` takes its former one.
+#[test]
+fn flow_does_not_reach_the_service_that_has_taken_its_port() {
+    const OFFERS: [(&str, u16); 2] = [("udp", 6000), ("other", SERVER_PORT)];
+    for is_restarted in [false, true] {
+        let mut site = DatagramSite::with_affinity(0, Affinity::Tuple);
+        let [gateway] = site.cluster.add_gateways();
+        let mut host = site.add_backend(1, &["udp", "other"], &[("udp", SERVER_PORT)]);
+        site.cluster.run_for(6 * SECOND);
+        let exchange_datagrams = |site: &mut DatagramSite, host| {
+            let flow = create_udp_flow(get_peer_address(0, 7000), SERVICE);
+            let address = site.cluster.get_address(gateway);
+            site.send_from_peer(address, &build_datagram_packet(&flow, b"request"));
+            site.cluster.run_for(SECOND);
+            let requests = site.receive_packets(Some(host));
+            let port = DatagramPacket::parse(&requests[0])
+                .unwrap()
+                .flow
+                .tuple
+                .destination
+                .port;
+            build_echoes(requests).for_each(|reply| site.send_from_host(host, reply));
+            site.receive_packets(Some(host));
+            port
+        };
+        assert_eq!(exchange_datagrams(&mut site, host), SERVER_PORT);
+        if is_restarted {
+            site.cluster.kill(host);
+            host = site.add_backend(1, &["udp", "other"], &OFFERS);
+        }
+        site.cluster.update_stack(host, |stack, now| {
+            let agent = stack.get_agent_mut();
+            if is_restarted {
+                for (_, notice) in &site.state_changes {
+                    if let DatagramNotice::Save(entry) = notice {
+                        agent.restore_entry(now, entry.clone());
+                    }
+                }
+                return;
+            }
+            let get_address = |port| SocketAddr::from(([0; 4], port)).into();
+            agent.stop_listening_for_datagrams(now, get_address(SERVER_PORT));
+            for (name, port) in OFFERS {
+                let listener = Listener {
+                    address: get_address(port),
+                    service: Some(ServiceId::from_name(name)),
+                    weight: 1,
+                };
+                agent.listen_for_datagrams(now, listener).unwrap();
+            }
+        });
+        site.cluster.run_for(8 * SECOND);
+        assert_eq!(exchange_datagrams(&mut site, host), OFFERS[0].1);
     }
 }

@@ -30,6 +30,7 @@ mod fixtures;
 mod flow_events;
 mod full_accept_queue;
 mod harness;
+mod health_changes;
 mod idle_devices;
 mod migration;
 mod overload;

@@ -33,6 +33,7 @@ fn build_info(index: u8) -> GatewayInfo {
 fn build_arrival(now: Instant, index: u8) -> Arrival {
     let address = get_address(index);
     Arrival {
+        is_failing_open: false,
         now,
         sender: Target { address, lane: 0 },
         key: GatewayKey::from_address(address),
@@ -158,6 +159,7 @@ fn build_ack(verdict: Verdict) -> HeartbeatAck {
         host_failure_count: 0,
         may_have_confirmed_records: false,
         logs_flow_ends: false,
+        flags: 0,
         zone: Default::default(),
         min_epoch: 0,
     }

@@ -51,6 +51,8 @@ pub(super) struct Lease {
     pub zone: ZoneId,
     /// Whether the last answer had no cluster time, as those of version 0.3 do.
     pub lacks_cluster_time: bool,
+    /// Whether the last acceptance had [`MARKS_FAIL_OPEN`](pumice_wire::HeartbeatAck::MARKS_FAIL_OPEN).
+    pub marks_fail_open: bool,
     /// The last change of the service table that was sent to the gateway, once it has requested any.
     pub service_sequence: Option<u64>,
 }
@@ -84,6 +86,7 @@ impl Lease {
             host_failure_count: 0,
             zone: Default::default(),
             lacks_cluster_time: false,
+            marks_fail_open: false,
             service_sequence: None,
         }
     }

@@ -268,6 +268,7 @@ impl BackendPools {
                 Algorithm::SourceAffinity => Vec::new(),
                 _ => pool.underloaded_ids.clone(),
             };
+            let is_failing_open = !pool.has_healthy_member;
             if pool.members.is_empty() {
                 self.pools.remove(&key);
             }
@@ -277,6 +278,7 @@ impl BackendPools {
             } else {
                 let mut balancer = Balancer::new(backends, balancing.algorithm);
                 balancer.underloaded_ids = underloaded_ids;
+                balancer.is_failing_open = is_failing_open;
                 balancers.insert(key, Arc::new(balancer));
             }
             false
