@@ -110,6 +110,19 @@ impl<'a> HolderSet<'a> {
         &self,
         entry: &RetiredEntry,
     ) -> impl Iterator<Item = (&Holder<'a>, Option<u32>)> {
+        (self.iter_all_counts(entry))
+            .filter(|(holder, _)| holder.is_leased || entry.reset.is_none())
+    }
+
+    /// Whether a silent endpoint may have flows on `entry`.
+    pub fn has_uninformed_holder(&self, entry: &RetiredEntry) -> bool {
+        (self.iter_all_counts(entry)).any(|(holder, count)| !holder.is_leased && count != Some(0))
+    }
+
+    fn iter_all_counts(
+        &self,
+        entry: &RetiredEntry,
+    ) -> impl Iterator<Item = (&Holder<'a>, Option<u32>)> {
         let (backend_indexes, other_count, blocks) = match &entry.resource {
             Resource::Service { service_id, .. } => {
                 let claims = [*service_id, ServiceId::ANY];
@@ -127,10 +140,9 @@ impl<'a> HolderSet<'a> {
             (backend_indexes.into_iter().flatten().flatten().copied()).chain(0..other_count);
         (indexes.map(|index| (&self.holders[index], self.generations[index])))
             .filter(move |(holder, _)| {
-                (holder.is_leased || entry.reset.is_none())
-                    && blocks.is_none_or(|blocks| {
-                        (holder.claims.iter_addresses()).any(|ip| blocks.inner.contains(&ip))
-                    })
+                blocks.is_none_or(|blocks| {
+                    (holder.claims.iter_addresses()).any(|ip| blocks.inner.contains(&ip))
+                })
             })
             .map(|(holder, generation)| {
                 let count = match holder.report {
@@ -163,10 +175,16 @@ impl<'a> HolderSet<'a> {
         }
     }
 
-    /// With `is_estimate`, a holder without a count contributes the most flows that it can have.
+    /// With `is_estimate`, a holder without a count contributes the most flows that it can have, and a reset entry
+    /// has those of the silent holders too, which reset them when they return.
     pub fn describe_entry(&self, entry: &RetiredEntry, is_estimate: bool) -> RetiredStatus {
         let (mut flow_count, mut awaited_endpoints) = (0, Vec::new());
-        for (holder, count) in self.iter_counts(entry) {
+        let is_counted =
+            |holder: &Holder<'_>| holder.is_leased || entry.reset.is_none() || is_estimate;
+        for (holder, count) in self
+            .iter_all_counts(entry)
+            .filter(|(own, _)| is_counted(own))
+        {
             match count {
                 Some(count) => flow_count += u64::from(count),
                 None if is_estimate => flow_count += holder.compute_max_flow_count(&entry.resource),

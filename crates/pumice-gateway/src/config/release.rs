@@ -9,7 +9,8 @@ use pumice_wire::{ConfigSummary, Instant, MAX_AWAITED_IDS};
 use super::cluster_config::ClusterConfig;
 use super::holders::{Holder, HolderSet};
 
-/// Bounds the dormant entries of a cluster that has lost a gateway for good.
+/// Bounds the dormant entries of a cluster that has lost a gateway for good, and the reset orders that wait for
+/// unknown endpoints.
 const MAX_DORMANT_AGE: Duration = Duration::from_hours(24);
 
 pub(super) type AwaitedIds = ArrayVec<u64, MAX_AWAITED_IDS>;
@@ -85,12 +86,18 @@ impl Release {
             entry.is_reserved &= !(is_unused
                 && age >= evidence.min_age
                 && (is_reset || evidence.completeness > Completeness::Partial));
-            entry.is_dormant = !(entry.is_reserved || is_reset || is_in_use);
-            let is_final = is_unused && evidence.completeness == Completeness::Observed
-                || entry.is_dormant && age >= MAX_DORMANT_AGE;
+            entry.is_dormant = !entry.is_reserved
+                && match is_reset {
+                    true => entry.is_dormant || age >= evidence.reset_duration,
+                    false => !is_in_use,
+                };
+            let is_expired = entry.is_dormant && age >= MAX_DORMANT_AGE;
+            let is_final =
+                is_unused && evidence.completeness == Completeness::Observed || is_expired;
             let is_kept = entry.is_reserved
                 || match is_reset {
-                    true => age < evidence.reset_duration,
+                    // An endpoint that was silent learns of the order only from this entry.
+                    true => !is_expired || holders.has_uninformed_holder(entry),
                     false => entry.has_plain_flows() && !is_final,
                 };
             is_changed |= !is_kept || old_state != (entry.is_reserved, entry.is_dormant);

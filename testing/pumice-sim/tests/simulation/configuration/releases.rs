@@ -333,6 +333,40 @@ fn peer_of_a_silent_holder_is_reset_by_an_order_just_after_all_gateways_restart(
 }
 
 #[test]
+fn host_that_returns_long_after_an_order_resets_its_flow() {
+    for is_unknown in [false, true] {
+        let (mut site, connection) = create_outbound_site();
+        site.cluster.add_client(2);
+        site.cluster.run_for(SECOND);
+        site.cluster.set_paused(connection.opener.process, true);
+        if is_unknown {
+            site.restart_all_gateways();
+        }
+        site.apply_edit(0, |own| own.egress_rules.clear()).unwrap();
+        (site.update_config(0, ConfigAction::ResetRetiredFlows)).unwrap();
+        site.cluster.run_for(200 * SECOND);
+        assert_eq!(site.count_retired(), [0, 0]);
+        site.cluster.set_paused(connection.opener.process, false);
+        site.cluster.run_for(3 * SECOND);
+        let error = site.cluster.get_flow(connection.opener).error;
+        assert_eq!(error, Some(FlowError::Aborted), "is_unknown={is_unknown}");
+    }
+}
+
+#[test]
+fn dry_run_of_an_order_counts_the_flows_of_a_silent_host() {
+    let (mut site, connection) = create_inbound_site();
+    site.apply_edit(0, rename_service).unwrap();
+    site.cluster.run_for(RELEASE_TIME);
+    site.cluster.set_paused(connection.acceptor.process, true);
+    site.cluster.run_for(5 * SECOND);
+    let preview = site.call_gateway(0, |controller, now| {
+        (controller.inspect()).preview_config_update(now, &ConfigAction::ResetRetiredFlows.into())
+    });
+    assert_eq!(preview.unwrap().retired[0].flow_count, 1);
+}
+
+#[test]
 fn host_that_was_silent_during_an_order_resets_only_its_old_flow() {
     let (mut site, connection) = create_routed_site(0);
     let (host, other_host) = (connection.opener.process, site.cluster.add_client(2));
