@@ -3,6 +3,7 @@
 //! In each, the network is a set that only grows. Any message in it can be delivered at any time,
 //! or never, which covers loss, duplication, reordering, delay and partitions.
 
+mod acceptance;
 mod evictions;
 mod handshake;
 mod migration;
