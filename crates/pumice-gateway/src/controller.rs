@@ -608,6 +608,17 @@ impl Controller {
             .get_unready_cause(self.leases, self.is_secret_in_use())
     }
 
+    /// Whether an inside endpoint has registered here, or has a peer's lease. None has in a new cluster.
+    pub fn knows_endpoint(&self) -> bool {
+        self.membership.knows_endpoint(&self.directory.registry)
+    }
+
+    /// Whether the gateway has configured peers but hears none, and no inside endpoint has registered. Its wait
+    /// for them ends after a timeout, so its state can be ready.
+    pub fn hears_nothing(&self) -> bool {
+        self.membership.hears_nothing(&self.directory.registry)
+    }
+
     /// Whether the cluster has another secret than this gateway.
     pub fn has_wrong_key_file(&self) -> bool {
         matches!(

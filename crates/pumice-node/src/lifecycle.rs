@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_gateway::Event;
+use pumice_gateway::UnreadyCause;
 use pumice_io::read_clock;
 use pumice_wire::GatewayState;
 use sd_notify::NotifyState;
@@ -126,6 +127,9 @@ async fn reload_on_signal(node: Arc<Node>, mut hangups: Signal) {
     }
 }
 
+/// Why a gateway whose state is ready does not report that.
+pub(crate) const NO_CONTACT: &str = "it hears no peer and no inside endpoint";
+
 /// A rolling restart under systemd then moves on only after this gateway takes flows.
 async fn notify_when_ready(node: Arc<Node>) -> Result<(), RequestError> {
     let mut reported_cause = None;
@@ -147,11 +151,14 @@ async fn find_unready_cause(node: &Node) -> Result<Option<String>, RequestError>
         let controller = &control.controller;
         let own_address = controller.get_info().control_address;
         let has_peers = config.peers.iter().any(|&peer| peer != own_address);
+        // Endpoints may start only after the gateways, of which one may be down.
+        let is_new_cluster = !controller.knows_endpoint() && !controller.hears_nothing();
         match controller.get_unready_cause() {
+            Some(UnreadyCause::Isolated) if is_new_cluster => None,
             Some(cause) => Some(cause.to_string()),
             None if controller.get_state() != GatewayState::Ready => Some("not ready".into()),
-            None => (has_peers && controller.is_last_resort())
-                .then(|| "it hears no peer and no inside endpoint".into()),
+            None => (has_peers && !is_new_cluster && controller.is_last_resort())
+                .then(|| NO_CONTACT.into()),
         }
     });
     Ok(cause.await?.or_else(|| node.find_host_failure()))

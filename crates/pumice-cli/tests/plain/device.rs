@@ -468,7 +468,7 @@ fn cleanup_removes_only_the_device_and_the_routing_of_a_stopped_gateway() {
 }
 
 #[test]
-fn service_manager_hears_of_readiness_only_when_the_link_is_up() {
+fn gateway_reports_readiness_only_when_the_link_is_up() {
     let Some(mut site) = Site::start(&[]) else {
         return;
     };
@@ -484,7 +484,17 @@ fn service_manager_hears_of_readiness_only_when_the_link_is_up() {
     let environment = format!("env NOTIFY_SOCKET={}", path.display());
     let command_line = format!("{environment} {PROGRAM} gateway --config 0.toml");
     let mut gateway = site.start_program(&site.gateway_hosts[0], &command_line);
-    gateway.wait_for_output("it hears no peer");
+    // Its wait for peers ends after 2 s, and it is isolated a second later. `/ready` must fail throughout.
+    gateway.wait_for_output("admin API listening");
+    wait_until("the gateway is isolated", || {
+        let command_line =
+            "curl --silent --write-out %{http_code} --unix-socket 0.sock http://localhost/ready";
+        let output = (site.start_program(&site.gateway_hosts[0], command_line)).wait_for_success();
+        assert!(output.ends_with("503"), "{output}");
+        gateway
+            .read_output()
+            .contains("hears no endpoint and no peer")
+    });
     assert!(!is_notified());
     site.router.run("ip link set link10 up");
     wait_until("the gateway sends READY=1", is_notified);

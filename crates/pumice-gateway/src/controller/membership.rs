@@ -163,6 +163,18 @@ impl Membership {
         }
     }
 
+    /// See [`Controller::knows_endpoint`](super::Controller::knows_endpoint).
+    pub fn knows_endpoint(&self, registry: &Registry) -> bool {
+        !registry.entries.is_empty() || self.peers.get_max_leased_count() > Some(0)
+    }
+
+    /// See [`Controller::hears_nothing`](super::Controller::hears_nothing).
+    pub fn hears_nothing(&self, registry: &Registry) -> bool {
+        registry.entries.is_empty()
+            && self.peers.has_unheard_configured()
+            && self.peers.iter_reports().next().is_none()
+    }
+
     fn may_be_partitioned(&self, leases: LeaseSummary, registry: &Registry) -> bool {
         match self.peers.get_max_leased_count() {
             None if self.peers.is_standalone() => registry.entries.is_empty(),

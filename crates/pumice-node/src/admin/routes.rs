@@ -14,6 +14,7 @@ use super::error::ApiError;
 use super::operations::{get_keys, post_reload};
 use super::{cluster, config, explain, flows, held_flows, metrics};
 use crate::config::CommonSettings;
+use crate::lifecycle::NO_CONTACT;
 use crate::monitor::{Status, collect_status};
 use crate::runtime::{ControlLoop, Node};
 
@@ -72,12 +73,13 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
             control.controller.get_state(),
             control.controller.get_unready_cause(),
             control.controller.is_last_resort(),
+            control.controller.hears_nothing(),
         )
     };
-    let (state, cause, is_last_resort) = node.control.call(read_state).await?;
+    let (state, cause, is_last_resort, hears_nothing) = node.control.call(read_state).await?;
     let failure = node.find_host_failure();
     if state == GatewayState::Ready
-        && let Some(failure) = failure
+        && let Some(failure) = (failure.as_deref()).or(hears_nothing.then_some(NO_CONTACT))
     {
         // The failure may be common to all gateways, and each may still carry most flows.
         let headers = Some([(LAST_RESORT_HEADER, "true")]);
