@@ -100,7 +100,7 @@ fn cold_gateway_catches_up_in_pages_despite_loss() {
 #[test]
 fn wait_for_dead_endpoints_and_silent_peers_is_bounded() {
     let mut cluster = Cluster::new(3);
-    cluster.run(250, |_, port| port == 1002);
+    cluster.run(1950, |_, port| port == 1002);
     assert_eq!(cluster.get_progress(), (GatewayState::Starting, 2));
     cluster.run(100, |_, port| port == 1002);
     assert_eq!(cluster.get_progress(), (GatewayState::Ready, 2));
@@ -159,7 +159,7 @@ fn draining_gateway_keeps_forwarding_and_says_so() {
 #[test]
 fn anycast_packet_is_relayed_one_hop() {
     let mut cluster = Cluster::new(1);
-    cluster.run(400, |index, port| index == 1 && port > 1000);
+    cluster.run(2400, |index, port| index == 1 && port > 1000);
     let backend = cluster.endpoints[0].clone();
     let device = Peer {
         flags: DatagramFlags::ANYCAST,

@@ -3,7 +3,7 @@
 use pumice_agent::{FlowError, Listener};
 use pumice_gateway::Service;
 use pumice_sim::{End, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
-use pumice_wire::{Frame, InnerAddress, ServiceId};
+use pumice_wire::{Frame, GatewayState, InnerAddress, ServiceId};
 
 use crate::fixtures::clear_caches;
 use crate::plain_site::Site;
@@ -226,5 +226,25 @@ fn scheduled_resets_are_even_spare_other_services_and_can_be_cancelled() {
     assert_eq!(
         steps.map(|(period, seconds)| count_resets(period, seconds * SECOND)),
         [0, 1, 4, 4, 9]
+    );
+}
+
+#[test]
+fn new_gateway_is_not_ready_while_a_backend_still_sends_its_services() {
+    let (mut site, _) = create_site(3000, "*");
+    site.cluster.run_for(5 * SECOND);
+    let loss = drop_pages(&mut site, |_| true);
+    let [gateway] = site.cluster.add_gateways();
+    let get_state =
+        |cluster: &TestCluster| (cluster.get_gateway(gateway).unwrap().controller).get_state();
+    site.cluster.run_for(SECOND);
+    assert_eq!(get_state(&site.cluster), GatewayState::Starting);
+    site.cluster.network.remove_rule(loss);
+    (site.cluster).wait_until(|cluster| get_state(cluster) == GatewayState::Ready);
+    let controller = &site.cluster.get_gateway(gateway).unwrap().controller;
+    let now = pumice_wire::Instant::from_micros(site.cluster.now());
+    assert_eq!(
+        controller.inspect().get_status(now).leased_endpoint_count,
+        1
     );
 }

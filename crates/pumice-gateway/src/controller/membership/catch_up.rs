@@ -17,8 +17,8 @@ use crate::keys::derive_credential;
 
 /// How long a request or a challenge waits for its answer before it is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// After this long without progress, the endpoints that have not answered are taken to be dead,
-/// and the peers that are not ready are taken to be the whole cluster.
+/// After this long without progress, the peers that are not ready are taken to be the whole cluster. Once the wait
+/// is over, the endpoints that have not answered are then taken to be dead.
 const SETTLE_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// A transfer in progress.
@@ -116,13 +116,14 @@ impl CatchUp {
             self.choose_peer(context, peers, outbox);
         }
         let is_settled = self.transfer.is_none() && now - self.last_progress_at >= SETTLE_TIMEOUT;
-        if is_settled {
+        // A peer has their leases, so they may only be slow.
+        if is_settled && !self.is_waiting() {
             self.challenged.clear();
         }
         let is_caught_up = match self.progress {
             _ if is_fetching_config => false,
             Progress::Nothing => false,
-            Progress::Partial => is_settled,
+            Progress::Partial => is_settled && self.challenged.is_empty(),
             Progress::Complete => self.challenged.is_empty(),
         };
         let has_wait_ended = self

@@ -103,7 +103,7 @@ fn assert_replacement_keeps_source_affinity(delay: Micros) {
 
 #[test]
 fn new_gateway_keeps_source_affinity() {
-    for delay in [0, SECOND / 10] {
+    for delay in [0, SECOND / 10, 3 * SECOND / 10] {
         assert_replacement_keeps_source_affinity(delay);
     }
 }
@@ -111,5 +111,5 @@ fn new_gateway_keeps_source_affinity() {
 #[test]
 #[should_panic(expected = "the source has changed its backend")]
 fn known_issue_new_gateway_keeps_source_affinity_if_it_hears_a_backend_late() {
-    assert_replacement_keeps_source_affinity(3 * SECOND / 10);
+    assert_replacement_keeps_source_affinity(5 * SECOND / 2);
 }
