@@ -1,5 +1,7 @@
 //! What the agent knows of one kernel connection. Sequence numbers are those that the peer sees.
 
+use std::ops::Range;
+
 use pumice_agent::{Agent, FlowId};
 use pumice_io::tun::{SocketInfo, SocketState};
 use pumice_wire::{
@@ -16,7 +18,7 @@ const MIN_SEGMENT_SIZE: usize = 16;
 /// With a window of at most 2^30 bytes, no wrap of the sequence numbers matters before this many.
 const WRAP_FREE_LENGTH: u32 = 1 << 31;
 /// Segments that start within this many bytes of the peer's last ACK are kept to fill gaps. After a
-/// timeout, the kernel's congestion window is smaller.
+/// timeout, the kernel's congestion window is smaller. First transmissions serve only an aborted socket.
 const KEPT_WINDOW_LENGTH: u32 = 32 << 10;
 /// The most `earlier_segments` of a connection.
 const MAX_EARLIER_SEGMENT_COUNT: usize = 32;
@@ -133,10 +135,12 @@ struct UnacknowledgedSegment {
     is_pinned: bool,
     /// How many of its first bytes the kernel takes for delivered, if the bridge has acknowledged any.
     discarded_length: u16,
-    /// How often in a row the kernel has repeated it.
+    /// How often in a row the kernel has repeated it. It is 0 for a first transmission.
     repetition_count: u8,
     /// Whether a SACK block has reported its first byte, which no loss probe repeats.
     is_reported: bool,
+    /// How many of its last bytes a SACK block has reported.
+    reported_tail_length: u16,
 }
 
 impl UnacknowledgedSegment {
@@ -151,6 +155,18 @@ impl UnacknowledgedSegment {
             discarded_length: 0,
             repetition_count: 0,
             is_reported: false,
+            reported_tail_length: 0,
+        }
+    }
+
+    fn record_sack_blocks(&mut self, header: &SegmentHeader) {
+        let end = self.sequence + self.payload.len() as u32;
+        for block in &header.sack_blocks {
+            let contains = |sequence| sequence - block.start < block.end - block.start;
+            self.is_reported |= contains(self.sequence);
+            if contains(end - 1) {
+                self.reported_tail_length = (end - block.start).try_into().unwrap_or(u16::MAX);
+            }
         }
     }
 
@@ -240,6 +256,8 @@ pub(super) struct Connection {
     unacknowledged_segment: Option<UnacknowledgedSegment>,
     /// Those sent before it, within [`KEPT_WINDOW_LENGTH`]. One may stand for several on the wire.
     earlier_segments: Vec<UnacknowledgedSegment>,
+    /// The one that ends at `SND.NXT`, if that is not the last one sent.
+    highest_segment: Option<Box<UnacknowledgedSegment>>,
     /// Whether the peer has reported that its next expected byte is missing.
     is_gap_reported: bool,
     /// The start of the gap that the last resend has filled, unless the kernel has sent content since.
@@ -293,6 +311,7 @@ impl Connection {
             is_old_socket_reset: false,
             unacknowledged_segment: None,
             earlier_segments: Vec::new(),
+            highest_segment: None,
             is_gap_reported: false,
             filled_gap: None,
             has_pinned_bytes: false,
@@ -345,7 +364,9 @@ impl Connection {
 
     /// Whether resends have content for the peer, and its window is open.
     pub fn has_deliverable_content(&self) -> bool {
-        (self.unacknowledged_segment.is_some() || !self.earlier_segments.is_empty())
+        (self.unacknowledged_segment.is_some()
+            || self.highest_segment.is_some()
+            || !self.earlier_segments.is_empty())
             && self.peer_position.is_none_or(|peer| peer.window > 0)
     }
 
@@ -454,6 +475,10 @@ impl Connection {
             self.history = SocketHistory::Resumed;
         }
         self.filled_gap = None;
+        let is_highest = end == position.send_next;
+        if is_highest && let Some(segment) = self.highest_segment.take() {
+            self.keep_earlier_segment(*segment);
+        }
         match &mut self.unacknowledged_segment {
             Some(segment) if segment.is_pinned => {
                 // Restored bytes alone would draw no ACK that restarts the kernel.
@@ -468,6 +493,8 @@ impl Connection {
                         0 => 0,
                         pointer => pointer.saturating_add(segment.discarded_length),
                     };
+                } else if is_highest && end != segment.get_end() {
+                    self.highest_segment = Some(UnacknowledgedSegment::new(header, payload).into());
                 }
             }
             segment => {
@@ -479,10 +506,12 @@ impl Connection {
                     new_segment.repetition_count =
                         old_segment.map_or(1, |old| old.repetition_count.saturating_add(1));
                 }
-                if let Some(old_segment) = segment.replace(new_segment)
-                    && self.is_in_kept_window(old_segment.sequence, old_segment.get_length())
-                {
-                    self.keep_earlier_segment(old_segment);
+                match segment.replace(new_segment) {
+                    Some(old) if !is_highest && old.get_end() == position.send_next => {
+                        self.highest_segment = Some(old.into())
+                    }
+                    Some(old) => self.keep_earlier_segment(old),
+                    None => {}
                 }
             }
         }
@@ -492,7 +521,12 @@ impl Connection {
     #[inline]
     pub fn record_leading_segments(&mut self, header: &SegmentHeader, payload: &[u8]) {
         if self.is_in_kept_window(header.sequence, payload.len() as u32) {
-            self.keep_earlier_segment(UnacknowledgedSegment::new(header, payload));
+            let is_retransmission =
+                (self.position).is_some_and(|own| header.sequence.is_before(own.send_next));
+            self.keep_earlier_segment(UnacknowledgedSegment {
+                repetition_count: is_retransmission.into(),
+                ..UnacknowledgedSegment::new(header, payload)
+            });
         }
     }
 
@@ -504,10 +538,17 @@ impl Connection {
         })
     }
 
+    #[inline]
     fn keep_earlier_segment(&mut self, segment: UnacknowledgedSegment) {
+        if !self.is_in_kept_window(segment.sequence, segment.get_length()) {
+            return;
+        }
         let segments = &mut self.earlier_segments;
-        let is_duplicate = (segments.iter())
-            .any(|kept| kept.contains(segment.sequence) && kept.contains(segment.get_end() - 1));
+        let is_duplicate = segments.iter().any(|kept| {
+            kept.contains(segment.sequence)
+                && kept.contains(segment.get_end() - 1)
+                && (kept.repetition_count > 0 || segment.repetition_count == 0)
+        });
         if !is_duplicate {
             let index = segments.partition_point(|kept| kept.sequence.is_before(segment.sequence));
             segments.insert(index, segment);
@@ -571,6 +612,19 @@ impl Connection {
                 TcpFlags::ACK,
             )
         })
+    }
+
+    /// An empty segment that is old for the peer, unless this end has sent 2 GiB since the handshake.
+    pub fn build_initial_probe(&self) -> SegmentHeader {
+        let sequence = SequenceNumber(self.handshake.get_own_syn().sequence);
+        SegmentHeader {
+            window: u16::MAX,
+            ..build_header(
+                sequence,
+                self.handshake.get_peer_syn().get_end(),
+                TcpFlags::ACK,
+            )
+        }
     }
 
     /// The peer's last ACK, if content is unacknowledged and the peer's window is open.
@@ -669,11 +723,15 @@ impl Connection {
             .any(|block| block.start.is_after(header.acknowledgment))
             || self.is_gap_reported
                 && (self.peer_position).is_some_and(|old| old.receive_next == peer.receive_next);
-        if self.is_gap_reported
-            && let Some(segment) = &mut self.unacknowledged_segment
-        {
-            segment.is_reported |= (header.sack_blocks.iter())
-                .any(|block| segment.sequence - block.start < block.end - block.start);
+        if self.is_gap_reported {
+            let highest_segment = self.highest_segment.as_deref_mut();
+            for segment in self
+                .unacknowledged_segment
+                .iter_mut()
+                .chain(highest_segment)
+            {
+                segment.record_sack_blocks(header);
+            }
         }
         let is_repeated = (self.peer_position.replace(peer) == Some(peer))
             & std::mem::replace(&mut self.is_kernel_silent, true);
@@ -683,6 +741,8 @@ impl Connection {
                 && (!segment.is_pinned
                     || (self.position).is_some_and(|own| !header.acknowledgment.is_after(own.send_next)))
         });
+        (self.highest_segment)
+            .take_if(|segment| !segment.get_end().is_after(header.acknowledgment));
         if !self.earlier_segments.is_empty() {
             (self.earlier_segments)
                 .retain(|segment| segment.get_end().is_after(header.acknowledgment));
@@ -840,13 +900,38 @@ impl Connection {
             .max(MIN_SEGMENT_SIZE)
     }
 
-    /// The segment with the peer's next expected byte, if the peer has the one that the kernel sent last.
-    /// Until it has, only the SACK of that one makes the kernel resume.
+    /// The kept segment with the peer's next expected byte, if resends may repeat it.
+    ///
+    /// Linux takes the ACK of a segment that it has sent only once for a round trip (Karn's rule), so each
+    /// such resend after an outage would raise its timeout further, and restart its timer.
+    fn find_next_segment(&self) -> Option<&UnacknowledgedSegment> {
+        let peer = self.peer_position?;
+        (self.earlier_segments.iter())
+            .filter(|segment| segment.repetition_count > 0 || self.stage == Stage::Aborting)
+            .chain(self.highest_segment.as_deref())
+            .find(|segment| segment.contains(peer.receive_next))
+    }
+
+    /// [`Self::find_next_segment`], if the peer has the segment that the kernel sent last. Until it has, only
+    /// the SACK of that one makes the kernel resume.
     fn find_missing_segment(&self) -> Option<&UnacknowledgedSegment> {
-        let has_last_segment = (self.unacknowledged_segment.as_ref())
-            .is_none_or(|last| last.is_reported && self.is_gap_reported);
-        let peer = self.peer_position.filter(|_| has_last_segment)?;
-        (self.earlier_segments.iter()).find(|segment| segment.contains(peer.receive_next))
+        (self.find_next_segment()).filter(|_| self.find_unreported_last_segment().is_none())
+    }
+
+    fn find_unreported_last_segment(&self) -> Option<&UnacknowledgedSegment> {
+        (self.unacknowledged_segment.as_ref())
+            .filter(|last| !(last.is_reported && self.is_gap_reported))
+    }
+
+    /// Whether the peer lacks a byte that only the kernel can repeat.
+    pub fn is_retransmission_needed(&self) -> bool {
+        (self.peer_position.zip(self.position)).is_some_and(|(peer, own)| {
+            peer.receive_next.is_before(own.send_next)
+                && self.stage == Stage::Established
+                && self.find_next_segment().is_none()
+                && (self.unacknowledged_segment.as_ref())
+                    .is_none_or(|last| !last.contains(peer.receive_next))
+        })
     }
 
     /// Notes which gap the segment of [`Self::build_resend`] fills, if any.
@@ -864,13 +949,16 @@ impl Connection {
         self.filled_gap.take_if(is_filled).is_some() && self.find_missing_segment().is_some()
     }
 
-    /// A segment that the peer must answer. The last one sent acts as a tail loss probe: its SACK
-    /// makes the kernel retransmit all that was lost before it. One that exceeds `limit` is resent in
-    /// parts, each after the peer has acknowledged the one before. A reported gap comes first, since the
-    /// kernel repeats a lost retransmission only at a timeout that an outage may have raised.
+    /// A segment that the peer must answer. The last one sent, and then the highest, acts as a tail loss
+    /// probe: its SACK makes the kernel retransmit all that was lost before it. One that exceeds `limit` is
+    /// resent in parts: each after the ACK of the one before, or behind a gap from its end. A lost
+    /// retransmission comes before the highest segment, since the kernel repeats it only at a timeout that an outage may have raised.
     pub fn build_resend(&self, limit: u16) -> Option<(SegmentHeader, &[u8])> {
         let position = self.position?;
-        let segment = (self.find_missing_segment()).or(self.unacknowledged_segment.as_ref());
+        let segment = (self.find_unreported_last_segment())
+            .or_else(|| self.find_next_segment())
+            .or(self.highest_segment.as_deref())
+            .or(self.unacknowledged_segment.as_ref());
         let (sequence, flags, payload) = match segment {
             Some(segment) => (segment.sequence, segment.flags, &*segment.payload),
             None => (self.peer_position?.receive_next - 1, TcpFlags::ACK, &[][..]),
@@ -885,14 +973,20 @@ impl Connection {
         if payload.len() <= segment_size {
             return Some((header, payload));
         }
-        let acknowledged_length = (self.peer_position)
-            .filter(|peer| peer.receive_next.is_after(sequence))
-            .map_or(0, |peer| (peer.receive_next - sequence) as usize);
-        let start = acknowledged_length.min(payload.len());
-        let end = (start + segment_size).min(payload.len());
-        header.sequence += start as u32;
-        header.urgent_pointer = header.urgent_pointer.saturating_sub(start as u16);
-        header.flags.set(TcpFlags::URG, header.urgent_pointer > 0);
+        let Range { start, end } = match (self.peer_position, segment) {
+            (Some(peer), Some(segment)) if peer.receive_next.is_before(sequence) => {
+                let part_count =
+                    usize::from(segment.reported_tail_length).min(payload.len() - 1) / segment_size;
+                let end = payload.len() - part_count * segment_size;
+                end.saturating_sub(segment_size)..end
+            }
+            (peer, _) => {
+                let acknowledged_length = peer.map_or(0, |peer| peer.receive_next - sequence);
+                let start = payload.len().min(acknowledged_length as usize);
+                start..payload.len().min(start + segment_size)
+            }
+        };
+        skip_bytes(&mut header, start);
         if end < payload.len() {
             header.flags -= TcpFlags::FIN | TcpFlags::PSH;
         }
@@ -976,6 +1070,15 @@ impl Connection {
     }
 }
 
+/// Makes `header` that of its payload without the first `length` bytes.
+#[inline]
+pub(super) fn skip_bytes(header: &mut SegmentHeader, length: usize) {
+    header.sequence += length as u32;
+    header.urgent_pointer =
+        (header.urgent_pointer).saturating_sub(length.try_into().unwrap_or(u16::MAX));
+    header.flags.set(TcpFlags::URG, header.urgent_pointer > 0);
+}
+
 /// Converts `window` from units of `old_scale` to those of `new_scale`, rounding down.
 fn rescale_window(window: u16, old_scale: Option<u8>, new_scale: Option<u8>) -> u16 {
     let [old_scale, new_scale] = [old_scale, new_scale].map(|scale| scale.unwrap_or(0).min(14));
@@ -1026,13 +1129,13 @@ mod tests {
         Connection::new(id, tuple, Stage::Established, Handshake::default())
     }
 
-    /// Sends segments of 100 bytes at 100, 200 and 300, and returns the start of the resend after an
+    /// Sends segments of 100 bytes at 100, 200 and 300 twice, and returns the start of the resend after an
     /// ACK of `acknowledgment` that reports the bytes from `block_start` to 400.
     fn find_resend_start(acknowledgment: u32, block_start: Option<u32>) -> u32 {
         let mut connection = create_connection();
         let mut answer = build_header(SequenceNumber(1), SequenceNumber(100), TcpFlags::ACK);
         connection.deliver_segment(&answer, &[], &mut Coalescer::default());
-        for sequence in [100, 200, 300].map(SequenceNumber) {
+        for sequence in [100, 200, 300, 100, 200, 300].map(SequenceNumber) {
             connection.record_sent(
                 &build_header(sequence, SequenceNumber(1), TcpFlags::ACK),
                 &[7; 100],
@@ -1086,8 +1189,10 @@ mod tests {
     fn each_ack_of_a_filled_gap_makes_the_next_part_of_a_packet_due() {
         let mut connection = create_connection();
         connection.deliver_segment(&create_header(1, 100), &[], &mut Coalescer::default());
-        connection.record_leading_segments(&create_header(100, 1), &[7; 200]);
-        connection.record_sent(&create_header(300, 1), &[7; 100]);
+        for _ in 0..2 {
+            connection.record_leading_segments(&create_header(100, 1), &[7; 200]);
+            connection.record_sent(&create_header(300, 1), &[7; 100]);
+        }
         let steps = [100, 100, 200, 400].map(|acknowledgment| {
             let mut answer = create_header(1, acknowledgment);
             let [start, end] = [300, 400].map(SequenceNumber);
@@ -1101,6 +1206,60 @@ mod tests {
             steps,
             [(false, 100), (false, 100), (true, 200), (false, 399)]
         );
+    }
+
+    #[test]
+    fn long_segment_behind_a_gap_is_resent_in_parts_from_its_end() {
+        let mut connection = create_connection();
+        connection.record_sent(&create_header(1000, 1), &[7; 250]);
+        let parts = [1249, 1150, 1149, 1050].map(|start| {
+            let mut answer = create_header(1, 100);
+            let [start, end] = [start, 1250].map(SequenceNumber);
+            answer.sack_blocks.push(SackBlock { start, end });
+            connection.deliver_segment(&answer, &[], &mut Coalescer::default());
+            let (header, payload) = connection.build_resend(100).unwrap();
+            (header.sequence.0, payload.len())
+        });
+        assert_eq!(parts, [(1150, 100), (1050, 100), (1050, 100), (1000, 50)]);
+    }
+
+    #[test]
+    fn resends_repeat_only_the_highest_segment_and_the_kernels_retransmissions() {
+        use rand::{Rng, SeedableRng};
+        const LENGTH: u32 = 1000;
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+        for _ in 0..500 {
+            let mut connection = create_connection();
+            let (mut acknowledged_count, mut sent_count, mut repeated_indexes) = (0, 0, Vec::new());
+            for _ in 0..150 {
+                let index = rng.random_range(acknowledged_count..=sent_count);
+                match rng.random_range(0..8) {
+                    0 => {
+                        acknowledged_count = index.min(acknowledged_count + 3);
+                        let mut answer = create_header(1, acknowledged_count * LENGTH);
+                        let [start, end] =
+                            [index, sent_count].map(|own| SequenceNumber(own * LENGTH));
+                        let has_block = acknowledged_count < index && index < sent_count;
+                        (answer.sack_blocks).extend(has_block.then_some(SackBlock { start, end }));
+                        connection.deliver_segment(&answer, &[], &mut Coalescer::default());
+                    }
+                    1 if index < sent_count => {
+                        repeated_indexes.push(index);
+                        connection.record_sent(&create_header(index * LENGTH, 1), &[7; 1000]);
+                    }
+                    _ => {
+                        connection.record_sent(&create_header(sent_count * LENGTH, 1), &[7; 1000]);
+                        sent_count += 1;
+                    }
+                }
+                if acknowledged_count < sent_count {
+                    let (header, payload) = connection.build_resend(1200).unwrap();
+                    let index = header.sequence.0 / LENGTH;
+                    assert!(!payload.is_empty() && index >= acknowledged_count);
+                    assert!(index + 1 == sent_count || repeated_indexes.contains(&index));
+                }
+            }
+        }
     }
 
     /// It looks like a stale segment from before a wrap of the sequence numbers.

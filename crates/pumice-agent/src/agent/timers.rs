@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pumice_wire::Instant;
+use pumice_wire::{Instant, SegmentHeader};
 
 use super::{Agent, NoticeKind};
 use crate::cluster::host::LOCAL_HOST;
@@ -183,6 +183,36 @@ impl Agent {
         {
             let probe = flow.sequences.build_probe();
             self.send_packet(now, id.index, &probe, [&[], &[]]);
+        }
+    }
+
+    /// Sends `probe` once on the restored flow `id`, which takes none of its numbers. They need only be old
+    /// for the peer, whose answer has the current ones.
+    pub fn send_untracked_probe(&mut self, now: Instant, id: FlowId, probe: &SegmentHeader) {
+        if (self.flows.get_by_id(id)).is_some_and(|flow| matches!(flow.phase, Phase::Established))
+            && !self.cluster.is_silenced()
+            && let Some(target) = self.route_segment(now, id.index, false)
+        {
+            let Some(window) = self.plain.get(id.index).map(|plain| plain.window) else {
+                return self.push_packet(id.index, target, probe, [&[], &[]], false);
+            };
+            self.push_plain_segment(now, id.index, target, probe, [&[], &[]]);
+            if let Some(plain) = self.plain.get_mut(id.index) {
+                plain.window = window;
+            }
+        }
+    }
+
+    /// Reports that no resend can have the peer's next byte, which waits for the transport's own timer.
+    /// The peer's answers then restart `user_timeout`, although they acknowledge nothing new.
+    pub fn await_retransmission(&mut self, id: FlowId) {
+        if let Some(flow) = self.flows.get_by_id(id)
+            && let receive_time = flow.sequences.last_receive_time
+            // A restart also ends the backoff, so it must be rare.
+            && receive_time - flow.resend_timer.wait_start >= self.config.user_timeout / 4
+        {
+            self.flows[id.index].resend_timer.restart(receive_time);
+            self.schedule_flow(id.index);
         }
     }
 

@@ -8,6 +8,7 @@ use pumice_testbed::{Namespace, wait_until};
 
 use crate::fixture::{Network, SERVER_PORT, SERVICE_IPV4, SERVICE_IPV6};
 use crate::host::open_translated_flows;
+use crate::lost_flights::UDP_OPTIONS;
 use crate::restart::add_stateful_firewalls;
 use crate::streams::{build_payload, exchange_messages};
 
@@ -68,6 +69,29 @@ fn closed_socket_keeps_its_data_for_longer_than_linux_would() {
         let result = read_message(&reader).map(|received| received == message);
         assert_eq!(result, Ok(true), "{} bytes", message.len());
     }
+}
+
+/// The MTU of a device that carries UDP lets the kernel's segments exceed the agent's.
+#[test]
+fn closed_socket_keeps_its_data_if_the_agent_splits_each_segment() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    let _agents = [
+        network.start_client_agent(""),
+        network.start_backend_agent(UDP_OPTIONS),
+    ];
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    exchange_messages(&client, &server);
+    network.router.set_sysctl("net/ipv4/ip_forward", "0");
+    let message = build_payload(20_000);
+    write_and_close(server, &message);
+    std::thread::sleep(OUTAGE_DURATION);
+    network.router.enable_forwarding();
+    assert_eq!(
+        read_message(&client).map(|received| received == message),
+        Ok(true)
+    );
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod host;
 mod host_files;
 mod idle;
 mod interoperation;
+mod lost_flights;
 mod network;
 mod offers;
 mod operation;

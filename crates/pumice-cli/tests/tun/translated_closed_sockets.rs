@@ -130,3 +130,30 @@ fn peer_is_reset_if_only_the_listener_of_a_translated_socket_is_left() {
     agent.restart(backend);
     assert_reset(&client);
 }
+
+/// The container answers the request for its sequence numbers with an RST that the host's NAT takes for invalid.
+#[test]
+fn peer_is_reset_if_linux_ends_a_containers_closed_socket_while_no_agent_runs() {
+    let Some(network) = Network::start(&["nft", "ss"]) else {
+        return;
+    };
+    let (container, [mut agent, _backend_agent], mut pairs) = open_translated_flows(&network);
+    container.set_sysctl("net/ipv4/tcp_orphan_retries", "1");
+    let (mut client, server) = pairs.remove(1);
+    wait_until("the client has acknowledged everything", || {
+        pumice_io::get_send_queue_length(&server).unwrap() == 0
+    });
+    // After a full segment, the agents probe the flow for a stall.
+    std::thread::sleep(Duration::from_secs(2));
+    agent.process.kill();
+    // The FIN is never sent, so the tracking entry stays established.
+    client.set_nonblocking(true).unwrap();
+    assert!(client.write(&build_payload(1 << 20)).unwrap() > 20_000);
+    client.shutdown(Shutdown::Write).unwrap();
+    drop(client);
+    wait_until("Linux has ended the socket", || {
+        container.run("ss -Htn state fin-wait-1").is_empty()
+    });
+    agent.restart(&network.client);
+    assert_reset(&server);
+}

@@ -35,8 +35,8 @@ const MAX_DOUBLING_COUNT: u8 = 4;
 /// unacknowledged data until the peer has sent as much.
 const DEFERRAL_SEQUENCE_OFFSET: u32 = 4;
 /// An IPv4 SYN cookie rounds an MSS below this down to 536. The MTU of the device's routes keeps
-/// the kernel's segments within the path.
-const COOKIE_SEGMENT_SIZE: u16 = 1300;
+/// the kernel's segments within the path, unless it is raised for datagrams.
+pub(super) const COOKIE_SEGMENT_SIZE: u16 = 1300;
 
 type Segment = (SegmentHeader, Vec<u8>);
 

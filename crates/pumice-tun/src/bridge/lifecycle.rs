@@ -25,6 +25,8 @@ const MAX_TRANSLATED_RESET_COUNT: u8 = 12;
 const MAX_BACKOFF_CHECK_COUNT: u8 = 24;
 /// The checks, within 0.7 s, during which TIME_WAIT always answers a retransmitted FIN.
 const MIN_TIME_WAIT_CHECK_COUNT: u8 = 3;
+/// The requests for sequence numbers, within 3.1 s, that a live socket may leave unanswered by its rate limit.
+const MIN_UNANSWERED_REQUEST_COUNT: u8 = 5;
 /// The interval between attempts to replace a flow's slot.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -280,6 +282,14 @@ impl Bridge {
                 // A reset makes a check due at once, so answering it with a request could loop.
                 if connection.pending_reset.take().is_none() {
                     connection.request_sequences(state, output);
+                }
+                // The host's NAT discards the RST with which a container answers for a socket that is gone,
+                // unless the request has the peer's current acknowledgment. The peer's own ACK has it.
+                if connection.location == SocketLocation::Translated
+                    && connection.check_count >= MIN_UNANSWERED_REQUEST_COUNT
+                    && connection.get_peer_acknowledgment().is_none()
+                {
+                    (self.agent).send_untracked_probe(now, id, &connection.build_initial_probe());
                 }
                 advance_backoff(connection)
             }

@@ -8,11 +8,11 @@ use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Timestamps};
 use super::Bridge;
 use crate::added_timestamps::AddedTimestamps;
 use crate::coalescer::Coalescer;
-use crate::connection::{Connection, SocketHistory, Stage};
+use crate::connection::{Connection, SocketHistory, Stage, skip_bytes};
 use crate::records::{Handshake, SynFields};
 
-/// An IPv6 SYN cookie raises the kernel's MSS to this, whatever the path takes.
-const MIN_IPV6_COOKIE_SEGMENT_SIZE: usize = 1220;
+/// The kernel's MSS may be up to this whatever the path takes. An IPv6 SYN cookie raises it to 1,220.
+const MAX_RAISED_SEGMENT_SIZE: usize = super::accept::COOKIE_SEGMENT_SIZE as usize;
 /// A batch of this many packets shows a backlog, which single datagrams would prolong.
 const MIN_BACKLOG_COUNT: usize = 32;
 const EMPTY: [&[u8]; 2] = [&[], &[]];
@@ -161,32 +161,29 @@ impl Bridge {
             may_be_probe = is_empty && !is_requested && connection.history != SocketHistory::Known;
         }
         let segment_size = connection.get_segment_size(limit, &header);
-        // The kernel ignores an ACK or a SACK for a part of its segment, so all of it is kept for resends.
-        let whole_header = (payload.len() > segment_size
-            && payload.len() <= MIN_IPV6_COOKIE_SEGMENT_SIZE
-            && connection.tuple.source.ip.is_ipv6())
-        .then(|| header.clone());
+        // The kernel ignores an ACK or a SACK for a part of its segment, so all of its last one is kept.
+        // The MSS of the handshake exceeds `limit` after a restart with a lower `path_mtu`.
+        let kept_length = (MAX_RAISED_SEGMENT_SIZE.min(2 * segment_size))
+            .max(connection.handshake.get_peer_segment_size().into());
+        let (leading_bytes, kept_bytes) =
+            payload.split_at(payload.len().saturating_sub(kept_length));
+        let mut kept_header = header.clone();
         let (last_flags, mut rest) = (header.flags & (TcpFlags::FIN | TcpFlags::PSH), payload);
         header.flags -= last_flags;
-        if payload.len() > segment_size && whole_header.is_none() {
-            let leading_length = (payload.len() - 1) / segment_size * segment_size;
-            connection.record_leading_segments(&header, &payload[..leading_length]);
+        if !leading_bytes.is_empty() {
+            connection.record_leading_segments(&header, leading_bytes);
+            skip_bytes(&mut kept_header, leading_bytes.len());
         }
         while rest.len() > segment_size {
             let segment;
             (segment, rest) = rest.split_at(segment_size);
             self.agent.send_segment(now, id, &header, [segment, &[]]);
-            header.sequence += segment_size as u32;
-            header.urgent_pointer = header.urgent_pointer.saturating_sub(segment_size as u16);
-            header.flags.set(TcpFlags::URG, header.urgent_pointer > 0);
+            skip_bytes(&mut header, segment_size);
         }
         header.flags |= last_flags;
         self.agent.send_segment(now, id, &header, [rest, &[]]);
         let is_save_due = connection.advance_added_timestamp(&header, rest.len());
-        match &whole_header {
-            Some(header) => connection.record_sent(header, payload),
-            None => connection.record_sent(&header, rest),
-        }
+        connection.record_sent(&kept_header, kept_bytes);
         let has_fin = connection.has_fin();
         if is_save_due {
             self.write_flow(id);
@@ -209,6 +206,9 @@ impl Bridge {
         let limit = self.segment_limits.get(&connection.tuple);
         if let Some((header, payload)) = connection.build_resend(limit) {
             self.agent.send_segment(now, id, &header, [payload, &[]]);
+        }
+        if connection.is_retransmission_needed() {
+            self.agent.await_retransmission(id);
         }
     }
 
