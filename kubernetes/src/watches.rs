@@ -8,7 +8,7 @@ use anyhow::Context;
 use futures_util::{FutureExt, StreamExt};
 use kube::runtime::reflector::{self, Store};
 use kube::runtime::{WatchStreamExt, watcher};
-use kube::{Api, Client, Resource};
+use kube::{Api, Client, Config, Resource};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -17,6 +17,15 @@ use tokio::signal::unix::{SignalKind, signal};
 pub const RESYNC_INTERVAL: Duration = Duration::from_secs(10);
 /// Collects the events of one edit, and bounds the rate of a loop.
 const BATCH_DELAY: Duration = Duration::from_millis(20);
+/// The API server ends each watch after this long, and `kube` replaces one that is silent for 5 s longer. A watch
+/// sends nothing, so it gets no RST from a host that has rebooted.
+const WATCH_TIMEOUT_SECONDS: u32 = 10;
+/// Bounds the silence of every other request, such as the list that precedes a watch.
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
+/// The least pause after a failed watch. The backoff of `kube` would leave a store stale for a minute after an outage.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A random pause up to this spreads the requests of all nodes.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// The client of the API server, and the runtime that drives it.
 pub struct ApiServer {
@@ -30,7 +39,12 @@ impl ApiServer {
         let runtime = (tokio::runtime::Builder::new_multi_thread().worker_threads(2))
             .enable_all()
             .build()?;
-        let client = (runtime.block_on(Client::try_default()))
+        let create_client = async {
+            let mut config = Config::infer().await?;
+            (config.read_timeout, config.reset_reader_on_write) = (Some(READ_TIMEOUT), true);
+            anyhow::Ok(Client::try_from(config)?)
+        };
+        let client = (runtime.block_on(create_client))
             .context("cannot configure the client of the API server")?;
         Ok(Self { runtime, client })
     }
@@ -93,21 +107,24 @@ impl Watches {
         let (api, sender) = (Api::<K>::all(server.client.clone()), self.sender.clone());
         let config = watcher::Config {
             field_selector,
+            timeout: Some(WATCH_TIMEOUT_SECONDS),
             ..watcher::Config::default()
         };
         server.runtime.spawn(async move {
-            let events = watcher(api, config)
-                .default_backoff()
-                .modify(move |object| {
-                    object.meta_mut().managed_fields = None;
-                    prune(object);
-                });
+            let events = watcher(api, config).modify(move |object| {
+                object.meta_mut().managed_fields = None;
+                prune(object);
+            });
             let mut events = std::pin::pin!(events.reflect(writer));
             while let Some(event) = events.next().await {
                 match event {
                     // A full channel already has a notification.
                     Ok(_) => _ = sender.try_send(()),
-                    Err(error) => tracing::warn!(kind = %K::kind(&()), %error, "cannot watch"),
+                    Err(error) => {
+                        tracing::warn!(kind = %K::kind(&()), %error, "cannot watch");
+                        tokio::time::sleep(rand::random_range(MIN_RETRY_DELAY..MAX_RETRY_DELAY))
+                            .await;
+                    }
                 }
             }
         });

@@ -17,6 +17,9 @@ spec:
             - --lease={{ .Release.Name }}-controller
             - --pod-name=$(POD_NAME)
             - --probe-address={{ if contains ":" .Values.nodeSubnet }}[::]{{ else }}0.0.0.0{{ end }}:7403
+            {{- if .Values.gateways.enabled }}
+            - --has-gateways-on-nodes
+            {{- end }}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           readinessProbe: {httpGet: {path: /ready, port: 7403}, periodSeconds: 2}

@@ -8,20 +8,39 @@ use kube::ResourceExt;
 use pumice_gateway::{Affinity, Algorithm};
 use pumice_node::config::{Prefix, ServiceConfig, SharedKeys};
 
-use super::update::{Entries, Owner, OwnerEntries};
+use super::update::{Entries, Owner};
 use crate::service_spec::{BalancedService, parse_protocol};
 use crate::settings::{Settings, is_ipv4};
 
 const ADDRESS_ANNOTATION: &str = "pumice/addresses";
 const SOURCE_ANNOTATION: &str = "service.beta.kubernetes.io/load-balancer-source-ranges";
 
-/// The entries for `services`, and for the owner of each refused one the cause. That keeps its `current` entries.
-pub fn build_service_entries(
+#[derive(Default)]
+pub struct Allocation {
+    /// A Service with a refused spec keeps its entries, at its own addresses.
+    pub desired: Entries,
+    /// The cause of each refused spec, by owner.
+    pub causes: BTreeMap<String, String>,
+    /// The entries in force at their Services' addresses, if an edit has moved one. They are a change of their own,
+    /// since gateways accept an exchange of addresses only as a whole, which a refused Service must not prevent.
+    pub restored: Option<Entries>,
+}
+
+impl Allocation {
+    /// Whether the status of `service` may have `ip`.
+    pub fn is_allotted(&self, service: &BalancedService, ip: IpAddr) -> bool {
+        (self.desired.get_services(&service.owner).iter()).any(|own| own.address.ip() == ip)
+            || list_status_addresses(service).contains(&ip)
+    }
+}
+
+/// Builds the entries for `services`. Each keeps the addresses of its status, whatever its `current` entries have.
+pub fn allocate_addresses(
     settings: &Settings,
     services: &[BalancedService],
     current: &Entries,
     foreign_keys: &SharedKeys,
-) -> (Entries, BTreeMap<String, String>) {
+) -> Allocation {
     // Requests come first, so that no other new Service takes their addresses.
     let mut services = Vec::from_iter(services);
     services.sort_by_cached_key(|service| {
@@ -30,35 +49,82 @@ pub fn build_service_entries(
         (has_no_request, creation_time, &service.owner)
     });
     let mut pool = Pool::new(settings, foreign_keys);
-    for service in &services {
-        for entry in current.get_services(&service.owner) {
-            pool.holders.insert(entry.address.ip(), &service.owner);
-        }
+    let held_addresses = claim_addresses(&services, current, &mut pool);
+    let (mut allocation, mut restored) = (Allocation::default(), current.clone());
+    (restored.0).retain(|owner, _| matches!(owner, Owner::EgressGroup(_)));
+    let mut has_moved_entry = false;
+    for (service, mut addresses) in services.into_iter().zip(held_addresses) {
+        let current_entries = current.get_services(&service.owner);
+        let entries = build_entries(service, &addresses, &mut pool).unwrap_or_else(|cause| {
+            allocation.causes.insert(service.owner.clone(), cause);
+            move_entries(current_entries, &addresses)
+        });
+        // A requested address is in force before the status has it.
+        addresses.extend(entries.iter().map(|entry| entry.address.ip()));
+        let former_entries = move_entries(current_entries, &addresses);
+        has_moved_entry |= former_entries != current_entries;
+        allocation.desired.insert_services(&service.owner, entries);
+        restored.insert_services(&service.owner, former_entries);
     }
-    // The status has the addresses if the gateways have lost their configuration.
-    for service in &services {
-        for ip in list_status_addresses(service) {
-            if pool.check_address(ip, &service.owner).is_ok() {
-                pool.holders.insert(ip, &service.owner);
+    allocation.restored = has_moved_entry.then_some(restored);
+    allocation
+}
+
+/// Gives each of `services` the addresses that it already has, at most one for each IP version, and returns them.
+fn claim_addresses<'a>(
+    services: &[&'a BalancedService],
+    current: &Entries,
+    pool: &mut Pool<'a>,
+) -> Vec<Vec<IpAddr>> {
+    let mut claims = Vec::new();
+    for (index, service) in services.iter().enumerate() {
+        let status_addresses = list_status_addresses(service);
+        let entries = current.get_services(&service.owner).iter();
+        claims.extend(entries.map(|entry| entry.address.ip()).map(|ip| {
+            match status_addresses.contains(&ip) {
+                true => (Evidence::StatusAndEntry, index, ip),
+                false => (Evidence::Entry, index, ip),
             }
+        }));
+        claims.extend((status_addresses.iter()).map(|&ip| (Evidence::Status, index, ip)));
+    }
+    claims.sort();
+    let mut held_addresses = vec![Vec::<IpAddr>::new(); services.len()];
+    for (evidence, index, ip) in claims {
+        let (owner, addresses) = (&services[index].owner, &mut held_addresses[index]);
+        if addresses.iter().all(|own| own.is_ipv4() != ip.is_ipv4())
+            && (evidence == Evidence::StatusAndEntry || pool.check_address(ip, owner).is_ok())
+        {
+            pool.holders.insert(ip, owner);
+            addresses.push(ip);
         }
     }
-    let (mut desired, mut causes) = (Entries::default(), BTreeMap::new());
-    for service in services {
-        let former_entries = current.get_services(&service.owner);
-        let result = build_entries(service, former_entries, &mut pool);
-        let entries = OwnerEntries {
-            services: result.unwrap_or_else(|cause| {
-                causes.insert(service.owner.clone(), cause);
-                former_entries.to_vec()
-            }),
-            egress: Vec::new(),
-        };
-        if !entries.services.is_empty() {
-            (desired.0).insert(Owner::Service(service.owner.clone()), entries);
-        }
-    }
-    (desired, causes)
+    held_addresses
+}
+
+/// What names an address as a Service's, in order of precedence.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    /// The Service keeps it even if it has left the pool.
+    StatusAndEntry,
+    /// Clients use it. Someone has edited the entry, or the gateways have lost it.
+    Status,
+    /// The status may be still to write.
+    Entry,
+}
+
+/// Moves each of `entries` that is at none of `addresses` to the first with its IP version, or else drops it.
+fn move_entries(entries: &[ServiceConfig], addresses: &[IpAddr]) -> Vec<ServiceConfig> {
+    let mut entries = Vec::from_iter(entries.iter().filter_map(|entry| {
+        let ip = (addresses.iter().find(|ip| **ip == entry.address.ip()))
+            .or_else(|| (addresses.iter()).find(|ip| ip.is_ipv4() == entry.address.is_ipv4()))?;
+        Some(ServiceConfig {
+            address: SocketAddr::new(*ip, entry.address.port()),
+            ..entry.clone()
+        })
+    }));
+    entries.sort_by_key(|entry| (entry.address, entry.protocol));
+    entries
 }
 
 pub fn list_status_addresses(service: &BalancedService) -> Vec<IpAddr> {
@@ -101,7 +167,7 @@ fn parse_source_ranges(service: &BalancedService) -> Result<Option<Vec<Prefix>>,
 
 fn build_entries<'a>(
     service: &'a BalancedService,
-    former_entries: &[ServiceConfig],
+    held_addresses: &[IpAddr],
     pool: &mut Pool<'a>,
 ) -> Result<Vec<ServiceConfig>, String> {
     let allowed_sources = parse_source_ranges(service)?;
@@ -111,7 +177,7 @@ fn build_entries<'a>(
         ports.push((port.port, parse_protocol(port).ok_or_else(build_error)?));
     }
     let mut entries = Vec::new();
-    for ip in choose_addresses(service, former_entries, pool)? {
+    for ip in choose_addresses(service, held_addresses, pool)? {
         pool.holders.insert(ip, &service.owner);
         entries.extend(ports.iter().map(|&(port, protocol)| ServiceConfig {
             protocol,
@@ -131,7 +197,7 @@ fn build_entries<'a>(
 /// For each IP version of `service`, the address that it requests, the one that it has, or a free one.
 fn choose_addresses(
     service: &BalancedService,
-    former_entries: &[ServiceConfig],
+    held_addresses: &[IpAddr],
     pool: &mut Pool,
 ) -> Result<Vec<IpAddr>, String> {
     let default_families = vec!["IPv4".to_owned()];
@@ -142,16 +208,13 @@ fn choose_addresses(
         .unwrap_or(&default_families);
     let is_optional = service.spec.ip_family_policy.as_deref() == Some("PreferDualStack");
     let (mut requests, mut addresses) = (parse_requests(service)?, Vec::new());
-    let former_addresses = (former_entries.iter().map(|entry| entry.address.ip()))
-        .chain(list_status_addresses(service));
     for (index, family) in families.iter().enumerate() {
         let has_family = |ip: &IpAddr| ip.is_ipv4() == (family == "IPv4");
         if let Some(request_index) = requests.iter().position(has_family) {
             let ip = requests.remove(request_index);
             pool.check_address(ip, &service.owner)?;
             addresses.push(ip);
-        } else if let Some(ip) = (former_addresses.clone().filter(has_family))
-            .find(|ip| pool.holders.get(ip) == Some(&&*service.owner))
+        } else if let Some(ip) = (held_addresses.iter().copied().find(has_family))
             .or_else(|| pool.find_free_address(family == "IPv4"))
         {
             addresses.push(ip);
@@ -239,8 +302,9 @@ mod tests {
         let services =
             Vec::from_iter((objects.iter()).flat_map(|own| BalancedService::new(&settings, own)));
         let (current, foreign_keys) = Entries::extract(&settings, keys.clone());
-        let (desired, causes) =
-            build_service_entries(&settings, &services, &current, &foreign_keys);
+        let Allocation {
+            desired, causes, ..
+        } = allocate_addresses(&settings, &services, &current, &foreign_keys);
         let config = desired.merge_into(&foreign_keys).build_config("".as_ref());
         *keys = SharedKeys::from(&config.unwrap());
         // Otherwise the controller would repeat its change forever.
@@ -294,6 +358,57 @@ mod tests {
             allocate(&mut SharedKeys::default(), &objects),
             ["192.0.2.1", "192.0.2.0"]
         );
+    }
+
+    /// Tries every assignment of addresses to the entries of three Services, of which one has a refused spec.
+    #[test]
+    fn no_edit_of_the_entries_changes_the_address_of_a_service() {
+        let (settings, names) = (create_settings(), ["a", "b", "c"]);
+        let specs = [json!({}), json!({}), json!({"loadBalancerIP": "x"})];
+        let mut objects = create_services([0, 1, 2].map(|n| (names[n], specs[n].clone())));
+        for (index, object) in objects.iter_mut().enumerate() {
+            let ingress = json!([{"ip": format!("192.0.2.{index}")}]);
+            object.status =
+                serde_json::from_value(json!({"loadBalancer": {"ingress": ingress}})).unwrap();
+        }
+        let services =
+            Vec::from_iter((objects.iter()).flat_map(|own| BalancedService::new(&settings, own)));
+        let build_keys = |hosts: [usize; 3]| -> SharedKeys {
+            let entries = (names.iter().zip(hosts)).map(|(name, host)| {
+                format!("{{name = 'k8s.a.{name}:80', address = '192.0.2.{host}:80', access = 'public'}},")
+            });
+            toml::from_str(&format!("services = [{}]", String::from_iter(entries))).unwrap()
+        };
+        let (expected, _) = Entries::extract(&settings, build_keys([0, 1, 2]));
+        // The fifth address is outside the pool.
+        for hosts in (0..125).map(|number| [number % 5, number / 5 % 5, number / 25]) {
+            let mut keys = build_keys(hosts);
+            let (current, foreign_keys) = Entries::extract(&settings, keys.clone());
+            let allocation = allocate_addresses(&settings, &services, &current, &foreign_keys);
+            assert_eq!(allocation.restored.unwrap_or(current), expected);
+            assert_eq!(
+                allocate(&mut keys, &objects),
+                [
+                    "192.0.2.0",
+                    "192.0.2.1",
+                    "192.0.2.2 expected an IP address, found \"x\""
+                ],
+                "{hosts:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn requested_address_stays_in_force_while_the_status_has_the_former_one() {
+        let (settings, mut keys) = (create_settings(), SharedKeys::default());
+        let mut objects = create_services([("a", json!({"loadBalancerIP": "192.0.2.2"}))]);
+        let status = json!({"loadBalancer": {"ingress": [{"ip": "192.0.2.0"}]}});
+        objects[0].status = serde_json::from_value(status).unwrap();
+        assert_eq!(allocate(&mut keys, &objects), ["192.0.2.2"]);
+        let services = Vec::from_iter(BalancedService::new(&settings, &objects[0]));
+        let (current, foreign_keys) = Entries::extract(&settings, keys);
+        let allocation = allocate_addresses(&settings, &services, &current, &foreign_keys);
+        assert_eq!((allocation.desired, allocation.restored), (current, None));
     }
 
     #[test]

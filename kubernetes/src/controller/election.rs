@@ -25,7 +25,8 @@ pub struct Election {
 }
 
 impl Election {
-    /// Competes for the Lease `name`. At SIGTERM the process releases it and exits.
+    /// Competes for the Lease `name`. At SIGTERM the process releases it and exits. It also exits once it has lost
+    /// the Lease, since its stores may lack the changes that the next leader applies.
     pub fn start(server: &ApiServer, name: &str, identity: &str) -> anyhow::Result<Self> {
         let (sender, term_end) = watch::channel(Instant::now());
         let candidate = Arc::new(Mutex::new(Candidate {
@@ -34,6 +35,7 @@ impl Election {
             identity: identity.to_owned(),
             last_change: (None, Instant::now()),
             term_end: sender,
+            has_led: false,
         }));
         let shared_candidate = candidate.clone();
         let renewal = server.runtime.spawn(async move {
@@ -67,6 +69,7 @@ struct Candidate {
     /// The Lease's resource version, and when this process first saw it.
     last_change: (Option<String>, Instant),
     term_end: watch::Sender<Instant>,
+    has_led: bool,
 }
 
 impl Candidate {
@@ -77,9 +80,15 @@ impl Candidate {
             self.last_change = (lease.metadata.resource_version.clone(), now);
         }
         let spec = lease.spec.get_or_insert_default();
+        if self.has_led && spec.holder_identity.as_ref() != Some(&self.identity) {
+            tracing::error!(
+                holder = spec.holder_identity,
+                "this controller has lost the Lease"
+            );
+            std::process::exit(1);
+        }
         let is_foreign = (spec.holder_identity.as_ref()).is_some_and(|own| *own != self.identity);
         if is_foreign && now < self.last_change.1 + LEASE_DURATION {
-            self.term_end.send_replace(now);
             return Ok(());
         }
         spec.holder_identity = Some(self.identity.clone());
@@ -87,6 +96,7 @@ impl Candidate {
         spec.renew_time = Some(MicroTime(Timestamp::now()));
         // The resource version makes all but one of several simultaneous updates fail.
         (self.api.replace(&self.name, &PostParams::default(), &lease)).await?;
+        self.has_led = true;
         if self.term_end.send_replace(now + TERM_DURATION) <= now {
             tracing::info!("this controller is the leader");
         }

@@ -19,10 +19,11 @@ use k8s_openapi::api::core::v1::{Node, Service};
 use kube::runtime::reflector::Store;
 use pumice_node::admin::AdminToken;
 
+use self::allocation::allocate_addresses;
 use self::election::Election;
 use self::gateways::Gateways;
 use self::reports::Reports;
-use self::update::{Entries, Refusals};
+use self::update::{Entries, Refusals, Verdict};
 use crate::nodes::{list_node_addresses, prune_node};
 use crate::probes::serve_probes;
 use crate::service_spec::BalancedService;
@@ -58,6 +59,9 @@ pub struct Arguments {
     /// Where to answer /live and /ready
     #[arg(long, value_name = "IP:PORT")]
     probe_address: SocketAddr,
+    /// The gateways run on the nodes, so evict each lost one in `nodeSubnet` that has no node in service
+    #[arg(long)]
+    has_gateways_on_nodes: bool,
 }
 
 pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
@@ -66,14 +70,17 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     pumice_node::keys::load_keys(&arguments.key_file)?;
     let server = ApiServer::new()?;
     let election = Election::start(&server, &arguments.lease, &arguments.pod_name)?;
+    serve_probes(arguments.probe_address, || true)?;
+    while !election.is_leader() {
+        std::thread::sleep(RETRY_INTERVAL);
+    }
+    // A list that follows the election has every change that a former leader has applied.
     let watches = Watches::new();
     let services = watches.add_watch(&server, None, |_: &mut Service| {});
     let nodes = watches.add_watch(&server, None, prune_node);
-    let is_ready = {
-        let (services, nodes) = (services.clone(), nodes.clone());
-        move || is_synced(&services) && is_synced(&nodes)
-    };
-    serve_probes(arguments.probe_address, is_ready.clone())?;
+    while !(is_synced(&services) && is_synced(&nodes)) {
+        watches.wait_for_change(RETRY_INTERVAL);
+    }
     let context = Context {
         settings,
         server,
@@ -82,9 +89,6 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         services,
         nodes,
     };
-    while !is_ready() {
-        watches.wait_for_change(RETRY_INTERVAL);
-    }
     // An eviction can take seconds, and so has its own thread.
     std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -93,7 +97,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         });
         scope.spawn(|| {
             let wait = || context.wait_for_node_change();
-            context.repeat_as_leader(|| eviction::evict_absent_nodes(&context), wait)
+            context.repeat_as_leader(|| eviction::evict_absent_nodes(&context, arguments), wait)
         });
         let (mut refusals, mut reports) = (Refusals::default(), Reports::default());
         context.repeat_as_leader(
@@ -159,23 +163,32 @@ impl Context {
             reports.report_failure(&self.server, &services, error);
         })?;
         let (mut current, foreign_keys) = Entries::extract(&self.settings, keys);
-        let (mut desired, mut causes) =
-            allocation::build_service_entries(&self.settings, &services, &current, &foreign_keys);
-        egress::add_egress_entries(&self.settings, &self.list_node_addresses(), &mut desired);
-        let result = refusals.apply_changes(Instant::now(), &mut current, &desired, |entries| {
+        let mut allocation = allocate_addresses(&self.settings, &services, &current, &foreign_keys);
+        let node_addresses = self.list_node_addresses();
+        egress::add_egress_entries(&self.settings, &node_addresses, &mut allocation.desired);
+        let mut put = |entries: &Entries| {
             // The version was read before this check, so a successor's change makes the request fail.
             ensure!(
                 self.election.is_leader(),
                 "this controller is no longer the leader"
             );
             (self.gateways).put_config(entries.merge_into(&foreign_keys), &mut version)
-        });
+        };
+        let mut apply_changes = || {
+            if let Some(entries) = allocation.restored.take()
+                && let Verdict::Accepted = put(&entries)?
+            {
+                current = entries;
+            }
+            refusals.apply_changes(Instant::now(), &mut current, &allocation.desired, &mut put)
+        };
+        let result = apply_changes();
         result.inspect_err(|error| {
             if !gateways::is_version_mismatch(error) {
                 reports.report_failure(&self.server, &services, error);
             }
         })?;
-        causes.extend(refusals.iter_causes());
-        reports.report_services(&self.server, &services, &current, &causes)
+        allocation.causes.extend(refusals.iter_causes());
+        reports.report_services(&self.server, &services, &current, &allocation)
     }
 }

@@ -1,6 +1,6 @@
 //! The status and the Events of each Service.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -13,7 +13,7 @@ use kube::runtime::events::{Event, EventType, Recorder};
 use kube::{Api, Resource, ResourceExt};
 use serde_json::json;
 
-use super::allocation::list_status_addresses;
+use super::allocation::{Allocation, list_status_addresses};
 use super::update::Entries;
 use super::{CONTROLLER_NAME, REQUEST_TIMEOUT};
 use crate::service_spec::{ACCEPTED_CONDITION, BalancedService};
@@ -47,19 +47,19 @@ impl Reports {
         }
     }
 
-    /// Gives each status the addresses and ports in force, and publishes the `causes` of refusals by owner.
+    /// Gives each status the addresses and ports in force, and publishes the causes of refusals.
     pub fn report_services(
         &mut self,
         server: &ApiServer,
         services: &[BalancedService],
         entries: &Entries,
-        causes: &BTreeMap<String, String>,
+        allocation: &Allocation,
     ) -> anyhow::Result<()> {
         let mut requests = Vec::new();
         for service in services {
             let mut status = serde_json::Map::new();
             let requested_settings = service.build_requested_settings();
-            if let Some(cause) = causes.get(&service.owner) {
+            if let Some(cause) = allocation.causes.get(&service.owner) {
                 self.publish_warning(server, service, "Refused", cause.clone());
             } else if service.parse_accepted_settings().as_ref() != Some(&requested_settings) {
                 let condition = json!({
@@ -71,7 +71,10 @@ impl Reports {
             }
             let entries = entries.get_services(&service.owner).iter();
             let addresses = BTreeSet::from_iter(entries.map(|entry| entry.address.ip()));
-            if status.is_empty() && addresses.iter().eq(&list_status_addresses(service)) {
+            // The gateways can refuse the change that reverts an edited address.
+            if status.is_empty() && addresses.iter().eq(&list_status_addresses(service))
+                || !(addresses.iter()).all(|&ip| allocation.is_allotted(service, ip))
+            {
                 continue;
             }
             // With the default mode, kube-proxy on a gateway's node would take the address's packets.
@@ -82,23 +85,30 @@ impl Reports {
                 "loadBalancer".into(),
                 json!({"ingress": Vec::from_iter(ingress)}),
             );
-            // A strategic merge keeps the conditions of other controllers.
+            // A strategic merge keeps the conditions of other controllers. The version keeps a stale object from
+            // replacing an address.
             let patch = Patch::Strategic(json!({
-                "metadata": {"uid": service.object.uid()},
+                "metadata": {"uid": service.object.uid(), "resourceVersion": service.object.resource_version()},
                 "status": status,
             }));
             let namespace = service.object.namespace().unwrap_or_default();
             let api = Api::<Service>::namespaced(server.client.clone(), &namespace);
             requests.push(async move {
                 let (name, parameters) = (service.object.name_any(), PatchParams::default());
-                let request = api.patch_status(&name, &parameters, &patch);
+                let request = async {
+                    match api.patch_status(&name, &parameters, &patch).await {
+                        // The watch delivers the later version, which starts another pass.
+                        Err(kube::Error::Api(status)) if status.is_conflict() => Ok(()),
+                        result => result.map(drop),
+                    }
+                };
                 (async { anyhow::Ok(tokio::time::timeout(REQUEST_TIMEOUT, request).await??) }.await)
                     .with_context(|| format!("cannot write the status of {namespace}/{name}"))
             });
         }
         let results = stream::iter(requests).buffer_unordered(MAX_CONCURRENT_REQUESTS);
         let results: Vec<_> = server.runtime.block_on(results.collect());
-        results.into_iter().try_for_each(|result| result.map(drop))
+        results.into_iter().collect()
     }
 
     fn publish_warning(

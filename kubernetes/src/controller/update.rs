@@ -68,6 +68,14 @@ impl Entries {
         keys
     }
 
+    /// Adds the Service `owner`, unless it has no `services`.
+    pub fn insert_services(&mut self, owner: &str, services: Vec<ServiceConfig>) {
+        if !services.is_empty() {
+            let entries = self.0.entry(Owner::Service(owner.to_owned())).or_default();
+            entries.services = services;
+        }
+    }
+
     pub fn get_services(&self, owner: &str) -> &[ServiceConfig] {
         (self.0.get(&Owner::Service(owner.to_owned()))).map_or(&[], |own| &own.services)
     }

@@ -3,6 +3,7 @@
 mod announce;
 mod site;
 mod tracking;
+mod watches;
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -44,6 +45,7 @@ fn flows_survive_rollouts_and_kills() {
     check_service_options(&site, service_addresses[0].ip());
     check_balance_within_a_node(&site);
     check_refused_edit(&site);
+    check_edited_addresses(&site);
     log_step("egress");
     check_egress_selection(&site);
     let mut flows = Flows::open(&site, &service_addresses);
@@ -278,6 +280,28 @@ fn check_refused_edit(site: &Site) {
     site.run_kubectl("delete service edited");
 }
 
+/// An edit that exchanges the addresses of two Services at the gateways is reverted.
+fn check_edited_addresses(site: &Site) {
+    let fetch_addresses = || ["trio", "host"].map(|name| wait_for_addresses(site, name)[0]);
+    let addresses = fetch_addresses();
+    let [first, second] = addresses.map(|address| format!("\"{address}\""));
+    let path = site.directory.path().join("edited.toml");
+    wait_until("the entry of `edited` is removed", || {
+        !site.run_pumice("config show").contains("edited")
+    });
+    let text = site.run_pumice("config show");
+    assert!(text.contains(&first) && text.contains(&second), "{text}");
+    let parts = Vec::from_iter(text.split(&first).map(|own| own.replace(&second, &first)));
+    std::fs::write(&path, parts.join(&second)).unwrap();
+    site.run_pumice(&format!("config apply {}", path.display()));
+    // The pass that reports this Service has read the edit.
+    site.run_kubectl("expose pod host --name marker --type LoadBalancer --port 80");
+    wait_for_addresses(site, "marker");
+    Connection::wait_for(&site.outside, addresses[1], |own| own.server_name == "host");
+    assert_eq!(fetch_addresses(), addresses);
+    site.run_kubectl("delete service marker");
+}
+
 fn check_balance_within_a_node(site: &Site) {
     let mut template = build_pod(json!({"app": "trio"}));
     template["spec"]["nodeName"] = json!(site.nodes[0].name);
@@ -500,12 +524,17 @@ fn check_eviction_and_cleanup(site: &Site, address: SocketAddr) {
         for prefix in ["pumice-agent", "pumice-gateway"] {
             site.kill_pod(&site.list_pods(prefix)[index]);
         }
+        // The second gateway has left the list of members when the controller learns of its node.
+        wait_until("the gateway is lost", || {
+            index == 2 || site.has_lost_gateway()
+        });
         site.run_kubectl(order);
         assert_eq!(
             connections[index].exchange_bytes().unwrap_err().kind(),
             ErrorKind::ConnectionReset
         );
         connections[0].exchange_bytes().unwrap();
+        wait_until("the gateway is evicted", || !site.has_lost_gateway());
     }
 
     let (node, state_directory) = (

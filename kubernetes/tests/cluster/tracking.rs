@@ -11,7 +11,7 @@ use crate::site::echo::{Connection, EchoServer};
 use crate::site::{OUTSIDE_IPS, Site};
 use crate::{EGRESS_IPS, build_pod, list_outside_addresses, parse_ip, wait_for_addresses};
 
-const NODE_INDEX: usize = 1;
+pub const NODE_INDEX: usize = 1;
 const UDP_PORT: u16 = 5060;
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -112,7 +112,7 @@ fn start_site() -> Option<(Site, EchoServer)> {
     Some((site, server))
 }
 
-fn create_pod(site: &Site, name: &str, rule: &str) {
+pub fn create_pod(site: &Site, name: &str, rule: &str) {
     wait_until("the namespace has a service account", || {
         site.run_kubectl("get serviceaccounts").contains("default")
     });

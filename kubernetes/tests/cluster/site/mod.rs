@@ -19,7 +19,7 @@ use self::kubelet::{Kubelet, Pods};
 pub const NODE_COUNT: usize = 3;
 pub const OUTSIDE_IPS: [&str; 2] = ["10.9.1.2", "fd09:1::2"];
 pub const RELEASE_NAMESPACE: &str = "pumice";
-const PROGRAMS: [&str; 12] = [
+const PROGRAMS: [&str; 13] = [
     "conntrack",
     "curl",
     "etcd",
@@ -32,6 +32,7 @@ const PROGRAMS: [&str; 12] = [
     "ping",
     "pumice",
     "setpriv",
+    "ss",
 ];
 
 pub struct Node {
@@ -151,6 +152,19 @@ impl Site {
 
     /// Runs `pumice` with the admin API of the gateway on the first node.
     pub fn run_pumice(&self, arguments: &str) -> String {
+        self.start_pumice(arguments).wait_for_success()
+    }
+
+    /// Whether that gateway lists a lost peer, for which `pumice status` exits with an error.
+    pub fn has_lost_gateway(&self) -> bool {
+        let mut process = self.start_pumice("status");
+        process.wait_for_exit();
+        let output = process.read_output();
+        assert!(output.contains(&self.nodes[0].address), "{output}");
+        output.contains("Lost gateways")
+    }
+
+    fn start_pumice(&self, arguments: &str) -> Process {
         let name = &self.list_pods("pumice-gateway")[0];
         let path = self
             .directory
@@ -158,7 +172,6 @@ impl Site {
             .join(format!("pods/{name}/output/gateway.toml"));
         let mut command = Command::new("pumice");
         Process::spawn(command.args(arguments.split(' ')).arg("--config").arg(path))
-            .wait_for_success()
     }
 
     /// The directory that stands for `path` of the node with `index`.
