@@ -13,10 +13,14 @@ use pumice_gateway::FlowEventKind;
 use serde::{Deserialize, Serialize};
 
 use super::Record;
+use super::outcomes::ReportedEnd;
 use crate::flow_description::{FlowDescription, FlowEnd};
 
 /// A plain flow's `opened` record within this time of the previous one is a retransmission.
 const MAX_RETRANSMISSION_GAP: Duration = Duration::from_secs(3);
+/// Two records of a UDP flow within this time show that it has lasted. A gateway repeats the record at the first
+/// packet after 2 minutes.
+const MAX_DATAGRAM_RECORD_GAP: Duration = Duration::from_secs(150);
 
 /// A flow that a query found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +29,7 @@ pub struct Holder {
     pub relation: Relation,
     /// When its SYN-ACK was forwarded. Absent if that gateway's file was not among those read.
     pub opened_at: Option<Timestamp>,
-    /// When its second FIN or an RST was forwarded. Absent if it is open, or ended unseen.
+    /// When its second FIN or an RST was forwarded, or its end was reported. Absent if it is open, or ended unseen.
     pub closed_at: Option<Timestamp>,
     /// The time of its last record. If it has not closed, the log knows nothing of it after that.
     pub last_record_at: Timestamp,
@@ -78,6 +82,10 @@ struct FlowHistory<'a> {
     /// The last `opened` record of a plain flow whose host had used the tuple without a logged RST.
     /// An RST soon after it may be that of the earlier use, from a gateway whose clock is ahead.
     reopened_at: Option<Timestamp>,
+    /// The first report of its end.
+    ended_at: Option<Timestamp>,
+    /// The first report that may also be of another use of the tuple.
+    possibly_ended_at: Option<Timestamp>,
 }
 
 impl<'a> FlowHistory<'a> {
@@ -94,7 +102,18 @@ impl<'a> FlowHistory<'a> {
         &self.records[0].flow
     }
 
+    /// The first sign of its end.
     fn get_close_time(&self) -> Option<Timestamp> {
+        let times = [
+            self.get_segment_close_time(),
+            self.ended_at,
+            self.possibly_ended_at,
+        ];
+        times.into_iter().flatten().min()
+    }
+
+    /// A plain peer's FIN or RST has no record, so this is absent for most plain flows.
+    fn get_segment_close_time(&self) -> Option<Timestamp> {
         let finish_times = (self.get_time(FlowEventKind::OpenerFinished))
             .zip(self.get_time(FlowEventKind::AcceptorFinished));
         let finish_time = finish_times.map(|(opener, acceptor)| opener.max(acceptor));
@@ -140,7 +159,19 @@ impl<'a> FlowHistory<'a> {
 
 impl Query {
     /// `records` are in the order of their times.
-    pub(super) fn find_holders(&self, records: &[Record]) -> Vec<Holder> {
+    pub(super) fn find_holders(&self, records: &[Record], ends: &[ReportedEnd]) -> Vec<Holder> {
+        let mut flow_ends = HashMap::<_, Vec<_>>::new();
+        for end in ends {
+            // The report of a plain flow has its inner port, so it looks like one of a flow between agents.
+            for is_plain in [false, true] {
+                let key = (
+                    FlowKey::new(end.flow, is_plain),
+                    end.flow.public_source,
+                    end.flow.destination,
+                );
+                flow_ends.entry(key).or_default().push(end);
+            }
+        }
         let mut tuples = BTreeMap::<_, Vec<_>>::new();
         for record in records
             .iter()
@@ -152,7 +183,20 @@ impl Query {
         }
         let mut holders = Vec::new();
         for records in tuples.values() {
-            let flows = group_by_flow(records);
+            let mut flows = group_by_flow(records);
+            let mut uses = HashMap::<_, Vec<_>>::new();
+            for history in &mut flows {
+                let flow = history.get_flow();
+                let key = (
+                    FlowKey::new(flow, is_plain(flow)),
+                    flow.public_source,
+                    flow.destination,
+                );
+                uses.entry(key).or_default().push(history);
+            }
+            for (key, histories) in &mut uses {
+                self.assign_ends(histories, flow_ends.get(key).map_or(&[], Vec::as_slice));
+            }
             for history in &flows {
                 if let Some(relation) = self.find_relation(history, &flows) {
                     holders.extend(self.describe_flow(history, relation));
@@ -167,6 +211,57 @@ impl Query {
             holders.retain(|holder| holder.relation != Relation::ClosedEarlier);
         }
         holders
+    }
+
+    /// Gives each of `ends` to one of `histories`, which are the successive flows with its [`FlowKey`].
+    fn assign_ends(&self, histories: &mut [&mut FlowHistory], ends: &[&ReportedEnd]) {
+        let set_earlier = |time: &mut Option<Timestamp>, end: &ReportedEnd| {
+            *time = Some(time.map_or(end.time, |own| own.min(end.time)));
+        };
+        if !is_plain(histories[0].get_flow()) {
+            return (ends.iter()).for_each(|end| set_earlier(&mut histories[0].ended_at, end));
+        }
+        // Each `opened` record begins a use of the tuple, or repeats the previous one.
+        let openings = Vec::from_iter(histories.iter().enumerate().flat_map(|(index, history)| {
+            let records = history.records.iter();
+            (records.filter(|record| record.event == FlowEventKind::Opened))
+                .map(move |record| (record.time, index))
+        }));
+        let is_after = |time, earlier| time > add_time(earlier, self.tolerance);
+        for end in ends {
+            // With a clock that is behind, the report precedes its own opening.
+            let nearest_position = end.start_time.and_then(|start| {
+                let later_position = openings.partition_point(|&(time, _)| time < start);
+                (later_position.saturating_sub(1)..openings.len().min(later_position + 1))
+                    .filter(|&position| !is_after(openings[position].0, start))
+                    .min_by_key(|&position| openings[position].0.duration_since(start).abs())
+            });
+            let last_position =
+                (openings.partition_point(|&(time, _)| time <= end.time)).checked_sub(1);
+            let Some(position) = nearest_position.max(last_position) else {
+                continue;
+            };
+            let (opened_at, index) = openings[position];
+            if openings
+                .get(position + 1)
+                .is_some_and(|next| next.1 == index)
+            {
+                continue;
+            }
+            // A paused gateway logs a report late, and perhaps after a later use has opened.
+            let is_late = end
+                .start_time
+                .is_some_and(|start| is_after(start, opened_at));
+            let excludes_previous_use = is_after(end.time, opened_at)
+                || position.checked_sub(1).is_none_or(|previous| {
+                    (end.start_time).is_some_and(|start| is_after(start, openings[previous].0))
+                });
+            let history = &mut histories[index];
+            match excludes_previous_use && !is_late {
+                true => set_earlier(&mut history.ended_at, end),
+                false => set_earlier(&mut history.possibly_ended_at, end),
+            }
+        }
     }
 
     fn matches_destination(&self, flow: &FlowDescription) -> bool {
@@ -222,11 +317,11 @@ impl Query {
         if is_replaced_by(earliest) {
             return None;
         }
-        let closed_at = history.get_close_time();
-        let is_close_certain = history
-            .reopened_at
-            .is_none_or(|reopened_at| closed_at > Some(add_time(reopened_at, self.tolerance)));
-        if is_close_certain && closed_at.is_some_and(|closed_at| closed_at < earliest) {
+        let certain_close_time = (history.get_segment_close_time()).filter(|&closed_at| {
+            (history.reopened_at)
+                .is_none_or(|reopened_at| closed_at > add_time(reopened_at, self.tolerance))
+        });
+        if (certain_close_time.into_iter().chain(history.ended_at)).any(|own| own < earliest) {
             return (!is_replaced_by(time)).then_some(Relation::ClosedEarlier);
         }
         let Some(opened_at) = opened_at else {
@@ -251,8 +346,19 @@ impl Query {
         let is_latest = time <= known_since
             || self.deleted_until <= Some(known_since)
                 && !others.into_iter().any(may_have_replaced);
-        let is_open = (opened_at..closed_at.unwrap_or(Timestamp::MAX)).contains(&time);
-        Some(match is_open && is_latest {
+        let is_open =
+            (opened_at..history.get_close_time().unwrap_or(Timestamp::MAX)).contains(&time);
+        // No record marks the end of a UDP flow or a ping, so only a record shows that one has lasted.
+        let last_record = history.get_last_record();
+        let is_repeated = || {
+            let limit = add_time(last_record.time, MAX_DATAGRAM_RECORD_GAP);
+            (flows[later_index..].iter())
+                .take_while(|other| other.records[0].time <= limit)
+                .any(|other| is_same_host(other) && other.get_flow().acceptor == flow.acceptor)
+        };
+        let has_lasted =
+            last_record.protocol.is_tcp() || earliest <= last_record.time || is_repeated();
+        Some(match is_open && is_latest && has_lasted {
             true => Relation::Held,
             false => Relation::PossiblyHeld,
         })
@@ -315,22 +421,30 @@ impl Query {
     }
 }
 
+/// What the records of one flow on a tuple have in common.
+#[derive(PartialEq, Eq, Hash)]
+enum FlowKey<'a> {
+    Session(&'a str),
+    /// A plain flow's `session` is the same for each use of the tuple, and changes when its
+    /// agent restarts.
+    PlainEnds(FlowEnd, FlowEnd),
+}
+
+impl<'a> FlowKey<'a> {
+    fn new(flow: &'a FlowDescription, is_plain: bool) -> Self {
+        match is_plain {
+            true => Self::PlainEnds(flow.opener, flow.acceptor),
+            false => Self::Session(&flow.session),
+        }
+    }
+}
+
 /// Returns the flows of one tuple's `records`, in the order of their first records.
 fn group_by_flow<'a>(records: &[&'a Record]) -> Vec<FlowHistory<'a>> {
-    #[derive(PartialEq, Eq, Hash)]
-    enum FlowKey<'a> {
-        Session(&'a str),
-        /// A plain flow's `session` is the same for each use of the tuple, and changes when its
-        /// agent restarts.
-        PlainEnds(FlowEnd, FlowEnd),
-    }
     let (mut flows, mut indices) = (Vec::<FlowHistory>::new(), HashMap::<_, usize>::new());
     for &record in records {
         let flow = &record.flow;
-        let key = match is_plain(flow) {
-            true => FlowKey::PlainEnds(flow.opener, flow.acceptor),
-            false => FlowKey::Session(&flow.session),
-        };
+        let key = FlowKey::new(flow, is_plain(flow));
         let is_plain_opening = is_plain(flow) && record.event == FlowEventKind::Opened;
         let index = *indices
             .entry(key)
@@ -458,7 +572,7 @@ mod tests {
                     tolerance: Duration::from_millis(TOLERANCE_MILLIS as u64),
                     deleted_until: None,
                 };
-                let holders = query.find_holders(&records);
+                let holders = query.find_holders(&records, &[]);
                 let is_true =
                     |holder: &Holder| holder.flow.opener == FlowEnd::EndpointId(endpoint_id);
                 let describe = || {
@@ -495,5 +609,57 @@ mod tests {
             }
         }
         assert!(held_count > 10_000, "{held_count}");
+    }
+
+    /// One host reuses a tuple at any pace. Clocks differ within the tolerance, and reports are lost.
+    #[test]
+    fn reported_ends_never_close_an_open_plain_flow() {
+        let convert_time = |millis| Timestamp::from_millisecond(millis).unwrap();
+        let create_plain_record = |millis| {
+            let mut record = create_record(millis, FlowEventKind::Opened, 1);
+            record.flow.source.set_port(0);
+            record
+        };
+        let (flow, mut closed_count) = (create_record(0, FlowEventKind::Opened, 1).flow, 0);
+        for seed in 0..20_000 {
+            let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+            let (mut lives, mut records, mut ends, mut end) = (vec![], vec![], vec![], 0);
+            for _ in 0..4 {
+                let mut draw_duration = || [10, 700, 2000, 20_000][random.random_range(0..4)];
+                let start = end + draw_duration();
+                end = start + draw_duration();
+                let [opening_offset, end_offset] = [(); 2]
+                    .map(|()| random.random_range(1 - TOLERANCE_MILLIS / 2..TOLERANCE_MILLIS / 2));
+                records.push(create_plain_record(start + opening_offset));
+                ends.extend(random.random_bool(0.8).then(|| ReportedEnd {
+                    time: convert_time(end + end_offset),
+                    start_time: (random.random_bool(0.9)).then(|| convert_time(start + end_offset)),
+                    flow: &flow,
+                }));
+                lives.push(start..end);
+            }
+            records.sort_by_key(|record| record.time);
+            let find_relation = |millis| {
+                let query = Query {
+                    time: convert_time(millis),
+                    destination: None,
+                    tolerance: Duration::from_millis(TOLERANCE_MILLIS as u64),
+                    deleted_until: None,
+                };
+                (query.find_holders(&records, &ends).first()).map(|holder| holder.relation)
+            };
+            for life in lives {
+                let relation = find_relation(random.random_range(life));
+                assert!(
+                    relation.is_some_and(|own| own != Relation::ClosedEarlier),
+                    "seed {seed}"
+                );
+            }
+            closed_count += u32::from(find_relation(end + 5000) == Some(Relation::ClosedEarlier));
+        }
+        assert!(
+            closed_count > 10_000,
+            "{closed_count} ended flows are known as closed"
+        );
     }
 }

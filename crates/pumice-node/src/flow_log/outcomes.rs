@@ -1,4 +1,4 @@
-//! The lines about refusals and about the ends of connections. No answer about a holder depends on them.
+//! The lines about refusals and about the ends of connections.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -50,6 +50,14 @@ pub struct FlowEnding {
     pub usage: FlowUsage,
 }
 
+/// An `ended` line.
+pub(super) struct ReportedEnd<'a> {
+    pub time: Timestamp,
+    /// Absent if the endpoint has not counted from the connection's start.
+    pub start_time: Option<Timestamp>,
+    pub flow: &'a FlowDescription,
+}
+
 impl OutcomeRecord {
     pub(super) fn new(time: Timestamp, outcome: FlowOutcome) -> Self {
         let outcome = match outcome {
@@ -83,8 +91,16 @@ impl OutcomeRecord {
         }
     }
 
-    pub(super) fn is_ending(&self) -> bool {
-        matches!(self.outcome, Outcome::Ended { .. })
+    pub(super) fn get_end(&self) -> Option<ReportedEnd<'_>> {
+        let Outcome::Ended { usage, flow, .. } = &self.outcome else {
+            return None;
+        };
+        let duration = usage.map(|usage| Duration::from_millis(usage.duration_ms));
+        Some(ReportedEnd {
+            time: self.time,
+            start_time: duration.and_then(|duration| self.time.checked_sub(duration).ok()),
+            flow,
+        })
     }
 }
 

@@ -144,9 +144,9 @@ impl TupleHistory {
                     }
                     Ok(_) => {}
                     Err(_) => match serde_json::from_slice(strip_byte_order_mark(&line)) {
-                        Ok(record) => self
-                            .endings
-                            .extend(Some(record).filter(OutcomeRecord::is_ending)),
+                        Ok(record) => self.endings.extend(
+                            Some(record).filter(|own: &OutcomeRecord| own.get_end().is_some()),
+                        ),
                         Err(_) => self.damaged_line_count += 1,
                     },
                 }
@@ -171,7 +171,8 @@ impl TupleHistory {
             tolerance,
             deleted_until: self.deleted_until,
         };
-        let mut holders = query.find_holders(&self.records);
+        let ends = Vec::from_iter(self.endings.iter().filter_map(OutcomeRecord::get_end));
+        let mut holders = query.find_holders(&self.records, &ends);
         for holder in &mut holders {
             holder.ending = find_ending(&self.endings, holder, tolerance);
         }
@@ -369,6 +370,71 @@ mod tests {
             description
         );
         description
+    }
+
+    /// The end of a plain flow of endpoint 1. Unlike a gateway, that knows the inner port.
+    fn format_ending(second: u32, duration_seconds: Option<u32>) -> String {
+        let usage = duration_seconds.map_or("null".into(), |seconds| {
+            format!(r#"{{"duration_ms":{seconds}000,"opener_bytes":0,"acceptor_bytes":0}}"#)
+                .replace(":0000", ":0")
+        });
+        let fields = format!(r#""cause":"closed","usage":{usage},"flow""#);
+        format_line(second, "ended", 1).replace(r#""flow""#, &fields)
+    }
+
+    #[test]
+    fn reported_end_closes_its_own_flow_and_no_later_one() {
+        let open = |second| format_plain_line(second, "opened", 1);
+        let end = |second, duration| format_ending(second, Some(duration));
+        for (lines, expected) in [
+            (vec![open(10), end(10, 0)], "ClosedEarlier"),
+            (vec![open(10), end(9, 0)], "ClosedEarlier"),
+            (vec![open(10), end(20, 10)], "ClosedEarlier"),
+            (vec![open(10), format_ending(20, None)], "ClosedEarlier"),
+            // The SYN was repeated.
+            (
+                vec![open(10), open(11), open(17), end(20, 10)],
+                "ClosedEarlier",
+            ),
+            (
+                vec![open(10), end(10, 0), open(20), end(20, 0)],
+                "ClosedEarlier",
+            ),
+            (vec![open(10), end(10, 0), open(11)], "Held"),
+            (vec![open(10), end(15, 5), open(20)], "Held"),
+            (vec![open(10), end(55, 45)], "Held"),
+            // The end may be that of the first flow, from a clock that is ahead or a gateway that was paused.
+            (vec![open(10), open(11), end(11, 0)], "PossiblyHeld"),
+            (vec![open(10), open(20), end(30, 0)], "PossiblyHeld"),
+        ] {
+            let description = describe_holders(&lines, 50);
+            let relation = description.split(' ').next();
+            assert_eq!(relation, Some(expected), "{lines:#?}");
+            assert!(!description.contains(','), "{description}");
+        }
+        let lines = [format_line(10, "opened", 1), end(20, 10)];
+        assert!(describe_holders(&lines, 50).starts_with("ClosedEarlier"));
+    }
+
+    #[test]
+    fn udp_flow_is_held_only_at_and_between_its_periodic_records() {
+        let lines = ["00:10", "02:15", "30:00"].map(|time| {
+            (format_plain_line(10, "opened", 1).replace("00:10Z", &format!("{time}Z")))
+                .replace(r#""flow""#, r#""protocol":"udp","flow""#)
+        });
+        use Relation::{Held, PossiblyHeld};
+        for (second, expected) in [
+            (11, Held),
+            (100, Held),
+            (140, PossiblyHeld),
+            (1800, Held),
+            (1802, PossiblyHeld),
+            (2_000_000, PossiblyHeld),
+        ] {
+            let time = Timestamp::from_second(second).unwrap();
+            let holders = load_lines(&lines).find_holders(time, None, Duration::from_secs(1));
+            assert_eq!(holders[0].relation, expected, "at {second} s");
+        }
     }
 
     #[test]
