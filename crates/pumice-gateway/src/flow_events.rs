@@ -97,7 +97,7 @@ pub enum FlowLogMode {
     /// confirmed the batch with its event.
     Deferred,
     /// The log cannot be written. The worker forwards established flows, and opens no new one.
-    /// It reports only migrations, which the writer keeps for its retry.
+    /// It reports only migrations, handovers and UDP flows, which the writer keeps for its retry.
     Blocked,
 }
 
@@ -187,11 +187,18 @@ impl FlowEvents {
 
     #[inline]
     pub fn push(&mut self, kind: FlowEventKind, session: &Session) {
-        if self.is_enabled() || self.mode == FlowLogMode::Blocked && kind == FlowEventKind::Migrated
-        {
+        if self.is_enabled() || kind == FlowEventKind::Migrated {
+            self.push_kept(kind, Protocol::Tcp, session);
+        }
+    }
+
+    /// Reports an event even while the log is blocked, because its flow may be established and cannot be refused.
+    #[inline]
+    pub fn push_kept(&mut self, kind: FlowEventKind, protocol: Protocol, session: &Session) {
+        if self.mode != FlowLogMode::Disabled {
             self.pending.push(FlowEvent {
                 kind,
-                protocol: Protocol::Tcp,
+                protocol,
                 session: *session,
             });
         }

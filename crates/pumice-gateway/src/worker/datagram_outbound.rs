@@ -1,8 +1,9 @@
 //! Handles the frames of inside endpoints about UDP and ping: grants public ports, and sends packets on.
 
+use pumice_wire::codec::encode;
 use pumice_wire::{
-    DatagramPacket, FlowKey, Frame, LinkToken, PacketInfo, PacketKind, PortGrant, Protocol,
-    RefuseReason, is_routable,
+    DatagramFlags, DatagramHeader, DatagramPacket, FlowKey, Frame, LinkToken, PacketInfo,
+    PacketKind, PortGrant, Protocol, RefuseReason, is_routable,
 };
 
 use super::Turn;
@@ -12,7 +13,8 @@ use crate::datagram::PacketOrigin;
 use crate::directory::Endpoint;
 use crate::limits::Client;
 use crate::record::Side;
-use crate::{DropReason, Event, FlowEvent, FlowEventKind, FlowLogMode, Limits, PortBlock};
+use crate::recovery::Source;
+use crate::{DropReason, Event, FlowEventKind, FlowLogMode, Limits, PortBlock};
 
 /// A host drops its cached grants earlier when it learns of another configuration.
 const GRANT_CACHE_SECONDS: u16 = 60;
@@ -179,10 +181,16 @@ impl<'a> Turn<'a> {
             }
             return Err(DropReason::ForbiddenSource);
         };
-        if packet.kind != PacketKind::Error && self.state.flow_events.is_enabled() {
-            self.log_datagram_flow(endpoint, side, packet.flow);
-        }
         self.record_datagram_grant(endpoint, &packet.flow.reverse());
+        let log_mode = self.state.flow_events.mode;
+        if packet.kind != PacketKind::Error
+            && log_mode != FlowLogMode::Disabled
+            && self.log_datagram_flow(endpoint, side, packet.flow)
+            && log_mode == FlowLogMode::Blocked
+            && self.relay_unlogged_packet(input, token, info, bytes)
+        {
+            return Ok(());
+        }
         let inside_ip = endpoint.credential.claims.get_address_for(packet.ip.source);
         if side == Side::Opener {
             info.is_internal = inside_ip == Some(packet.ip.source)
@@ -241,7 +249,46 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    fn log_datagram_flow(&mut self, endpoint: &Endpoint, side: Side, flow: FlowKey) {
+    /// Lets a peer log and forward a packet, since the record that this gateway keeps may never be written. Returns
+    /// whether there is such a peer.
+    #[cold]
+    fn relay_unlogged_packet(
+        &mut self,
+        input: &Input<'a>,
+        token: LinkToken,
+        info: PacketInfo,
+        packet: &[u8],
+    ) -> bool {
+        // A host does not repeat a datagram at another gateway, so it cannot choose one that logs.
+        let source = Source {
+            is_relayable: !input.source.is_relayed,
+            ..input.source
+        };
+        let header = DatagramHeader {
+            flags: DatagramFlags::PRIORITY,
+            lane: source.lane,
+            token: input.token,
+            ..DatagramHeader::default()
+        };
+        let frame = Frame::DatagramForward {
+            token,
+            info,
+            packet,
+        };
+        // The datagram's other frames must not be handled twice.
+        let mut body = vec![0; frame.get_body_length()];
+        frame.write_body(&mut body);
+        u16::try_from(body.len()).is_ok_and(|length| {
+            let frame_header = encode(&(frame.get_type(), length));
+            self.relay_datagram(
+                &source,
+                &[&header.to_bytes()[..], &frame_header, &body].concat(),
+            )
+        })
+    }
+
+    /// Returns whether the flow's record was due.
+    fn log_datagram_flow(&mut self, endpoint: &Endpoint, side: Side, flow: FlowKey) -> bool {
         let (logged_flows, key) = (
             &mut self.state.datagrams.logged_flows,
             (flow, endpoint.get_id()),
@@ -250,15 +297,12 @@ impl<'a> Turn<'a> {
         let end = logged_until.unwrap_or(self.now + LOG_INTERVAL);
         if logged_until.is_none() {
             logged_flows.insert(self.now, key, end, LOG_INTERVAL);
-            let event = FlowEvent {
-                kind: FlowEventKind::Opened,
-                protocol: flow.protocol,
-                session: self.describe_plain_flow(endpoint, side, flow.tuple),
-            };
-            self.state.flow_events.pending.push(event);
+            let session = self.describe_plain_flow(endpoint, side, flow.tuple);
+            (self.state.flow_events).push_kept(FlowEventKind::Opened, flow.protocol, &session);
         }
         if let Some(offload) = &self.state.datagrams.offload {
             offload.record_logged_flow(&flow, endpoint.get_id(), end);
         }
+        logged_until.is_none()
     }
 }

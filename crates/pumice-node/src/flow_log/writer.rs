@@ -28,7 +28,7 @@ const SLOW_PERIOD: Duration = Duration::from_secs(60);
 /// A background write that lasts this long blocks the log, which bounds the buffer.
 const BACKGROUND_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// The most that a blocked log keeps for its retry: about 13,000 migrations.
+/// The most that a blocked log keeps for its retry: about 13,000 records.
 const MAX_KEPT_BYTES: usize = 4 << 20;
 
 pub(crate) struct FlowLogWriter {
@@ -36,7 +36,7 @@ pub(crate) struct FlowLogWriter {
     retention: Retention,
     /// No file is reopened, so only a last line can be incomplete.
     file: Option<OpenFile>,
-    /// The lines of one turn. They are kept, with later migrations, until a write succeeds.
+    /// The lines of one turn. They are kept, with the later ones of a blocked log, until a write succeeds.
     buffer: Vec<u8>,
     /// Present while the log is blocked.
     retry_time: Option<Instant>,

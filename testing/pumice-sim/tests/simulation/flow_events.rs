@@ -3,6 +3,7 @@
 use pumice_gateway::{FlowEvent, FlowEventKind, FlowLogMode, Locator};
 use pumice_sim::{End, NatKind, ProcessId, SECOND, SERVICE, TestCluster};
 
+use crate::datagram_site::{DatagramSite, create_udp_flow, get_peer_address};
 use crate::fixtures::Router;
 use crate::migration::{create_cluster, open_translated_flows};
 use crate::plain_site::Site;
@@ -100,6 +101,35 @@ fn plain_client_behind_a_blocked_log_connects() {
         },
     );
     assert!(!take_events(cluster, working, FlowEventKind::Opened).is_empty());
+}
+
+#[test]
+fn udp_flow_behind_a_blocked_log_is_forwarded_once_and_reported() {
+    const FLOW_COUNT: u16 = 12;
+    for other_mode in [FlowLogMode::Enabled, FlowLogMode::Blocked] {
+        let (mut site, [blocked, other], host) = DatagramSite::new(0).start_default();
+        let peer = get_peer_address(0, 7000);
+        let send_packets = |site: &mut DatagramSite, ports: std::ops::Range<u16>| {
+            for port in ports {
+                let flow = create_udp_flow(site.get_socket_address(host, peer.ip, port), peer);
+                site.send_from_host(host, pumice_wire::build_datagram_packet(&flow, b"request"));
+            }
+            site.cluster.run_for(SECOND / 10);
+            site.receive_packets(None).len()
+        };
+        // The host keeps this flow's grant, and asks no gateway for the later ones.
+        assert_eq!(send_packets(&mut site, 4000..4001), 1);
+        set_log_mode(&mut site.cluster, blocked, FlowLogMode::Blocked);
+        set_log_mode(&mut site.cluster, other, other_mode);
+        for _ in 0..2 {
+            let packet_count = send_packets(&mut site, 5000..5000 + FLOW_COUNT);
+            assert_eq!(packet_count, usize::from(FLOW_COUNT));
+        }
+        let [kept_events, other_events] = [blocked, other]
+            .map(|gateway| take_events(&mut site.cluster, gateway, FlowEventKind::Opened));
+        assert!(!kept_events.is_empty());
+        assert_eq!(other_events.len(), usize::from(FLOW_COUNT));
+    }
 }
 
 #[test]
