@@ -553,6 +553,11 @@ local frames = {
         define_integer("is_unclaimed", 1), read_packet_info, read_packet,
     } },
     [164] = { "ConnectionQuery", { read_lookup_id, read_udp_tuple, read_service_id, read_connection_id } },
+    [202] = { "PartiallyReachableOffers", { define_address("data address"), define_rest("partial_offers", "bytes") } },
+    [203] = { "ConnectionRecheck", {
+        read_udp_tuple, read_service_id, read_connection_id, define_integer("age_micros", 8),
+    } },
+    [204] = { "ConnectionVerdict", { read_service_id, read_connection_id, define_integer("is_owner", 1) } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

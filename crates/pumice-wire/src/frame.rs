@@ -358,8 +358,10 @@ frames! {
     /// Device to gateway, and back with the current version when the gateway drains or lists one that the
     /// device may not know.
     ListWatch = 57 { token: u32, list_version: u64 }
-    /// Between control addresses: the sender's endpoints in lease that at most half of the gateways answer.
+    /// Between control addresses: the sender's endpoints in lease that some gateway does not answer.
     PartiallyReachableEndpoints = 63 { data_address: SocketAddr, endpoint_ids: &'a [u8] }
+    /// Behind a [`Frame::PartiallyReachableEndpoints`]: what those endpoints offer of the services with affinity.
+    PartiallyReachableOffers = 202 { data_address: SocketAddr, offers: &'a [u8] }
     /// Ahead of the first [`Frame::DirectoryPage`]: the last known sockets of silent endpoints.
     SilentSockets = 64 { token: u64, sockets: &'a [u8] }
     /// Gateway to endpoint, ahead of an `Unreachable`: the peer at `gateway` reaches the session's holder.
@@ -470,6 +472,11 @@ frames! {
     /// the microseconds since that flow's client has sent. That of a *confirmed* one is 0, or the age in
     /// microseconds of a claim whose latest packet had another tuple.
     ConnectionQuery = 164 { lookup_id: u64, tuple: crate::Tuple, service_id: crate::ServiceId, id: crate::ConnectionId }
+    /// Backend to gateway: does another backend have a claim of `id` that is older than `age_micros`? `tuple` is that
+    /// of the id's latest packet.
+    ConnectionRecheck = 203 { tuple: crate::Tuple, service_id: crate::ServiceId, id: crate::ConnectionId, age_micros: u64 }
+    /// Gateway to backend: no other backend can have an older claim of `id`, or else one has.
+    ConnectionVerdict = 204 { service_id: crate::ServiceId, id: crate::ConnectionId, is_owner: bool }
 }
 
 impl<'a> Frame<'a> {

@@ -348,6 +348,9 @@ fn every_frame_type_has_its_bytes() {
         Frame::PeerTrace { token, body: &[1, 2, 3] },
         Frame::FlowEnded { cause: pumice_wire::EndCause::TimedOut, usage: Some(pumice_wire::FlowUsage { duration_ms: 1, opener_bytes: 2, acceptor_bytes: 3 }), flow: &held_flow },
         Frame::FailOpen {},
+        Frame::PartiallyReachableOffers { data_address: address, offers: &encode_body(((SERVICE_ID, true), (endpoint_id, 100u16))) },
+        Frame::ConnectionRecheck { tuple, service_id: SERVICE_ID, id: [7; 16], age_micros: 9 },
+        Frame::ConnectionVerdict { service_id: SERVICE_ID, id: [7; 16], is_owner: true },
     ];
     let mut text = String::new();
     for frame in &frames {
