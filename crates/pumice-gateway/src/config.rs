@@ -26,7 +26,7 @@ pub(crate) use release::{Completeness, Evidence};
 pub(crate) use reservation::{AddressSet, get_address_range};
 pub(crate) use retired::{Owner, RetiredIndex};
 pub(crate) use signature::CopyError;
-pub(crate) use store::{ConfigStore, UpdateContext};
+pub(crate) use store::{Arrival, ConfigStore, UpdateContext};
 pub(crate) use sync::{ConfigSync, Source};
 pub use types::{
     ConfigAction, ConfigChange, ConfigConflict, ConfigOrigin, ConfigStatus, ConfigUpdate,

@@ -50,6 +50,19 @@ impl ClusterConfig {
         self.heads.len() > 1
     }
 
+    /// This configuration with only the heads whose version `is_selected`, or with all if none is.
+    pub fn select_heads(&self, is_selected: impl Fn(ConfigVersion) -> bool) -> Self {
+        let mut config = self.clone();
+        if self
+            .heads
+            .iter()
+            .any(|head| is_selected(head.get_version()))
+        {
+            config.heads.retain(|head| is_selected(head.get_version()));
+        }
+        config
+    }
+
     /// It depends only on the set of heads.
     pub fn get_version(&self) -> ConfigVersion {
         let mut version = self.get_head().get_version();

@@ -27,6 +27,9 @@ struct Body<C> {
     read_generation: Option<u64>,
 }
 
+/// The configuration, and the `last_file` and `read_generation` of a saved copy.
+type VerifiedCopy = (ClusterConfig, Option<(Patch, u64)>);
+
 /// Why a copy cannot be used.
 #[derive(Debug)]
 pub(crate) enum CopyError {
@@ -66,11 +69,17 @@ pub(super) fn sign_copy(
         last_file,
         read_generation,
     });
-    let mut body = compress_to_vec(json.as_bytes(), COMPRESSION_LEVEL);
-    let tag =
-        create_cipher(secret).encrypt_in_place_detached(&Nonce::default(), &header, &mut body);
-    [
+    encrypt_body(
+        secret,
         &header,
+        compress_to_vec(json.as_bytes(), COMPRESSION_LEVEL),
+    )
+}
+
+fn encrypt_body(secret: &Secret, header: &[u8], mut body: Vec<u8>) -> Vec<u8> {
+    let tag = create_cipher(secret).encrypt_in_place_detached(&Nonce::default(), header, &mut body);
+    [
+        header,
         &body,
         &tag.expect("the body is shorter than 64 GiB")[..],
     ]
@@ -89,15 +98,41 @@ fn decrypt_body(secret: &Secret, header: &[u8], body: &[u8]) -> Option<Vec<u8>> 
     result.is_ok().then_some(text)
 }
 
-pub(super) fn verify_copy(
+/// Every key file of the cluster has it, so it protects only a gateway's own file, and never a copy from the network.
+fn derive_durable_secret(keys: &ClusterKeys) -> Secret {
+    (keys.hash_secret).derive_secret("pumice v3 durable configuration")
+}
+
+/// The copy `bytes` under a secret that outlasts rotations. Only [`verify_saved_copy`] opens it.
+pub(super) fn encrypt_durable_copy(bytes: &[u8], keys: &ClusterKeys) -> Result<Vec<u8>, CopyError> {
+    let (mut header, compressed) = decrypt_copy(bytes, keys.iter_secrets())?;
+    let secret = derive_durable_secret(keys);
+    header.secret_fingerprint = secret.get_fingerprint();
+    Ok(encrypt_body(&secret, &encode(&header), compressed))
+}
+
+pub(super) fn verify_copy(bytes: &[u8], keys: &ClusterKeys) -> Result<VerifiedCopy, CopyError> {
+    decode_body(decrypt_copy(bytes, keys.iter_secrets())?)
+}
+
+pub(super) fn verify_saved_copy(
     bytes: &[u8],
     keys: &ClusterKeys,
-) -> Result<(ClusterConfig, Option<(Patch, u64)>), CopyError> {
+) -> Result<VerifiedCopy, CopyError> {
+    let secret = derive_durable_secret(keys);
+    decode_body(decrypt_copy(bytes, keys.iter_secrets().chain([&secret]))?)
+}
+
+/// Returns the header and the compressed body.
+fn decrypt_copy<'a>(
+    bytes: &[u8],
+    mut secrets: impl Iterator<Item = &'a Secret>,
+) -> Result<(CopyHeader, Vec<u8>), CopyError> {
     let mut body = bytes;
     let header = (CopyHeader::read(&mut body)).or(Err(CopyError::Unverified(
         "its header is truncated or damaged",
     )))?;
-    let secret = (keys.iter_secrets())
+    let secret = secrets
         .find(|secret| secret.get_fingerprint() == header.secret_fingerprint)
         .ok_or(CopyError::Unverified(
             "it is signed with a cluster secret that the key file lacks",
@@ -106,6 +141,10 @@ pub(super) fn verify_copy(
     let compressed = decrypt_body(secret, header_bytes, body).ok_or(CopyError::Unverified(
         "its signature is wrong, so it is truncated, damaged or forged",
     ))?;
+    Ok((header, compressed))
+}
+
+fn decode_body((header, compressed): (CopyHeader, Vec<u8>)) -> Result<VerifiedCopy, CopyError> {
     let describe = |cause: String| CopyError::Unsupported(SettingsError::InvalidConfigCopy(cause));
     let json = decompress_to_vec_with_limit(&compressed, MAX_JSON_LENGTH)
         .map_err(|error| describe(error.to_string()))?;

@@ -1,5 +1,6 @@
 //! One gateway's cluster configuration and keys. It is the only writer of the settings in force.
 
+mod late_copies;
 #[cfg(test)]
 mod tests;
 
@@ -8,12 +9,16 @@ use std::sync::Arc;
 use pumice_wire::codec::Field;
 use pumice_wire::{ConfigVersion, Instant};
 
+pub(crate) use self::late_copies::Arrival;
+use self::late_copies::StartRecord;
 use super::cluster_config::{ClusterConfig, Transition};
 use super::entries::Entries;
 use super::generation::Revision;
 use super::holders::{Holder, HolderSet};
 use super::release::{AwaitedIds, Evidence, Release};
-use super::signature::{CopyError, check_copy_length, sign_copy, verify_copy};
+use super::signature::{
+    CopyError, check_copy_length, encrypt_durable_copy, sign_copy, verify_copy, verify_saved_copy,
+};
 use super::{
     ConfigAction, ConfigConflict, ConfigOrigin, ConfigUpdate, GenerationSummary, RetiredIndex,
     RetiredStatus, Underlay, UpdatePreview,
@@ -39,6 +44,7 @@ pub(crate) struct ConfigStore {
     start_file: Option<Entries>,
     /// That file and the cause, from its refusal until a reload, or until a peer has applied it.
     start_refusal: Option<(Entries, SettingsError)>,
+    start_record: Option<StartRecord>,
     /// The file from which the next reload takes its difference.
     last_file: Option<Entries>,
     /// The generation in force when that file was last read.
@@ -65,6 +71,7 @@ impl ConfigStore {
             is_provisional: true,
             start_file: Some(file),
             start_refusal: None,
+            start_record: None,
             last_file: None,
             read_generation: 0,
             copy: None,
@@ -112,8 +119,9 @@ impl ConfigStore {
         self.is_provisional
     }
 
+    /// Whether [`Self::settle_start_file`] has work.
     pub fn has_start_file(&self) -> bool {
-        self.start_file.is_some()
+        (self.start_file.as_ref()).is_some_and(|file| !(self.is_provisional && file.is_default()))
     }
 
     pub fn has_retired_entries(&self) -> bool {
@@ -156,6 +164,11 @@ impl ConfigStore {
     pub fn add_copy(&mut self, bytes: &[u8]) -> Result<ConfigVersion, CopyError> {
         let (other, _) = verify_copy(bytes, &self.settings.keys)?;
         let version = other.get_version();
+        self.join_config(other)?;
+        Ok(version)
+    }
+
+    fn join_config(&mut self, other: ClusterConfig) -> Result<(), CopyError> {
         let config = match self.is_provisional {
             true => Some(other),
             false => self.config.join(other).map_err(CopyError::Unsupported)?,
@@ -164,7 +177,7 @@ impl ConfigStore {
             let shared = config.decode_shared().map_err(CopyError::Unsupported)?;
             self.set_config(config, shared);
         }
-        Ok(version)
+        Ok(())
     }
 
     /// The bytes for [`Self::restore_copy`], if they have changed since the last call.
@@ -179,22 +192,54 @@ impl ConfigStore {
         })
     }
 
+    /// The form of the result of [`Self::poll_copy_to_save`] that opens after any rotation of the cluster secret.
+    pub fn build_durable_copy(&self, bytes: &[u8]) -> Result<Vec<u8>, SettingsError> {
+        Ok(encrypt_durable_copy(bytes, &self.settings.keys)?)
+    }
+
     pub fn record_saved_copy(&mut self, mut bytes: &[u8]) {
         let header = <(ConfigVersion, u64)>::read(&mut bytes);
         self.saved_fingerprint = header.map_or(0, |(_, fingerprint)| fingerprint);
     }
 
-    /// Continues from what an earlier process has saved. An error changes nothing.
+    /// Continues from what an earlier process has saved, and joins each further such file. An error changes nothing.
     pub fn restore_copy(&mut self, bytes: &[u8]) -> Result<(), SettingsError> {
-        let (config, last_file) = verify_copy(bytes, &self.settings.keys)?;
-        let shared = config.decode_shared()?;
-        if let Some((patch, generation)) = last_file {
-            self.last_file = Some(config.get_head().get_file().apply_patch(&patch));
-            self.read_generation = generation;
+        let (config, last_file) = verify_saved_copy(bytes, &self.settings.keys)?;
+        if self.includes(config.get_version()) {
+            return Ok(());
         }
-        self.set_config(config, shared);
+        let file = config.get_head().get_file();
+        self.join_config(config)?;
+        if let Some((patch, generation)) = last_file {
+            (self.last_file, self.read_generation) = (Some(file.apply_patch(&patch)), generation);
+        }
         self.record_saved_copy(bytes);
         Ok(())
+    }
+
+    /// Makes the file of the start generation 1, or applies it as a reload. Call it once the gateway knows what the
+    /// cluster has. A file without shared keys stays provisional, since it must yield to any other gateway's.
+    pub fn settle_start_file(&mut self, context: &UpdateContext) {
+        let Some(file) = self.start_file.clone().filter(|_| self.has_start_file()) else {
+            return;
+        };
+        let (old_version, last_file, read_generation) = (
+            self.get_version(),
+            self.last_file.clone(),
+            self.read_generation,
+        );
+        self.confirm_file();
+        self.apply_start_file(context);
+        let (version, head) = (self.get_version(), self.config.get_head());
+        // A peer that has started with the same file may have made generation 1.
+        let is_first = version.generation == 1 && last_file.is_none() && head.entries == file;
+        self.start_record = Some(StartRecord {
+            version,
+            is_from_file: !self.config.is_forked() && (is_first || version != old_version),
+            file,
+            last_file,
+            read_generation,
+        });
     }
 
     /// Makes a provisional configuration the cluster's first generation.

@@ -172,13 +172,15 @@ impl ConfigSync {
         }))
     }
 
-    /// Stores a page, and gives `store` the copy that it completes. The error says why that was refused.
+    /// Stores a page, and passes the copy that it completes to `add_copy`, which returns its version. The error says
+    /// why that was refused.
     pub fn add_page(
         &mut self,
         now: Instant,
         header: PageHeader,
         bytes: &[u8],
         store: &mut ConfigStore,
+        add_copy: impl FnOnce(&mut ConfigStore, &[u8], Source) -> Result<ConfigVersion, CopyError>,
     ) -> Result<(), SettingsError> {
         let mut fetches = self.fetches.iter_mut();
         let Some((&key, fetch)) = fetches.find(|(_, own)| own.download.token == header.token)
@@ -188,9 +190,9 @@ impl ConfigSync {
         let Some(copy) = fetch.download.add_page(now, header, bytes) else {
             return Ok(());
         };
-        let version = fetch.version;
+        let (version, source) = (fetch.version, fetch.source);
         self.fetches.remove(&key);
-        let copy_version = store.add_copy(&copy).map_err(|error| {
+        let copy_version = add_copy(store, &copy, source).map_err(|error| {
             let can_replace = matches!(error, CopyError::Unverified(_));
             self.rejections.insert(key, (version, can_replace));
             SettingsError::from(error)

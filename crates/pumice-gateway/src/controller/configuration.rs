@@ -25,7 +25,8 @@ use super::endpoint_directory::{Entry, Receiver, is_survivor};
 use super::endpoint_outbox::EndpointOutbox;
 use super::eviction::EvictionLog;
 use crate::config::{
-    Completeness, ConfigStore, ConfigSync, Evidence, Holder, Source, Underlay, UpdateContext,
+    Arrival, Completeness, ConfigStore, ConfigSync, Evidence, Holder, Source, Underlay,
+    UpdateContext,
 };
 use crate::keys::KeyedHasher;
 use crate::{ConfigStatus, ConfigUpdate, DropReason, SettingsError, StandbySecret, UpdatePreview};
@@ -275,10 +276,7 @@ impl ConfigCoordinator {
             || !self.store.is_provisional()
                 && (peers.is_standalone() || peers.iter_reports().next().is_some());
         if self.store.has_start_file() && !self.is_catching_up(view) && has_evidence {
-            self.change_store(view, |store, context| {
-                store.confirm_file();
-                store.apply_start_file(context);
-            });
+            self.change_store(view, ConfigStore::settle_start_file);
         }
     }
 
@@ -474,7 +472,23 @@ impl ConfigCoordinator {
                     .add_summary(now, Field::read(&mut body)?, &self.store)
             }
             Frame::ConfigPage { header, bytes } => {
-                if let Err(error) = self.sync.add_page(now, header, bytes, &mut self.store) {
+                let context = UpdateContext {
+                    is_catching_up: false,
+                    ..self.build_update_context(view)
+                };
+                let has_predecessor = self.coverage.has_predecessor;
+                let add_copy = |store: &mut ConfigStore, copy: &[u8], source| {
+                    let is_new_endpoint = matches!(source, Source::Endpoint(_, signer)
+                        if view.registry.entries.get(&signer.endpoint_id).is_none());
+                    store.add_late_copy(copy, || Arrival {
+                        context,
+                        holders: list_holders(view),
+                        is_from_predecessor: has_predecessor && is_new_endpoint,
+                    })
+                };
+                if let Err(error) =
+                    (self.sync).add_page(now, header, bytes, &mut self.store, add_copy)
+                {
                     self.copy_refusal = Some(error);
                     return Err(DropReason::InvalidBackup);
                 }

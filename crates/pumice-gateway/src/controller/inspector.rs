@@ -114,6 +114,12 @@ impl<'a> Inspector<'a> {
         self.0.configuration.get_status(borrow_view!(self.0, now))
     }
 
+    /// The `bytes` of [`Controller::poll_config_to_save`] in a form that [`Controller::restore_config`] opens after any
+    /// rotation.
+    pub fn build_durable_config(self, bytes: &[u8]) -> Result<Vec<u8>, SettingsError> {
+        self.0.configuration.store.build_durable_copy(bytes)
+    }
+
     /// Whether the version in force is on the disk of this gateway or of a peer.
     pub fn is_config_saved(self, now: Instant) -> bool {
         (self.0.configuration).is_saved_in_cluster(borrow_view!(self.0, now))

@@ -369,7 +369,7 @@ impl<'a> Turn<'a> {
         let unreachable = Frame::Unreachable {
             session_id: SessionId(nonce.0),
         };
-        match failure {
+        match self.withhold_stale_refusal(failure) {
             Failure::Refused(reason) => self.send_refusal(route, nonce, tuple, reason),
             Failure::Unreachable if self.find_relay(&input.source).is_some() => {
                 input.needs_relay = true
@@ -380,6 +380,19 @@ impl<'a> Turn<'a> {
                 self.trace_segment(decision, tuple, Some(route.address));
                 self.send_frame(route, &unreachable);
             }
+        }
+    }
+
+    /// A refusal ends the connect, so it must not rest on a configuration that may be behind.
+    pub(super) fn withhold_stale_refusal(&self, failure: Failure) -> Failure {
+        use RefuseReason::{AccessDenied, EgressConflict, NoRoute};
+        match failure {
+            Failure::Refused(NoRoute | AccessDenied | EgressConflict)
+                if self.now < self.snapshot.config_current_since =>
+            {
+                Failure::Unreachable
+            }
+            failure => failure,
         }
     }
 

@@ -126,7 +126,8 @@ impl Bridge {
             })?;
         self.counters.lost_slots = lost_count as u64;
         self.counters.restored_flows = restored_ids.len() as u64;
-        if !(restored_ids.is_empty() && self.conflicting_slots.is_empty())
+        let has_tcp_flows = !(restored_ids.is_empty() && self.conflicting_slots.is_empty());
+        if (has_tcp_flows || !self.entry_slots.is_empty())
             && let Some(copy) = self.state_file.read_config_copy()
             && let Err(error) = self.agent.replace_config_copy(now, &copy)
         {

@@ -277,8 +277,7 @@ fn known_issue_vanished_devices_leave_a_live_flow_an_entry_in_a_small_recovery_t
 }
 
 #[test]
-#[should_panic(expected = "P1: stream")]
-fn known_issue_late_config_copy_keeps_the_flows_of_a_rule_that_it_has_released() {
+fn late_config_copy_keeps_the_flows_of_a_rule_that_it_has_released() {
     assert_seeds_pass(&[9_000_000_000_563_044_351]);
 }
 

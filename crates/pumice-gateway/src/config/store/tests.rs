@@ -182,6 +182,21 @@ fn copy_with_an_entry_of_a_later_release_is_refused() {
 }
 
 #[test]
+fn durable_copy_has_its_golden_bytes_and_opens_only_from_a_disk_after_any_rotation() {
+    const DURABLE_COPY: &[u8] = include_bytes!("../../../../../golden/v3/durable-config.bin");
+    let mut file = create_full_file();
+    let mut store = ConfigStore::new(file.clone(), 0).unwrap();
+    store.restore_copy(GOLDEN_COPY).unwrap();
+    assert_eq!(store.build_durable_copy(GOLDEN_COPY).unwrap(), DURABLE_COPY);
+    file.keys.cluster_secret = Secret([9; 32]);
+    let mut successor = ConfigStore::new(file, 0).unwrap();
+    assert!(successor.restore_copy(GOLDEN_COPY).is_err());
+    assert!(successor.add_copy(DURABLE_COPY).is_err());
+    successor.restore_copy(DURABLE_COPY).unwrap();
+    assert_eq!(successor.config, store.config);
+}
+
+#[test]
 fn activation_of_a_secret_signs_the_copies_again() {
     let mut file = create_file(&[80]);
     let mut store = create_store(file.clone());

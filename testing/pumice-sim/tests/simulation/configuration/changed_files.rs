@@ -151,8 +151,7 @@ fn late_copy_from_before_a_changed_file_breaks_no_flow() {
 }
 
 #[test]
-#[should_panic(expected = "the old copy has undone the file")]
-fn known_issue_late_copy_from_before_a_changed_file_does_not_undo_it() {
+fn late_copy_from_before_a_changed_file_does_not_undo_it() {
     let (mut site, _) = resume_host_with_an_old_copy();
     let services = site.call_gateway(0, |own, _| own.get_settings().services.clone());
     assert!(

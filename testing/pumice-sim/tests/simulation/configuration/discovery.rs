@@ -162,8 +162,8 @@ fn check_entries_after_copies(state: SavedState, delays: [u64; 2]) {
 }
 
 #[test]
-fn entries_do_not_depend_on_the_order_of_copies_within_the_discovery_timeout() {
-    let delays = [0, SECOND / 2, 3 * SECOND / 2];
+fn entries_do_not_depend_on_when_copies_arrive() {
+    let delays = [0, SECOND / 2, 3 * SECOND / 2, 5 * SECOND, 9 * SECOND];
     for state in [SavedState::Absent, SavedState::Stale, SavedState::Current] {
         for first_delay in delays {
             for second_delay in delays {
@@ -218,5 +218,89 @@ fn stale_gateway_ends_no_backend_whose_revocation_is_lifted() {
         for connection in connections {
             site.assert_request_arrives(connection);
         }
+    }
+}
+
+/// The API has removed the file's egress rule, and the only copy of that is late.
+#[test]
+fn late_copy_retires_a_released_rule_that_has_opened_flows_meanwhile() {
+    for state in [SavedState::Absent, SavedState::Stale] {
+        let mut site = Site::new();
+        let (holder, server) = (site.cluster.add_client(40), site.get_server_address());
+        site.cluster.run_for(70 * SECOND);
+        let stale_config = Some(site.save_config()).filter(|_| state == SavedState::Stale);
+        site.apply_edit(0, |own| own.egress_rules.clear()).unwrap();
+        site.cluster.run_for(RELEASE_TIME);
+        // Only a later generation gives the host a copy without the retired rule.
+        site.apply_edit(0, |own| add_service_port(own, 1)).unwrap();
+        let expected = site.call_gateway(0, |own, _| own.get_settings().clone());
+        site.cluster.run_for(2 * SECOND);
+        site.cluster.set_paused(holder, true);
+        site.start_all_with([stale_config.as_ref(); 2]);
+        let new_host = site.cluster.add_client(41);
+        site.cluster.run_for(5 * SECOND);
+        let connection = site.connect_ends([new_host, site.peer], server);
+        site.cluster.set_paused(holder, false);
+        site.cluster.run_for(10 * SECOND);
+        site.assert_in_force(&expected);
+        site.assert_request_arrives(connection);
+        site.assert_connection_is_refused(new_host, server);
+    }
+}
+
+/// Each gateway has registered a backend before the two meet.
+#[test]
+fn file_without_shared_keys_yields_to_any_other() {
+    let mut site = Site::new();
+    let expected = site.cluster.settings.clone();
+    site.cluster.settings.shared = SharedConfig::default();
+    site.gateways[1] = site.cluster.restart_gateway(site.gateways[1]);
+    let [first, second] = site.gateways;
+    let mut rules = vec![
+        site.cluster.cut_link(first, second),
+        site.cluster.cut_link(second, first),
+    ];
+    for (endpoint_id, unheard_gateway) in [(1, second), (2, first)] {
+        let backend = site.cluster.add_backend(endpoint_id);
+        rules.push(site.cluster.cut_link(backend, unheard_gateway));
+    }
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(site.call_gateway(1, |own, _| own.get_leased_count()), 1);
+    rules
+        .into_iter()
+        .for_each(|id| site.cluster.network.remove_rule(id));
+    site.cluster.run_for(5 * SECOND);
+    site.assert_in_force(&expected);
+    for index in [0, 1] {
+        let status = site.get_status(index);
+        assert_eq!((status.conflict, status.version.generation), (None, 1));
+    }
+}
+
+/// The service is not in the file. The gateway is still discovering, or has learnt the version and fetches it.
+#[test]
+fn gateway_that_may_be_stale_refuses_no_connection() {
+    for is_restarted in [true, false] {
+        let mut site = Site::new();
+        site.cluster.add_backend(1);
+        let device = site.cluster.add_device();
+        site.cluster.run_for(5 * SECOND);
+        let receiver_ip = site.cluster.get_address(site.gateways[1]).ip();
+        let rule = (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            let is_page = |frame| matches!(frame, pumice_wire::Frame::ConfigPage { .. });
+            datagram.destination.ip() == receiver_ip && datagram.iter_frames().any(is_page)
+        });
+        let mut address = SERVICE;
+        address.port += 1;
+        site.apply_edit(0, |own| add_service_port(own, 1)).unwrap();
+        if is_restarted {
+            site.gateways[1] = site.cluster.restart_gateway(site.gateways[1]);
+        }
+        site.cluster.run_for(SECOND / 100);
+        site.cluster.cut_link(device, site.gateways[0]);
+        let opener = site.cluster.start_connect(device, 0, address);
+        site.cluster.run_for(SECOND);
+        site.cluster.network.remove_rule(rule);
+        site.cluster.finish_connect(opener);
     }
 }
