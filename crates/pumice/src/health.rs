@@ -1,5 +1,6 @@
 //! Health checks of the local server behind a backend.
 
+mod last_addresses;
 #[cfg(feature = "https")]
 mod tls;
 
@@ -13,9 +14,11 @@ use tokio::io::{
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
+use self::last_addresses::LastAddresses;
 #[cfg(feature = "https")]
 pub use self::tls::TlsClient;
 use crate::HostAddress;
+use crate::resolver::{connect_address, connect_any, is_local_error};
 
 /// The most bytes of one line of an HTTP response's head.
 const MAX_LINE_BYTES: u64 = 64 << 10;
@@ -111,9 +114,10 @@ impl HealthCheck {
     pub fn spawn(self, initial_health: Health) -> watch::Receiver<Health> {
         let (sender, receiver) = watch::channel(initial_health);
         tokio::spawn(async move {
+            let addresses = tokio::sync::Mutex::default();
             tokio::select! {
                 () = sender.closed() => {}
-                () = self.publish_health(&sender, || self.probe_server()) => {}
+                () = self.publish_health(&sender, || self.probe_server(&addresses)) => {}
             }
         });
         receiver
@@ -157,8 +161,14 @@ impl HealthCheck {
         }
     }
 
-    async fn probe_server(&self) -> io::Result<()> {
-        let mut socket = self.address.connect_tcp(self.timeout).await?;
+    async fn probe_server(&self, addresses: &tokio::sync::Mutex<LastAddresses>) -> io::Result<()> {
+        let mut addresses = addresses.lock().await;
+        let start_lookup = || self.address.clone().resolve_addresses();
+        // Most of the timeout is the server's.
+        let addresses = addresses
+            .refresh_addresses(start_lookup, self.timeout / 4)
+            .await?;
+        let mut socket = connect_any(addresses, connect_address).await?;
         // A probe ends with a FIN, which servers do not log as an error.
         socket2::SockRef::from(&socket).set_linger(None)?;
         socket.write_all(&self.preamble).await?;
@@ -235,14 +245,6 @@ async fn read_final_status(reader: &mut (impl AsyncBufRead + Unpin)) -> io::Resu
             None => return Err(io::Error::other("the HTTP response has no status line")),
         }
     }
-}
-
-/// Whether `error` is a lack of resources in this process or its kernel, which says nothing of the server.
-fn is_local_error(error: &io::Error) -> bool {
-    matches!(
-        error.raw_os_error(),
-        Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::ENOBUFS)
-    )
 }
 
 struct HealthTracker {

@@ -45,25 +45,24 @@ impl HostAddress {
         port.expect("every constructor requires a port")
     }
 
-    /// Opens a kernel TCP connection to the first of the host's addresses that accepts one.
-    /// Its `SO_LINGER` is 0, so that the server sees a reset if this process is killed.
-    pub(crate) async fn connect_tcp(&self, timeout: Duration) -> io::Result<TcpStream> {
-        self.connect_with(timeout, connect_address).await
+    /// The host's addresses, of which there is at least one.
+    pub(crate) async fn resolve_addresses(self) -> io::Result<Vec<SocketAddr>> {
+        let addresses = Vec::from_iter(lookup_host(&self.0).await?);
+        match addresses.is_empty() {
+            true => Err(io::Error::other(format!("{self} has no address"))),
+            false => Ok(addresses),
+        }
     }
 
-    /// Like [`Self::connect_tcp`], with `connect_address` for each attempt.
+    /// Opens a kernel TCP connection to the first of the host's addresses that accepts one, with `connect_address`
+    /// for each attempt.
     pub(crate) async fn connect_with<F: ConnectAttempt>(
         &self,
         timeout: Duration,
         connect_address: impl Fn(SocketAddr) -> F,
     ) -> io::Result<TcpStream> {
-        let connect = async {
-            match lookup_host(&self.0).await?.collect::<Vec<_>>()[..] {
-                [] => Err(io::Error::other(format!("{self} has no address"))),
-                [address] => connect_address(address).await,
-                ref addresses => connect_any(addresses, &connect_address).await,
-            }
-        };
+        let connect =
+            async { connect_any(&self.clone().resolve_addresses().await?, connect_address).await };
         tokio::time::timeout(timeout, connect).await?
     }
 }
@@ -76,12 +75,15 @@ pub(crate) trait ConnectAttempt:
 
 impl<F: Future<Output = io::Result<TcpStream>> + Send + 'static> ConnectAttempt for F {}
 
-/// Tries `addresses` in order, and returns the first connection or the last error. An attempt starts
-/// when an earlier one fails, or after [`CONNECTION_ATTEMPT_DELAY`].
-async fn connect_any<F: ConnectAttempt>(
+/// Tries `addresses` in order, and returns the first connection, or else a [local error](is_local_error) or the last
+/// one. An attempt starts when an earlier one fails, or after [`CONNECTION_ATTEMPT_DELAY`].
+pub(crate) async fn connect_any<F: ConnectAttempt>(
     addresses: &[SocketAddr],
     connect_address: impl Fn(SocketAddr) -> F,
 ) -> io::Result<TcpStream> {
+    if let &[address] = addresses {
+        return connect_address(address).await;
+    }
     let (mut addresses, mut attempts) = (addresses.iter(), JoinSet::new());
     let mut last_error = io::ErrorKind::AddrNotAvailable.into();
     loop {
@@ -92,6 +94,7 @@ async fn connect_any<F: ConnectAttempt>(
             biased;
             attempt = attempts.join_next() => match attempt.transpose()? {
                 Some(Ok(socket)) => return Ok(socket),
+                Some(Err(_)) if is_local_error(&last_error) => {}
                 Some(Err(error)) => last_error = error,
                 None => return Err(last_error),
             },
@@ -100,7 +103,17 @@ async fn connect_any<F: ConnectAttempt>(
     }
 }
 
-async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
+/// Whether this host lacks a resource, which says nothing about the server.
+pub(crate) fn is_local_error(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::AddrInUse
+        || matches!(
+            error.raw_os_error(),
+            Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::ENOBUFS)
+        )
+}
+
+/// The socket's `SO_LINGER` is 0, so that the server sees a reset if this process is killed.
+pub(crate) async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = start_connect(address)?;
     socket.writable().await?;
     finish_connect(socket)
@@ -117,6 +130,13 @@ pub(crate) fn start_connect(address: SocketAddr) -> io::Result<TcpStream> {
     socket.set_out_of_band_inline(true)?;
     socket.set_linger(Some(Duration::ZERO))?;
     match socket.connect(&address.into()) {
+        // Linux has this error both for a lack of ports and for a lack of a source address.
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+            Socket::new(Domain::for_address(address), Type::DGRAM, None)?
+                .connect(&address.into())?;
+            let cause = format!("no ephemeral port is free for a connection to {address}");
+            return Err(io::Error::new(io::ErrorKind::AddrInUse, cause));
+        }
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
         _ => {}
     }

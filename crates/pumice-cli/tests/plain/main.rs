@@ -12,6 +12,7 @@ mod failover_fixture;
 mod fixture;
 mod floating;
 mod flow_outcomes;
+mod health_checks;
 mod held_flows;
 mod inbound;
 mod ip_fields;

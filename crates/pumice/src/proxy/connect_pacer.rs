@@ -46,7 +46,7 @@ impl ConnectPacer {
         }
     }
 
-    /// Like [`HostAddress::connect_tcp`]. `timeout` includes the wait behind earlier calls.
+    /// Like [`HostAddress::connect_with`]. `timeout` includes the wait behind earlier calls.
     pub async fn connect_server(&self, timeout: Duration) -> io::Result<TcpStream> {
         let connect_address = |address| {
             let queue = self.get_queue(address);
