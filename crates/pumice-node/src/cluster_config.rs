@@ -14,6 +14,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(8);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each attempt checks the whole transition on the control thread.
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A peer needs the time of a fetch and a write, and then reports with its next status.
+const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Follows the changes that peers and releases cause, until a thread of `node` ends.
 pub(crate) async fn follow_config(node: Arc<Node>) -> Result<(), RequestError> {
@@ -68,6 +70,25 @@ pub(crate) async fn commit_change(node: &Node) -> Result<Option<String>, Request
         Some(directory) => directory.wait_until_saved().await.err(),
         None => None,
     })
+}
+
+/// Returns whether the configuration in force reaches the disk of any gateway within [`PEER_SAVE_TIMEOUT`].
+pub(crate) async fn wait_until_saved_in_cluster(node: &Node) -> Result<bool, RequestError> {
+    let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
+    loop {
+        let (is_saved, has_peers) = (node.control.call(|control| {
+            let controller = &control.controller;
+            (
+                controller.inspect().is_config_saved(read_clock()),
+                controller.get_gateways().len() > 1,
+            )
+        }))
+        .await?;
+        if is_saved || !has_peers || Instant::now() >= deadline {
+            return Ok(is_saved);
+        }
+        tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await;
+    }
 }
 
 /// Updates [`Node::config`] and the routes of the plain device, and requests a save.

@@ -23,7 +23,7 @@ use crate::flow_log::FlowLogWriter;
 use crate::monitor::run_monitor;
 use crate::reload::reload_files;
 use crate::runtime::{ControlLoop, Node, RequestError, WorkerLoop};
-use crate::state_directory::save_config_changes;
+use crate::state_directory::{save_config_changes, save_stop};
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -209,6 +209,7 @@ async fn drain_on_request(
         result = drain => result?,
         () = stop_signals.wait_for_signal() => "second signal",
     };
+    (timeout(FILE_OPERATION_TIMEOUT, save_stop(node)).await).unwrap_or(Ok(()))?;
     node.control.call(ControlLoop::leave_cluster).await?;
     tracing::info!(reason, "gateway stopped");
     Ok(exit_result)

@@ -184,7 +184,8 @@ impl LocalCluster {
         Ok(index)
     }
 
-    /// Kills gateway `index` if it runs, starts it at the same addresses, and waits until it is ready.
+    /// Kills gateway `index` if it runs, starts it at the same addresses, and waits until it is ready. It keeps its
+    /// saved state only if its file names a `state_directory`.
     pub fn restart_gateway(&mut self, index: usize) -> Result<(), LocalClusterError> {
         self.kill_gateway(index)?;
         let peers = self
@@ -193,6 +194,10 @@ impl LocalCluster {
             .collect();
         let config_path = self.get_config_path(index);
         let log_path = config_path.with_extension("log");
+        match fs::remove_dir_all(config_path.with_added_extension("state")) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+            _ => {}
+        }
         let gateway = &mut self.gateways[index];
         gateway.config.peers = peers;
         gateway.config.save(&config_path)?;

@@ -1,5 +1,6 @@
-//! Saves the cluster configuration and the evictions in `state_directory`. No failure here affects traffic.
+//! Saves the cluster configuration, the evictions and the record of the last run in `state_directory`. No failure here affects traffic.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use pumice_gateway::{Controller, SettingsError};
 use pumice_io::read_clock;
+use pumice_wire::Instant;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -16,16 +18,21 @@ use crate::runtime::{Node, RequestError};
 
 const CONFIG_FILE_NAME: &str = "cluster-config.bin";
 const EVICTION_FILE_NAME: &str = "evictions.bin";
+const LAST_RUN_FILE_NAME: &str = "last-run.bin";
 /// A file that cannot be restored is kept with this extension, since it may be the only copy and the key
-/// file the mistake.
+/// file the mistake. Each later start tries it again.
 const REFUSED_EXTENSION: &str = "refused";
 /// A failed write is repeated at this interval, which also bounds the delay of a change that requests none.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the answer to an update waits for the disk.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
+type Restore = fn(&mut Controller, Instant, &[u8]) -> Result<(), SettingsError>;
+
 pub(crate) struct StateDirectory {
     path: PathBuf,
+    /// The files that an earlier start has refused and this one has restored.
+    reopened_paths: Vec<PathBuf>,
     request: Notify,
     progress: watch::Sender<Progress>,
 }
@@ -42,17 +49,39 @@ struct Progress {
 impl StateDirectory {
     /// Gives `controller` the valid files in the directory at `path`.
     pub(crate) fn open(path: &Path, controller: &mut Controller) -> Self {
-        restore_file(
-            path,
-            CONFIG_FILE_NAME,
-            "the cluster configuration",
-            |bytes| controller.restore_config(read_clock(), bytes),
-        );
-        restore_file(path, EVICTION_FILE_NAME, "the evictions", |bytes| {
-            controller.restore_evictions(read_clock(), bytes)
-        });
+        let durable_name = format_durable_name(controller);
+        let files: [(_, _, Restore); 4] = [
+            (
+                LAST_RUN_FILE_NAME,
+                "the record of the last run",
+                Controller::restore_last_run,
+            ),
+            (
+                CONFIG_FILE_NAME,
+                "the cluster configuration",
+                Controller::restore_config,
+            ),
+            (
+                &durable_name,
+                "the cluster configuration",
+                Controller::restore_config,
+            ),
+            (
+                EVICTION_FILE_NAME,
+                "the evictions",
+                Controller::restore_evictions,
+            ),
+        ];
+        let reopened_paths = files
+            .into_iter()
+            .filter_map(|(name, description, restore)| {
+                restore_file(&path.join(name), description, |bytes| {
+                    restore(controller, read_clock(), bytes)
+                })
+            });
         Self {
             path: path.to_owned(),
+            reopened_paths: reopened_paths.collect(),
             request: Notify::new(),
             progress: watch::Sender::default(),
         }
@@ -82,41 +111,38 @@ impl StateDirectory {
 
     /// The only writer of the files. It runs until a thread of `node` ends.
     async fn run_saver(&self, node: &Node) -> Result<(), RequestError> {
-        let (mut unsaved_bytes, mut saved_revision) = (None, 0);
+        let (mut unsaved_files, mut polled_revision) = (BTreeMap::new(), 0);
+        let mut reopened_paths = self.reopened_paths.clone();
         loop {
             (self.progress).send_modify(|progress| progress.started_count += 1);
-            let new_bytes = (node.control).call(|control| control.controller.poll_config_to_save());
-            unsaved_bytes = new_bytes.await?.map(Arc::new).or(unsaved_bytes);
+            let poll_files = (node.control)
+                .call(move |control| poll_files_to_save(&mut control.controller, polled_revision));
+            let (new_files, revision) = poll_files.await?;
+            polled_revision = revision;
+            unsaved_files.extend(
+                new_files
+                    .into_iter()
+                    .map(|(name, bytes)| (name, Arc::new(bytes))),
+            );
             let mut failure = None;
-            if let Some(bytes) = unsaved_bytes.take() {
-                match self
-                    .write_in_background(CONFIG_FILE_NAME, bytes.clone())
-                    .await
-                {
-                    Ok(()) => {
+            for (name, bytes) in std::mem::take(&mut unsaved_files) {
+                match self.write_in_background(name.clone(), bytes.clone()).await {
+                    Ok(()) if name == CONFIG_FILE_NAME => {
                         (node.control)
                             .call(move |control| control.controller.record_saved_config(&bytes))
                             .await?
                     }
+                    Ok(()) => {}
                     Err(error) => {
                         failure = Some(format!("{}: {error}", self.path.display()));
-                        unsaved_bytes = Some(bytes);
+                        unsaved_files.insert(name, bytes);
                     }
                 }
             }
-            let evictions = node.control.call(move |control| {
-                let revision = control.controller.get_eviction_revision();
-                (revision > saved_revision)
-                    .then(|| (revision, control.controller.inspect().encode_evictions()))
-            });
-            if let Some((revision, bytes)) = evictions.await? {
-                match self
-                    .write_in_background(EVICTION_FILE_NAME, bytes.into())
-                    .await
-                {
-                    Ok(()) => saved_revision = revision,
-                    Err(error) => failure = Some(format!("{}: {error}", self.path.display())),
-                }
+            if failure.is_none() && !reopened_paths.is_empty() {
+                // Their contents are saved again. A file that stays is only restored once more.
+                let paths = std::mem::take(&mut reopened_paths);
+                tokio::task::spawn_blocking(|| paths.into_iter().try_for_each(fs::remove_file));
             }
             match (self.get_failure(), &failure) {
                 (None, Some(error)) => {
@@ -133,9 +159,9 @@ impl StateDirectory {
         }
     }
 
-    async fn write_in_background(&self, name: &'static str, bytes: Arc<Vec<u8>>) -> io::Result<()> {
+    async fn write_in_background(&self, name: String, bytes: Arc<Vec<u8>>) -> io::Result<()> {
         let path = self.path.clone();
-        tokio::task::spawn_blocking(move || replace_file(&path, name, &bytes)).await?
+        tokio::task::spawn_blocking(move || replace_file(&path, &name, &bytes)).await?
     }
 }
 
@@ -147,25 +173,71 @@ pub(crate) async fn save_config_changes(node: Arc<Node>) -> Result<(), RequestEr
     }
 }
 
-/// Passes the file `name` to `restore`, if it exists. `description` names its contents in the log.
-fn restore_file(
-    directory: &Path,
-    name: &str,
-    description: &str,
-    restore: impl FnOnce(&[u8]) -> Result<(), SettingsError>,
-) {
-    let path = directory.join(name);
-    let result = match fs::read(&path) {
-        Ok(bytes) => restore(&bytes).map_err(io::Error::other),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        Err(error) => Err(error),
-    };
-    if let Err(error) = result {
-        let refused_name = Path::new(name).with_extension(REFUSED_EXTENSION);
-        let is_kept = fs::rename(&path, directory.join(&refused_name)).is_ok();
-        let kept_as = refused_name.to_str().filter(|_| is_kept);
-        tracing::error!(path = %path.display(), %error, kept_as, "cannot restore {description}; starting without the file");
+/// Records the peers that outlive this process, and waits until that is on the disk.
+pub(crate) async fn save_stop(node: &Node) -> Result<(), RequestError> {
+    if let Some(directory) = &node.state_directory {
+        (node
+            .control
+            .call(|control| control.controller.record_stop(read_clock())))
+        .await?;
+        // The saver logs a failure. The next start is then like one after a crash.
+        let _ = directory.wait_until_saved().await;
     }
+    Ok(())
+}
+
+/// The file that has the configuration in the form that outlasts rotations. Its name is the cluster's own, so a start
+/// with another cluster's key file leaves it alone. Version 0.4.0 reads only [`CONFIG_FILE_NAME`].
+fn format_durable_name(controller: &Controller) -> String {
+    let cluster_id = controller.get_settings().keys.get_cluster_id();
+    format!("cluster-config-{cluster_id:08x}.bin")
+}
+
+/// The names and contents of the files that have changed since the last call, and the next `eviction_revision`.
+fn poll_files_to_save(
+    controller: &mut Controller,
+    eviction_revision: u64,
+) -> (Vec<(String, Vec<u8>)>, u64) {
+    let mut files = Vec::new();
+    if let Some(bytes) = controller.poll_config_to_save() {
+        let durable_copy = controller.inspect().build_durable_config(&bytes);
+        files.extend(durable_copy.map(|own| (format_durable_name(controller), own)));
+        files.push((CONFIG_FILE_NAME.into(), bytes));
+    }
+    let revision = controller.get_eviction_revision();
+    if revision > eviction_revision {
+        files.push((
+            EVICTION_FILE_NAME.into(),
+            controller.inspect().encode_evictions(),
+        ));
+    }
+    let last_run = controller.poll_last_run_to_save(read_clock());
+    files.extend(last_run.map(|bytes| (LAST_RUN_FILE_NAME.into(), bytes)));
+    (files, revision)
+}
+
+/// Passes the file at `path` to `restore`, after the one that an earlier start has refused. `description` names their
+/// contents in the log. Returns the path of the latter if it has been restored, and is now obsolete.
+fn restore_file(
+    path: &Path,
+    description: &str,
+    mut restore: impl FnMut(&[u8]) -> Result<(), SettingsError>,
+) -> Option<PathBuf> {
+    let mut read_file = |path: &Path| restore(&fs::read(path)?).map_err(io::Error::other);
+    let refused_path = path.with_extension(REFUSED_EXTENSION);
+    let is_reopened = read_file(&refused_path).is_ok();
+    match read_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            // The file that has just opened is worth more than this one, and stays until it is saved again.
+            let is_kept = !is_reopened && fs::rename(path, &refused_path).is_ok();
+            let kept_as = refused_path
+                .file_name()
+                .and_then(|name| name.to_str().filter(|_| is_kept));
+            tracing::error!(path = %path.display(), %error, kept_as, "cannot restore {description}; starting without the file");
+        }
+        _ => {}
+    }
+    is_reopened.then_some(refused_path)
 }
 
 /// After a failure or a power loss, the file has either `bytes` or its former contents.

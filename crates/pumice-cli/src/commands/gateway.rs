@@ -23,7 +23,7 @@ pub struct Arguments {
     /// The configuration file
     #[arg(long, short, value_name = "FILE", required = true)]
     config: Option<PathBuf>,
-    /// Where to save the cluster configuration if the file has no `state_directory`
+    /// Where to save the cluster configuration if the file has no `state_directory`, instead of `FILE.state`
     #[arg(long, value_name = "DIRECTORY")]
     default_state_directory: Option<PathBuf>,
 }
@@ -46,7 +46,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let Some(path) = &arguments.config {
         // Each worker has up to a dozen descriptors, and systemd's soft limit is 1,024.
         pumice_io::raise_open_file_limit()?;
-        pumice_node::run_gateway(path, arguments.default_state_directory.as_deref())?;
+        let directory =
+            (arguments.default_state_directory).unwrap_or(path.with_added_extension("state"));
+        pumice_node::run_gateway(path, Some(&directory))?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -247,6 +247,22 @@ fn sigpipe_ends_a_status_command_but_not_its_gateway() {
 }
 
 #[test]
+fn gateways_of_one_directory_each_save_their_state_beside_their_file() {
+    let directory = create_cluster_directory();
+    for (name, endpoint_id) in [("a", 7), ("b", 8)] {
+        let gateway = Gateway::start(directory.path(), name, |_| {});
+        gateway.wait_for_members(1);
+        let arguments = format!("evict --config {name}.toml --endpoint {endpoint_id}");
+        expect_exit(directory.path(), &arguments, 0, "");
+    }
+    let read_file = |name| std::fs::read(directory.path().join(name)).unwrap();
+    assert_ne!(
+        read_file("a.toml.state/evictions.bin"),
+        read_file("b.toml.state/evictions.bin")
+    );
+}
+
+#[test]
 fn gateway_with_the_arguments_of_the_systemd_unit_saves_its_state_unless_its_file_names_a_directory()
  {
     let unit = include_str!("../../../../packaging/systemd/pumice-gateway.service");

@@ -9,6 +9,9 @@ use pumice_testbed::{set_timeouts, wait_for_value, wait_until};
 use crate::fixture::*;
 use crate::outbound::{SERVERS, add_tun_client};
 use crate::streams::assert_reset;
+use crate::udp_fixture::{
+    UDP_SERVICES, add_echo_backend, assert_echo, connect_socket, set_affinity,
+};
 
 pub(super) const HOST_RULE: &str = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
 
@@ -131,6 +134,33 @@ fn address_from_a_peers_update_is_routed_and_outlives_a_restart_of_all_gateways(
         has_route(&site, 2, "192.0.2.9")
     });
     assert_echoes(&connections);
+}
+
+#[test]
+fn agent_with_only_udp_flows_restores_the_configuration_after_its_restart() {
+    let Some(mut site) = Site::start_edited(&[], "", |config| set_affinity(config, "")) else {
+        return;
+    };
+    let (mut backend, _server) = add_echo_backend(&site, 1, "");
+    let socket = connect_socket(&site.peer, UDP_SERVICES[0]);
+    assert_echo(&socket, 1);
+    let read_copy = || std::fs::read(site.get_path("1.state.config")).unwrap_or_default();
+    let first_copy = wait_for_value("the agent has saved the first generation", || {
+        Some(read_copy()).filter(|bytes| !bytes.is_empty())
+    });
+    let revoke_endpoint = |keys: &mut SharedKeys| keys.revoked_endpoints.push(77);
+    assert_result(apply_edit(&site, "", revoke_endpoint), 0, "Generation 2");
+    wait_until("the agent has saved the second", || {
+        read_copy().len() > first_copy.len()
+    });
+    (0..2).for_each(|index| site.kill_gateway(index));
+    site.restart_endpoint(&mut backend);
+    site.start_gateway(2);
+    wait_until("the gateway has the second generation", || {
+        run_command(&site, "config show")
+            .1
+            .contains("revoked_endpoints = [77]")
+    });
 }
 
 #[test]

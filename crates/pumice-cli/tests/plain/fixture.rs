@@ -161,6 +161,8 @@ impl Site {
             self.extra_config
         );
         std::fs::write(self.get_path(&format!("{index}.toml")), edit_config(config)).unwrap();
+        // Each gateway starts without saved state, as on a replaced host.
+        _ = std::fs::remove_dir_all(self.get_path(&format!("{index}.toml.state")));
         let process = self.start_program(
             &self.gateway_hosts[index],
             &format!("{PROGRAM} gateway --config {index}.toml"),

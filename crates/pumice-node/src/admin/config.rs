@@ -19,7 +19,7 @@ use super::client::parse_entity_tag;
 use super::cluster_status::MAX_REPORT_AGE;
 use super::error::ApiError;
 use super::{AdminClient, AdminError};
-use crate::cluster_config::{call_with_retries, commit_change};
+use crate::cluster_config::{call_with_retries, commit_change, wait_until_saved_in_cluster};
 use crate::config::{NodeConfig, SharedKeys, check_new_shadowing};
 use crate::runtime::{Node, check_plain_prefixes};
 
@@ -54,6 +54,9 @@ pub struct UpdateOutcome {
     pub effects: UpdatePreview,
     /// Why this gateway has not saved the change in its `state_directory`.
     pub save_failure: Option<String>,
+    /// Whether no peer has saved it either, so that a restart of all gateways can lose it.
+    #[serde(default)]
+    pub is_unsaved: bool,
     /// Whether this gateway may not know some endpoint, so that the counts of flows may be too low.
     #[serde(default)]
     pub may_lack_endpoints: bool,
@@ -242,6 +245,7 @@ async fn run_update(
     let outcome = UpdateOutcome {
         version,
         effects,
+        is_unsaved: save_failure.is_some() && !wait_until_saved_in_cluster(node).await?,
         save_failure,
         may_lack_endpoints,
     };

@@ -85,7 +85,7 @@ pub struct NodeConfig {
     /// Where the gateway saves the cluster configuration and the evictions. Each gateway needs its own
     /// directory.
     ///
-    /// Default: the value of `--default-state-directory`
+    /// Default: the value of `--default-state-directory`, or else the file's path followed by `.state`
     pub state_directory: Option<PathBuf>,
     /// The largest underlay IP packet that reaches every endpoint unfragmented, from 1,280 to 9,000 bytes.
     pub path_mtu: u16,

@@ -90,7 +90,16 @@ async fn find_own_problems(node: &Node, status: &Status) -> Result<Vec<Problem>,
     let refusal =
         (refusal.await?).map(|error| format!("it runs without its file's change: {error}"));
     let save_failure = (node.state_directory.as_ref()).and_then(StateDirectory::get_failure);
+    let addresses =
+        (node.control).call(|control| control.controller.inspect().get_awaited_gateways().to_vec());
+    let addresses = Vec::from_iter(addresses.await?.iter().map(ToString::to_string)).join(", ");
+    let discovery_wait = (!addresses.is_empty()).then(|| {
+        format!(
+            "it opens no flow, because it may have missed a change through {addresses}; start such a gateway, or run `pumice evict --gateway` for each"
+        )
+    });
     let details = [
+        (ProblemKind::StaleConfig, discovery_wait),
         (ProblemKind::SettingsNotApplied, refusal),
         (ProblemKind::ConfigNotSaved, save_failure),
         (ProblemKind::HostNotReady, node.find_host_failure()),

@@ -227,6 +227,12 @@ fn send_update(
     let status = status.with_context(|| {
         format!("the gateway has accepted version {version}, and no longer answers")
     })?;
+    if outcome.is_unsaved && status.conflict.is_none() {
+        bail!(
+            "generation {} is in force, but no gateway has saved it, so a restart of all gateways can undo it; repair `state_directory`",
+            version.generation
+        );
+    }
     report_status(version, &status, is_release)
 }
 

@@ -1,6 +1,7 @@
 //! Gateways that save the cluster configuration. While no inside endpoint runs, the disks have the only copies.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::Path;
 
 use pumice_testbed::wait_until;
@@ -94,6 +95,82 @@ fn saved_configuration_opens_after_a_rotation_of_the_cluster_secret() {
     }
 }
 
+/// No gateway has signed its saved file with the only secret that remains.
+#[test]
+fn saved_configuration_opens_after_a_forced_retirement_without_a_reload() {
+    let mut site = start_saving_site();
+    site.apply_edit(0, |keys| keys.revoked_endpoints.push(7));
+    site.run_command(0, "key add --cluster-secret", 0);
+    site.reload_gateways();
+    site.run_command(0, "key activate --wait 80s --gateway-count 3", 0);
+    site.run_command(0, "key retire --force", 0);
+    restart_alone(&mut site, 0);
+    assert_eq!(site.fetch_shared_keys(0).revoked_endpoints, [7]);
+}
+
+#[test]
+fn saved_state_outlasts_a_start_with_the_key_file_of_another_cluster() {
+    let mut site = start_saving_site();
+    site.apply_edit(0, |keys| keys.revoked_endpoints.push(7));
+    site.run_command(0, "evict --endpoint 8", 0);
+    let (key_path, eviction_path) = (
+        site.get_path("keys.toml"),
+        site.get_path("state-0/evictions.bin"),
+    );
+    let (keys, evictions) = (
+        fs::read(&key_path).unwrap(),
+        fs::read(&eviction_path).unwrap(),
+    );
+    let other_site = start_site(0, |_| {});
+    fs::copy(other_site.get_path("keys.toml"), &key_path).unwrap();
+    restart_alone(&mut site, 0);
+    site.apply_edit(0, |keys| keys.revoked_endpoints.push(9));
+
+    fs::write(&key_path, keys).unwrap();
+    restart_alone(&mut site, 0);
+    assert_eq!(site.fetch_shared_keys(0).revoked_endpoints, [7]);
+    wait_until("the evictions are saved again", || {
+        fs::read(&eviction_path).is_ok_and(|bytes| bytes == evictions)
+    });
+}
+
+#[test]
+fn drained_gateway_that_starts_alone_waits_until_its_former_members_are_evicted() {
+    let mut site = start_saving_site();
+    site.run_command(0, "status --wait-for-agreement 90s", 0);
+    let cluster = &mut site.fixture.cluster;
+    cluster.signal_gateway(0, pumice_io::Signal::TERM).unwrap();
+    wait_until("the gateway has exited", || {
+        !cluster.reap_gateways().unwrap().is_empty()
+    });
+    restart_alone(&mut site, 0);
+    let addresses = [1, 2].map(|index| site.fixture.cluster.gateways()[index].config.listen);
+    let is_awaited = |address: SocketAddr| {
+        let output = String::from_utf8(run_command(&site.fixture, 0, "status").stdout).unwrap();
+        (output.lines())
+            .any(|line| line.contains("stale_config") && line.contains(&address.to_string()))
+    };
+    for address in addresses {
+        wait_until("status names the former member", || is_awaited(address));
+        site.run_command(0, &format!("evict --gateway {address}"), 0);
+    }
+    site.apply_edit(0, |keys| keys.drained_endpoints.push(7));
+}
+
+#[test]
+fn update_fails_if_no_gateway_can_save_it() {
+    let mut site = start_site(0, |_| {});
+    fs::write(site.get_path("volume"), "").unwrap();
+    site.edit_file(0, |config| {
+        config.state_directory = Some("volume/state".into())
+    });
+    restart_alone(&mut site, 0);
+    let update = site.prepare_update(0, |keys| keys.revoked_endpoints.push(7));
+    let output = site.run_command(0, &update, 1);
+    assert!(output.contains("no gateway has saved it"), "{output}");
+    assert_eq!(site.fetch_shared_keys(0).revoked_endpoints, [7]);
+}
+
 /// Gateway 0 cannot save in the directory at `path` until `repair` has run.
 fn check_failed_saves(path: &Path, repair: impl FnOnce()) {
     let mut site = start_site(1, |_| {});
@@ -111,7 +188,7 @@ fn check_failed_saves(path: &Path, repair: impl FnOnce()) {
 
     repair();
     wait_until("the problem has ended", || !has_save_problem(&site));
-    assert_eq!(path.read_dir().unwrap().count(), 1);
+    assert_eq!(path.read_dir().unwrap().count(), 2);
     restart_alone(&mut site, 0);
     assert_eq!(site.fetch_shared_keys(0).services.len(), 2);
 }
