@@ -42,5 +42,6 @@ Keeping the groups would have given equal bytes, at the price of a third kind of
 | Use of egress rules | 16 | | | A host's flows and refusals on its five fullest blocks. |
 | Paths and NATs | | 15 | 170 to 179 | The answer counts the failures of the gateway's host. 170 binds a flow to its device's key, and 171 lists former gateways for waking a device. 172 and 173 are the proof in a resend. |
 | An operator's view of flows | | 16 | 180 to 189 | [Listing, closing and tracing](seeing-one-connection.md). |
+| Failing open | | 17 | 190 to 193 | 190 [marks a flow](bugs/connections-stay-on-an-unhealthy-backend.md) that is deliberately given to an unhealthy backend. Bit 0 of the answer's byte says that the gateway sends it, and bits 4 to 7 are reserved for a rank. |
 
 Only the rows of built features are in `docs/development/protocol.md`.

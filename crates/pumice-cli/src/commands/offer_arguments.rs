@@ -34,7 +34,7 @@ pub struct OfferArguments {
     /// The certificate authorities of an HTTPS check, in PEM format [default: any certificate passes]
     #[arg(long, value_name = "[NAME=]FILE", requires = "health_check")]
     health_ca_file: Vec<Scoped<PathBuf>>,
-    /// Whether to `keep` or `reset` the TCP connections when the server becomes unhealthy [default: keep]
+    /// Whether to `keep` or `reset` the TCP connections and UDP flows when the server becomes unhealthy [default: keep]
     #[arg(long, value_name = "[NAME=]ACTION", requires = "health_check")]
     on_unhealthy: Vec<Scoped<UnhealthyAction>>,
     /// The time between checks
