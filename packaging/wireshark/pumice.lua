@@ -487,8 +487,9 @@ local frames = {
     [105] = { "ConfigSummary", {
         define_address("sender"), read_config_version, define_integer("is_provisional", 1),
         define_integer("hears_all_holders", 1), define_suffix(1, { define_list(define_hex("awaited_id", 8)) }),
-        define_suffix(10, {
+        define_suffix(28, {
             define_integer("is_discovering", 1), define_integer("stopped_at_millis", 8), define_integer("is_saved", 1),
+            read_config_version, define_integer("knows_members", 1), define_list(define_address("missing address")),
         }),
     } },
     [106] = { "ConfigOffer", { define_address("data address"), read_config_version } },

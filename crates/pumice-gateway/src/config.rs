@@ -2,6 +2,7 @@
 //!
 //! `docs/development/protocol.md` has the rules, and `journal/cluster-configuration.md` the reasons.
 
+mod accepted;
 mod cluster_config;
 mod coverage;
 mod entries;
@@ -19,6 +20,7 @@ mod types;
 mod underlay;
 
 pub use self::entries::{MAX_PUBLIC_ADDRESS_COUNT, decode_config_entry};
+pub(crate) use accepted::AcceptedReservations;
 pub(crate) use entries::{iter_addresses, list_changes};
 pub(crate) use holders::Holder;
 pub(crate) use partial_reports::PartialReports;
@@ -26,7 +28,7 @@ pub(crate) use release::{Completeness, Evidence};
 pub(crate) use reservation::{AddressSet, get_address_range};
 pub(crate) use retired::{Owner, RetiredIndex};
 pub(crate) use signature::CopyError;
-pub(crate) use store::{Arrival, ConfigStore, UpdateContext};
+pub(crate) use store::{AcceptanceEvidence, Arrival, ConfigStore, UpdateContext};
 pub(crate) use sync::{ConfigSync, Source};
 pub use types::{
     ConfigAction, ConfigChange, ConfigConflict, ConfigOrigin, ConfigStatus, ConfigUpdate,

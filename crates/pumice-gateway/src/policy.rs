@@ -1,6 +1,7 @@
 //! [`Settings`] in the form that packet handling reads.
 
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 
 use hashbrown::HashMap;
 use pumice_wire::{
@@ -9,7 +10,7 @@ use pumice_wire::{
 };
 
 use crate::PortBlock;
-use crate::config::{ConfigStore, Owner, RetiredIndex};
+use crate::config::{AcceptedReservations, ConfigStore, Owner, RetiredIndex};
 use crate::datagram::DatagramPolicy;
 use crate::keys::{KeyedHasher, PLACEMENT_CONTEXT};
 use crate::limits::Limiter;
@@ -23,6 +24,8 @@ pub(crate) struct Policy {
     pub settings: Settings,
     pub retired: RetiredIndex,
     pub egress: EgressTable,
+    /// Present while some reservation of `settings` opens no flow yet.
+    pub accepted: Option<AcceptedReservations>,
     /// That of the store when the policy was built.
     pub revision: u64,
     pub sealer: Sealer,
@@ -123,6 +126,7 @@ impl Policy {
                 .collect(),
             routes: routes.map(|route| (route.prefix, route.underlay)).collect(),
             egress: EgressTable::new(&settings),
+            accepted: store.build_accepted_reservations(),
             public_addresses,
             settings,
         }
@@ -297,11 +301,19 @@ impl Policy {
             && self.public_addresses.binary_search(&source.ip).is_ok()
     }
 
-    /// The public addresses with the IP version of `ip`, sorted.
+    /// The public addresses for new flows with the IP version of `ip`, sorted.
     pub fn get_public_addresses(&self, ip: IpAddr) -> &[IpAddr] {
-        let ipv4_count = self.public_addresses.partition_point(IpAddr::is_ipv4);
-        let (ipv4, ipv6) = self.public_addresses.split_at(ipv4_count);
-        if ip.is_ipv4() { ipv4 } else { ipv6 }
+        (self.accepted.as_ref().and_then(|own| own.get_pool(ip)))
+            .unwrap_or_else(|| select_ip_version(&self.public_addresses, ip))
+    }
+
+    /// The public ports for new flows.
+    pub fn get_public_ports(&self) -> &RangeInclusive<u16> {
+        (self
+            .accepted
+            .as_ref()
+            .and_then(AcceptedReservations::get_pool_ports))
+        .unwrap_or(&self.settings.public_ports)
     }
 
     /// The public address and port that the hashes select, with the IP version of `ip`.
@@ -312,7 +324,7 @@ impl Policy {
         port_hash: u32,
     ) -> Option<InnerAddress> {
         let addresses = self.get_public_addresses(ip);
-        let ports = &self.settings.public_ports;
+        let ports = self.get_public_ports();
         Some(InnerAddress {
             ip: addresses[(ip_hash as usize).checked_rem(addresses.len())?],
             port: ports.start() + (port_hash as usize % ports.len()) as u16,
@@ -322,4 +334,10 @@ impl Policy {
     pub fn is_revoked(&self, endpoint_id: EndpointId) -> bool {
         self.settings.revoked_endpoints.contains(&endpoint_id)
     }
+}
+
+/// Those of the sorted `addresses` that have the IP version of `ip`.
+pub(crate) fn select_ip_version(addresses: &[IpAddr], ip: IpAddr) -> &[IpAddr] {
+    let (ipv4, ipv6) = addresses.split_at(addresses.partition_point(IpAddr::is_ipv4));
+    if ip.is_ipv4() { ipv4 } else { ipv6 }
 }

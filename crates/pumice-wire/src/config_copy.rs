@@ -17,6 +17,8 @@ const WINDOW_PAGE_COUNT: u16 = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A download is abandoned after this long without a new page.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// Takes the place of a selector's [`FlowKind`] in the record with [`CopyHeader::accepted_version`].
+const ACCEPTED_VERSION_KIND: u8 = 255;
 
 wire_enum! {
     /// The flows that a [`FlowSelector`] applies to.
@@ -67,6 +69,9 @@ pub struct CopyHeader {
     pub secret_fingerprint: u64,
     /// One for each retired entry. Each has a length, so that a reader skips later kinds and fields.
     pub selectors: Vec<FlowSelector>,
+    /// Only in a gateway's saved copy, while new reservations wait: the latest version that every member has accepted.
+    /// It follows the selectors as one of a later kind.
+    pub accepted_version: Option<ConfigVersion>,
 }
 
 impl Field<'_> for CopyHeader {
@@ -75,32 +80,40 @@ impl Field<'_> for CopyHeader {
             .selectors
             .iter()
             .map(|selector| 4 + selector.get_length());
-        self.version.get_length() + 8 + 4 + lengths.sum::<usize>()
+        let record_length = (self.accepted_version).map_or(0, |own| 4 + 1 + own.get_length());
+        self.version.get_length() + 8 + 4 + lengths.sum::<usize>() + record_length
     }
 
     fn write(&self, output: &mut &mut [u8]) {
         (self.version, self.secret_fingerprint).write(output);
-        (self.selectors.len() as u32).write(output);
+        (self.selectors.len() as u32 + u32::from(self.accepted_version.is_some())).write(output);
         for selector in &self.selectors {
             (selector.get_length() as u32).write(output);
             selector.write(output);
+        }
+        if let Some(version) = self.accepted_version {
+            let record = (ACCEPTED_VERSION_KIND, version);
+            (record.get_length() as u32, record).write(output);
         }
     }
 
     fn read(input: &mut &[u8]) -> Result<Self, ParseError> {
         let (version, secret_fingerprint) = Field::read(input)?;
-        let mut selectors = Vec::new();
+        let (mut selectors, mut accepted_version) = (Vec::new(), None);
         for _ in 0..u32::read(input)? {
             let length = u32::read(input)? as usize;
             let mut bytes = read_bytes(input, length)?;
             if FlowKind::read(&mut { bytes }).is_ok() {
                 selectors.push(FlowSelector::read(&mut bytes)?);
+            } else if u8::read(&mut bytes) == Ok(ACCEPTED_VERSION_KIND) {
+                accepted_version = Some(Field::read(&mut bytes)?);
             }
         }
         Ok(Self {
             version,
             secret_fingerprint,
             selectors,
+            accepted_version,
         })
     }
 }

@@ -132,6 +132,12 @@ wire_struct! {
         pub stopped_at_millis: u64,
         /// Whether the version in force is on the sender's disk.
         pub is_saved: bool,
+        /// The latest version that every member is known to have accepted, or the default.
+        pub accepted_version: ConfigVersion,
+        /// Whether the sender has known every gateway of the cluster, and so notices the loss of any.
+        pub knows_members: bool,
+        /// A gateway that the sender does not hear, and that has neither drained nor been evicted.
+        pub missing_address: Option<SocketAddr>,
     }
 }
 
@@ -193,11 +199,14 @@ mod tests {
             copy_state: Suffix(CopyState {
                 is_discovering: true,
                 stopped_at_millis: 0x0102,
-                is_saved: false,
+                ..CopyState::default()
             }),
         });
         let bytes = encode(&suffix);
-        assert_eq!(bytes, [0, 1, 0, 0, 0, 0, 0, 0, 1, 2, 0]);
+        assert_eq!(
+            bytes,
+            [&[0, 1, 0, 0, 0, 0, 0, 0, 1, 2, 0][..], &[0; 18]].concat()
+        );
         let former_field = Suffix::<ArrayVec<u64, MAX_AWAITED_IDS>>::read(&mut &bytes[..]);
         assert_eq!(former_field, Ok(Suffix::default()));
         assert_eq!(Field::read(&mut &bytes[..]), Ok(suffix));

@@ -41,7 +41,7 @@ wire_enum! {
         OwnService = 7,
         #[error("the service's `access` or `allowed_sources` excludes the opener")]
         AccessDenied = 8,
-        #[error("conflicting changes of the configuration have given its public tuples two owners")]
+        #[error("its public tuples may have another owner: the configuration has a conflict, or awaits a gateway")]
         EgressConflict = 9,
         #[error("the service or the opener has reached one of the service's `limits`")]
         LimitReached = 10,

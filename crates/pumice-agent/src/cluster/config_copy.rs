@@ -381,6 +381,7 @@ mod tests {
                 digest: 0,
             },
             secret_fingerprint: 0,
+            accepted_version: None,
             selectors: vec![FlowSelector {
                 kind: FlowKind::Routed,
                 id: 7,

@@ -94,6 +94,16 @@ impl ClusterConfig {
         entries
     }
 
+    /// The entries as the gateways' files last had them, on any branch whose edit is in force.
+    pub fn get_file(&self) -> Entries {
+        (self.get_head()).join_files(&self.heads[1..], &self.get_head().entries)
+    }
+
+    /// The entries of each head, first of the one in force.
+    pub fn iter_head_entries(&self) -> impl Iterator<Item = &Entries> {
+        self.heads.iter().map(|head| &head.entries)
+    }
+
     /// The shared keys in force. It fails if a head has an entry of a later release.
     pub fn decode_shared(&self) -> Result<SharedConfig, SettingsError> {
         if self.heads.is_empty() {
@@ -137,8 +147,8 @@ impl ClusterConfig {
         old_file: &Entries,
         new_file: &Entries,
     ) -> Result<Option<Revision>, SettingsError> {
-        let head = self.get_head();
-        let result = head.merge_file(old_file, new_file);
+        let (head, file) = (self.get_head(), self.get_file());
+        let result = head.merge_file(&file, old_file, new_file);
         let Err(conflict) = self.check_no_conflict() else {
             return result;
         };
@@ -152,7 +162,7 @@ impl ClusterConfig {
         let ends_conflict = old_file != new_file && self.heads[1..].iter().all(is_superseded);
         match revision {
             Some(_) if !ends_conflict => Err(conflict),
-            None if ends_conflict && head.is_latest_file(new_file) => Ok(Some(Revision {
+            None if ends_conflict && file == *new_file => Ok(Some(Revision {
                 origin: ConfigOrigin::File,
                 entries: head.entries.clone(),
                 file: None,

@@ -77,6 +77,11 @@ impl Coverage {
             .collect()
     }
 
+    /// Whether it has every outbound tuple of `shared`, with the same arbiter.
+    pub fn has_reservations_of(&self, shared: &SharedConfig) -> bool {
+        (list_reservations(shared).iter()).all(|own| self.list_uncovered_parts(own).is_empty())
+    }
+
     /// The parts of `reservation` that no current one has with the same arbiter.
     fn list_uncovered_parts(&self, reservation: &Reservation) -> Vec<Reservation> {
         let candidates = self.list_candidates(reservation);

@@ -24,6 +24,7 @@ pub const MAX_PUBLIC_ADDRESS_COUNT: usize = 65_536;
 /// No file has this entry. It follows from `egress` and from its own former value.
 const BLOCKS_KEY: &str = "egress_blocks";
 
+const REVOCATION_KEY_PREFIX: &str = "revoked_endpoints[";
 const UDP_KEY_PREFIX: &str = "udp/";
 
 /// The new value of each entry that differs, or `None` for one that is removed.
@@ -206,9 +207,27 @@ impl Entries {
         }))
     }
 
+    /// The entries that make reservations.
+    pub fn select_reservations(&self) -> Self {
+        let prefixes = ["egress", "public.", "routes["];
+        let entries =
+            (self.0.iter()).filter(|(key, _)| prefixes.iter().any(|own| key.starts_with(own)));
+        Self(
+            entries
+                .map(|(key, value)| (key.clone(), value.clone()))
+                .collect(),
+        )
+    }
+
+    /// Whether the entries differ from `other` at most in their revocations.
+    pub fn differs_only_in_revocations(&self, other: &Self) -> bool {
+        (self.compute_patch(other).keys()).all(|key| key.starts_with(REVOCATION_KEY_PREFIX))
+    }
+
     /// Adds the revocations of `other`.
     pub fn add_revocations(&mut self, other: &Self) {
-        let revocations = (other.0.iter()).filter(|(key, _)| key.starts_with("revoked_endpoints["));
+        let revocations =
+            (other.0.iter()).filter(|(key, _)| key.starts_with(REVOCATION_KEY_PREFIX));
         (self.0).extend(revocations.map(|(key, value)| (key.clone(), value.clone())));
     }
 }

@@ -99,13 +99,14 @@ impl Generation {
         let mut file_digests = self.file_digests.clone();
         let other_digests = other_parents.iter().flat_map(|other| &other.file_digests);
         let file_digest = revision.file.as_ref().map(compute_digest);
-        for digest in other_digests.copied().chain(file_digest) {
+        let (entries, origin) = (revision.entries, revision.origin);
+        let file = (revision.file).unwrap_or_else(|| self.join_files(other_parents, &entries));
+        let joined_digest = (!other_parents.is_empty()).then(|| compute_digest(&file));
+        for digest in other_digests.copied().chain(file_digest.or(joined_digest)) {
             file_digests.retain(|&known| known != digest);
             file_digests.push(digest);
         }
         file_digests.drain(..file_digests.len().saturating_sub(MAX_HISTORY_LENGTH));
-        let file = revision.file.unwrap_or_else(|| self.get_file());
-        let (entries, origin) = (revision.entries, revision.origin);
         let file_patch = entries.compute_patch(&file);
         let other_versions = other_parents.iter().flat_map(Self::iter_versions);
         let merged_versions = Vec::from_iter(other_versions.filter(|&old| !self.includes(old)));
@@ -167,9 +168,28 @@ impl Generation {
                 && self.ancestors.contains(&(version.digest as u32))
     }
 
+    /// Whether `version` is in the history itself, and not on a branch that it has replaced.
+    pub fn descends_from(&self, version: ConfigVersion) -> bool {
+        self.history.iter().rev().any(|own| own.version == version)
+    }
+
     /// The entries as the gateways' files last had them.
     pub fn get_file(&self) -> Entries {
         self.entries.clone().apply_patch(&self.file_patch)
+    }
+
+    /// The same, with those edits of the files on the branches `others` that `entries` has kept. A gateway that takes
+    /// such an edit back must change the entry.
+    pub fn join_files(&self, others: &[Self], entries: &Entries) -> Entries {
+        let has_own_file = |other: &&Self| {
+            (other.history.iter())
+                .any(|own| own.origin == ConfigOrigin::File && !self.includes(own.version))
+        };
+        (others.iter().filter(has_own_file)).fold(self.get_file(), |file, other| {
+            let mut patch = file.compute_patch(&other.get_file());
+            patch.retain(|key, value| entries.get(key) == value.as_ref());
+            file.apply_patch(&patch)
+        })
     }
 
     /// Whether [`Self::get_file`] would return `file`.
@@ -189,16 +209,17 @@ impl Generation {
         self.file_digests.contains(&compute_digest(file))
     }
 
-    /// The revision that makes `new_file` the cluster's file, at a gateway that last read `old_file`. There is none
+    /// The revision that replaces the cluster's `file` with `new_file`, at a gateway that last read `old_file`. There is none
     /// if that gateway's edit is empty, or if an earlier generation has applied this file.
     ///
     /// A file is applied whole or refused: after a partial merge, no gateway's file would show what is left to remove.
     pub fn merge_file(
         &self,
+        file: &Entries,
         old_file: &Entries,
         new_file: &Entries,
     ) -> Result<Option<Revision>, SettingsError> {
-        let patch = self.get_file().compute_patch(new_file);
+        let patch = file.compute_patch(new_file);
         let is_edited = |key: &str| old_file.get(key) != new_file.get(key);
         if patch.is_empty()
             || !patch.keys().any(|key| is_edited(key))
@@ -237,14 +258,21 @@ impl Generation {
 
     /// The entries of the ancestor `generation`.
     pub fn find_entries(&self, generation: u64) -> Option<Entries> {
-        let mut entries = self.entries.clone();
-        for entry in self.history.iter().rev() {
-            if entry.version.generation == generation {
-                return Some(entries);
-            }
-            entries = entries.apply_patch(entry.undo.as_ref()?);
+        let (version, entries) = self.find_nearest_entries(generation);
+        (version.generation == generation).then_some(entries)
+    }
+
+    /// The same with its version, or else this generation or the oldest one that has entries, whichever is nearer.
+    pub fn find_nearest_entries(&self, generation: u64) -> (ConfigVersion, Entries) {
+        let (mut version, mut entries) = (self.get_version(), self.entries.clone());
+        for [parent, child] in self.history.array_windows().rev() {
+            let Some(undo) = (child.undo.as_ref()).filter(|_| version.generation > generation)
+            else {
+                break;
+            };
+            (version, entries) = (parent.version, entries.apply_patch(undo));
         }
-        None
+        (version, entries)
     }
 
     pub fn list_history(&self) -> Vec<GenerationSummary> {

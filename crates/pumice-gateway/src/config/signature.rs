@@ -4,7 +4,7 @@ use aes_gcm_siv::{AeadInPlace, Aes128GcmSiv, KeyInit, Nonce};
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{CopyHeader, MAX_CONFIG_COPY_LENGTH};
+use pumice_wire::{ConfigVersion, CopyHeader, MAX_CONFIG_COPY_LENGTH};
 use serde::{Deserialize, Serialize};
 
 use super::cluster_config::ClusterConfig;
@@ -56,12 +56,14 @@ fn create_cipher(secret: &Secret) -> Aes128GcmSiv {
 pub(super) fn sign_copy(
     config: &ClusterConfig,
     last_file: Option<(Patch, u64)>,
+    accepted_version: Option<ConfigVersion>,
     secret: &Secret,
 ) -> Vec<u8> {
     let header = encode(&CopyHeader {
         version: config.get_version(),
         secret_fingerprint: secret.get_fingerprint(),
         selectors: (config.retired.iter().map(RetiredEntry::build_selector)).collect(),
+        accepted_version,
     });
     let (last_file, read_generation) = last_file.unzip();
     let json = encode_json(&Body {
@@ -160,9 +162,10 @@ fn decode_body((header, compressed): (CopyHeader, Vec<u8>)) -> Result<VerifiedCo
     ))
 }
 
-/// An update leaves half of the limit free, for a fork with another of its size.
-pub(super) fn check_copy_length(copy: &[u8]) -> Result<(), SettingsError> {
-    match copy.len() > MAX_CONFIG_COPY_LENGTH / 2 {
+/// An update that `adds_entries` leaves half of the limit free, for a fork with another of its size. Any other may use
+/// what such a fork has used.
+pub(super) fn check_copy_length(copy: &[u8], adds_entries: bool) -> Result<(), SettingsError> {
+    match copy.len() > MAX_CONFIG_COPY_LENGTH >> u32::from(adds_entries) {
         true => Err(SettingsError::ConfigTooLarge(copy.len())),
         false => Ok(()),
     }

@@ -1,14 +1,18 @@
 //! One gateway's cluster configuration and keys. It is the only writer of the settings in force.
 
+mod acceptance;
 mod late_copies;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
+use hashbrown::HashSet;
 use pumice_wire::codec::Field;
-use pumice_wire::{ConfigVersion, Instant};
+use pumice_wire::{ConfigVersion, CopyHeader, Instant};
 
+use self::acceptance::Acceptance;
+pub(crate) use self::acceptance::AcceptanceEvidence;
 pub(crate) use self::late_copies::Arrival;
 use self::late_copies::StartRecord;
 use super::cluster_config::{ClusterConfig, Transition};
@@ -23,7 +27,7 @@ use super::{
     ConfigAction, ConfigConflict, ConfigOrigin, ConfigUpdate, GenerationSummary, RetiredIndex,
     RetiredStatus, Underlay, UpdatePreview,
 };
-use crate::{ClusterKeys, Settings, SettingsError, SharedConfig};
+use crate::{Affinity, ClusterKeys, Settings, SettingsError, SharedConfig};
 
 /// What an update needs of the rest of the gateway.
 pub(crate) struct UpdateContext {
@@ -56,6 +60,8 @@ pub(crate) struct ConfigStore {
     is_unsaved: bool,
     saved_fingerprint: u64,
     release: Release,
+    /// Absent until a gateway without saved state knows what the cluster has.
+    acceptance: Option<Acceptance>,
 }
 
 impl ConfigStore {
@@ -79,6 +85,7 @@ impl ConfigStore {
             is_unsaved: false,
             saved_fingerprint: 0,
             release: Release::default(),
+            acceptance: None,
         })
     }
 
@@ -156,7 +163,8 @@ impl ConfigStore {
 
     /// The signed configuration, for peers and endpoints.
     pub fn get_copy(&mut self) -> Option<Arc<[u8]>> {
-        let sign = || sign_copy(&self.config, None, &self.settings.keys.cluster_secret).into();
+        let sign =
+            || sign_copy(&self.config, None, None, &self.settings.keys.cluster_secret).into();
         (!self.is_provisional).then(|| Arc::clone(self.copy.get_or_insert_with(sign)))
     }
 
@@ -188,7 +196,14 @@ impl ConfigStore {
                 .last_file
                 .as_ref()
                 .map(|own| (file.compute_patch(own), self.read_generation));
-            sign_copy(&self.config, last_file, &self.settings.keys.cluster_secret)
+            let accepted_version =
+                (self.is_awaiting_acceptance()).then(|| self.get_accepted_version());
+            sign_copy(
+                &self.config,
+                last_file,
+                accepted_version,
+                &self.settings.keys.cluster_secret,
+            )
         })
     }
 
@@ -212,6 +227,9 @@ impl ConfigStore {
         self.join_config(config)?;
         if let Some((patch, generation)) = last_file {
             (self.last_file, self.read_generation) = (Some(file.apply_patch(&patch)), generation);
+        }
+        if let Ok(header) = CopyHeader::read(&mut { bytes }) {
+            self.accept_generation(header.accepted_version.unwrap_or(header.version).generation);
         }
         self.record_saved_copy(bytes);
         Ok(())
@@ -272,7 +290,8 @@ impl ConfigStore {
                 Some(_) => head.has_file_since(file, self.read_generation),
                 None => head.has_file(file),
             });
-        (applied_file.or(self.last_file.as_ref())).map_or_else(|| head.get_file(), Entries::clone)
+        (applied_file.or(self.last_file.as_ref()))
+            .map_or_else(|| self.config.get_file(), Entries::clone)
     }
 
     fn apply_file(&mut self, file: Entries, context: &UpdateContext) -> Result<(), SettingsError> {
@@ -361,14 +380,11 @@ impl ConfigStore {
         let entries = (transition.config.retired.iter())
             .filter(|entry| entry.is_reserved && (is_reset || entry.generation == generation));
         let get_key = |own: &crate::DatagramService| (own.service.address, own.service.service_id);
-        let kept_keys = hashbrown::HashSet::<_>::from_iter(
-            transition.shared.datagram_services.iter().map(get_key),
-        );
+        let kept_keys =
+            HashSet::<_>::from_iter(transition.shared.datagram_services.iter().map(get_key));
         // A service without affinity has no flows to end.
         let udp_removals = (self.settings.datagram_services.iter())
-            .filter(|own| {
-                own.affinity != crate::Affinity::None && !kept_keys.contains(&get_key(own))
-            })
+            .filter(|own| own.affinity != Affinity::None && !kept_keys.contains(&get_key(own)))
             .map(|own| holders.describe_udp_removal(&own.service, generation));
         Ok(UpdatePreview {
             changes,
@@ -440,11 +456,24 @@ impl ConfigStore {
         Ok(transition)
     }
 
-    fn commit_transition(&mut self, transition: Transition) -> Result<(), SettingsError> {
+    fn commit_transition(&mut self, mut transition: Transition) -> Result<(), SettingsError> {
         (transition.refusals.into_iter().next()).map_or(Ok(()), Err)?;
-        let copy = sign_copy(&transition.config, None, &self.settings.keys.cluster_secret);
-        check_copy_length(&copy)?;
+        let entries = &transition.config.get_head().entries;
+        let adds_entries =
+            !(self.config.iter_head_entries()).any(|own| own.differs_only_in_revocations(entries));
+        let sign_config = |config: &ClusterConfig| {
+            let copy = sign_copy(config, None, None, &self.settings.keys.cluster_secret);
+            check_copy_length(&copy, adds_entries).map(|()| copy)
+        };
+        // No endpoint has reported a flow on a dormant entry, and no command would remove it.
+        let copy = sign_config(&transition.config).or_else(|_| {
+            transition.config.retired.retain(|entry| !entry.is_dormant);
+            sign_config(&transition.config)
+        })?;
         self.confirm_file();
+        if self.acceptance.is_none() {
+            self.accept_generation(self.get_version().generation);
+        }
         self.set_config(transition.config, transition.shared);
         self.copy = Some(copy.into());
         Ok(())
@@ -457,6 +486,7 @@ impl ConfigStore {
         {
             (self.last_file, self.read_generation) = (Some(file), head.get_version().generation);
         }
+        self.update_wait();
         self.mark_changed();
     }
 

@@ -103,6 +103,9 @@ pub struct ConfigStatus {
     pub lagging_peers: Vec<SocketAddr>,
     /// The version of each live peer, by data address. A 0.3.1 peer has none.
     pub peer_versions: Vec<(SocketAddr, Option<ConfigVersion>)>,
+    /// While new egress ports or routes open no flow: the gateways that must first accept `version` or be evicted.
+    #[serde(default)]
+    pub awaited_peers: Vec<SocketAddr>,
     /// Present until an update resolves it.
     pub conflict: Option<ConfigConflict>,
     /// The entries that are not released yet.

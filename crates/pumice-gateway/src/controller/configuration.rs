@@ -3,6 +3,7 @@
 mod discovery;
 mod holder_coverage;
 mod last_run;
+mod roster;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use pumice_wire::{
 use self::discovery::{Discovery, PeerEvidence};
 use self::holder_coverage::{HolderCoverage, Observations};
 pub(super) use self::last_run::{ClockReading, FormerMember, LastRun};
+use self::roster::Roster;
 use super::LEASE_PERIOD_COUNT;
 use super::context::{ClusterView, Context, send_to_peer};
 use super::endpoint_directory::{Entry, Receiver, is_survivor};
@@ -55,6 +57,7 @@ pub(super) struct ConfigCoordinator {
     saved_version: ConfigVersion,
     sync: ConfigSync,
     coverage: HolderCoverage,
+    roster: Roster,
     /// The version that the peers were last told, and whether it was provisional.
     announced: (ConfigVersion, bool),
     /// The endpoints whose heartbeats a fetch has left unanswered. They are challenged when it ends.
@@ -74,6 +77,7 @@ impl ConfigCoordinator {
             current_since: Instant::ZERO,
             sync: ConfigSync::new(token_hasher),
             coverage: HolderCoverage::new(context.now),
+            roster: Roster::default(),
             deferred_survivors: BTreeMap::new(),
             deferred_newcomers: BTreeMap::new(),
             discovery: Discovery::new(context.now, context.config.discovery_timeout),
@@ -166,6 +170,12 @@ impl ConfigCoordinator {
                 .map(|(address, _)| address)
                 .collect(),
             peer_versions: peer_versions.collect(),
+            awaited_peers: match store.is_awaiting_acceptance() {
+                true => self
+                    .roster
+                    .list_awaited_addresses(view, &self.sync, version),
+                false => Vec::new(),
+            },
             conflict: store.find_conflict(),
             retired: match store.has_retired_entries() {
                 true => store.list_retired(&list_holders(view)),
@@ -308,8 +318,20 @@ impl ConfigCoordinator {
         }
     }
 
+    /// Lets the reservations that every member has accepted open flows.
+    fn advance_acceptance(&mut self, view: &ClusterView<'_>) {
+        let is_first_gateway =
+            self.coverage.has_made_first_generation && !self.coverage.has_predecessor;
+        let is_catching_up = self.is_catching_up(view);
+        self.roster
+            .update(view, &self.sync, is_first_gateway, is_catching_up);
+        let evidence = (self.roster).build_evidence(view, &self.sync, is_catching_up);
+        self.store.advance_acceptance(view.context.now, &evidence);
+    }
+
     /// Call it after each pass over the directory.
     pub fn release_retired_entries(&mut self, view: &ClusterView<'_>) {
+        self.advance_acceptance(view);
         let Context {
             now,
             config,
@@ -364,6 +386,9 @@ impl ConfigCoordinator {
                     is_discovering: self.discovery.is_active(),
                     stopped_at_millis: self.discovery.get_stop_time_millis(),
                     is_saved: self.saved_version == self.store.get_version(),
+                    accepted_version: self.store.get_accepted_version(),
+                    knows_members: self.roster.is_known,
+                    missing_address: self.roster.missing_address,
                 }),
             }),
         });
@@ -469,7 +494,11 @@ impl ConfigCoordinator {
         match *frame {
             Frame::ConfigSummary { mut body } if endpoint.is_none() => {
                 self.sync
-                    .add_summary(now, Field::read(&mut body)?, &self.store)
+                    .add_summary(now, Field::read(&mut body)?, &self.store);
+                if self.store.is_awaiting_acceptance() {
+                    self.advance_acceptance(view);
+                    return Ok(true);
+                }
             }
             Frame::ConfigPage { header, bytes } => {
                 let context = UpdateContext {

@@ -9,6 +9,7 @@ use pumice_wire::{
 use super::Turn;
 use super::datagram_inbound::LOG_INTERVAL;
 use super::input::{Input, Sender};
+use super::placement::Failure;
 use crate::datagram::PacketOrigin;
 use crate::directory::Endpoint;
 use crate::limits::Client;
@@ -118,11 +119,12 @@ impl<'a> Turn<'a> {
             (policy.datagrams.is_internal(&flow)
                 || policy.outbound_limiter.try_admit(self.now, client))
             .then_some(block)
-            .ok_or(RefuseReason::LimitReached)
+            .ok_or(Failure::Refused(RefuseReason::LimitReached))
         });
         match result {
             Ok(_) => self.count_event(Event::MappingGranted),
-            Err(reason) => {
+            Err(Failure::Unreachable) => return Err(DropReason::ReceiverUnreachable),
+            Err(Failure::Refused(reason)) => {
                 self.state.counters.count_refusal(reason);
                 self.report_refusal(crate::get_refusal_label(reason), flow, None);
             }
@@ -147,18 +149,17 @@ impl<'a> Turn<'a> {
         &self,
         host: &Endpoint,
         flow: &FlowKey,
-    ) -> Result<PortBlock, RefuseReason> {
+    ) -> Result<PortBlock, Failure> {
         let (policy, ip) = (&self.snapshot.policy, flow.tuple.source.ip);
         let claims = &host.credential.claims;
         if claims.get_address_for(flow.tuple.destination.ip) != Some(ip) || flow.protocol.is_tcp() {
-            Err(RefuseReason::Forbidden)
+            Err(Failure::Refused(RefuseReason::Forbidden))
         } else if policy.datagrams.is_internal(flow) {
             let ports = INTERNAL_PORTS;
             Ok(PortBlock { ip, ports })
         } else {
-            policy
-                .find_egress_block(flow.protocol, &flow.tuple)?
-                .ok_or(RefuseReason::NoRoute)
+            self.find_egress_block(flow.protocol, &flow.tuple)?
+                .ok_or(Failure::Refused(RefuseReason::NoRoute))
         }
     }
 

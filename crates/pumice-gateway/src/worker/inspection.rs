@@ -71,8 +71,8 @@ impl Worker {
                 }
                 return Prediction::Granted(block.ip, *block.ports.start(), *block.ports.end());
             }
-            Err(Failure::Refused(reason)) => return Prediction::Refused(reason),
-            _ => {}
+            Err(failure) => return failure.into(),
+            Ok(None) => {}
         }
         match (turn.check_admission(endpoint, tuple, opener_id))
             .and_then(|()| turn.place_flow(tuple, opener, 0, None))
@@ -133,7 +133,7 @@ impl Worker {
                         Prediction::Offered(backend.get_locator(), InnerAddress { ip, port })
                     }),
                 (None, Some(host)) => (turn.find_mapping_block(host, &flow))
-                    .map_or_else(Prediction::Refused, |block| {
+                    .map_or_else(Prediction::from, |block| {
                         Prediction::Granted(block.ip, *block.ports.start(), *block.ports.end())
                     }),
                 (None, None) => Prediction::Refused(RefuseReason::NoRoute),

@@ -62,7 +62,7 @@ impl Turn<'_> {
         let frame = Frame::Syn {
             attempt: offer.attempt,
             is_validated: offer.is_validated,
-            port_range: policy.settings.public_ports.clone().into_inner(),
+            port_range: policy.get_public_ports().clone().into_inner(),
             quota: self.find_quota(session.opener_tuple, session.opener),
             origin: route.signer.map(|_| Origin {
                 client: session.opener_tuple.source,

@@ -2,10 +2,12 @@
 
 use std::net::IpAddr;
 
-use pumice_wire::{EndpointId, InnerAddress, Nonce, RefuseReason, SourceQuota, Tuple};
+use pumice_wire::{EndpointId, InnerAddress, Nonce, Protocol, RefuseReason, SourceQuota, Tuple};
 
 use super::Turn;
+use crate::PortBlock;
 use crate::balancer::{Backend, Balancer};
+use crate::config::AcceptedReservations;
 use crate::directory::Endpoint;
 use crate::limits::Client;
 use crate::snapshot::BalancerKey;
@@ -46,6 +48,7 @@ impl<'a> Turn<'a> {
             if snapshot.policy.retired.is_route_blocked(destination.ip) {
                 return Err(Failure::Refused(RefuseReason::EgressConflict));
             }
+            self.check_acceptance(|accepted| accepted.has_route(destination.ip, underlay))?;
             return Ok(Placement {
                 locator: Locator::Outside(underlay),
                 address: destination,
@@ -159,6 +162,40 @@ impl<'a> Turn<'a> {
         self.snapshot.balancers.get(&key).map(AsRef::as_ref)
     }
 
+    /// The ports of the first egress rule that takes a new flow with `protocol` and the inner `tuple`.
+    pub(super) fn find_egress_block(
+        &self,
+        protocol: Protocol,
+        tuple: &Tuple,
+    ) -> Result<Option<PortBlock>, Failure> {
+        let block =
+            (self.snapshot.policy.find_egress_block(protocol, tuple)).map_err(Failure::Refused)?;
+        if let Some(block) = &block {
+            self.check_acceptance(|accepted| accepted.has_block(protocol, tuple, block))?;
+        }
+        Ok(block)
+    }
+
+    /// Fails if a new flow's tuple may be in a reservation that some member has not accepted.
+    fn check_acceptance(
+        &self,
+        has_tuple: impl FnOnce(&AcceptedReservations) -> bool,
+    ) -> Result<(), Failure> {
+        match self
+            .snapshot
+            .policy
+            .accepted
+            .as_ref()
+            .filter(|own| !has_tuple(own))
+        {
+            Some(accepted) if accepted.is_overdue => {
+                Err(Failure::Refused(RefuseReason::EgressConflict))
+            }
+            Some(_) => Err(Failure::Unreachable),
+            None => Ok(()),
+        }
+    }
+
     /// The public address of a flow's first offer. All outbound flows of one inner address get the
     /// same IP address ("paired" pooling, RFC 6888 REQ-2), since servers tie sessions to it.
     pub(super) fn pick_public_address(
@@ -185,7 +222,7 @@ impl<'a> Turn<'a> {
         free_port: u16,
     ) -> Option<InnerAddress> {
         let policy = &self.snapshot.policy;
-        if policy.settings.public_ports.contains(&free_port) {
+        if policy.get_public_ports().contains(&free_port) {
             return Some(InnerAddress {
                 port: free_port,
                 ..taken

@@ -322,6 +322,6 @@ impl<'a> Turn<'a> {
         {
             return Ok(None);
         }
-        (policy.find_egress_block(Protocol::Tcp, tuple)).map_err(Failure::Refused)
+        self.find_egress_block(Protocol::Tcp, tuple)
     }
 }

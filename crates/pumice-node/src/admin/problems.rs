@@ -177,6 +177,12 @@ fn find_version_problems(cluster: &ClusterStatus, status: &ConfigStatus) -> Vec<
             detail,
         ));
     }
+    for &address in &status.awaited_peers {
+        let detail = format!(
+            "new egress ports and routes open no flow until it accepts generation {generation}; if it is dead, run `pumice evict --gateway {address}`, and remove it from `peers`"
+        );
+        problems.push(Problem::new(ProblemKind::StaleConfig, address, detail));
+    }
     // A silent gateway is a problem of its own, and may be dead.
     for entry in cluster.gateways.iter().filter(|entry| !entry.is_silent()) {
         let address = entry.info.data_address;

@@ -1,5 +1,6 @@
 //! Changes of the cluster configuration, through the API and through the gateways' files.
 
+mod acceptance;
 mod changed_files;
 mod conflicts;
 mod discovery;
@@ -9,6 +10,7 @@ mod releases;
 mod removals;
 mod restarts;
 mod transfers;
+mod udp_conflicts;
 
 use pumice_gateway::{
     ConfigAction, ConfigStatus, ConfigUpdate, ConfigVersion, Controller, OutsideRoute, Settings,

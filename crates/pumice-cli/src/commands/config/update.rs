@@ -221,7 +221,9 @@ fn send_update(
     warn_of_save_failure(outcome.save_failure.as_deref());
     let status = wait_for_status(client, arguments.wait.0, |status| {
         let has_reserved_entry = (status.retired.iter()).any(|entry| entry.is_reserved);
-        status.lagging_peers.is_empty() && !(is_release && has_reserved_entry)
+        status.lagging_peers.is_empty()
+            && status.awaited_peers.is_empty()
+            && !(is_release && has_reserved_entry)
     });
     io::stdout().write_all(&text)?;
     let status = status.with_context(|| {
@@ -285,6 +287,12 @@ fn report_status(
     if let Some(conflict) = &status.conflict {
         write_conflict(&mut stdout, conflict)?;
         bail!("version {version} is in conflict with another update");
+    }
+    if !status.awaited_peers.is_empty() {
+        bail!(
+            "generation {generation} is in force, but new egress ports and routes open no flow until these gateways accept it or are evicted: {}",
+            format_list(&status.awaited_peers)
+        );
     }
     if !status.lagging_peers.is_empty() {
         bail!(

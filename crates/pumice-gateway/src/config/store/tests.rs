@@ -2,6 +2,7 @@
 
 mod egress;
 mod files;
+mod size_limit;
 
 use std::time::Duration;
 
@@ -173,6 +174,7 @@ fn copy_with_an_entry_of_a_later_release_is_refused() {
     let mut store = create_store(create_file(&[80]));
     let result = store.add_copy(&sign_copy(
         &config,
+        None,
         None,
         &store.settings.keys.cluster_secret,
     ));

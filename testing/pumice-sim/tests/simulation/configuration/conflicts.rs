@@ -5,7 +5,7 @@ use pumice_wire::EndpointId;
 
 use super::*;
 
-fn resolve_conflict(site: &mut Site, shared: SharedConfig) {
+pub(super) fn resolve_conflict(site: &mut Site, shared: SharedConfig) {
     let update = ConfigUpdate::from(ConfigAction::Apply(shared));
     let result = site.update_config(0, update.clone());
     assert!(matches!(result, Err(SettingsError::Conflict(_))));
@@ -22,7 +22,7 @@ fn resolve_conflict(site: &mut Site, shared: SharedConfig) {
 }
 
 /// Puts each of two new hosts on the side of the gateway with its index.
-fn split_site(site: &mut Site) -> ([ProcessId; 2], RuleId) {
+pub(super) fn split_site(site: &mut Site) -> ([ProcessId; 2], RuleId) {
     let hosts = [1, 2].map(|id| site.cluster.add_backend(id));
     site.cluster.run_for(5 * SECOND);
     let sides = [0, 1].map(|index| {
@@ -109,10 +109,14 @@ fn flows_of_both_sides_outlast_a_partition_and_its_resolution() {
     assert_eq!(site.count_retired(), [2, 2]);
 }
 
+/// The gateways have never met, so neither awaits the other.
 #[test]
 fn rules_that_two_sides_give_other_owners_keep_their_flows_and_open_none() {
     let mut rules = Vec::new();
-    let mut site = Site::with_config(|own| rules = std::mem::take(&mut own.settings.egress_rules));
+    let mut site = Site::with_config(|own| {
+        rules = std::mem::take(&mut own.settings.egress_rules);
+        own.has_membership = false;
+    });
     let (hosts, rule) = split_site(&mut site);
     let server = site.get_server_address();
     let connections = [0, 1].map(|index| {
@@ -123,6 +127,7 @@ fn rules_that_two_sides_give_other_owners_keep_their_flows_and_open_none() {
         site.connect_ends([hosts[index], site.peer], server)
     });
     site.cluster.network.remove_rule(rule);
+    site.cluster.update_membership();
     site.cluster.run_for(2 * RELEASE_TIME);
     for index in [0, 1] {
         site.route_through(1 - index);

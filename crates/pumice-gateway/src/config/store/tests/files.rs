@@ -47,6 +47,36 @@ fn reload_of_a_superseded_file_does_not_end_a_conflict() {
 }
 
 #[test]
+fn reload_takes_back_an_edit_that_a_fork_has_kept() {
+    // The other side applies the same edit, or applies or reloads one that conflicts.
+    for (other_port, is_reloaded) in [(81, false), (82, false), (82, true)] {
+        let [mut store, mut peer] = [(); 2].map(|()| create_store(create_file(&[80])));
+        reload_ports(&mut store, &[80, 81]).unwrap();
+        apply_ports(&mut peer, &[79, 80]);
+        apply_ports(&mut peer, &[80]);
+        match is_reloaded {
+            true => reload_ports(&mut peer, &[80, other_port]).unwrap(),
+            false => apply_ports(&mut peer, &[80, other_port]),
+        }
+        copy_config(&mut peer, &mut store);
+        let expected_ports = if other_port == 81 {
+            &[80][..]
+        } else {
+            &[80, 82]
+        };
+        if store.find_conflict().is_some() {
+            let update = ConfigUpdate {
+                resolves_conflict: true,
+                ..ConfigAction::Apply(create_file(&[80, 81, 82]).shared).into()
+            };
+            store.apply_update(&update, &CONTEXT).unwrap();
+        }
+        reload_ports(&mut store, if is_reloaded { &[80, 82] } else { &[80] }).unwrap();
+        assert_eq!(get_state(&store).1, expected_ports);
+    }
+}
+
+#[test]
 fn apply_removes_a_revocation_only_with_the_expected_version() {
     let mut store = create_store(create_revoking_file(&[80], &[5]));
     for (has_version, expected_count) in [(false, 1), (true, 0)] {
@@ -266,7 +296,7 @@ proptest! {
             let head = store.config.get_head();
             if store.get_version() == old_version {
                 // Success without a generation means that some generation has already applied this edit.
-                prop_assert!(!is_accepted || file == old_file || head.has_file(&file));
+                prop_assert!(!is_accepted || file == old_file || head.has_file(&file) || store.config.get_file() == file);
                 continue;
             }
             prop_assert!(is_accepted);

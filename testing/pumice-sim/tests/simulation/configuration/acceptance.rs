@@ -1,0 +1,170 @@
+//! A new reservation opens no flow until every member has accepted its generation.
+
+use std::net::SocketAddr;
+
+use pumice_agent::FlowError;
+use pumice_gateway::EgressRule;
+use pumice_wire::{EvictionTarget, RefuseReason};
+
+use super::conflicts::split_site;
+use super::*;
+use crate::fixtures::get_public_address;
+
+/// A rule that gives host `index + 1` the same ports for each `index`.
+fn create_rule(index: usize) -> EgressRule {
+    let inner = std::net::IpAddr::from([172, 16, 0, index as u8 + 1]).into();
+    EgressRule::new(inner, "192.0.2.200/32".parse().unwrap(), 2000..=2015)
+}
+
+fn create_split_site() -> (Site, [ProcessId; 2], RuleId) {
+    let mut site = Site::with_config(|own| own.settings.egress_rules.clear());
+    let (hosts, rule) = split_site(&mut site);
+    (site, hosts, rule)
+}
+
+impl Site {
+    /// Checks that a connect is refused for the wait, and that the gateway names `expected_address` as its cause.
+    #[track_caller]
+    fn assert_awaited(
+        &mut self,
+        index: usize,
+        (host, destination): (ProcessId, InnerAddress),
+        expected_address: SocketAddr,
+    ) {
+        let opener = self.cluster.start_connect(host, 0, destination);
+        self.cluster.run_for(15 * SECOND);
+        let expected_error = FlowError::Refused(RefuseReason::EgressConflict);
+        assert_eq!(self.cluster.get_flow(opener).error, Some(expected_error));
+        assert_eq!(self.get_status(index).awaited_peers, [expected_address]);
+    }
+
+    fn get_gateway_address(&self, index: usize) -> SocketAddr {
+        self.cluster.get_address(self.gateways[index])
+    }
+}
+
+#[test]
+fn rules_of_two_sides_open_no_flow_until_their_conflict_is_resolved() {
+    let (mut site, hosts, rule) = create_split_site();
+    let server = site.get_server_address();
+    for index in [0, 1] {
+        (site.apply_edit(index, |own| own.egress_rules.push(create_rule(index)))).unwrap();
+        site.route_through(index);
+        site.assert_awaited(
+            index,
+            (hosts[index], server),
+            site.get_gateway_address(1 - index),
+        );
+    }
+    site.cluster.network.remove_rule(rule);
+    site.cluster.run_for(2 * RELEASE_TIME);
+    let mut shared = site.cluster.settings.shared.clone();
+    shared.egress_rules.push(create_rule(1));
+    super::conflicts::resolve_conflict(&mut site, shared);
+    site.cluster.run_for(RELEASE_TIME);
+    site.connect_ends([hosts[1], site.peer], server);
+    assert_eq!(site.get_status(0).awaited_peers, []);
+}
+
+#[test]
+fn wait_outlasts_a_restart_and_a_replacement_and_ends_with_an_eviction() {
+    let mut site = Site::with_config(|own| own.settings.egress_rules.clear());
+    let connect = (site.cluster.add_backend(1), site.get_server_address());
+    let [dead_gateway] = site.cluster.add_gateways();
+    let dead_address = site.cluster.get_address(dead_gateway);
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.kill(dead_gateway);
+    site.cluster.update_membership();
+    (site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)))).unwrap();
+    site.cluster.run_for(SECOND);
+    // The successor has no saved state, and has never heard of the dead gateway.
+    site.restart_gateway(0);
+    site.assert_awaited(0, connect, dead_address);
+    let saved_config = site.save_config();
+    site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+    (site.call_gateway(0, |own, now| own.restore_config(now, &saved_config))).unwrap();
+    site.assert_awaited(0, connect, dead_address);
+    (site.cluster).evict(site.gateways[0], EvictionTarget::Gateway(dead_address));
+    site.cluster.run_for(2 * SECOND);
+    site.connect_ends([connect.0, site.peer], connect.1);
+}
+
+#[test]
+fn restart_of_a_whole_side_waits_for_the_configured_peers() {
+    let (mut site, hosts, _) = create_split_site();
+    (site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)))).unwrap();
+    let saved_config = site.save_config();
+    let peer_address = site.call_gateway(1, |own, _| own.get_info().control_address);
+    site.cluster.has_membership = false;
+    site.gateways[0] = site.cluster.restart_gateway(site.gateways[0]);
+    site.call_gateway(0, |own, now| {
+        own.restore_config(now, &saved_config).unwrap();
+        own.set_configured_peers(&[peer_address]);
+    });
+    let server = site.get_server_address();
+    site.cluster.run_for(5 * SECOND);
+    site.assert_awaited(0, (hosts[0], server), peer_address);
+    site.call_gateway(0, |own, _| own.set_configured_peers(&[]));
+    site.cluster.run_for(2 * SECOND);
+    site.connect_ends([hosts[0], site.peer], server);
+}
+
+#[test]
+fn only_new_tuples_wait_for_a_lost_gateway() {
+    let (mut site, routed) = create_routed_site(0);
+    let (host, old_source) = (
+        routed.opener.process,
+        get_public_address(&site.cluster, routed),
+    );
+    site.cluster.kill(site.gateways[1]);
+    site.cluster.close(routed);
+    let new_server = InnerAddress {
+        ip: [100, 64, 0, 1].into(),
+        ..SERVER
+    };
+    let route = OutsideRoute {
+        prefix: new_server.ip.into(),
+        underlay: site.add_other_server(new_server),
+    };
+    let result = site.apply_edit(0, |own| {
+        own.routes.push(route);
+        own.public_ports = 2000..=60_000;
+        (own.public_addresses)
+            .extend((1..=200).map(|host| std::net::IpAddr::from([100, 65, 0, host])));
+        own.revoked_endpoints.insert(pumice_wire::EndpointId(9));
+    });
+    result.unwrap();
+    site.assert_awaited(0, (host, new_server), site.get_gateway_address(1));
+    site.cluster.run_for(120 * SECOND);
+    site.connect_ends([host, site.peer], site.get_server_address());
+    let connection = site.connect_ends([host, routed.acceptor.process], SERVER);
+    assert_eq!(get_public_address(&site.cluster, connection), old_source);
+}
+
+#[test]
+fn connect_at_the_moment_of_a_change_is_only_delayed() {
+    let mut site = Site::with_config(|own| own.settings.egress_rules.clear());
+    let host = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.set_paused(site.gateways[1], true);
+    site.cluster.run_for(SECOND);
+    (site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)))).unwrap();
+    let opener = site
+        .cluster
+        .start_connect(host, 0, site.get_server_address());
+    site.cluster.run_for(SECOND / 2);
+    assert!(
+        site.cluster
+            .get_endpoint(site.peer)
+            .unwrap()
+            .flows
+            .is_empty()
+    );
+    site.cluster.set_paused(site.gateways[1], false);
+    site.cluster.run_for(3 * SECOND);
+    let acceptor = End {
+        process: site.peer,
+        index: 0,
+    };
+    site.cluster.exchange(opener, acceptor);
+}
