@@ -95,6 +95,17 @@ fn drained_gateway_opens_flows_once_its_former_members_are_evicted() {
     assert!(site.is_new_backend_served(1, 2));
 }
 
+#[test]
+#[should_panic(expected = "the revoked backend is served")]
+fn known_issue_crashed_gateway_that_starts_alone_keeps_a_revocation_that_it_has_missed() {
+    let (mut site, _, disks) = stop_gateways_around_a_change(false);
+    site.start_gateway(1, &disks[1]);
+    assert!(
+        !site.is_new_backend_served(1, REVOKED_ID),
+        "the revoked backend is served"
+    );
+}
+
 /// A new gateway fetches the stale copy, and must neither use it nor confirm it.
 #[test]
 fn gateway_without_state_waits_with_a_drained_peer() {

@@ -426,75 +426,90 @@ fn restart_of_all_gateways_keeps_an_address_that_is_newer_than_the_last_heartbea
 }
 
 /// The new backend registers before the others' next heartbeats. Only the API has revoked it.
-#[test]
-fn replaced_gateways_wait_for_a_copy_before_they_serve_an_endpoint_without_one() {
-    for (pause_duration, expected_count) in [(0, 0), (3 * SECOND / 2, 0), (5 * SECOND, 1)] {
-        let mut site = Site::new();
-        let host = site.cluster.add_client(2);
-        site.cluster.run_for(5 * SECOND);
-        site.apply_edit(0, |own| {
-            own.revoked_endpoints = [pumice_wire::EndpointId(1)].into()
-        })
-        .unwrap();
-        site.cluster.run_for(SECOND / 3);
-        site.cluster.set_paused(host, true);
-        site.cluster.kill(site.gateways[1]);
-        site.gateways = site.gateways.map(|id| site.cluster.restart_gateway(id));
-        let backend = site.cluster.add_backend(1);
-        site.cluster.start_connect(site.peer, 0, SERVICE);
-        site.cluster.run_for(pause_duration);
-        site.cluster.set_paused(host, false);
-        site.cluster.run_for(5 * SECOND);
-        let flow_count = site.cluster.get_endpoint(backend).unwrap().flows.len();
-        assert_eq!(
-            flow_count, expected_count,
-            "pause_duration={pause_duration}"
-        );
-    }
+fn check_revocation_after_a_replacement(pause_duration: u64) {
+    let mut site = Site::new();
+    let host = site.cluster.add_client(2);
+    site.cluster.run_for(5 * SECOND);
+    site.apply_edit(0, |own| {
+        own.revoked_endpoints = [pumice_wire::EndpointId(1)].into()
+    })
+    .unwrap();
+    site.cluster.run_for(SECOND / 3);
+    site.cluster.set_paused(host, true);
+    site.start_all_with([None; 2]);
+    let backend = site.cluster.add_backend(1);
+    site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(pause_duration);
+    site.cluster.set_paused(host, false);
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(
+        site.count_flows(backend),
+        0,
+        "the revoked backend has a flow"
+    );
 }
 
-/// Without their state, the gateways cannot tell the paused holder of the latest generation from a new cluster.
 #[test]
-fn new_flow_can_take_a_live_tuple_only_if_every_gateway_has_lost_its_state() {
+fn replaced_gateways_wait_for_a_copy_before_they_serve_an_endpoint_without_one() {
+    check_revocation_after_a_replacement(0);
+    check_revocation_after_a_replacement(3 * SECOND / 2);
+}
+
+#[test]
+#[should_panic(expected = "the revoked backend has a flow")]
+fn known_issue_revocation_outlasts_the_loss_of_every_disk_while_every_copy_is_silent() {
+    check_revocation_after_a_replacement(5 * SECOND);
+}
+
+/// All gateways restart while the holder of the latest generation is paused, and a new host opens a flow.
+fn check_tuples_after_a_restart(is_state_lost: bool) {
     const BLOCK_LENGTH: usize = 16;
-    for is_state_lost in [true, false] {
-        let mut site = Site::new();
-        let (first_host, server) = (site.cluster.add_client(40), site.get_server_address());
-        site.cluster.run_for(5 * SECOND);
-        let mut rules = site.cluster.settings.egress_rules.clone();
-        // It gives host 40 the block that the file gives host 41.
-        rules[0].ports = 1040..=2063;
-        for rules in [Vec::new(), rules] {
-            site.apply_edit(0, |own| own.egress_rules = rules).unwrap();
-            site.cluster.run_for(RELEASE_TIME);
-        }
-        let old_flows =
-            [(); BLOCK_LENGTH].map(|()| site.connect_ends([first_host, site.peer], server));
-        let sources = old_flows.map(|flow| get_public_address(&site.cluster, flow));
+    let mut site = Site::new();
+    let (first_host, server) = (site.cluster.add_client(40), site.get_server_address());
+    site.cluster.run_for(5 * SECOND);
+    let mut rules = site.cluster.settings.egress_rules.clone();
+    // It gives host 40 the block that the file gives host 41.
+    rules[0].ports = 1040..=2063;
+    for rules in [Vec::new(), rules] {
+        site.apply_edit(0, |own| own.egress_rules = rules).unwrap();
+        site.cluster.run_for(RELEASE_TIME);
+    }
+    let old_flows = [(); BLOCK_LENGTH].map(|()| site.connect_ends([first_host, site.peer], server));
+    let sources = old_flows.map(|flow| get_public_address(&site.cluster, flow));
 
-        site.cluster.set_paused(first_host, true);
-        match is_state_lost {
-            true => site.restart_all_gateways(),
-            false => site.restart_all_from_disks(),
-        }
-        let second_host = site.cluster.add_client(41);
-        site.cluster.run_for(5 * SECOND);
-        let new_flow = site.connect_ends([second_host, site.peer], server);
-        let source = get_public_address(&site.cluster, new_flow);
-        assert_eq!(sources.contains(&source), is_state_lost);
+    site.cluster.set_paused(first_host, true);
+    match is_state_lost {
+        true => site.restart_all_gateways(),
+        false => site.restart_all_from_disks(),
+    }
+    let second_host = site.cluster.add_client(41);
+    site.cluster.run_for(5 * SECOND);
+    let new_flow = site.connect_ends([second_host, site.peer], server);
+    let source = get_public_address(&site.cluster, new_flow);
 
-        site.cluster.set_paused(first_host, false);
-        site.cluster.run_for(5 * SECOND);
-        for (flow, old_source) in old_flows.into_iter().zip(sources) {
-            match old_source == source {
-                true => assert_eq!(
-                    site.cluster.get_flow(flow.acceptor).error,
-                    Some(pumice_agent::FlowError::ResetByPeer)
-                ),
-                false => site.cluster.exchange(flow.opener, flow.acceptor),
-            }
+    site.cluster.set_paused(first_host, false);
+    site.cluster.run_for(5 * SECOND);
+    for (flow, old_source) in old_flows.into_iter().zip(sources) {
+        match old_source == source {
+            true => assert_eq!(
+                site.cluster.get_flow(flow.acceptor).error,
+                Some(pumice_agent::FlowError::ResetByPeer)
+            ),
+            false => site.cluster.exchange(flow.opener, flow.acceptor),
         }
     }
+    assert!(!sources.contains(&source), "two flows share a public tuple");
+}
+
+#[test]
+fn saved_state_keeps_a_silent_hosts_tuples_from_new_flows() {
+    check_tuples_after_a_restart(false);
+}
+
+#[test]
+#[should_panic(expected = "two flows share a public tuple")]
+fn known_issue_tuples_outlast_the_loss_of_every_disk_while_every_copy_is_silent() {
+    check_tuples_after_a_restart(true);
 }
 
 /// Makes two generations within a heartbeat period, opens a flow on the ports that the second adds, and
