@@ -12,6 +12,8 @@ use pumice_wire::{Candidate, DrawSeed, EndpointId, FlowHashKind, compute_draw, m
 use crate::Algorithm;
 use crate::draw_scan::{MaxDraws, find_low_draw};
 
+/// Gives a backend of weight 1 room for fractions.
+pub(crate) const WEIGHT_SCALE: f64 = 256.0;
 /// Independent picks before a scan. With half of the backends unusable, 0.4% of flows scan.
 const PICK_COUNT: u64 = 8;
 /// Bounds the cost of a SYN while nearly every backend is unusable.
@@ -138,6 +140,28 @@ impl Balancer {
     ) -> Option<T> {
         let previous_score = self.find_score(flow_hash, previous_id);
         self.pick_by_rendezvous(flow_hash, (previous_score, self.max_low_draw), select)
+    }
+
+    /// Those of `others`, each with the weight of its offer, that would precede `selected_id` in the weighted
+    /// rendezvous order of `flow_hash`.
+    pub fn iter_preferred_ids(
+        &self,
+        flow_hash: u64,
+        selected_id: EndpointId,
+        others: impl Iterator<Item = (EndpointId, u16)>,
+    ) -> impl Iterator<Item = EndpointId> {
+        let selected_score = self.find_score(flow_hash, Some(selected_id));
+        others.filter_map(move |(endpoint_id, weight)| {
+            let draw = compute_draw(flow_hash, endpoint_id);
+            let max_score = selected_score * f64::from(weight) * WEIGHT_SCALE;
+            (f64::from(draw) / DRAW_COUNT < max_score && compute_exponential_draw(draw) < max_score)
+                .then_some(endpoint_id)
+        })
+    }
+
+    /// Whether new flows avoid a backend that has missed a heartbeat. A source keeps its backend while that may run.
+    pub fn skips_overdue_backends(&self) -> bool {
+        self.algorithm != Algorithm::SourceAffinity
     }
 
     /// The score of `endpoint_id`, or one below any.

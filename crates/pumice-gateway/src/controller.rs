@@ -42,8 +42,8 @@ pub use self::held_flows::{HolderPage, HolderRequest, MAX_CLOSED_FLOW_COUNT};
 pub use self::inspector::Inspector;
 use self::key_coordinator::KeyCoordinator;
 use self::membership::{Membership, StatusChange, send_secret_mismatch};
+pub(crate) use self::membership::{MissingBackends, RedirectTargets, RelayGroups};
 pub use self::membership::{PeerSummaries, UnreadyCause};
-pub(crate) use self::membership::{RedirectTargets, RelayGroups};
 use self::placement::Placement;
 use self::responder::borrow_responder;
 use self::snapshot_builder::build_snapshot;
@@ -308,7 +308,11 @@ impl Controller {
                 endpoint_ids,
             } => self
                 .membership
-                .handle_relay_hints(context, data_address, endpoint_ids),
+                .handle_relay_hints(context, data_address, (endpoint_ids, &[])),
+            Frame::PartiallyReachableOffers {
+                data_address,
+                offers,
+            } => (self.membership).handle_relay_hints(context, data_address, (&[], offers)),
             Frame::SuspectedEndpoints { suspicions } => {
                 borrow_responder!(self, now).challenge_suspects(suspicions)?
             }

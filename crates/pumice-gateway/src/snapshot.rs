@@ -11,6 +11,7 @@ use pumice_wire::{
     wire_struct,
 };
 
+use crate::Algorithm;
 use crate::balancer::Balancer;
 use crate::directory::{Directory, Endpoint};
 use crate::gateway_list::GatewayList;
@@ -59,6 +60,9 @@ pub(crate) struct Snapshot {
     /// Whether the directory is complete enough for the release of a retired entry.
     pub knows_all_holders: bool,
     pub relay_groups: crate::controller::RelayGroups,
+    /// For the packets that name no endpoint.
+    pub merged_relay_groups: crate::controller::RelayGroups,
+    pub missing_backends: crate::controller::MissingBackends,
     pub redirect_targets: crate::controller::RedirectTargets,
     /// Starts at a random value, and advances after any lease has lapsed.
     pub lapse_counter: u16,
@@ -106,6 +110,23 @@ impl Snapshot {
             .range((service_id, EndpointId(0))..=(service_id, EndpointId(u32::MAX))))
         .filter_map(|&(_, endpoint_id)| self.directory.get(endpoint_id))
         .any(|backend| !backend.is_departed && backend.overdue_at.load() <= now)
+    }
+
+    /// Whether the source with `flow_hash` may belong to a backend that only peers reach, and not to `selected_id`.
+    #[inline]
+    pub fn is_source_remote(
+        &self,
+        now: Instant,
+        (key, balancer): (&BalancerKey, &Balancer),
+        flow_hash: u64,
+        selected_id: EndpointId,
+    ) -> bool {
+        balancer.algorithm == Algorithm::SourceAffinity
+            && self.missing_backends.get(key).is_some_and(|pool| {
+                let weights = pool.weights.iter().map(|(&id, &weight)| (id, weight));
+                (balancer.iter_preferred_ids(flow_hash, selected_id, weights))
+                    .any(|id| self.directory.get_leased(now, id).is_none())
+            })
     }
 
     /// The key of the backup that the end `receiver` of `session` holds. It derives from the secret of that end's

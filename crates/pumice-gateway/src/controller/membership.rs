@@ -3,6 +3,7 @@
 mod catch_up;
 mod configured_peers;
 mod demotion;
+mod missing_backends;
 mod peers;
 mod relay_hints;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use pumice_wire::{EndpointId, Frame, GatewayInfo, GatewayState, Instant, Outbox}
 use self::catch_up::CatchUp;
 pub(super) use self::configured_peers::send_secret_mismatch;
 use self::demotion::{Demotion, DemotionHold};
+pub(crate) use self::missing_backends::MissingBackends;
 pub use self::peers::PeerSummaries;
 pub(super) use self::peers::{MAX_REPORT_COUNT, Peers, StatusChange};
 use self::relay_hints::RelayHints;
@@ -268,7 +270,10 @@ impl Membership {
     ) -> bool {
         self.peers.update_unserved_services(
             context,
-            self.visibility.is_filling,
+            (
+                self.visibility.is_filling,
+                self.visibility.lacks_peer_endpoints,
+            ),
             has_healthy_backend,
         )
     }
@@ -399,14 +404,15 @@ impl Membership {
             .send_report(context, &self.peers, registry, outbox);
     }
 
+    /// See [`RelayHints::handle_report`].
     pub fn handle_relay_hints(
         &mut self,
         context: &Context<'_>,
         sender: SocketAddr,
-        endpoint_ids: &[u8],
+        page: (&[u8], &[u8]),
     ) {
         self.relay_hints
-            .handle_report(context, &self.peers, sender, endpoint_ids);
+            .handle_report(context, &self.peers, sender, page);
     }
 
     pub fn update_relay_groups(

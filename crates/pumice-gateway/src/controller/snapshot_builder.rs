@@ -45,6 +45,8 @@ pub(super) fn build_snapshot(
         is_discovering: configuration.discovery.is_active(),
         knows_all_holders: configuration.knows_all_holders(),
         relay_groups: Arc::clone(&relay_hints.groups),
+        merged_relay_groups: Arc::clone(&relay_hints.merged_groups),
+        missing_backends: Arc::clone(&relay_hints.missing_backends),
         redirect_targets: Arc::clone(&relay_hints.redirect_targets),
         lapse_counter,
     }

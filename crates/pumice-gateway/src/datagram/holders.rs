@@ -17,6 +17,9 @@ pub(crate) struct ServiceGaps {
     pub disputed_since: Option<Instant>,
     /// The data addresses of the peers that may hear one of those, or that list an endpoint which this gateway lacks.
     pub better_peers: Vec<SocketAddr>,
+    /// Whether one of those peers has not agreed for `holder_timeout`, or ever. It may then reach a backend that this
+    /// gateway has given up or has never heard.
+    pub has_lasting_disagreement: bool,
 }
 
 #[derive(Clone, Default)]

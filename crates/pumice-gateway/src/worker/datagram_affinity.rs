@@ -60,7 +60,7 @@ impl<'a> Turn<'a> {
             self.send_to_holder(holder, service, &tuple, packet.ip.bytes, origin, None);
             return Ok(());
         } else if server_id.is_some() {
-            return self.fail_datagram(packet, origin, Failure::Unreachable, None);
+            return self.relay_to_holder(packet, origin, server_id);
         }
         let packet = HeldPacket {
             bytes: packet.ip.bytes.into(),
@@ -462,17 +462,46 @@ impl<'a> Turn<'a> {
                 .is_some_and(|gaps| gaps.silent_since.is_none() && gaps.better_peers.is_empty())
     }
 
+    /// The peers that reach the backends for `tuple` which they report and this gateway lacks.
+    fn find_best_peers(&self, service_id: ServiceId, tuple: &Tuple) -> &'a [SocketAddr] {
+        let key = BalancerKey {
+            service_id,
+            is_ipv4: tuple.source.ip.is_ipv4(),
+        };
+        (self.snapshot.missing_backends.get(&key)).map_or(&[], |pool| &pool.best_peers)
+    }
+
     /// A peer that may reach a backend for `tuple` which this gateway cannot.
     fn find_better_peer(&self, tuple: &Tuple) -> Option<SocketAddr> {
         let service_id = self.find_affine_service(tuple)?.common.service_id;
-        let addresses = &self
-            .snapshot
-            .datagram_holders
-            .gaps
-            .get(&service_id)?
-            .better_peers;
+        let addresses = match self.find_best_peers(service_id, tuple) {
+            [] => &(self.snapshot.datagram_holders.gaps.get(&service_id)?).better_peers,
+            addresses => addresses,
+        };
         let hash = (self.snapshot.policy.placement_hasher).hash(&(*tuple, self.now.as_micros()));
         Some(addresses[(hash as usize).checked_rem(addresses.len())?])
+    }
+
+    /// Whether a backend that the lookup of `tuple` could not ask may hold that flow.
+    ///
+    /// Leases end at different times, so after each death all gateways briefly take each other for better peers. The
+    /// lookup knows those backends itself. A relayed packet, which has no further hop, waits only for the others.
+    fn is_lookup_blocked(&mut self, tuple: &Tuple) -> bool {
+        let Some(service_id) = (self.find_affine_service(tuple)).map(|own| own.common.service_id)
+        else {
+            return true;
+        };
+        let has_reported_backend = !self.find_best_peers(service_id, tuple).is_empty();
+        let gaps = (self.snapshot.datagram_holders.gaps.get(&service_id))
+            .filter(|own| !own.better_peers.is_empty());
+        self.get_flow_lookup(tuple).is_none_or(|lookup| {
+            lookup.is_blocked
+                || gaps.is_some_and(|gaps| {
+                    has_reported_backend
+                        || gaps.has_lasting_disagreement
+                        || lookup.packets.iter().any(|own| !own.origin.is_relayed)
+                })
+        })
     }
 
     fn take_flow_step(&mut self, tuple: &Tuple, step: Step) {
@@ -588,7 +617,8 @@ impl<'a> Turn<'a> {
     fn open_datagram_flow(&mut self, tuple: &Tuple) {
         self.release_flow_slot(tuple);
         let service = self.find_affine_service(tuple);
-        let better_peer = self.find_better_peer(tuple);
+        let (better_peer, is_blocked) =
+            (self.find_better_peer(tuple), self.is_lookup_blocked(tuple));
         let (Some(service), Some(lookup)) = (service, self.get_flow_lookup(tuple)) else {
             return self.drop_flow_lookup(tuple, DropReason::UnknownDestination);
         };
@@ -605,9 +635,7 @@ impl<'a> Turn<'a> {
             (last.origin, lookup.reservation, lookup.is_complete);
         let client = Client::from_origin(tuple, origin);
         let failure = match (lookup.get_target_id(), lookup.target_state) {
-            _ if lookup.is_blocked || better_peer.is_some() && !origin.is_relayed => {
-                Failure::Unreachable
-            }
+            _ if is_blocked => Failure::Unreachable,
             (None, _) if lookup.rejection_count > 0 => Failure::Refused(RefuseReason::Overloaded),
             (None, _) => (self.find_target(service, tuple, origin, None).err())
                 .unwrap_or(Failure::Unreachable),
@@ -627,11 +655,8 @@ impl<'a> Turn<'a> {
     /// Ends a search for a connection id that no backend has claimed. The id then belongs to the idle flow of `tuple`
     /// at `holder_id`, unless a backend that this gateway could not ask may have it.
     fn end_failed_search(&mut self, tuple: &Tuple, holder_id: Option<EndpointId>) {
-        let better_peer = self.find_better_peer(tuple);
-        let is_blocked = self.get_flow_lookup(tuple).is_some_and(|lookup| {
-            let is_relayed = (lookup.packets.first()).is_some_and(|own| own.origin.is_relayed);
-            lookup.is_blocked || better_peer.is_some() && !is_relayed
-        });
+        let (better_peer, is_blocked) =
+            (self.find_better_peer(tuple), self.is_lookup_blocked(tuple));
         match holder_id {
             _ if is_blocked => self.fail_flow_lookup(tuple, Failure::Unreachable, better_peer),
             Some(holder_id) => self.deliver_packets(tuple, holder_id, Event::SessionRecovered),

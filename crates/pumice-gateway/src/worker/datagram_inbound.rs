@@ -246,7 +246,11 @@ impl<'a> Turn<'a> {
         }
         match (has_receiver, is_forwarded) {
             (false, _) => self.refuse_packet(packet, origin, DropReason::UnknownDestination),
-            (true, false) => self.relay_to_peer(packet, origin, None),
+            (true, false) => {
+                let mut hosts =
+                    iter_receivers().filter_map(|ip| snapshot.directory.find_by_inner_address(ip));
+                self.relay_to_holder(packet, origin, hosts.next().map(Endpoint::get_id))
+            }
             (true, true) => Ok(()),
         }
     }
@@ -302,7 +306,13 @@ impl<'a> Turn<'a> {
         peer_address: Option<SocketAddr>,
     ) -> Result<(), DropReason> {
         let Failure::Refused(reason) = failure else {
-            return self.relay_to_peer(packet, origin, peer_address);
+            let lane = packet.flow.tuple.source.port as u8;
+            return match peer_address {
+                Some(address) => {
+                    self.relay_to_peer(packet, origin, Some(self.get_peer_route(address, lane)))
+                }
+                None => self.relay_to_holder(packet, origin, None),
+            };
         };
         let label = REFUSAL_LABELS[reason as usize];
         self.count_datagram(&packet.flow.tuple, label);
@@ -354,11 +364,20 @@ impl<'a> Turn<'a> {
                 && (allows_overdue || self.now < endpoint.overdue_at.load());
             is_usable.then_some((endpoint, backend.port, kind))
         };
-        ([false, true].into_iter())
+        ([!balancer.skips_overdue_backends(), true].into_iter())
             .find_map(|allows_overdue| {
                 balancer.pick_next(flow_hash, rejecter_id, |own| {
                     select_backend(own, allows_overdue)
                 })
+            })
+            .filter(|(backend, ..)| {
+                rejecter_id.is_some()
+                    || !snapshot.is_source_remote(
+                        self.now,
+                        (&key, balancer),
+                        flow_hash,
+                        backend.get_id(),
+                    )
             })
             .ok_or(Failure::Unreachable)
     }
@@ -387,17 +406,26 @@ impl<'a> Turn<'a> {
         self.route_outward(&DatagramPacket::parse(bytes)?, origin)
     }
 
+    /// Relays `packet` to a peer that reaches `holder_id`, or else the endpoints that this gateway lacks.
+    pub(super) fn relay_to_holder(
+        &mut self,
+        packet: &DatagramPacket<'_>,
+        origin: PacketOrigin,
+        holder_id: Option<EndpointId>,
+    ) -> Result<(), DropReason> {
+        let source = packet.flow.tuple.source;
+        let route = self.select_route_to_holder(source.into(), source.port as u8, holder_id);
+        self.relay_to_peer(packet, origin, route)
+    }
+
     fn relay_to_peer(
         &mut self,
         packet: &DatagramPacket<'_>,
         origin: PacketOrigin,
-        peer_address: Option<SocketAddr>,
+        route: Option<Route<'a>>,
     ) -> Result<(), DropReason> {
-        let source = packet.flow.tuple.source;
-        let route = (peer_address.map(|address| self.get_peer_route(address, source.port as u8)))
-            .or_else(|| self.select_peer_route(source.into(), source.port as u8))
-            .filter(|_| !origin.is_relayed)
-            .ok_or(DropReason::ReceiverUnreachable)?;
+        let route =
+            (route.filter(|_| !origin.is_relayed)).ok_or(DropReason::ReceiverUnreachable)?;
         self.send_relayed_packet(&route, packet.ip.bytes, origin);
         Ok(())
     }

@@ -120,7 +120,14 @@ impl<'a> Turn<'a> {
 
     /// Passes `packet` of the plain peer at `source` to another gateway.
     pub(super) fn relay_plain_packet(&mut self, source: InnerAddress, packet: &[u8]) {
-        if let Some(route) = self.select_peer_route(source.into(), source.port as u8) {
+        // A cached holder is a hint only if a peer has reported it. A SYN has none.
+        let holder_id = (Packet::parse(packet).ok())
+            .filter(|packet| packet.get_flags().contains(TcpFlags::ACK))
+            .and_then(|packet| self.find_likely_holder(&packet.tuple).ok()?)
+            .filter(|id| self.snapshot.redirect_targets.contains_key(id));
+        if let Some(route) =
+            self.select_route_to_holder(source.into(), source.port as u8, holder_id)
+        {
             self.send_frame(&route, &Frame::PlainRelay { packet });
             self.count_event(Event::DatagramRelayed);
         }

@@ -149,14 +149,11 @@ impl<'a> Turn<'a> {
     }
 
     /// The route to a ready peer for the packets of `source`. The choice changes with time, so that
-    /// a retransmission may avoid a peer that cannot help either. Seven times in eight, it is one that reaches an
-    /// endpoint that this gateway and most others do not, or else one that this gateway hears, if there is such a peer.
-    pub(super) fn select_peer_route(&self, source: SocketAddr, lane: u8) -> Option<Route<'a>> {
-        self.select_route_to_holder(source, lane, None)
-    }
-
-    /// The same, but if the packets name `holder_id`, no other endpoint affects the choice.
-    fn select_route_to_holder(
+    /// a retransmission may avoid a peer that cannot help either. It is one that reports endpoints which this gateway
+    /// lacks. Without such a report, it is one that this gateway hears seven times in eight, and otherwise any.
+    ///
+    /// If the packets name `holder_id`, no other endpoint affects the choice.
+    pub(super) fn select_route_to_holder(
         &self,
         source: SocketAddr,
         lane: u8,
@@ -169,16 +166,19 @@ impl<'a> Turn<'a> {
             .policy
             .placement_hasher
             .hash(&(source, self.now.as_millis() / 64));
-        let groups = &snapshot.relay_groups;
+        let merged_groups = &snapshot.merged_relay_groups;
         let group = match holder_id {
-            Some(id) => groups.iter().find(|group| group.endpoint_ids.contains(&id)),
-            None => (usize::from((hash >> 32) as u16).checked_rem(groups.len()))
-                .map(|index| &groups[index]),
+            Some(id) => {
+                (snapshot.relay_groups.iter()).find(|group| group.endpoint_ids.contains(&id))
+            }
+            None => (usize::from((hash >> 32) as u16).checked_rem(merged_groups.len()))
+                .map(|index| &merged_groups[index]),
         };
         let addresses = group.map_or(&snapshot.gateway_list.heard_addresses, |group| {
             &group.peer_addresses
         });
-        if !addresses.is_empty() && hash >> 61 != 0 {
+        let is_reported = group.is_some_and(|group| !group.endpoint_ids.is_empty());
+        if !addresses.is_empty() && (is_reported || hash >> 61 != 0) {
             let address = addresses[hash as usize % addresses.len()];
             if (snapshot.gateway_list.gateways.iter()).any(|peer| peer.data_address == address) {
                 return Some(self.get_peer_route(address, lane));

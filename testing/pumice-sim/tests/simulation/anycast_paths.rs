@@ -156,23 +156,13 @@ fn count_late_relayed_requests(is_peer_unreachable: bool) -> [usize; 2] {
 }
 
 #[test]
-fn relays_prefer_the_peers_that_the_gateway_hears() {
-    // One relay in eight goes to any peer, so one in sixteen is lost.
-    for late_count in count_late_relayed_requests(true) {
-        assert!(late_count <= 15, "late_count = {late_count}");
-    }
-}
-
-#[test]
 fn no_relay_is_lost_if_the_gateway_reaches_all_peers() {
     assert_eq!(count_late_relayed_requests(false), [0, 0]);
 }
 
 #[test]
-#[should_panic(expected = "requests needed a retransmission")]
-fn known_issue_no_relay_goes_to_an_unreachable_peer() {
-    let [late_count, _] = count_late_relayed_requests(true);
-    assert_eq!(late_count, 0, "requests needed a retransmission");
+fn no_relay_goes_to_an_unreachable_peer() {
+    assert_eq!(count_late_relayed_requests(true), [0, 0]);
 }
 
 #[test]

@@ -34,6 +34,7 @@ mod health_changes;
 mod idle_devices;
 mod migration;
 mod overload;
+mod partial_reachability;
 mod plain_duplicate_acks;
 mod plain_failure_cases;
 mod plain_final_ack;

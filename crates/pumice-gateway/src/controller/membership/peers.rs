@@ -273,7 +273,7 @@ impl Peers {
     pub fn update_unserved_services(
         &mut self,
         context: &Context<'_>,
-        is_filling: bool,
+        (is_filling, lacks_peer_endpoints): (bool, bool),
         has_healthy_backend: impl Fn(BalancerKey) -> bool,
     ) -> bool {
         let keys = (context.policy.settings.iter_all_services()).map(|service| BalancerKey {
@@ -287,15 +287,18 @@ impl Peers {
         self.remote_services = (unserved_services.iter().copied())
             .filter(|key| self.iter_reports().any(|peer| peer.is_serving(key)))
             .collect();
-        if is_filling {
+        if is_filling || lacks_peer_endpoints {
             // One missing backend would change these choices: a healthy one, or a source's own.
             let balancing = &context.policy.settings.balancing;
             let has_affinity = |key: &BalancerKey| {
                 (balancing.get(&key.service_id))
                     .is_some_and(|own| own.algorithm == Algorithm::SourceAffinity)
             };
-            self.remote_services
-                .extend(keys.filter(|key| unserved_services.contains(key) || has_affinity(key)));
+            self.remote_services.extend(
+                keys.filter(|key| {
+                    is_filling && unserved_services.contains(key) || has_affinity(key)
+                }),
+            );
         }
         std::mem::replace(&mut self.unserved_services, unserved_services) != self.unserved_services
     }

@@ -1,4 +1,4 @@
-//! Which peers reach the endpoints that few gateways reach, so that a relay need not guess among all.
+//! Which peers reach the endpoints that some gateways do not, so that a relay need not guess among all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -10,9 +10,12 @@ use pumice_wire::{
     EndpointId, Frame, GatewayState, Instant, Outbox, hash_underlay_address, mix_bits,
 };
 
+use super::missing_backends::{
+    MissingBackends, PartialOffer, iter_affine_offers, list_missing_backends,
+};
 use super::peers::Peers;
-use crate::controller::context::{Context, send_to_peer};
-use crate::controller::endpoint_directory::Registry;
+use crate::controller::context::{Context, encode_pages};
+use crate::controller::endpoint_directory::{Entry, Registry};
 use crate::controller::{LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
 
 /// Fits the smallest datagram. A gateway of version 0.3 keeps only the last page of a report.
@@ -20,18 +23,20 @@ const IDS_PER_PAGE: usize = 256;
 /// Beyond the first page, about this many of the gateways that reach an endpoint name it, so that the reports
 /// of a partition grow with the endpoints and not with the gateways too.
 const REPORTER_COUNT: u64 = 6;
+/// A report omits further offers. These take 14 datagrams.
+const MAX_OFFER_COUNT: usize = 1024;
 /// The groups are rebuilt at most once in this time for each reported identifier beyond a page for each peer.
 /// That keeps them at about 2% of a core.
 const REBUILD_INTERVAL_PER_ID: Duration = Duration::from_micros(10);
 
 /// The peers that have some endpoints in lease which have no lease here: the ready ones, or else the others.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct RelayGroup {
     pub peer_addresses: Vec<SocketAddr>,
     pub endpoint_ids: BTreeSet<EndpointId>,
 }
 
-/// Each set of peers appears once. A group without endpoints stands for those that no peer has named.
+/// Each set of peers appears once.
 pub(crate) type RelayGroups = Arc<[RelayGroup]>;
 
 /// A ready peer that has an endpoint in lease.
@@ -45,15 +50,26 @@ pub(crate) struct RedirectTarget {
 /// The same peers by endpoint, for the senders that choose their gateway themselves.
 pub(crate) type RedirectTargets = Arc<BTreeMap<EndpointId, Vec<RedirectTarget>>>;
 
+/// What one gateway says of its partially reachable endpoints.
+#[derive(Default)]
+struct Report {
+    endpoint_ids: BTreeSet<EndpointId>,
+    offers: BTreeSet<PartialOffer>,
+}
+
 #[derive(Default)]
 pub(crate) struct RelayHints {
     /// By data address, with the arrival of its first page.
-    reports: BTreeMap<SocketAddr, (Instant, BTreeSet<EndpointId>)>,
-    /// The endpoints that this gateway's last report has named.
-    reported_ids: BTreeSet<EndpointId>,
+    reports: BTreeMap<SocketAddr, (Instant, Report)>,
+    /// This gateway's last report.
+    own_report: Report,
     next_rebuild_at: Instant,
     pub groups: RelayGroups,
+    /// The same for the packets that name no endpoint, in as few groups as possible. One without endpoints stands
+    /// for the lapsed ones that no peer has named.
+    pub merged_groups: RelayGroups,
     pub redirect_targets: RedirectTargets,
+    pub missing_backends: MissingBackends,
 }
 
 impl RelayHints {
@@ -65,46 +81,62 @@ impl RelayHints {
         registry: &Registry,
         outbox: &mut Outbox,
     ) {
-        let ids = list_partially_reachable(context, peers, registry);
-        self.send_ids(context, peers, outbox, ids);
+        let leases = list_partially_reachable(context, peers, registry);
+        self.send_leases(context, peers, outbox, leases);
     }
 
-    fn send_ids(
+    fn send_leases(
         &mut self,
         context: &Context<'_>,
         peers: &Peers,
         outbox: &mut Outbox,
-        ids: Vec<EndpointId>,
+        leases: PartialLeases,
     ) {
-        for page in ids.chunks(IDS_PER_PAGE).rev() {
+        let (ids, data_address) = (leases.endpoint_ids, context.config.data_address);
+        // An empty page ends the previous report before that expires.
+        let is_ending = ids.is_empty() && !self.own_report.endpoint_ids.is_empty();
+        for page in (ids.chunks(IDS_PER_PAGE).rev()).chain(is_ending.then_some(&[][..])) {
             let frame = Frame::PartiallyReachableEndpoints {
-                data_address: context.config.data_address,
+                data_address,
                 endpoint_ids: &Vec::from_iter(page.iter().flat_map(encode)),
             };
-            for peer in peers.iter() {
-                send_to_peer(outbox, context.policy, peer.control_address, &frame);
-            }
+            peers.broadcast(context.policy, outbox, &frame);
         }
-        self.reported_ids = ids.into_iter().collect();
+        for offers in &encode_pages(leases.offers.iter().copied()) {
+            let frame = Frame::PartiallyReachableOffers {
+                data_address,
+                offers,
+            };
+            peers.broadcast(context.policy, outbox, &frame);
+        }
+        self.own_report = Report {
+            endpoint_ids: ids.into_iter().collect(),
+            offers: leases.offers,
+        };
     }
 
+    /// Handles a page of a peer's report, which has either `endpoint_ids` or `offers`.
     pub fn handle_report(
         &mut self,
         context: &Context<'_>,
         peers: &Peers,
         sender: SocketAddr,
-        mut bytes: &[u8],
+        (mut endpoint_ids, mut offers): (&[u8], &[u8]),
     ) {
         if peers.iter().any(|peer| peer.data_address == sender) {
-            let (arrived_at, ids) = self.reports.entry(sender).or_default();
+            let (arrived_at, report) = self.reports.entry(sender).or_default();
             // The pages of one report arrive together. Two reports that do are merged.
             let max_delay = context.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD / 2;
             if context.now - *arrived_at > max_delay
-                || ids.len() >= context.config.max_endpoint_count
+                || report.endpoint_ids.len() >= context.config.max_endpoint_count
+                || report.offers.len() > 2 * MAX_OFFER_COUNT
             {
-                (*arrived_at, *ids) = (context.now, BTreeSet::new());
+                (*arrived_at, *report) = (context.now, Report::default());
             }
-            ids.extend(std::iter::from_fn(|| EndpointId::read(&mut bytes).ok()));
+            (report.endpoint_ids).extend(std::iter::from_fn(|| {
+                EndpointId::read(&mut endpoint_ids).ok()
+            }));
+            (report.offers).extend(std::iter::from_fn(|| PartialOffer::read(&mut offers).ok()));
         }
     }
 
@@ -121,19 +153,23 @@ impl RelayHints {
             return false;
         }
         // The periodic report could reach the peers after that endpoint's lease has lapsed there.
-        let ids = list_partially_reachable(context, peers, registry);
-        if (ids.iter()).any(|id| !self.reported_ids.contains(id)) {
-            self.send_ids(context, peers, outbox, ids);
+        // A relay that lacks a hint for an endpoint that most gateways reach is likely to succeed meanwhile.
+        let leases = list_partially_reachable(context, peers, registry);
+        let mut rare_ids = leases.endpoint_ids.iter().take(leases.rare_count);
+        if rare_ids.any(|id| !self.own_report.endpoint_ids.contains(id))
+            || !leases.offers.is_subset(&self.own_report.offers)
+        {
+            self.send_leases(context, peers, outbox, leases);
         }
         let max_age = context.config.heartbeat_period * LEASE_PERIOD_COUNT;
         (self.reports).retain(|_, (arrived_at, _)| now - *arrived_at < max_age);
-        let excess_counts =
-            (self.reports.values()).map(|(_, ids)| ids.len().saturating_sub(IDS_PER_PAGE));
+        let excess_counts = (self.reports.values())
+            .map(|(_, own)| own.endpoint_ids.len().saturating_sub(IDS_PER_PAGE));
         self.next_rebuild_at = now + REBUILD_INTERVAL_PER_ID * excess_counts.sum::<usize>() as u32;
         let mut peers_by_id = BTreeMap::<_, [Vec<_>; 2]>::new();
         for peer in peers.iter() {
             let report = self.reports.get(&peer.data_address);
-            for &id in report.into_iter().flat_map(|(_, ids)| ids) {
+            for &id in report.into_iter().flat_map(|(_, own)| &own.endpoint_ids) {
                 if registry.directory.get_leased(now, id).is_none() {
                     let is_unready = peer.state != GatewayState::Ready;
                     peers_by_id.entry(id).or_default()[usize::from(is_unready)]
@@ -158,48 +194,96 @@ impl RelayHints {
             let peer_addresses = if ready.is_empty() { unready } else { ready };
             ids_by_peers.entry(peer_addresses).or_default().insert(id);
         }
-        // A plain segment names no holder, and may be for a lapsed endpoint that most peers reach.
-        let is_named = |id| ids_by_peers.values().any(|ids| ids.contains(&id));
-        if !ids_by_peers.is_empty()
-            && (registry.entries.iter_present())
-                .any(|entry| !entry.is_leased(now) && !is_named(entry.endpoint.get_id()))
-        {
-            let other_addresses = Vec::from_iter(
-                (peers.iter_heard_ready())
-                    .filter(|address| !ids_by_peers.keys().any(|peers| peers.contains(address))),
-            );
-            if !other_addresses.is_empty() {
-                ids_by_peers.insert(other_addresses, BTreeSet::new());
-            }
-        }
         let groups = RelayGroups::from_iter(ids_by_peers.into_iter().map(
             |(peer_addresses, endpoint_ids)| RelayGroup {
                 peer_addresses,
                 endpoint_ids,
             },
         ));
-        has_other_targets | (std::mem::replace(&mut self.groups, groups) != self.groups)
+        let mut merged_groups = merge_groups(groups.iter());
+        // A plain segment names no holder, and may be for a lapsed endpoint that only an unheard peer reaches.
+        if !groups.is_empty()
+            && (registry.entries.iter_present()).any(|entry| {
+                !entry.is_leased(now)
+                    && !self.redirect_targets.contains_key(&entry.endpoint.get_id())
+            })
+        {
+            let is_merged = |address: &_| {
+                (merged_groups.iter()).any(|own| own.peer_addresses.contains(address))
+            };
+            let peer_addresses =
+                Vec::from_iter(peers.iter_heard_ready().filter(|own| !is_merged(own)));
+            if !peer_addresses.is_empty() {
+                merged_groups.push(RelayGroup {
+                    peer_addresses,
+                    endpoint_ids: BTreeSet::new(),
+                });
+            }
+        }
+        let offers = peers.iter().flat_map(|peer| {
+            let report = self.reports.get(&peer.data_address).into_iter();
+            (report.flat_map(|(_, own)| &own.offers)).map(move |&offer| (peer.data_address, offer))
+        });
+        let missing_backends = list_missing_backends(context, (peers, &groups), registry, offers);
+        has_other_targets
+            | (std::mem::replace(&mut self.groups, groups) != self.groups)
+            | (std::mem::replace(&mut self.merged_groups, merged_groups.into())
+                != self.merged_groups)
+            | (std::mem::replace(&mut self.missing_backends, missing_backends)
+                != self.missing_backends)
     }
 }
 
-/// The endpoints in lease that at most half of the gateways answer, the fewest first.
+/// Merges the groups that share peers, the smallest first. If some peers reach all endpoints, the result has only those.
+pub(super) fn merge_groups<'a>(groups: impl Iterator<Item = &'a RelayGroup>) -> Vec<RelayGroup> {
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_by_key(|group| group.peer_addresses.len());
+    let mut merged_groups = Vec::<RelayGroup>::new();
+    for group in groups {
+        let is_shared = |address: &SocketAddr| group.peer_addresses.contains(address);
+        match (merged_groups.iter_mut()).find(|own| own.peer_addresses.iter().any(is_shared)) {
+            Some(merged) => {
+                merged.peer_addresses.retain(is_shared);
+                merged.endpoint_ids.extend(&group.endpoint_ids);
+            }
+            None => merged_groups.push(group.clone()),
+        }
+    }
+    merged_groups
+}
+
+/// The endpoints in lease that this gateway names.
+struct PartialLeases {
+    /// Those that the fewest gateways answer come first.
+    endpoint_ids: Vec<EndpointId>,
+    /// At most half of the gateways answer this many of them.
+    rare_count: usize,
+    offers: BTreeSet<PartialOffer>,
+}
+
+/// The endpoints in lease that some gateway does not answer.
 fn list_partially_reachable(
     context: &Context<'_>,
     peers: &Peers,
     registry: &Registry,
-) -> Vec<EndpointId> {
+) -> PartialLeases {
     let (now, seed) = (
         context.now,
         u64::from(hash_underlay_address(context.config.data_address)),
     );
-    let low_counts = 1..=peers.iter().count().div_ceil(2);
+    let max_rare_count = peers.iter().count().div_ceil(2);
+    let partial_counts = 1..=max_rare_count.max(peers.iter_reports().count());
     let mut leases = Vec::from_iter(
         (registry.entries.iter_present())
             .map(|entry| (usize::from(entry.report.answering_gateway_count), entry))
-            .filter(|(count, entry)| low_counts.contains(count) && entry.is_leased(now))
-            .map(|(count, entry)| (count, entry.endpoint.get_id())),
+            .filter(|(count, entry)| partial_counts.contains(count) && entry.is_leased(now)),
     );
-    leases.sort_unstable();
+    leases.sort_unstable_by_key(|(count, entry)| (*count, entry.endpoint.get_id()));
+    // A gateway that lacks most endpoints withdraws. So a count that most of them have shows a start, a death or
+    // an overload, in which only the rare ones are worth their hints.
+    let majority_index = IDS_PER_PAGE.max(context.leases.leased_count as usize / 2);
+    let majority_count = leases.get(majority_index).map_or(usize::MAX, |own| own.0);
+    leases.retain(|&(count, _)| count <= max_rare_count || count < majority_count);
     // In an overload endpoints miss answers, and count far fewer gateways than have them in lease. A peer
     // lacks no more of `leases` than its own count is short of the known endpoints.
     let known_count = context.leases.leased_count + context.leases.lapsed_count;
@@ -208,11 +292,24 @@ fn list_partially_reachable(
     let shared_count: usize =
         (lacking_counts.map(|count| leases.len().saturating_sub(count as usize))).sum();
     let min_mean_count = 1 + shared_count / leases.len().max(1);
-    let is_named = |&(index, (count, id)): &(usize, (usize, EndpointId))| {
-        let gateway_count = count.max(min_mean_count) as u64;
+    let is_named = |&(index, (count, entry)): &(usize, (usize, &Entry))| {
+        let (id, gateway_count) = (entry.endpoint.get_id(), count.max(min_mean_count) as u64);
         index < IDS_PER_PAGE
             || mix_bits(seed << 32 | u64::from(id.0)) % gateway_count < REPORTER_COUNT
     };
-    let named = leases.into_iter().enumerate().filter(is_named);
-    named.map(|(_, (_, id))| id).collect()
+    let named = Vec::from_iter(
+        leases
+            .into_iter()
+            .enumerate()
+            .filter(is_named)
+            .map(|own| own.1),
+    );
+    PartialLeases {
+        endpoint_ids: named.iter().map(|own| own.1.endpoint.get_id()).collect(),
+        rare_count: named.partition_point(|&(count, _)| count <= max_rare_count),
+        offers: (named.iter().take_while(|own| own.0 < majority_count))
+            .flat_map(|(_, entry)| iter_affine_offers(context, entry))
+            .take(MAX_OFFER_COUNT)
+            .collect(),
+    }
 }

@@ -170,7 +170,7 @@ fn relay_group_names_only_endpoints_without_a_lease_here() {
     membership.handle_relay_hints(
         &context,
         peer.data_address,
-        &encode(&(EndpointId(7), EndpointId(8))),
+        (&encode(&(EndpointId(7), EndpointId(8))), &[]),
     );
     membership.update_relay_groups(
         &context,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pumice_wire::{EndpointId, GatewayState, Instant, ServiceId};
+use pumice_wire::{EndpointId, GatewayState, Instant, ServiceId, get_threshold_grace};
 
 use super::peers::Peers;
 use crate::GatewayConfig;
@@ -75,6 +75,8 @@ pub(crate) struct Visibility {
     fill_end: Instant,
     /// Whether `fill_end` had not passed at the latest comparison.
     pub is_filling: bool,
+    /// Whether a ready peer has more endpoints, so soon after a start that its relay hints may not name them yet.
+    pub lacks_peer_endpoints: bool,
     /// Whether the gateway must not take flows, because it has lost the inside network.
     pub is_isolated: bool,
     /// Whether it hears no endpoint, while other gateways may. It is then isolated, or the last gateway.
@@ -237,14 +239,18 @@ impl Visibility {
     ) -> bool {
         let now = context.now;
         let is_cut_off = self.check_cut_off(context, peers, registry);
-        let has_partial_directory = self.has_unheard_gateway
-            || is_cut_off
-            || peers.iter_reports().any(|report| {
-                report.gateway.state == GatewayState::Ready
-                    && self.is_outnumbered(report.leased_count, 0)
-            });
-        let is_changed = has_partial_directory != self.has_partial_directory;
+        let has_larger_peer = peers.iter_reports().any(|report| {
+            report.gateway.state == GatewayState::Ready
+                && self.is_outnumbered(report.leased_count, 0)
+        });
+        let has_partial_directory = self.has_unheard_gateway || is_cut_off || has_larger_peer;
+        let hint_deadline =
+            self.first_lease_end + get_threshold_grace(context.leases.heartbeat_period);
+        let lacks_peer_endpoints = has_larger_peer && now < hint_deadline;
+        let is_changed = has_partial_directory != self.has_partial_directory
+            || lacks_peer_endpoints != self.lacks_peer_endpoints;
         self.has_partial_directory = has_partial_directory;
+        self.lacks_peer_endpoints = lacks_peer_endpoints;
         self.is_cut_off = is_cut_off;
         let leased_count = context.leases.leased_count as usize;
         let is_outnumbered = !peers.is_standalone()

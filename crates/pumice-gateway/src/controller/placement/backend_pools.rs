@@ -12,15 +12,13 @@ use pumice_wire::{EndpointId, Instant, ServiceId, ServiceOffer, ZoneId};
 
 use super::underload::{BackendLoad, find_underloaded_ids};
 use super::zone_weights::ZoneShares;
-use crate::balancer::{Backend, Balancer};
+use crate::balancer::{Backend, Balancer, WEIGHT_SCALE};
 use crate::snapshot::BalancerKey;
 use crate::{Algorithm, Balancing, Settings};
 
 /// A balancer is rebuilt at most once in this time for each of its backends, which keeps a wave of
 /// registrations at about 1% of a core. A pick skips the backends that have left meanwhile.
 const REBUILD_INTERVAL_PER_BACKEND: Duration = Duration::from_micros(10);
-/// Gives a backend of weight 1 room for fractions.
-const WEIGHT_SCALE: f64 = 256.0;
 /// How strongly a backend's weight answers its load. The upper bound on the factor limits the herd
 /// on an idle backend. `journal/balancing.md` compares other values.
 const LOAD_EXPONENT: i32 = 4;

@@ -495,7 +495,11 @@ impl DirectoryDigest {
             }
             let member =
                 (peers.iter()).find(|own| Some(own.control_address) == peer.control_address);
-            (gaps.better_peers).extend(member.filter(|_| is_better).map(|own| own.data_address));
+            if let Some(member) = member.filter(|_| is_better) {
+                gaps.better_peers.push(member.data_address);
+                gaps.has_lasting_disagreement |=
+                    agreed_at == Instant::ZERO || agreed_at + timeout <= now;
+            }
         }
         // Peers that fall silent together with backends may show that this gateway is the one that is cut off.
         let recent_losses =

@@ -109,7 +109,6 @@ fn new_gateway_keeps_source_affinity() {
 }
 
 #[test]
-#[should_panic(expected = "the source has changed its backend")]
-fn known_issue_new_gateway_keeps_source_affinity_if_it_hears_a_backend_late() {
+fn new_gateway_keeps_source_affinity_if_it_hears_a_backend_late() {
     assert_replacement_keeps_source_affinity(5 * SECOND / 2);
 }

@@ -1,0 +1,222 @@
+//! Gateways that hear each other, while some of them cannot reach some inside endpoints.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pumice_gateway::{Affinity, Algorithm};
+use pumice_sim::{Micros, ProcessId, RuleId, SECOND, TestCluster};
+use pumice_wire::{DatagramPacket, ServiceId, build_datagram_packet};
+
+use crate::affinity_site::*;
+use crate::datagram_site::*;
+
+const GATEWAY_COUNT: usize = 4;
+const BACKEND_COUNT: usize = 3;
+const FLOW_COUNT: u32 = 24;
+
+/// For each gateway, a bit for each backend that it cannot reach.
+type CutMatrix = [u8; GATEWAY_COUNT];
+
+/// Each matrix in which every backend has a gateway, except those that only reorder another's gateways or backends.
+fn list_cut_matrices() -> BTreeSet<CutMatrix> {
+    const BACKEND_ORDERS: [[usize; BACKEND_COUNT]; 6] = [
+        [0, 1, 2],
+        [0, 2, 1],
+        [1, 0, 2],
+        [1, 2, 0],
+        [2, 0, 1],
+        [2, 1, 0],
+    ];
+    let matrices = (0..1 << (GATEWAY_COUNT * BACKEND_COUNT)).filter_map(|bits: u16| {
+        let variants = BACKEND_ORDERS.map(|order| {
+            let mut matrix: CutMatrix = std::array::from_fn(|row| {
+                let row_bits =
+                    order.map(|column| (bits >> (row * BACKEND_COUNT + column)) as u8 & 1);
+                row_bits.into_iter().fold(0, |mask, bit| mask << 1 | bit)
+            });
+            matrix.sort_unstable();
+            matrix
+        });
+        variants.into_iter().min()
+    });
+    (matrices.filter(|matrix| matrix.iter().fold(7, |left, right| left & right) == 0)).collect()
+}
+
+fn cut_both_ways(cluster: &mut TestCluster, first: ProcessId, second: ProcessId) -> [RuleId; 2] {
+    [
+        cluster.cut_link(first, second),
+        cluster.cut_link(second, first),
+    ]
+}
+
+/// Starts the gateways and backends, and other hosts that keep each gateway ready.
+fn start_site(site: AffinitySite) -> (AffinitySite, [ProcessId; GATEWAY_COUNT]) {
+    let (mut site, gateways) = site.start(BACKEND_COUNT);
+    for endpoint_id in 11..=14 {
+        site.site.add_backend(endpoint_id, &[], &[]);
+    }
+    site.run_for(3 * SECOND);
+    (site, gateways)
+}
+
+/// Applies `matrix`, and sends a datagram of each flow through each gateway in each second, until `holder_timeout`
+/// has passed. With `restarts`, each gateway that lacks a backend restarts meanwhile. No flow may move, and a
+/// gateway that reaches all backends prevents any lasting loss.
+fn check_flows_keep_backends(site: AffinitySite, matrix: CutMatrix, restarts: bool) {
+    let (mut site, mut gateways) = start_site(site);
+    let holders = site.exchange(gateways[0], 0..FLOW_COUNT);
+    assert_eq!(holders.len(), FLOW_COUNT as usize);
+    for (&gateway, mask) in gateways.iter().zip(matrix) {
+        for index in (0..BACKEND_COUNT).filter(|index| mask >> index & 1 == 1) {
+            cut_both_ways(&mut site.site.cluster, gateway, site.backends[index]);
+        }
+    }
+    for second in 0..HOLDER_TIMEOUT / SECOND + 12 {
+        if restarts && second % 4 == 0 && (8..24).contains(&second) {
+            let index = (second as usize - 8) / 4;
+            if matrix[index] != 0 {
+                gateways[index] = site.site.cluster.restart_gateway(gateways[index]);
+            }
+        }
+        for gateway in gateways {
+            let address = site.site.cluster.get_address(gateway);
+            (0..FLOW_COUNT).for_each(|index| site.send_request(address, index, 8));
+        }
+        site.run_for(SECOND);
+        let deliveries = site.take_deliveries();
+        for (flow_index, backend) in &deliveries {
+            assert_eq!(
+                *backend, holders[flow_index],
+                "flow {flow_index} has moved: matrix = {matrix:?}, second = {second}"
+            );
+        }
+        let is_settled = second >= if restarts { 26 } else { 6 };
+        if is_settled && matrix.contains(&0) {
+            assert_eq!(
+                deliveries.len(),
+                GATEWAY_COUNT * FLOW_COUNT as usize,
+                "datagrams are lost: matrix = {matrix:?}, second = {second}"
+            );
+        }
+    }
+    if matrix.contains(&0) {
+        for (first_index, gateway) in (100..).step_by(10).zip(gateways) {
+            let opened_count = site.exchange(gateway, first_index..first_index + 10).len();
+            assert_eq!(opened_count, 10, "matrix = {matrix:?}");
+        }
+    }
+}
+
+#[test]
+fn no_reachability_matrix_moves_a_flow() {
+    for matrix in list_cut_matrices() {
+        check_flows_keep_backends(AffinitySite::new(0), matrix, false);
+    }
+}
+
+#[test]
+fn no_reachability_matrix_moves_a_flow_at_a_restarted_gateway() {
+    for matrix in list_cut_matrices() {
+        check_flows_keep_backends(AffinitySite::new(0), matrix, true);
+    }
+}
+
+/// Each gateway's report differs from the other's for a part of a period after each death.
+#[test]
+fn crashes_of_other_hosts_delay_no_new_flow() {
+    let (mut site, gateways) = start_site(AffinitySite::new(0));
+    let hosts = Vec::from_iter((20..40).map(|id| site.site.add_backend(id, &[], &[])));
+    site.run_for(3 * SECOND);
+    let mut flow_count = 0;
+    for host in hosts {
+        site.site.cluster.kill(host);
+        for _ in 0..7 {
+            for gateway in gateways {
+                site.send_request(site.site.cluster.get_address(gateway), flow_count, 8);
+                flow_count += 1;
+            }
+            site.run_for(SECOND / 10);
+        }
+    }
+    assert_eq!(site.take_deliveries().len(), flow_count as usize);
+}
+
+#[test]
+fn replies_reach_a_host_that_some_gateways_cannot() {
+    for cut_count in 1..5 {
+        let mut site = DatagramSite::new(0);
+        let gateways: [_; 5] = site.cluster.add_gateways();
+        let [host, ..] = [1, 2, 3].map(|endpoint_id| site.add_host(endpoint_id));
+        site.cluster.run_for(6 * SECOND);
+        let peer = get_peer_address(0, 7000);
+        let flow = create_udp_flow(site.get_socket_address(host, peer.ip, 5000), peer);
+        site.send_from_host(host, build_datagram_packet(&flow, b"request"));
+        site.cluster.run_for(SECOND / 10);
+        let request = site.receive_packets(None).pop().unwrap();
+        let reply_flow = DatagramPacket::parse(&request).unwrap().flow.reverse();
+        for &gateway in &gateways[..cut_count] {
+            cut_both_ways(&mut site.cluster, gateway, host);
+        }
+        site.cluster.run_for(5 * SECOND);
+        for _ in 0..100 {
+            let address = site.cluster.get_address(gateways[0]);
+            site.send_from_peer(address, &build_datagram_packet(&reply_flow, b"reply"));
+            site.cluster.run_for(SECOND / 10);
+        }
+        let reply_count = site.receive_packets(Some(host)).len();
+        assert_eq!(reply_count, 100, "cut_count = {cut_count}");
+    }
+}
+
+/// Without tuple affinity, only the algorithm keeps a client's datagrams at one backend.
+fn create_source_affinity_site() -> AffinitySite {
+    let mut site = AffinitySite::new(0);
+    let settings = &mut site.site.cluster.settings;
+    for service in &mut settings.datagram_services {
+        service.affinity = Affinity::None;
+    }
+    let balancing = settings.balancing.entry(ServiceId::from_name("udp"));
+    balancing.or_default().algorithm = Algorithm::SourceAffinity;
+    site
+}
+
+#[test]
+fn no_reachability_matrix_changes_the_backend_of_a_source() {
+    for matrix in list_cut_matrices() {
+        check_flows_keep_backends(create_source_affinity_site(), matrix, false);
+    }
+}
+
+#[test]
+fn sources_keep_a_heavy_backend_that_a_restarted_gateway_has_never_heard() {
+    let (mut site, [first, second, ..]) = start_site(create_source_affinity_site());
+    site.set_weight(site.backends[0], 5);
+    site.run_for(2 * SECOND);
+    let backends = site.exchange(first, 0..100);
+    cut_both_ways(&mut site.site.cluster, second, site.backends[0]);
+    let second = site.site.cluster.restart_gateway(second);
+    let address = site.site.cluster.get_address(second);
+    for step in 0..100 {
+        (0..100).for_each(|index| site.send_request(address, index, 8));
+        site.run_for(SECOND / 10);
+        let deliveries = BTreeMap::from_iter(site.take_deliveries());
+        assert!(
+            deliveries.iter().all(|(index, id)| backends[index] == *id),
+            "a source has changed its backend: step = {step}"
+        );
+        assert!(step < 50 || deliveries.len() == 100, "step = {step}");
+    }
+}
+
+#[test]
+fn sources_of_a_dead_backend_move_within_5_s_and_no_others_wait() {
+    const MAX_DELAY: Micros = 5 * SECOND;
+    let (mut site, [gateway, ..]) = start_site(create_source_affinity_site());
+    let mut backends = site.exchange(gateway, 0..100);
+    backends.retain(|_, backend| *backend != site.backends[0]);
+    site.site.cluster.kill(site.backends[0]);
+    for _ in 0..MAX_DELAY / SECOND {
+        let deliveries = site.exchange(gateway, 0..100);
+        assert!((backends.iter()).all(|(index, id)| deliveries.get(index) == Some(id)));
+    }
+    assert_eq!(site.exchange(gateway, 0..100).len(), 100);
+}
