@@ -215,6 +215,8 @@ impl TunAgent {
         self.threads
             .join_all()
             .map_err(TunError::describe("forward packets"))?;
+        // It owns the table for containers, which nothing else can delete until then.
+        drop(self.host);
         setup::delete_device(&self.config.instance)?;
         deletion.map_err(TunError::describe("delete the state file"))?;
         result
@@ -251,6 +253,7 @@ impl TunAgent {
                     .map(|interval| now + interval),
                 self.address_monitor.get_deadline(),
                 self.former_addresses.get_deadline(),
+                self.host.get_review_deadline(),
                 self.has_save_failed.then_some(self.next_tick_time),
             ]
         };
@@ -307,6 +310,7 @@ impl TunAgent {
         });
         check_sockets(&self.path, &mut self.diagnostics, &mut self.output)?;
         check_udp_sockets(&self.path, &mut self.diagnostics, &mut self.output);
+        self.host.review_settings(read_clock(), &self.path);
         let device_name = &self.config.instance.device;
         (self.former_addresses).demote_unused(read_clock(), device_name, &self.path);
         self.next_tick_time = read_clock() + TICK_INTERVAL;

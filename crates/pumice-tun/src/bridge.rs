@@ -122,6 +122,8 @@ pub(super) struct Bridge {
     /// Why the last repair of the device and its routing has failed.
     pub host_error: Option<String>,
     pub orphan_limit: OrphanLimit,
+    /// Whether a socket has been given an early ACK since the host's last review.
+    pub has_early_ack: bool,
     inner_addresses: Vec<IpAddr>,
     /// `inner_addresses`, and those that earlier processes have left on the device.
     pub device_addresses: Vec<IpAddr>,
@@ -155,6 +157,7 @@ impl Bridge {
             host_addresses: HashSet::new(),
             host_error: None,
             orphan_limit: OrphanLimit::DEFAULT,
+            has_early_ack: false,
             moderator: Moderator::default(),
             segment_limits: SegmentLimits { ipv4, ipv6 },
             held_segments: accept::HeldSegments::default(),
@@ -180,6 +183,19 @@ impl Bridge {
     pub fn find_origin(&mut self, tuple: &Tuple) -> Option<Origin> {
         let id = self.agent.find_flow_by_tuple(tuple)?;
         self.connections.get_mut(id)?.origin.as_deref().copied()
+    }
+
+    /// The destinations of the flows that the host's NAT translates, and that this end has opened. Only a
+    /// route for its destination brings a container's packet to the device.
+    pub fn list_translated_peers(&self) -> BTreeSet<IpAddr> {
+        (self.connections.0.iter().flatten())
+            .filter(|connection| {
+                connection.location == SocketLocation::Translated
+                    && connection.handshake.is_opener
+                    && !matches!(connection.stage, Stage::Closed | Stage::Released)
+            })
+            .map(|connection| connection.tuple.destination.ip)
+            .collect()
     }
 
     /// Sets the location of the new socket of `id`. It precedes the write of the slot, so that a successor

@@ -1,5 +1,7 @@
 //! Creating the device, and keeping it and its routing as configured.
 
+mod review;
+
 use std::collections::{BTreeSet, HashSet};
 use std::future::poll_fn;
 use std::io;
@@ -8,8 +10,8 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use pumice_io::tun::{
-    Device, DeviceSettings, RoutingMonitor, TunQueue, find_routed_prefix, has_rejected_prefix,
-    list_host_addresses,
+    ContainerTable, Device, DeviceSettings, RoutingMonitor, TunQueue, find_routed_prefix,
+    has_rejected_prefix, list_host_addresses,
 };
 use pumice_io::{ReadReadiness, read_clock};
 use pumice_wire::{Instant, Protocol, get_max_segment_size};
@@ -56,6 +58,16 @@ pub(super) struct HostSetup {
     next_repair_time: Instant,
     /// Whether a notification has been read since the last repair, or that repair has failed.
     needs_repair: bool,
+    next_review_time: Instant,
+    /// The prefixes that an earlier process has routed to the device, and that `settings` lacks.
+    former_prefixes: Vec<IpNet>,
+    /// Those of the last repair.
+    device_addresses: Vec<IpAddr>,
+    container_table: Option<ContainerTable>,
+    /// Whether the last update of `container_table` has failed.
+    has_table_failed: bool,
+    /// When the device stops hiding its drops from TCP, if it may hide them.
+    hiding_deadline: Option<Instant>,
 }
 
 impl HostSetup {
@@ -72,6 +84,8 @@ impl HostSetup {
                 protocols: config.route_protocols.clone(),
                 has_datagrams: config.has_datagrams(),
                 exempt_ports: BTreeSet::new(),
+                ephemeral_ports: Vec::new(),
+                has_container_rules: false,
             },
             has_new_settings: true,
             monitor_readiness: ReadReadiness::register(&monitor)?,
@@ -82,6 +96,12 @@ impl HostSetup {
             is_detached: false,
             next_repair_time: Instant::ZERO,
             needs_repair: false,
+            next_review_time: Instant::ZERO,
+            former_prefixes: Vec::new(),
+            device_addresses: Vec::new(),
+            container_table: None,
+            has_table_failed: false,
+            hiding_deadline: None,
         })
     }
 
@@ -153,8 +173,12 @@ impl HostSetup {
         };
         let is_first = self.device_index.replace(device.get_index()).is_none();
         if is_first {
-            device.replace_stale_routes(&self.settings)?;
+            self.former_prefixes = device.replace_stale_routes(&self.settings)?;
+            self.settings.has_container_rules = device.has_container_rules()?;
+            self.hiding_deadline =
+                (device.has_hidden_drops()).then_some(now + review::HIDING_DURATION);
         }
+        self.read_kernel_settings();
         if let (None, Some(alias)) = (device.get_alias(), &self.device_alias) {
             device.set_alias(alias)?;
         }
@@ -179,6 +203,8 @@ impl HostSetup {
                 .map(|address| address.prefix.addr())
                 .collect(),
         };
+        self.device_addresses.clone_from(&repair.device_addresses);
+        self.update_container_table();
         self.needs_repair = false;
         Ok(repair)
     }

@@ -49,6 +49,28 @@ fn default_route_leaves_out_the_replies_of_servers_on_reserved_ports() {
 }
 
 #[test]
+fn default_route_follows_the_ephemeral_and_the_reserved_ports() {
+    let Some(site) = start_site(&[]) else {
+        return;
+    };
+    let host = add_agent(&site, 3, ALL_ROUTES);
+    // The notifications of the start cause repairs, which read the settings too.
+    std::thread::sleep(Duration::from_secs(3));
+    for (setting, value, expected) in [
+        ("port_range", "2000 60999", true),
+        ("reserved_ports", "3000", false),
+    ] {
+        (host.namespace).set_sysctl(&format!("net/ipv4/ip_local_{setting}"), value);
+        for ip in ["10.9.1.2", "fd09:1::2"] {
+            let command = format!("ip route get {ip} ipproto udp sport 3000 dport 7000");
+            pumice_testbed::wait_until(setting, || {
+                host.namespace.run(&command).contains("pumice0") == expected
+            });
+        }
+    }
+}
+
+#[test]
 fn wildcard_server_on_an_ephemeral_port_replies_from_the_default_route_as_without_an_agent() {
     let Some(site) = start_site(&["nft"]) else {
         return;

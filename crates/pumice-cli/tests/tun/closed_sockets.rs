@@ -301,6 +301,43 @@ fn write_and_close(mut writer: TcpStream, message: &[u8]) {
     writer.shutdown(Shutdown::Write).unwrap();
 }
 
+/// The driver also drops packets just after a kill, until the kernel has deactivated the device's queue.
+#[test]
+fn closed_socket_past_its_limit_outlives_a_retransmission_that_the_driver_drops() {
+    let Some(network) = start_network_with("5") else {
+        return;
+    };
+    let backend = &network.backend;
+    let _client_agent = network.start_client_agent("");
+    let mut agent = network.start_backend_agent("--queues 1");
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    let inner_ip = server.local_addr().unwrap().ip().to_canonical();
+    network.router.set_sysctl("net/ipv4/ip_forward", "0");
+    write_and_close(server, b"response");
+    // The send queue includes the FIN.
+    wait_until("the agent has acknowledged a byte", || {
+        let text = backend.run("ss -Htn state fin-wait-1");
+        text.split_whitespace()
+            .nth(1)
+            .is_some_and(|length| length != "9")
+    });
+    std::thread::sleep(Duration::from_secs(1));
+    agent.process.send_signal(pumice_io::Signal::STOP);
+    backend.run("ip link set backend0 txqueuelen 1");
+    let socket = backend
+        .call(|| std::net::UdpSocket::bind((inner_ip, 0)))
+        .unwrap();
+    for _ in 0..4 {
+        socket.send_to(b"filler", "203.0.113.77:9").unwrap();
+    }
+    wait_for_timeouts(backend, 1);
+    std::thread::sleep(Duration::from_millis(1500));
+    assert_ne!(backend.run("ss -Htn state fin-wait-1"), "");
+    agent.restart(backend);
+    network.router.enable_forwarding();
+    assert_eq!(read_message(&client), Ok(b"response".to_vec()));
+}
+
 #[test]
 fn closed_socket_behind_the_hosts_nat_keeps_its_data_through_a_late_restart() {
     let Some(network) = start_network_with("5") else {

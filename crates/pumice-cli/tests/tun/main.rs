@@ -5,6 +5,7 @@ mod added_timestamps;
 mod changed_hosts;
 mod closed_sockets;
 mod connection_tracking;
+mod container_routes;
 mod cookies;
 mod differential;
 mod dns;

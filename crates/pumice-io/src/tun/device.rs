@@ -10,6 +10,7 @@ use std::os::fd::AsRawFd;
 
 use ipnet::IpNet;
 use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
+use netlink_packet_route::AddressFamily;
 use netlink_packet_route::RouteNetlinkMessage::{
     self, DelAddress, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink,
     NewQdisc, NewRoute,
@@ -23,16 +24,21 @@ use netlink_packet_route::route::{
 };
 use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
 
+use super::container_table::ContainerTable;
 use super::kernel_settings::{LOOSE_RP_FILTER, is_rp_filter_strict};
 use super::netlink::Netlink;
 use super::next_hop::NextHops;
-use super::policy_rules::{delete_rules, update_rules};
+use super::policy_rules::{delete_rules, has_container_rules, update_rules};
 use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, ROUTE_TABLE, get_family};
 use crate::socket::check_result;
 
 /// Packets that wait for the agent: the most that every kernel accepts. The agent cannot resend a
 /// packet that it never read, so each one dropped here costs a retransmission timeout.
 const QUEUE_LENGTH: u32 = 32_767;
+
+/// The queueing discipline of [`Device::set_drops_hidden`]. An administrator is unlikely to choose it.
+const HIDING_QDISC: &str = "pfifo_head_drop";
+const NO_QDISC: &str = "noqueue";
 
 /// The most preferred metric of an IPv6 route, since 0 stands for the default of 1,024.
 const MIN_IPV6_METRIC: u32 = 1;
@@ -162,21 +168,32 @@ impl Device {
 
     /// Replaces the routes that would give new connections the address or the MTU of an earlier configuration.
     /// No prefix is ever without a route, since its segments would leave untranslated and draw resets.
-    /// It reads all of the host's routes.
-    pub fn replace_stale_routes(&mut self, settings: &DeviceSettings) -> io::Result<()> {
+    /// It reads all of the host's routes, and returns the device's prefixes that `settings` lacks.
+    pub fn replace_stale_routes(&mut self, settings: &DeviceSettings) -> io::Result<Vec<IpNet>> {
         let (output_device, table) = (RouteAttribute::Oif(self.get_index()), self.get_table());
+        let mut routes = filter_routes(&mut self.netlink, |route| {
+            route.attributes.contains(&output_device)
+                && (is_in_table(route, table) || is_in_table(route, ROUTE_TABLE))
+        })?;
+        let former_prefixes = BTreeSet::from_iter(
+            (routes
+                .iter()
+                .filter(|route| is_in_table(route, ROUTE_TABLE)))
+            .filter_map(get_destination)
+            .filter(|prefix| !settings.routes.contains(prefix)),
+        );
         let is_stale = |route: &RouteMessage| {
             let is_former_source = |attribute: &RouteAttribute| {
                 matches!(attribute, RouteAttribute::PrefSource(source)
                     if settings.addresses.iter().all(|ip| *source != (*ip).into()))
             };
-            route.attributes.contains(&output_device)
-                && (route.attributes.iter().any(is_former_source)
-                    || has_segment_size(route) != settings.has_datagrams)
-                && (is_in_table(route, table)
-                    || is_in_table(route, ROUTE_TABLE) && is_configured(route, settings))
+            let is_ipv4 = route.header.address_family == AddressFamily::Inet;
+            (route.attributes.iter().any(is_former_source)
+                || find_size_metric(route) != build_size_metric(settings, is_ipv4))
+                && (is_in_table(route, table) || is_configured(route, settings))
         };
-        for route in filter_routes(&mut self.netlink, is_stale)? {
+        routes.retain(is_stale);
+        for route in routes {
             let source = (settings.addresses.iter())
                 .find(|ip| get_family(**ip) == route.header.address_family);
             if let Some(&source) = source {
@@ -199,6 +216,59 @@ impl Device {
                 }
             }
             self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
+        }
+        Ok(Vec::from_iter(former_prefixes))
+    }
+
+    /// Deletes the device's routes for `prefixes`, and the rules of each that no other agent routes. It reads
+    /// all of the host's routes.
+    pub fn delete_prefixes(&mut self, prefixes: &[IpNet]) -> io::Result<()> {
+        let output_device = RouteAttribute::Oif(self.get_index());
+        let routes = filter_routes(&mut self.netlink, |route| {
+            resembles_agent_route(route)
+                && get_destination(route).is_some_and(|prefix| prefixes.contains(&prefix))
+        })?;
+        let (own_routes, other_routes): (Vec<_>, Vec<_>) =
+            (routes.into_iter()).partition(|route| route.attributes.contains(&output_device));
+        let mut prefixes = prefixes.to_vec();
+        prefixes.retain(|&prefix| {
+            !(other_routes.iter()).any(|route| {
+                is_in_table(route, ROUTE_TABLE) && get_destination(route) == Some(prefix)
+            })
+        });
+        delete_rules(&mut self.netlink, None, &prefixes)?;
+        for route in own_routes {
+            self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
+        }
+        Ok(())
+    }
+
+    /// Whether an agent has added the rules of [`DeviceSettings::has_container_rules`].
+    pub fn has_container_rules(&mut self) -> io::Result<bool> {
+        let table = self.get_table();
+        has_container_rules(&mut self.netlink, table)
+    }
+
+    /// Whether [`Self::set_drops_hidden`] has added its queueing discipline.
+    pub fn has_hidden_drops(&self) -> bool {
+        self.link
+            .attributes
+            .contains(&LinkAttribute::Qdisc(HIDING_QDISC.into()))
+    }
+
+    /// Adds or removes a queueing discipline, which costs a lock for each packet. Without one, TCP learns that
+    /// the driver has dropped a retransmission, and repeats its timeout after 0.5 s. An administrator's stays.
+    pub fn set_drops_hidden(&mut self, is_hidden: bool) -> io::Result<()> {
+        let (old_kind, new_kind) = match is_hidden {
+            true => (NO_QDISC, HIDING_QDISC),
+            false => (HIDING_QDISC, NO_QDISC),
+        };
+        if self
+            .link
+            .attributes
+            .contains(&LinkAttribute::Qdisc(old_kind.into()))
+        {
+            self.set_qdisc(new_kind, NLM_F_REPLACE)?;
         }
         Ok(())
     }
@@ -252,8 +322,23 @@ impl Device {
         Ok(!expected_prefixes.is_empty())
     }
 
-    /// Deletes the device with its addresses, routes and policy rules.
+    /// Deletes the device with its addresses, routes, policy rules and [`ContainerTable`], which must not be open.
     pub fn delete(mut self) -> io::Result<()> {
+        let name = self
+            .link
+            .attributes
+            .iter()
+            .find_map(|attribute| match attribute {
+                LinkAttribute::IfName(name) => Some(name.clone()),
+                _ => None,
+            });
+        if let (true, Some(name)) = (self.has_container_rules()?, name)
+            && let Err(error) = ContainerTable::open(&name).and_then(ContainerTable::delete)
+            // A kernel without nftables has no table.
+            && !matches!(error.raw_os_error(), Some(libc::EOPNOTSUPP | libc::EPROTONOSUPPORT))
+        {
+            return Err(error);
+        }
         let (table, routes) = (self.get_table(), self.list_routes()?);
         delete_rules(&mut self.netlink, Some(table), &routes)?;
         self.netlink
@@ -264,11 +349,14 @@ impl Device {
     /// A TUN device never queues in its qdisc, but `pfifo_fast` would allocate three rings of
     /// [`QUEUE_LENGTH`] for each of the 256 possible queues: 200 MB.
     fn remove_default_qdisc(&mut self) -> io::Result<bool> {
+        self.set_qdisc(NO_QDISC, NLM_F_EXCL)
+    }
+
+    fn set_qdisc(&mut self, kind: &str, flags: u16) -> io::Result<bool> {
         let mut qdisc = TcMessage::default();
         (qdisc.header.index, qdisc.header.parent) = (self.get_index() as _, TcHandle::ROOT);
-        qdisc.attributes.push(TcAttribute::Kind("noqueue".into()));
-        self.netlink
-            .apply_change(NewQdisc(qdisc), NLM_F_CREATE | NLM_F_EXCL, libc::EEXIST)
+        qdisc.attributes.push(TcAttribute::Kind(kind.into()));
+        (self.netlink).apply_change(NewQdisc(qdisc), NLM_F_CREATE | flags, libc::EEXIST)
     }
 
     fn get_table(&self) -> u32 {
@@ -347,12 +435,7 @@ impl Device {
             RouteAttribute::Destination(prefix.network().into()),
             RouteAttribute::Oif(self.get_index()),
         ];
-        let metrics = match (settings.get_raised_mtu(), prefix) {
-            (Some(_), IpNet::V4(_)) => Some(RouteMetric::AdvMss(u32::from(settings.ipv4_mtu) - 40)),
-            (Some(_), IpNet::V6(_)) => Some(RouteMetric::AdvMss(u32::from(settings.mtu) - 60)),
-            (None, IpNet::V4(_)) => Some(RouteMetric::Mtu(settings.ipv4_mtu.into())),
-            (None, IpNet::V6(_)) => None,
-        };
+        let metrics = build_size_metric(settings, prefix.addr().is_ipv4());
         (route.attributes).extend(metrics.map(|metric| RouteAttribute::Metrics(vec![metric])));
         route
     }
@@ -405,11 +488,26 @@ pub(super) fn get_destination(route: &RouteMessage) -> Option<IpNet> {
     })
 }
 
-fn has_segment_size(route: &RouteMessage) -> bool {
-    route.attributes.iter().any(|attribute| {
-        matches!(attribute, RouteAttribute::Metrics(metrics)
-            if metrics.iter().any(|metric| matches!(metric, RouteMetric::AdvMss(_))))
-    })
+/// The metric that keeps TCP's segments within the path.
+fn build_size_metric(settings: &DeviceSettings, is_ipv4: bool) -> Option<RouteMetric> {
+    match (settings.get_raised_mtu(), is_ipv4) {
+        (Some(_), true) => Some(RouteMetric::AdvMss(u32::from(settings.ipv4_mtu) - 40)),
+        (Some(_), false) => Some(RouteMetric::AdvMss(u32::from(settings.mtu) - 60)),
+        (None, true) => Some(RouteMetric::Mtu(settings.ipv4_mtu.into())),
+        (None, false) => None,
+    }
+}
+
+fn find_size_metric(route: &RouteMessage) -> Option<RouteMetric> {
+    let is_size =
+        |metric: &&RouteMetric| matches!(metric, RouteMetric::AdvMss(_) | RouteMetric::Mtu(_));
+    route
+        .attributes
+        .iter()
+        .find_map(|attribute| match attribute {
+            RouteAttribute::Metrics(metrics) => metrics.iter().find(is_size).cloned(),
+            _ => None,
+        })
 }
 
 /// Whether the prefix of `route` is within one of `settings` other than a default route.

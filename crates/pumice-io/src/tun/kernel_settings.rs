@@ -24,6 +24,19 @@ pub(super) fn is_rp_filter_strict(device_name: &str) -> bool {
     read_mode("all").max(read_mode(device_name)) == Some(STRICT_RP_FILTER)
 }
 
+/// Whether the host forwards packets and tracks connections, as one that masquerades containers does. An
+/// agent's own datagrams have an entry then.
+pub fn is_forwarding_tracked() -> bool {
+    let is_positive = |name| {
+        read_setting(name)
+            .trim()
+            .parse()
+            .is_ok_and(|value: u64| value > 0)
+    };
+    (is_positive("ip_forward") || is_positive("../ipv6/conf/all/forwarding"))
+        && is_positive("../netfilter/nf_conntrack_count")
+}
+
 /// The ranges of ports that Linux gives to unbound sockets of both IP versions.
 pub fn read_ephemeral_ports() -> Vec<(u16, u16)> {
     parse_ephemeral_ports(

@@ -2,6 +2,7 @@
 //! Changing a device needs `CAP_NET_ADMIN`.
 
 mod conntrack;
+mod container_table;
 mod device;
 mod interface;
 mod kernel_settings;
@@ -18,13 +19,14 @@ mod socket_diagnostics;
 mod transient_device;
 
 pub use conntrack::{TrackingEntry, list_translated_tuples};
+pub use container_table::ContainerTable;
 pub use device::transit::TransitPrefixes;
 pub use device::{
     Device, HostAddress, RoutingMonitor, find_routed_prefix, get_namespace_cookie,
     has_rejected_prefix, list_host_addresses,
 };
 pub use interface::Interface;
-pub use kernel_settings::read_ephemeral_ports;
+pub use kernel_settings::{is_forwarding_tracked, read_ephemeral_ports};
 pub use next_hop::NextHops;
 pub use policy_rules::find_former_device_index;
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};

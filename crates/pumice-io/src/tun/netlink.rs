@@ -162,6 +162,26 @@ impl<M: Message> Netlink<M> {
         Ok(())
     }
 
+    /// Sends `requests` with their flags in one system call, and returns the first error. None may draw
+    /// another reply. The kernel has handled them all when that call returns.
+    pub fn send_batch(&mut self, requests: impl IntoIterator<Item = (M, u16)>) -> io::Result<()> {
+        let (mut bytes, mut result) = (Vec::new(), Ok(()));
+        for (request, flags) in requests {
+            request.encode_request(flags | netlink_packet_core::NLM_F_REQUEST, &mut bytes)?;
+        }
+        self.socket.send(&bytes, 0)?;
+        loop {
+            match self.socket.recv(&mut self.buffer, libc::MSG_DONTWAIT) {
+                Ok(length) => {
+                    let reply = M::decode_reply(&self.buffer[..length.min(self.buffer.len())]);
+                    result = result.and(reply.and_then(|reply| reply.result).map(drop));
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return result,
+                Err(error) => return result.and(Err(error)),
+            }
+        }
+    }
+
     /// Sends a request that creates or deletes something. Returns `false` if it fails with
     /// `unchanged_code`, which means that there was nothing to do.
     pub fn apply_change(

@@ -14,7 +14,6 @@ use netlink_packet_route::rule::{
 use netlink_packet_route::{AddressFamily, IpProtocol};
 use pumice_wire::Protocol;
 
-use super::kernel_settings::read_ephemeral_ports;
 use super::netlink::Netlink;
 use super::prefix_rules::{build_prefix_rules, find_routed_prefix, iter_exemptions};
 use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
@@ -75,6 +74,8 @@ pub(super) struct Rule {
     pub protocol: Option<Protocol>,
     pub source_ports: Option<(u16, u16)>,
     pub destination_ports: Option<(u16, u16)>,
+    /// Only the rules for a device's containers have one, which is the number of the device's table.
+    pub mark: Option<u32>,
     pub action: Action,
     pub table: u32,
     /// The lookup ignores a route whose prefix is at most this long.
@@ -83,11 +84,15 @@ pub(super) struct Rule {
     pub has_kernel_protocol: bool,
 }
 
-fn get_ip_protocol(protocol: Protocol, family: AddressFamily) -> IpProtocol {
-    IpProtocol::from(match (protocol, family) {
+pub(super) fn get_protocol_number(protocol: Protocol, family: AddressFamily) -> u8 {
+    match (protocol, family) {
         (Protocol::Icmp, AddressFamily::Inet6) => libc::IPPROTO_ICMPV6 as u8,
         _ => protocol as u8,
-    })
+    }
+}
+
+fn get_ip_protocol(protocol: Protocol, family: AddressFamily) -> IpProtocol {
+    get_protocol_number(protocol, family).into()
 }
 
 impl Rule {
@@ -99,6 +104,7 @@ impl Rule {
         protocol: None,
         source_ports: None,
         destination_ports: None,
+        mark: None,
         action: Action::Lookup,
         table: 0,
         suppressed_length: None,
@@ -125,6 +131,7 @@ impl Rule {
                 RuleAttribute::DestinationPortRange(ports) => {
                     rule.destination_ports = Some((ports.start, ports.end))
                 }
+                RuleAttribute::FwMark(mark) => rule.mark = Some(mark),
                 RuleAttribute::Table(table) => rule.table = table,
                 RuleAttribute::Goto(priority) => target = priority,
                 RuleAttribute::SuppressPrefixLen(length) if length != u32::MAX => {
@@ -159,6 +166,7 @@ impl Rule {
             Some(RuleAttribute::Table(self.table)),
             Some(RuleAttribute::Protocol(RouteProtocol::Kernel)),
             target.map(RuleAttribute::Goto),
+            self.mark.map(RuleAttribute::FwMark),
             (self.source).map(|prefix| RuleAttribute::Source(prefix.addr())),
             (self.destination).map(|prefix| RuleAttribute::Destination(prefix.addr())),
             (self.protocol).map(|own| RuleAttribute::IpProtocol(get_ip_protocol(own, family))),
@@ -175,7 +183,7 @@ impl Rule {
     /// The step of a default route for which some agent may have added this rule.
     fn find_default_route_step(&self) -> Option<DefaultRouteStep> {
         match self.action {
-            _ if !self.has_kernel_protocol => None,
+            _ if !self.has_kernel_protocol || self.mark.is_some() => None,
             Action::Nothing => Some(DefaultRouteStep::End),
             Action::Skip(3) => Some(DefaultRouteStep::Skip),
             Action::Lookup => self.protocol.map(|_| match self.table {
@@ -353,7 +361,9 @@ fn build_default_route_rules(
     for protocol in protocols {
         // The replies of a server on a wildcard address have no source address either.
         let port_ranges = match protocol {
-            Some(Protocol::Udp) => Vec::from_iter(read_ephemeral_ports().into_iter().map(Some)),
+            Some(Protocol::Udp) => {
+                Vec::from_iter(settings.ephemeral_ports.iter().copied().map(Some))
+            }
             _ => vec![None],
         };
         rules.extend(port_ranges.into_iter().map(|source_ports| Rule {
@@ -364,6 +374,80 @@ fn build_default_route_rules(
         }));
     }
     rules
+}
+
+/// The rules, in order, that give containers the default route of `address_rule`. They precede its steps, and
+/// resemble none, so version 0.4.0 leaves them in place after a rollback.
+fn build_container_rules(
+    settings: &DeviceSettings,
+    address_rule: Rule,
+    is_ipv4: bool,
+    routed_prefixes: impl Iterator<Item = IpNet>,
+    lookups: &[(Option<IpNet>, u32)],
+) -> Vec<Rule> {
+    let base = Rule {
+        priority: address_rule.priority.saturating_sub(4),
+        mark: Some(address_rule.table),
+        ..Rule::OWN
+    };
+    let skip = Rule {
+        action: Action::Skip(address_rule.priority - base.priority),
+        ..base
+    };
+    let (any_prefix, link_local) = match is_ipv4 {
+        true => (IpNet::V4(Default::default()), LINK_LOCAL_IPV4),
+        false => (IpNet::V6(Default::default()), LINK_LOCAL_IPV6),
+    };
+    let skips = routed_prefixes.chain([link_local]).map(|prefix| Rule {
+        destination: Some(prefix),
+        ..skip
+    });
+    let lookups = lookups.iter().map(|&(destination, table)| Rule {
+        destination,
+        table,
+        suppressed_length: destination.is_none().then_some(0),
+        ..base
+    });
+    let device_lookup = Rule {
+        table: address_rule.table,
+        ..base
+    };
+    (iter_exemptions(settings, any_prefix, skip)
+        .chain(skips)
+        .chain(lookups))
+    .chain([device_lookup])
+    .collect()
+}
+
+/// Replaces the container rules for `table` among `rules`, unless they are `expected_rules`. Returns the number added.
+fn update_container_rules(
+    netlink: &mut Netlink<RouteNetlinkMessage>,
+    family: AddressFamily,
+    (rules, table): (&[(Rule, RuleMessage)], u32),
+    expected_rules: &[Rule],
+) -> io::Result<usize> {
+    let old_rules = Vec::from_iter(rules.iter().filter(|(rule, _)| rule.mark == Some(table)));
+    if old_rules.iter().map(|(rule, _)| rule).eq(expected_rules) {
+        return Ok(0);
+    }
+    for rule in expected_rules {
+        netlink.apply_change(
+            NewRule(rule.build_message(family)),
+            NLM_F_CREATE,
+            libc::EEXIST,
+        )?;
+    }
+    // The lookup of the device's table is the last, and must not outlast the rules that limit it.
+    delete_in_safe_order(netlink, old_rules.into_iter().rev())?;
+    Ok(expected_rules.len())
+}
+
+/// Whether there are container rules for `table`, so that its device may have a container table.
+pub(super) fn has_container_rules(
+    netlink: &mut Netlink<RouteNetlinkMessage>,
+    table: u32,
+) -> io::Result<bool> {
+    Ok((list_rules(netlink)?.iter()).any(|(rule, _)| rule.mark == Some(table)))
 }
 
 /// Deletes `rules`, which are in the order of their priorities. A default route's `UseDevice` must not
@@ -402,7 +486,7 @@ pub(super) fn update_rules(
             table,
             ..Rule::OWN
         };
-        let has_default_route = settings.routes.contains(&IpNet::new_assert(ip, 0).trunc());
+        let has_default_route = settings.has_default_route(ip);
         // Priorities end at 0, so the first step of a default route could jump over the address rule.
         let is_skipped = has_default_route && ip.is_ipv6() && priority <= 3;
         let mut expected_rules = vec![Rule {
@@ -410,16 +494,20 @@ pub(super) fn update_rules(
             ..address_rule
         }];
         let prefix_rules = build_prefix_rules(settings, family, expected_rules[0].priority);
+        let known_rules = rules.iter().map(|(rule, _)| rule).chain(&prefix_rules);
+        let routed_prefixes = BTreeSet::from_iter(known_rules.filter_map(find_routed_prefix));
+        let lookups = list_later_lookups(&rules, priority.saturating_sub(1));
+        let build_rules = |build: fn(_, _, _, _, _) -> _| {
+            let prefixes = routed_prefixes.iter().copied();
+            build(settings, address_rule, ip.is_ipv4(), prefixes, &lookups[..])
+        };
         if has_default_route {
-            let known_rules = rules.iter().map(|(rule, _)| rule).chain(&prefix_rules);
-            expected_rules.extend(build_default_route_rules(
-                settings,
-                address_rule,
-                ip.is_ipv4(),
-                BTreeSet::from_iter(known_rules.filter_map(find_routed_prefix)).into_iter(),
-                &list_later_lookups(&rules, priority.saturating_sub(1)),
-            ));
+            expected_rules.extend(build_rules(build_default_route_rules));
         }
+        let container_rules = match settings.has_container_rules {
+            true => build_rules(build_container_rules),
+            false => Vec::new(),
+        };
         let mut has_added_lookup = false;
         for expected in &expected_rules {
             let is_missing = rules.iter().all(|(rule, _)| rule != expected);
@@ -443,6 +531,20 @@ pub(super) fn update_rules(
         });
         delete_in_safe_order(netlink, obsolete_rules)?;
         added_count += update_prefix_rules(netlink, family, &prefix_rules, is_changed)?;
+        added_count += update_container_rules(netlink, family, (&rules, table), &container_rules)?;
+    }
+    // An IP version that has lost its last route has no inner address either.
+    for family in [AddressFamily::Inet, AddressFamily::Inet6] {
+        if !(settings.addresses.iter()).any(|&ip| get_family(ip) == family) {
+            let mut rules = all_rules.clone();
+            rules.retain(|(_, message)| message.header.family == family);
+            let is_obsolete =
+                |(rule, _): &&(Rule, RuleMessage)| rule.is_default_route_rule(&rules, table);
+            delete_in_safe_order(netlink, rules.iter().filter(is_obsolete))?;
+            if !settings.has_container_rules {
+                update_container_rules(netlink, family, (&rules, table), &[])?;
+            }
+        }
     }
     Ok(added_count)
 }
@@ -488,8 +590,11 @@ pub(super) fn delete_rules(
 ) -> io::Result<()> {
     let rules = list_rules(netlink)?;
     let own_rules = rules.iter().filter(|(rule, _)| {
-        table.is_some_and(|table| rule.table == table || rule.is_default_route_rule(&rules, table))
-            || find_routed_prefix(rule).is_some_and(|prefix| routes.contains(&prefix))
+        table.is_some_and(|table| {
+            rule.table == table
+                || rule.mark == Some(table)
+                || rule.is_default_route_rule(&rules, table)
+        }) || find_routed_prefix(rule).is_some_and(|prefix| routes.contains(&prefix))
     });
     delete_in_safe_order(netlink, own_rules)
 }
@@ -510,6 +615,8 @@ mod tests {
             protocols: vec![pumice_wire::Protocol::Tcp],
             has_datagrams: false,
             exempt_ports: BTreeSet::new(),
+            ephemeral_ports: Vec::new(),
+            has_container_rules: false,
         };
         let rules = build_prefix_rules(&settings, AddressFamily::Inet, DEFAULT_PRIORITY);
         let rule = rules.iter().find(|rule| rule.table == MAIN_TABLE).unwrap();

@@ -94,5 +94,5 @@ pub(super) fn find_routed_prefix(rule: &Rule) -> Option<IpNet> {
         }
         _ => false,
     };
-    (rule.destination).filter(|_| is_prefix_rule && rule.has_kernel_protocol)
+    (rule.destination).filter(|_| is_prefix_rule && rule.has_kernel_protocol && rule.mark.is_none())
 }

@@ -30,12 +30,21 @@ pub struct DeviceSettings {
     pub has_datagrams: bool,
     /// The UDP destination ports that keep their former path, at one address or at all: those that the agent uses.
     pub exempt_ports: BTreeSet<(Option<IpAddr>, u16)>,
+    /// The source ports for which a default route takes UDP: those of [`read_ephemeral_ports`](super::read_ephemeral_ports).
+    pub ephemeral_ports: Vec<(u16, u16)>,
+    /// Whether the packets that a [`ContainerTable`](super::ContainerTable) marks use the device.
+    pub has_container_rules: bool,
 }
 
 /// That of Ethernet, which programs assume. QUIC needs at least 1,228 bytes without fragmentation.
 pub(super) const DATAGRAM_MTU: u16 = 1500;
 
 impl DeviceSettings {
+    /// Whether `routes` has the default route for the IP version of `ip`.
+    pub fn has_default_route(&self, ip: IpAddr) -> bool {
+        self.routes.contains(&IpNet::new_assert(ip, 0).trunc())
+    }
+
     /// The MTU of the device and its routes, if it is raised for datagrams. TCP then keeps its segment size.
     pub(super) fn get_raised_mtu(&self) -> Option<u16> {
         self.has_datagrams.then_some(self.mtu.max(DATAGRAM_MTU))

@@ -138,6 +138,7 @@ impl Bridge {
             due_time = now + self.orphan_limit.get_quarter_duration() * 2;
             connection.fallback_ack_timer = Some((stalled_sequence, due_time));
             connection.acknowledge_pinned_byte(sequence, output);
+            self.has_early_ack = true;
         }
         if !std::mem::replace(&mut connection.has_pinned_bytes, true) || is_due {
             self.rewrite_flow(now, id);
@@ -206,7 +207,7 @@ impl Bridge {
             remaining_duration - MAX_LEAD_DURATION
         } else if socket.is_orphan {
             connection.acknowledge_pinned_byte(send_unacknowledged, output);
-            is_save_due = true;
+            (is_save_due, self.has_early_ack) = (true, true);
             remaining_duration
         } else {
             // The program may yet close it.

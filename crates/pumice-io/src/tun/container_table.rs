@@ -1,0 +1,327 @@
+//! The nftables table that lets a default route take the connections of a host's containers.
+//!
+//! A policy rule cannot tell a container's own connection from its reply to an incoming one, but connection
+//! tracking can. So this table marks the former's packets while they are routed, and masquerades them.
+
+use std::io;
+use std::net::IpAddr;
+
+use netlink_packet_core::{NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP};
+use netlink_packet_core_09::DefaultNla;
+use netlink_packet_netfilter::nftables::{
+    Bitwise, ChainAttribute, ChainMessage, Cmp, DataAttribute, ExpressionAttribute, Expressions,
+    Hook, HookNumber, Immediate, InetHookNumber, ListAttribute, Meta, MetaKey, NfTablesMessage,
+    Operator, Register, RuleAttribute, RuleMessage, TableAttribute, TableFlags, TableMessage,
+};
+use netlink_packet_netfilter::none::ControlMessage;
+use netlink_packet_netfilter::{NetfilterHeader, NetfilterMessage, NetfilterProtoFamily};
+use pumice_wire::Protocol;
+
+use super::netlink::Netlink;
+use super::policy_rules::get_protocol_number;
+use super::settings::{DeviceSettings, FIRST_TABLE, get_family};
+
+/// The kinds of device through which containers and virtual machines reach their host.
+const CONTAINER_DEVICE_KINDS: [&str; 2] = ["bridge", "veth"];
+/// The mark is set after, and cleared before, the chains of other programs, which thus never see it.
+const MARK_PRIORITY: i32 = 1000;
+/// Before the usual source NAT, which may select or name another device's address.
+const MASQUERADE_PRIORITY: i32 = libc::NF_IP_PRI_NAT_SRC - 1;
+/// From `linux/netfilter/nf_tables.h`.
+const NFTA_CT_DREG: u16 = 1;
+const NFTA_CT_KEY: u16 = 2;
+const NFTA_CT_DIRECTION: u16 = 3;
+/// From `linux/netfilter/nf_conntrack_common.h`. It is unset only for the first packet of a connection.
+const IPS_CONFIRMED: u32 = 1 << 3;
+const ORIGINAL_DIRECTION: u8 = 0;
+const REPLY_DIRECTION: u8 = 1;
+
+/// Each expression works on the first register.
+type Rule = Vec<Expressions>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Chain {
+    name: &'static str,
+    kind: &'static str,
+    hook: InetHookNumber,
+    priority: i32,
+    rules: Vec<Rule>,
+}
+
+fn compare_register(operator: Operator, value: &[u8]) -> Expressions {
+    Expressions::Cmp(vec![
+        Cmp::SourceRegister(Register::Reg1),
+        Cmp::Op(operator),
+        Cmp::Data(DataAttribute::Value(value.into())),
+    ])
+}
+
+fn match_meta(key: MetaKey, operator: Operator, value: &[u8]) -> Rule {
+    let load = vec![Meta::Key(key), Meta::DestinationRegister(Register::Reg1)];
+    vec![Expressions::Meta(load), compare_register(operator, value)]
+}
+
+fn load_tracking_field(key: libc::c_int, direction: Option<u8>) -> Expressions {
+    let mut attributes = vec![
+        DefaultNla::new(NFTA_CT_DREG, libc::NFT_REG_1.to_be_bytes().into()),
+        DefaultNla::new(NFTA_CT_KEY, key.to_be_bytes().into()),
+    ];
+    attributes.extend(direction.map(|value| DefaultNla::new(NFTA_CT_DIRECTION, vec![value])));
+    Expressions::Other {
+        expression_type: "ct".into(),
+        attributes,
+    }
+}
+
+fn match_first_packet() -> Rule {
+    let mask = vec![
+        Bitwise::SourceRegister(Register::Reg1),
+        Bitwise::DestinationRegister(Register::Reg1),
+        Bitwise::Length(4),
+        Bitwise::Mask(DataAttribute::Value(IPS_CONFIRMED.to_ne_bytes().into())),
+        Bitwise::Xor(DataAttribute::Value(vec![0; 4])),
+    ];
+    vec![
+        load_tracking_field(libc::NFT_CT_STATUS, None),
+        Expressions::Bitwise(mask),
+        compare_register(Operator::Equal, &[0; 4]),
+    ]
+}
+
+/// Selects the packets of the IP version of `ip` that no other program has marked.
+fn match_unmarked(ip: IpAddr) -> Rule {
+    [
+        match_meta(MetaKey::Mark, Operator::Equal, &[0; 4]),
+        match_meta(MetaKey::Nfproto, Operator::Equal, &[get_family(ip).into()]),
+    ]
+    .concat()
+}
+
+fn match_masqueraded(ip: IpAddr) -> Rule {
+    let (key, bytes) = match ip {
+        IpAddr::V4(ip) => (libc::NFT_CT_DST_IP, ip.octets().to_vec()),
+        IpAddr::V6(ip) => (libc::NFT_CT_DST_IP6, ip.octets().to_vec()),
+    };
+    vec![
+        load_tracking_field(libc::NFT_CT_DIRECTION, None),
+        compare_register(Operator::Equal, &[ORIGINAL_DIRECTION]),
+        load_tracking_field(key, Some(REPLY_DIRECTION)),
+        compare_register(Operator::Equal, &bytes),
+    ]
+}
+
+fn set_mark(mark: u32) -> Rule {
+    vec![
+        Expressions::Immediate(vec![
+            Immediate::DestinationRegister(Register::Reg1),
+            Immediate::Data(DataAttribute::Value(mark.to_ne_bytes().into())),
+        ]),
+        Expressions::Meta(vec![
+            Meta::Key(MetaKey::Mark),
+            Meta::SourceRegister(Register::Reg1),
+        ]),
+    ]
+}
+
+/// A connection keeps the path of its first packet, whenever the table appears or changes.
+fn build_chains(
+    settings: &DeviceSettings,
+    device_index: u32,
+    device_addresses: &[IpAddr],
+) -> Vec<Chain> {
+    let mark = FIRST_TABLE + device_index;
+    let mut mark_rules = Vec::from_iter(
+        (device_addresses.iter())
+            .map(|&ip| [match_unmarked(ip), match_masqueraded(ip), set_mark(mark)].concat()),
+    );
+    for &ip in (settings.addresses.iter()).filter(|&&ip| settings.has_default_route(ip)) {
+        let match_protocol = |&protocol: &Protocol| {
+            let number = get_protocol_number(protocol, get_family(ip));
+            match_meta(MetaKey::L4Proto, Operator::Equal, &[number])
+        };
+        for protocol in settings.protocols.iter().map(match_protocol) {
+            mark_rules.extend(CONTAINER_DEVICE_KINDS.map(|kind| {
+                let kind = match_meta(
+                    MetaKey::Iifkind,
+                    Operator::Equal,
+                    format!("{kind}\0").as_bytes(),
+                );
+                [
+                    match_first_packet(),
+                    match_unmarked(ip),
+                    protocol.clone(),
+                    kind,
+                    set_mark(mark),
+                ]
+                .concat()
+            }));
+        }
+    }
+    let is_marked = match_meta(MetaKey::Mark, Operator::Equal, &mark.to_ne_bytes());
+    let clear_rules = vec![[is_marked, set_mark(0)].concat()];
+    let masquerade_rule = [
+        match_meta(MetaKey::Iif, Operator::NotEqual, &[0; 4]),
+        match_meta(MetaKey::Oif, Operator::Equal, &device_index.to_ne_bytes()),
+        vec![Expressions::Other {
+            expression_type: "masq".into(),
+            attributes: Vec::new(),
+        }],
+    ];
+    use InetHookNumber::{Forward, LocalIn, PostRouting, PreRouting};
+    let chains = [
+        (
+            "prerouting",
+            "filter",
+            PreRouting,
+            MARK_PRIORITY,
+            mark_rules,
+        ),
+        (
+            "input",
+            "filter",
+            LocalIn,
+            -MARK_PRIORITY,
+            clear_rules.clone(),
+        ),
+        ("forward", "filter", Forward, -MARK_PRIORITY, clear_rules),
+        (
+            "postrouting",
+            "nat",
+            PostRouting,
+            MASQUERADE_PRIORITY,
+            vec![masquerade_rule.concat()],
+        ),
+    ];
+    Vec::from(chains.map(|(name, kind, hook, priority, rules)| Chain {
+        name,
+        kind,
+        hook,
+        priority,
+        rules,
+    }))
+}
+
+fn add_header(message: NfTablesMessage) -> NetfilterMessage {
+    NetfilterMessage::new(
+        NetfilterHeader::new(NetfilterProtoFamily::Inet, 0, 0),
+        message,
+    )
+}
+
+/// The table of one device. It outlives this value. From Linux 6.9 on, no other program can change or
+/// flush it until then.
+pub struct ContainerTable {
+    netlink: Netlink<NetfilterMessage>,
+    name: String,
+    /// Those that this value has last written.
+    chains: Vec<Chain>,
+}
+
+impl ContainerTable {
+    /// Opens a netlink socket in this thread's network namespace, and changes nothing.
+    pub fn open(device_name: &str) -> io::Result<Self> {
+        Ok(Self {
+            netlink: Netlink::open()?,
+            name: format!("pumice_{device_name}"),
+            chains: Vec::new(),
+        })
+    }
+
+    /// Replaces the table atomically, unless it has the rules for these arguments. `device_addresses`
+    /// includes the former inner addresses.
+    pub fn update_rules(
+        &mut self,
+        settings: &DeviceSettings,
+        device_index: u32,
+        device_addresses: &[IpAddr],
+    ) -> io::Result<()> {
+        let chains = build_chains(settings, device_index, device_addresses);
+        let rule_count: usize = chains.iter().map(|chain| chain.rules.len()).sum();
+        if chains == self.chains && self.count_rules()? == rule_count {
+            return Ok(());
+        }
+        match self.replace_table(&chains, TableFlags::Owner | TableFlags::Persisent) {
+            Err(error) if error.raw_os_error() == Some(libc::EOPNOTSUPP) => {
+                self.replace_table(&chains, TableFlags::empty())?
+            }
+            result => result?,
+        }
+        self.chains = chains;
+        Ok(())
+    }
+
+    /// Deletes the table, if it exists.
+    pub fn delete(mut self) -> io::Result<()> {
+        self.commit_changes(Vec::new())
+    }
+
+    fn count_rules(&mut self) -> io::Result<usize> {
+        let attributes = vec![RuleAttribute::Table(self.name.clone())];
+        let request = add_header(NfTablesMessage::GetRule(RuleMessage { attributes }));
+        Ok(self.netlink.send_request(request, NLM_F_DUMP)?.len())
+    }
+
+    fn replace_table(&mut self, chains: &[Chain], flags: TableFlags) -> io::Result<()> {
+        let name = || self.name.clone();
+        let attributes = vec![TableAttribute::Name(name()), TableAttribute::Flags(flags)];
+        let mut additions = vec![NfTablesMessage::NewTable(TableMessage { attributes })];
+        for chain in chains {
+            let attributes = vec![
+                ChainAttribute::Table(name()),
+                ChainAttribute::Name(chain.name.into()),
+                ChainAttribute::Type(chain.kind.into()),
+                ChainAttribute::Hook(vec![
+                    Hook::Number(HookNumber::Inet(chain.hook)),
+                    Hook::Priority(chain.priority.cast_unsigned()),
+                ]),
+            ];
+            additions.push(NfTablesMessage::NewChain(ChainMessage { attributes }));
+            additions.extend(chain.rules.iter().map(|rule| {
+                let attributes = vec![
+                    RuleAttribute::Table(name()),
+                    RuleAttribute::Chain(chain.name.into()),
+                    RuleAttribute::Expressions(rule.iter().cloned().map(build_element).collect()),
+                ];
+                NfTablesMessage::NewRule(RuleMessage { attributes })
+            }));
+        }
+        self.commit_changes(additions)
+    }
+
+    /// Deletes the table and applies `additions`, in one transaction.
+    fn commit_changes(&mut self, additions: Vec<NfTablesMessage>) -> io::Result<()> {
+        let table = TableMessage {
+            attributes: vec![TableAttribute::Name(self.name.clone())],
+        };
+        let subsystem = libc::NFNL_SUBSYS_NFTABLES as u16;
+        let [begin, end] = [ControlMessage::BatchBegin, ControlMessage::BatchEnd].map(|message| {
+            let header = NetfilterHeader::new(NetfilterProtoFamily::Unspec, 0, subsystem);
+            (NetfilterMessage::new(header, message), 0)
+        });
+        let build_addition = |message| (add_header(message), NLM_F_CREATE | NLM_F_APPEND);
+        // The deletion of a missing table would fail the transaction.
+        let mut requests = vec![
+            begin,
+            build_addition(NfTablesMessage::NewTable(table.clone())),
+            (add_header(NfTablesMessage::DeleteTable(table)), 0),
+        ];
+        requests.extend(additions.into_iter().map(build_addition).chain([end]));
+        self.netlink.send_batch(requests)
+    }
+}
+
+fn build_element(expression: Expressions) -> ListAttribute<ExpressionAttribute> {
+    let name = match &expression {
+        Expressions::Bitwise(_) => "bitwise",
+        Expressions::Cmp(_) => "cmp",
+        Expressions::Immediate(_) => "immediate",
+        Expressions::Other {
+            expression_type, ..
+        } => expression_type,
+        _ => "meta",
+    };
+    ListAttribute::Element(vec![
+        ExpressionAttribute::Name(name.into()),
+        ExpressionAttribute::Data(expression),
+    ])
+}
