@@ -433,3 +433,46 @@ fn agent_starts_a_new_incarnation_if_that_of_its_state_file_is_evicted() {
     let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
     exchange_messages(&client, &server);
 }
+
+/// The error of a socket with `option`, which reports ICMP errors, after it has backed off without an agent.
+fn take_error_after_restart(
+    network: &Network,
+    address: &str,
+    (level, option): (i32, i32),
+) -> std::io::Result<()> {
+    use std::io::{Read, Write};
+    let [mut agent, _backend_agent] = network.start_agents();
+    let (mut client, mut server) = network.open_pair(&network.listen(), address);
+    crate::streams::set_socket_option(&client, (level, option), 1);
+    agent.process.kill();
+    // Until the kernel has deactivated the device's queue, a write may stay unsent.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    client.write_all(b"request").unwrap();
+    wait_until("the socket has backed off", || {
+        network.client.run("ss -Htni").contains("backoff:")
+    });
+    agent.restart(&network.client);
+    server.read_exact(&mut [0; 7]).unwrap();
+    // An ACK clears the error of a socket without the option.
+    wait_until("the request is acknowledged", || {
+        pumice_io::get_send_queue_length(&client).unwrap() == 0
+    });
+    client.take_error().unwrap().map_or(Ok(()), Err)
+}
+
+#[test]
+fn restart_gives_no_error_to_an_ipv4_socket_with_an_error_queue() {
+    if let Some(network) = Network::start(&["ss"]) {
+        take_error_after_restart(&network, SERVICE_IPV4, (libc::IPPROTO_IP, libc::IP_RECVERR))
+            .unwrap();
+    }
+}
+
+#[test]
+fn known_issue_restart_gives_no_error_to_an_ipv6_socket_with_an_error_queue() {
+    if let Some(network) = Network::start(&["ss"]) {
+        let option = (libc::IPPROTO_IPV6, libc::IPV6_RECVERR);
+        let result = take_error_after_restart(&network, SERVICE_IPV6, option);
+        pumice_testbed::expect_failure("NetworkUnreachable", || result.unwrap());
+    }
+}

@@ -383,3 +383,47 @@ fn routed_prefix_takes_precedence_over_a_shorter_reject_route() {
         assert!(route.contains("dev eth0"), "{route}");
     }
 }
+
+/// Whether a socket of `protocol` that connects to `address` gets the address that it would without an agent.
+fn is_path_kept(host: &Namespace, (kind, protocol): (Type, i32), address: &str) -> bool {
+    let address: SocketAddr = address.parse().unwrap();
+    let socket =
+        host.call(|| Socket::new(Domain::for_address(address), kind, Some(protocol.into())));
+    let socket = socket.unwrap();
+    socket.connect(&address.into()).unwrap();
+    let ip = socket.local_addr().unwrap().as_socket().unwrap().ip();
+    CLIENT_IPS.contains(&ip.to_string().as_str())
+}
+
+#[test]
+fn routed_prefix_leaves_tunnels_sctp_and_the_highest_udp_port_their_path() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let _agent = network.start_client_agent("");
+    let raw_kinds = [libc::IPPROTO_GRE, libc::IPPROTO_ESP, libc::IPPROTO_SCTP]
+        .map(|number| (Type::RAW, number));
+    for kind in raw_kinds
+        .into_iter()
+        .chain([(Type::DGRAM, libc::IPPROTO_UDP)])
+    {
+        for ip in ["192.0.2.1", "[2001:db8:2::1]"] {
+            let port = if kind.0 == Type::RAW { 0 } else { u16::MAX };
+            assert!(
+                is_path_kept(&network.client, kind, &format!("{ip}:{port}")),
+                "{kind:?} to {ip}"
+            );
+        }
+    }
+}
+
+#[test]
+fn known_issue_routed_prefix_leaves_every_other_ip_protocol_its_path() {
+    const MESSAGE: &str = "VRRP keeps its path";
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let _agent = network.start_client_agent("");
+    let is_kept = is_path_kept(&network.client, (Type::RAW, 112), "192.0.2.1:0");
+    pumice_testbed::expect_failure(MESSAGE, || assert!(is_kept, "{MESSAGE}"));
+}

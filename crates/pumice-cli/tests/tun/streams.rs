@@ -31,16 +31,18 @@ pub fn exchange_messages(first: &TcpStream, second: &TcpStream) {
 
 /// Makes `listener` complete no connection before its first data, for longer than any test waits.
 pub fn defer_accept(listener: &TcpListener) {
-    let timeout_seconds: libc::c_int = 600;
-    #[allow(unsafe_code, reason = "no library wraps this option")]
-    // SAFETY: the kernel reads the four bytes of `timeout_seconds`.
+    set_socket_option(listener, (libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT), 600);
+}
+
+pub fn set_socket_option(socket: &impl AsRawFd, (level, option): (i32, i32), value: libc::c_int) {
+    #[allow(unsafe_code, reason = "no library wraps these options")]
+    // SAFETY: the kernel reads the four bytes of `value`.
     let result = unsafe {
-        let value = (&raw const timeout_seconds).cast();
         libc::setsockopt(
-            listener.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_DEFER_ACCEPT,
-            value,
+            socket.as_raw_fd(),
+            level,
+            option,
+            (&raw const value).cast(),
             4,
         )
     };

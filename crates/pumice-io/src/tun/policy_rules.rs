@@ -72,6 +72,8 @@ pub(super) struct Rule {
     pub source: Option<IpNet>,
     pub destination: Option<IpNet>,
     pub protocol: Option<Protocol>,
+    /// The number of an IP protocol that is no [`Protocol`].
+    pub other_protocol: Option<IpProtocol>,
     pub source_ports: Option<(u16, u16)>,
     pub destination_ports: Option<(u16, u16)>,
     /// Only the rules for a device's containers have one, which is the number of the device's table.
@@ -102,6 +104,7 @@ impl Rule {
         source: None,
         destination: None,
         protocol: None,
+        other_protocol: None,
         source_ports: None,
         destination_ports: None,
         mark: None,
@@ -123,7 +126,8 @@ impl Rule {
                 }
                 RuleAttribute::IpProtocol(number) => {
                     rule.protocol = ([Protocol::Tcp, Protocol::Udp, Protocol::Icmp].into_iter())
-                        .find(|&protocol| get_ip_protocol(protocol, header.family) == number)
+                        .find(|&protocol| get_ip_protocol(protocol, header.family) == number);
+                    rule.other_protocol = rule.protocol.is_none().then_some(number);
                 }
                 RuleAttribute::SourcePortRange(ports) => {
                     rule.source_ports = Some((ports.start, ports.end))
@@ -170,6 +174,7 @@ impl Rule {
             (self.source).map(|prefix| RuleAttribute::Source(prefix.addr())),
             (self.destination).map(|prefix| RuleAttribute::Destination(prefix.addr())),
             (self.protocol).map(|own| RuleAttribute::IpProtocol(get_ip_protocol(own, family))),
+            self.other_protocol.map(RuleAttribute::IpProtocol),
             (self.source_ports.map(build_range)).map(RuleAttribute::SourcePortRange),
             (self.destination_ports.map(build_range)).map(RuleAttribute::DestinationPortRange),
             self.suppressed_length.map(RuleAttribute::SuppressPrefixLen),

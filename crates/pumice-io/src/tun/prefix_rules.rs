@@ -18,6 +18,10 @@ use pumice_wire::Protocol;
 use super::policy_rules::{ALL_PORTS, Action, Rule};
 use super::settings::{DeviceSettings, MAIN_TABLE, ROUTE_TABLE, get_family};
 
+/// The other protocols of Linux's own tunnels and sockets: IP in IP for both versions, GRE, ESP, AH, L2TP and SCTP.
+/// A lookup that selected the carried protocols instead would outlast a rollback to 0.4.0, ahead of its skips.
+const KERNEL_PROTOCOLS: [u8; 7] = [4, 41, 47, 50, 51, 115, 132];
+
 /// The rules for the prefixes of `family`, in their order.
 pub(super) fn build_prefix_rules(
     settings: &DeviceSettings,
@@ -55,6 +59,18 @@ pub(super) fn build_prefix_rules(
                     destination_ports,
                     ..skip
                 }),
+        );
+        rules.extend(KERNEL_PROTOCOLS.map(|number| Rule {
+            other_protocol: Some(number.into()),
+            ..skip
+        }));
+        // No rule can select the port 65,535 itself.
+        rules.extend(
+            (!settings.protocols.contains(&Protocol::Udp)).then_some(Rule {
+                protocol: Some(Protocol::Udp),
+                source_ports: Some(ALL_PORTS),
+                ..skip
+            }),
         );
         rules.extend(iter_exemptions(settings, prefix, skip));
         let lookups = [(MAIN_TABLE, prefix.prefix_len().into()), (ROUTE_TABLE, 0)];

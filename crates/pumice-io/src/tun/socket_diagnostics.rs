@@ -7,6 +7,7 @@ use std::thread::Builder;
 use std::time::Duration;
 
 use netlink_packet_core::NLM_F_DUMP;
+use netlink_packet_core_09::Nla as _;
 use netlink_packet_sock_diag::SockDiagMessage;
 use netlink_packet_sock_diag::constants::{
     AF_INET, AF_INET6, IPPROTO_TCP, IPPROTO_UDP, TCP_CLOSE_WAIT, TCP_CLOSING, TCP_FIN_WAIT1,
@@ -33,6 +34,13 @@ const TIMEOUT_COUNT_OFFSET: usize = 2;
 const UNSENT_LENGTH_OFFSET: usize = 144;
 /// The offset of `tcpi_backoff`.
 const BACKOFF_OFFSET: usize = 4;
+/// `INET_DIAG_SOCKOPT` (Linux 5.10), and the first of its bit fields, which is `recverr`.
+const SOCKET_OPTIONS_KIND: u16 = 22;
+const ERROR_QUEUE_BIT: u8 = if cfg!(target_endian = "little") {
+    0x01
+} else {
+    0x80
+};
 /// Each answer takes about 1 KiB of a receive buffer whose default size is 208 KiB.
 const BATCH_LENGTH: usize = 64;
 
@@ -79,6 +87,9 @@ pub struct SocketInfo {
     pub retransmission_timer: Option<RetransmissionTimer>,
     /// Whether no program has a descriptor of it.
     pub is_orphan: bool,
+    /// Whether it has `IP_RECVERR`, with which each ICMP error fails its next call. Linux does not report
+    /// `IPV6_RECVERR`.
+    pub has_error_queue: bool,
 }
 
 /// The running retransmission timer of a socket.
@@ -305,6 +316,13 @@ fn convert_response(socket: &InetResponse) -> SocketInfo {
     let timeout_micros = tcp_info.and_then(|bytes| bytes.get(TIME_OFFSETS[0]..)?.first_chunk());
     SocketInfo {
         is_orphan: socket.header.inode == 0,
+        has_error_queue: socket.nlas.iter().any(|attribute| {
+            let mut options = [0; 2];
+            if attribute.kind() == SOCKET_OPTIONS_KIND && attribute.value_len() == options.len() {
+                attribute.emit_value(&mut options);
+            }
+            options[0] & ERROR_QUEUE_BIT != 0
+        }),
         retransmission_timer: match (&socket.header.timer, timeout_micros) {
             (&Some(Timer::Retransmit(remaining_duration, timeout_count)), Some(&micros)) => {
                 Some(RetransmissionTimer {

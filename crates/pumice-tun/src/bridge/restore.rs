@@ -298,7 +298,8 @@ impl Bridge {
             && (connection.has_discarded_bytes()
                 || (socket.unanswered_duration)
                     .is_some_and(|duration| duration * 5 / 4 >= self.orphan_limit.get_duration()));
-        (socket.backoff > 0 && !is_past_limit).then_some(Backoff {
+        // A program that has asked for ICMP errors would close its socket.
+        (socket.backoff > 0 && !is_past_limit && !socket.has_error_queue).then_some(Backoff {
             tuple: socket.tuple,
             sequence,
             doubling_count: socket.backoff,
