@@ -442,8 +442,11 @@ fn update_container_rules(
             libc::EEXIST,
         )?;
     }
-    // The lookup of the device's table is the last, and must not outlast the rules that limit it.
-    delete_in_safe_order(netlink, old_rules.into_iter().rev())?;
+    // The lookup of the device's table must not outlast the rules that limit it.
+    // A deletion takes the first rule that has the given fields, so the others go in their order.
+    let (device_lookups, other_rules): (Vec<_>, Vec<_>) =
+        (old_rules.into_iter()).partition(|(rule, _)| rule.table == table);
+    delete_in_safe_order(netlink, device_lookups.into_iter().chain(other_rules))?;
     Ok(expected_rules.len())
 }
 
