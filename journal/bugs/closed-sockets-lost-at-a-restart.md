@@ -24,7 +24,9 @@ The device's driver dropped the retransmission, which Linux takes for local cong
 With one socket, a short limit and 0.3.1, the agent was killed around such a timeout. The response was lost in both runs whose retransmission reached the driver, and in none of the other seven.
 The failed run has no capture, so that it had this cause is inferred from the consecutive clients and the rarity.
 
-**Not fixed.** Linux alone ends these sockets at the first of the two timeouts, and no agent runs at either, so it is a [limit](../../docs/guarantees.md#limits-of-tcp). A queueing discipline on the device might hide the drop, at the price of its lock for every packet; that was not tried.
+**Fix.** This was first left as a limit. A queueing discipline hides the driver's drop from TCP, at the price of its lock for every packet. So the agent adds one with an early ACK, and removes it 140 s after the last. It outlives a kill, and a successor takes it over.
+
+**Test.** `closed_socket_past_its_limit_outlives_a_retransmission_that_the_driver_drops` fills the driver's ring, since the moment after a kill cannot be timed. Without the fix, the socket is gone 1.5 s after its timeout.
 
 **A wrong guess** was a tracking timeout that the agent may not raise. Ten runs with it at 31 s lost nothing, since a running agent's ACK moves the entry to TIME_WAIT.
 

@@ -23,3 +23,5 @@ The trace of the 33 s in the fifth row showed the last cause: the kernel's last 
 **Cost.** Up to 32 segments or packets of memory for each flow with data in flight, and a copy of each packet of several segments that starts within those 32 KiB. With 2,000 flows that each wrote in an outage, the agent had 32 MiB resident instead of 7 MiB.
 
 **Tests.** `resend_fills_a_gap_between_the_kernels_first_and_last_segments`, `resend_repeats_the_last_segment_until_the_peer_has_all_of_it`, `each_ack_of_a_filled_gap_makes_the_next_part_of_a_packet_due` and `resend_repeats_a_lost_tail_after_the_ack_of_a_retransmission`.
+
+**Later.** Resending first transmissions [raised the kernel's timeout further](outage-strands-the-end-of-a-response.md), so only an aborted socket still uses them.

@@ -343,3 +343,32 @@ fn peer_of_an_aborted_socket_is_reset_after_a_second_restart() {
     assert_reset(&client);
     wait_until("the flow's slot is free", || read_slots(&site).is_empty());
 }
+
+/// The host's socket has the tuple to which the container's is translated, and is itself translated to another.
+#[test]
+fn containers_flow_takes_no_numbers_from_a_host_socket_at_a_restart() {
+    let Some(site) = Site::start(&["nft"]) else {
+        return;
+    };
+    let mut host = add_tun_client(&site, 1);
+    host.process.wait_for_output("the agent is ready");
+    let container = crate::udp_fixture::add_masqueraded_container(&host.namespace);
+    let address: SocketAddr = crate::outbound::SERVERS[0].parse().unwrap();
+    let listener = site.peer.call(|| TcpListener::bind(address)).unwrap();
+    let pairs = [(&container, 1), (&host.namespace, 100)].map(|(namespace, exchange_count)| {
+        let socket = (namespace.call(|| Socket::new(Domain::IPV4, Type::STREAM, None))).unwrap();
+        (socket.bind(&SocketAddr::from(([0; 4], PORTS.start)).into())).unwrap();
+        socket.connect_timeout(&address.into(), TIMEOUT).unwrap();
+        let server = retry_on_interrupt(|| listener.accept()).unwrap().0;
+        let [client, server] = [socket.into(), server].map(set_timeouts);
+        (0..exchange_count).for_each(|_| exchange_messages(&client, &server));
+        (client, server)
+    });
+    // A delayed ACK would show the new agent the socket's numbers.
+    std::thread::sleep(Duration::from_secs(1));
+    site.restart_endpoint(&mut host);
+    host.process.wait_for_output("the agent is ready");
+    for (client, server) in &pairs {
+        exchange_messages(server, client);
+    }
+}
