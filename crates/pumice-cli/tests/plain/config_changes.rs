@@ -229,7 +229,21 @@ fn ports_of_a_removed_rule_go_to_no_other_host_until_its_release() {
         0,
         "in force",
     );
-    assert_result(apply_edit(&site, "", reuse_address), 0, "in force");
+    // The killed gateway might run behind a partition, and give the address to yet another host.
+    let (code, output) = apply_edit(&site, "--wait 100ms", reuse_address);
+    let address = output.split_whitespace().last().unwrap().to_owned();
+    assert_result((code, output), 1, "accept it or are evicted");
+    assert_result(
+        run_command(&site, "status"),
+        1,
+        &format!("evict --gateway {address}"),
+    );
+    assert_result(
+        run_command(&site, &format!("evict --gateway {address}")),
+        0,
+        "in force",
+    );
+    assert_result(apply_edit(&site, "", |_| {}), 0, "in force");
     client.write_all(b"?").unwrap();
     host.process.send_signal(pumice_io::Signal::CONT);
     assert_reset(&client);
