@@ -3,7 +3,7 @@
 use pumice_agent::FlowError;
 use pumice_check::Micros;
 use pumice_gateway::UnreadyCause;
-use pumice_sim::{End, ProcessId, SECOND, SERVICE};
+use pumice_sim::{End, FilterAction, ProcessId, SECOND, SERVICE};
 
 use crate::plain_site::Site;
 use crate::readiness::partition_cluster;
@@ -54,12 +54,42 @@ fn send_in_partition(duration: Micros) -> Option<FlowError> {
 }
 
 #[test]
-fn partition_resets_a_live_plain_flow_only_after_holder_timeout() {
+fn partition_resets_no_live_plain_flow_within_holder_timeout() {
     assert_eq!(send_in_partition(50 * SECOND), None);
+}
+
+#[test]
+#[should_panic(expected = "an idle flow was reset")]
+fn known_issue_long_partition_resets_no_idle_plain_flow_at_its_first_segment() {
     assert_eq!(
         send_in_partition(140 * SECOND),
-        Some(FlowError::ResetByPeer)
+        None,
+        "an idle flow was reset"
     );
+}
+
+/// Returns whether a gateway lowers its rank after its data address has lost all of `backend_count` backends.
+fn is_demoted_without_backends(backend_count: u32) -> bool {
+    let mut site = Site::new();
+    let backends = Vec::from_iter((1..=backend_count).map(|id| site.cluster.add_backend(id)));
+    site.cluster.run_for(10 * SECOND);
+    let gateway = site.gateways[0];
+    for backend in backends {
+        site.cluster.cut_link(backend, gateway);
+    }
+    let address = site.cluster.get_address(gateway);
+    (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        [datagram.source, datagram.destination].contains(&address)
+    });
+    site.cluster.run_for(30 * SECOND);
+    (site.cluster.get_gateway(gateway).unwrap().controller).is_last_resort()
+}
+
+#[test]
+#[should_panic(expected = "the gateway keeps its rank")]
+fn known_issue_cut_off_gateway_of_a_site_with_two_backends_is_the_last_resort() {
+    assert!(is_demoted_without_backends(3));
+    assert!(is_demoted_without_backends(2), "the gateway keeps its rank");
 }
 
 /// The newcomer never hears the far gateway. At first its peer has not noticed the partition either.
@@ -116,40 +146,51 @@ fn dropped_flow_is_no_evidence_against_a_hidden_one_on_its_tuple() {
 }
 
 /// The stale gateway has an endpoint, so its secret is in use. Only a peer's latest retirement has a proof.
-#[test]
-fn gateway_and_endpoint_that_missed_rotations_reset_no_flow_of_the_cluster() {
-    for rotation_count in [1, 2] {
-        let mut site = Site::new();
-        let [stale, peer] = site.gateways;
-        site.cluster.add_backend(1);
-        site.cluster.run_for(70 * SECOND);
-        let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
-        site.cluster.run_for(SECOND);
-        let old_keys = site.cluster.settings.keys.clone();
-        site.cluster.kill(stale);
-        site.cluster.update_membership();
-        (0..rotation_count).for_each(|_| site.cluster.rotate_secret());
+/// Requires that it resets no flow, and returns whether routers are told to leave it.
+fn return_after_rotations(rotation_count: usize) -> bool {
+    let mut site = Site::new();
+    let [stale, peer] = site.gateways;
+    site.cluster.add_backend(1);
+    site.cluster.run_for(70 * SECOND);
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(SECOND);
+    let old_keys = site.cluster.settings.keys.clone();
+    site.cluster.kill(stale);
+    site.cluster.update_membership();
+    (0..rotation_count).for_each(|_| site.cluster.rotate_secret());
 
-        let current_keys = std::mem::replace(&mut site.cluster.settings.keys, old_keys);
-        let stale = site.cluster.restart_gateway(stale);
-        site.cluster.add_client(2);
-        site.cluster.settings.keys = current_keys;
-        let addresses =
-            [stale, peer].map(|id| site.cluster.get_gateway(id).unwrap().get_addresses()[1]);
-        for id in [stale, peer] {
-            site.cluster.update_gateway(id, |gateway, now| {
-                gateway.controller.set_peers(now, []);
-                gateway.controller.set_configured_peers(&addresses);
-            });
-        }
-        site.cluster.run_for(140 * SECOND);
-        let [stale_controller, peer_controller] =
-            [stale, peer].map(|id| &site.cluster.get_gateway(id).unwrap().controller);
-        assert_eq!(stale_controller.get_leased_count(), 1);
-        assert_eq!(peer_controller.get_unready_cause(), None);
-        let cause = (rotation_count == 1).then_some(UnreadyCause::OtherClusterSecret(addresses[1]));
-        let actual_cause = stale_controller.get_unready_cause();
-        assert_eq!(send_through(&mut site, stale, opener), None);
-        assert_eq!(actual_cause, cause);
+    let current_keys = std::mem::replace(&mut site.cluster.settings.keys, old_keys);
+    let stale = site.cluster.restart_gateway(stale);
+    site.cluster.add_client(2);
+    site.cluster.settings.keys = current_keys;
+    let addresses =
+        [stale, peer].map(|id| site.cluster.get_gateway(id).unwrap().get_addresses()[1]);
+    for id in [stale, peer] {
+        site.cluster.update_gateway(id, |gateway, now| {
+            gateway.controller.set_peers(now, []);
+            gateway.controller.set_configured_peers(&addresses);
+        });
     }
+    site.cluster.run_for(140 * SECOND);
+    let [stale_controller, peer_controller] =
+        [stale, peer].map(|id| &site.cluster.get_gateway(id).unwrap().controller);
+    assert_eq!(stale_controller.get_leased_count(), 1);
+    assert_eq!(peer_controller.get_unready_cause(), None);
+    let cause = stale_controller.get_unready_cause();
+    assert!(cause.is_none_or(|cause| cause == UnreadyCause::OtherClusterSecret(addresses[1])));
+    let is_demoted = cause.is_some() || stale_controller.is_last_resort();
+    assert!(rotation_count > 1 || cause.is_some());
+    assert_eq!(send_through(&mut site, stale, opener), None);
+    is_demoted
+}
+
+#[test]
+fn gateway_and_endpoint_that_missed_a_rotation_reset_no_flow_of_the_cluster() {
+    assert!(return_after_rotations(1));
+}
+
+#[test]
+#[should_panic(expected = "the gateway keeps its rank")]
+fn known_issue_gateway_that_missed_two_rotations_takes_no_traffic() {
+    assert!(return_after_rotations(2), "the gateway keeps its rank");
 }

@@ -264,3 +264,50 @@ fn agent_whose_clock_precedes_its_saved_start_keeps_its_lease() {
         pumice_agent::AgentState::Ready
     );
 }
+
+/// Routers give the device's three addresses to the first gateway, the second, and the first again.
+/// Without `has_first_move` it keeps the first. Returns whether a push reaches it after the first gateway's death.
+fn is_push_delivered_after_restart(has_first_move: bool) -> bool {
+    let (mut cluster, [first, second]) = create_cluster();
+    cluster.add_backend(1);
+    cluster.wait_until_ready();
+    let router = Router::install(&mut cluster, first);
+    let device = cluster.add_device();
+    let connection = cluster.connect(device, SERVICE);
+    cluster.exchange(connection.opener, connection.acceptor);
+    let (address, former_ip) = (
+        cluster.get_address(device),
+        cluster.create_address(7, 1).ip(),
+    );
+    (cluster.nats).extend(has_first_move.then(|| Nat::new(NatKind::FullCone, address, former_ip)));
+    router.route_all(cluster.get_address(second));
+    cluster.exchange(connection.opener, connection.acceptor);
+    cluster.run_for(SECOND);
+
+    let mut device = Successor::start(&mut cluster, connection.opener, true, |_| {});
+    let address = cluster.create_address(8, 1);
+    (device.address, device.payload) = (address, b"again");
+    (cluster.network).add_filter(FilterAction::Hold, move |sent| sent.destination == address);
+    device.send_payload(&cluster);
+    device.run_for(&mut cluster, 2 * SECOND);
+    assert!((cluster.get_flow(connection.acceptor).received).ends_with(b"again"));
+
+    cluster.kill(first);
+    cluster.update_membership();
+    cluster.network.sent.clear();
+    cluster.send(connection.acceptor, b"push");
+    cluster.run_for(10 * SECOND);
+    (cluster.network.sent.iter()).any(|(_, sent)| {
+        sent.destination == address && sent.iter_packets().any(|packet| packet.payload == b"push")
+    })
+}
+
+#[test]
+#[should_panic(expected = "the push goes to the former address")]
+fn known_issue_device_that_restarts_during_its_second_move_gets_pushes() {
+    assert!(is_push_delivered_after_restart(false));
+    assert!(
+        is_push_delivered_after_restart(true),
+        "the push goes to the former address"
+    );
+}

@@ -175,3 +175,30 @@ fn seed_replaces_a_forged_list_that_has_the_true_version() {
     let elapsed = cluster.wait_until(|cluster| !is_unknown_address_listed(cluster, device));
     assert!(elapsed < 65 * SECOND, "elapsed = {elapsed} µs");
 }
+
+#[test]
+#[should_panic(expected = "the sender gets the device's data")]
+fn known_issue_sender_of_a_captured_segment_supplies_no_list_in_an_outage() {
+    let (mut cluster, _, device) = create_device();
+    let connection = cluster.connect(device, SERVICE);
+    cluster.exchange(connection.opener, connection.acceptor);
+    let mut segment = cluster.craft_next_delivered(connection.opener);
+    segment.source = UNKNOWN_ADDRESS;
+    let gateway = cluster.list_gateways()[0];
+    cluster.kill(gateway);
+    cluster.send(connection.opener, b"request");
+    cluster
+        .network
+        .add_filter(pumice_sim::FilterAction::Hold, |datagram| {
+            datagram.destination == UNKNOWN_ADDRESS
+                && (datagram.iter_packets()).any(|packet| packet.payload == b"request")
+        });
+    for _ in 0..10 {
+        cluster.inject(0, segment.build_datagram(b"push"));
+        run_with_unknown_sender(&mut cluster, 1);
+    }
+    assert!(
+        cluster.network.held.is_empty(),
+        "the sender gets the device's data"
+    );
+}
