@@ -289,3 +289,22 @@ fn empty_flow_log_directory_is_that_of_the_file() {
     let flow_log = NodeConfig::resolve_paths(config, path).flow_log.unwrap();
     assert_eq!(flow_log.directory, Path::new("."));
 }
+
+#[test]
+fn ports_times_allowed_sources_are_refused_before_their_expansion() {
+    for (prefix_count, is_valid) in [(1024, true), (1025, false)] {
+        let sources =
+            (0..prefix_count).map(|index| format!("'10.{}.{}.0/25'", index / 256, index % 256));
+        let text = format!(
+            "services = [{{name = 'a', addresses = ['192.0.2.1'], ports = ['1-1024'], allowed_sources = [{}]}}]",
+            Vec::from_iter(sources).join(",")
+        );
+        let keys: SharedKeys = toml::from_str(&text).unwrap();
+        match keys.validate(Path::new("")) {
+            Ok(()) => assert!(is_valid),
+            Err(error) => {
+                assert!(!is_valid && error.to_string().contains("services[0].allowed_sources"))
+            }
+        }
+    }
+}

@@ -18,6 +18,8 @@ use crate::membership::MAX_MEMBER_COUNT;
 const MAX_CACHE_CAPACITY: usize = 1_000_000_000;
 /// Every pair is an entry of the cluster configuration, of which each inside endpoint has a copy.
 const MAX_PORT_ENTRY_COUNT: usize = 32_768;
+/// Each such entry has its own `allowed_sources`, which every gateway decodes at each change, on its control thread.
+const MAX_EXPANDED_PREFIX_COUNT: usize = 1 << 20;
 /// The larger of the two tables is then under 4 GiB.
 const MAX_XDP_CAPACITY: u32 = 32_000_000;
 const MAX_TIMEOUT: ConfigDuration = ConfigDuration(Duration::from_secs(24 * 3600));
@@ -292,7 +294,7 @@ impl SharedKeys {
     }
 
     fn check_service_ports(&self) -> Check {
-        let mut entry_count = 0;
+        let (mut entry_count, mut prefix_count) = (0, 0);
         for (index, service) in self.services.iter().enumerate() {
             let format_key = |name| format!("services[{index}].{name}");
             let has_address = !super::is_absent_address(&service.address);
@@ -321,6 +323,14 @@ impl SharedKeys {
                     "`addresses` and `ports` give over {MAX_PORT_ENTRY_COUNT} pairs in all"
                 );
                 refuse(format_key("ports"), cause)?;
+            }
+            let source_count = service.allowed_sources.as_ref().map_or(0, Vec::len);
+            prefix_count += port_count * service.addresses.len() * source_count;
+            if prefix_count > MAX_EXPANDED_PREFIX_COUNT {
+                let cause = format!(
+                    "each pair of `addresses` and `ports` has its own copy of this list, which gives over {MAX_EXPANDED_PREFIX_COUNT} prefixes in all; use fewer ports or shorter prefixes"
+                );
+                refuse(format_key("allowed_sources"), cause)?;
             }
         }
         Ok(())
