@@ -62,7 +62,7 @@ An independent model tester broke five rules on real processes, each by a case t
 
 ## What no design without a quorum can do
 
-Two sides of a partition that each add a route, with different `via`s and one pool, can both reach their servers and use one tuple. The conflict is named when they meet.
+Two sides of a partition that each add a route, with different `via`s and one pool, can both reach their servers and use one tuple. The conflict is named when they meet. [That proved avoidable](bugs/partition-shares-a-tuple.md): new tuples now wait for every member.
 A gateway cannot know a host that has been silent since before its start, or has started behind a partition. It first waited `holder_timeout` for one, and a reader's tests then showed a shared tuple and a stalled flow. Now only a reset order ends that wait. The cost is one order after each restart of all gateways, and after each loss of one for good. A list of the known hosts in the saved state and the copies would avoid the first.
 
 ## The second of two quick updates
