@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use ipnet::IpNet;
-use pumice_wire::{BackupKey, EvictionTarget, Instant, Protocol, ServiceId};
+use pumice_wire::{BackupKey, EvictionTarget, Instant, ServiceId};
 
 use super::context::{borrow_context, borrow_view};
 use super::key_coordinator::check_keys_in_use;
@@ -153,27 +153,6 @@ impl<'a> Inspector<'a> {
             .map(|own| own.service.address.ip.into()))
         .chain(rules.flat_map(|rule| rule.public.iter().copied()))
         .chain(retired.iter_ranges().map(|(range, _)| range.public))
-    }
-
-    /// The current and retired addresses of the service `name`, or of all its ports if it names none. A retired
-    /// address that another service has taken is omitted, since the flows of the two cannot be told apart.
-    pub fn list_service_addresses(self, name: &str) -> Vec<(Protocol, SocketAddr)> {
-        let (policy, named_id) = (&self.0.policy, ServiceId::from_name(name));
-        let describe = |protocol, own: &crate::Service| (protocol, own.address, own.service_id);
-        let tcp = (policy.settings.services.iter()).map(|own| describe(Protocol::Tcp, own));
-        let udp = (policy.settings.datagram_services.iter())
-            .map(|own| describe(Protocol::Udp, &own.service));
-        let retired = (policy.retired.iter_services())
-            .filter(|&(address, _)| policy.find_service(address).is_none())
-            .map(|(address, id)| (Protocol::Tcp, address, id));
-        (tcp.chain(udp).chain(retired))
-            .filter(|&(protocol, address, id)| {
-                let prefix = if protocol.is_tcp() { "" } else { "udp/" };
-                id == named_id
-                    || id == ServiceId::from_name(&format!("{name}:{prefix}{}", address.port))
-            })
-            .map(|(protocol, address, _)| (protocol, address.into()))
-            .collect()
     }
 
     /// The use of each current egress rule. It takes one pass over the directory.
