@@ -71,6 +71,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "warning: records up to {deleted_until} were deleted; a flow that opened before then may be missing"
         );
     }
+    let loss_periods = history.loss_periods.iter();
+    if holders
+        .iter()
+        .all(|holder| holder.relation != Relation::Held)
+        && let Some(period) = (loss_periods.filter(|period| *period.start() <= time))
+            .max_by_key(|period| period.end())
+    {
+        eprintln!(
+            "warning: a gateway's host may have lost power between {} and {}; a flow that opened then may be missing",
+            period.start(),
+            period.end()
+        );
+    }
     anyhow::ensure!(
         !holders.is_empty(),
         "no flow had {} at or before {time} in {} files",

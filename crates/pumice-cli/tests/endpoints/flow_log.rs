@@ -402,6 +402,31 @@ fn records_go_to_new_files_after_a_rotation() {
 }
 
 #[test]
+fn start_marks_a_power_loss_and_a_clean_exit_marks_the_sync() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("20000101T000000Z-01.jsonl");
+    let file = std::fs::File::create(path).unwrap();
+    // The file is older than the host's boot, and the lock keeps it from retention.
+    file.lock().unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let mut setup = Setup::start_with(1, FlowLogConfig::new(directory.path()), PORTS);
+    let has_marker = |prefix| {
+        let mut entries = directory.path().read_dir().unwrap();
+        entries.any(|entry| {
+            entry
+                .unwrap()
+                .file_name()
+                .to_string_lossy()
+                .starts_with(prefix)
+        })
+    };
+    assert!(has_marker("lost-") && !has_marker("synced-until-"));
+    (setup.fixture.cluster.signal_gateway(0, Signal::TERM)).unwrap();
+    wait_for_log(&setup.fixture, 0, "gateway stopped");
+    assert!(has_marker("synced-until-"));
+}
+
+#[test]
 fn moved_directory_is_created_again() {
     let setup = Setup::start(1);
     let _old_stream = run(&setup.runtime, open_flow(&setup.clients[0], 1)).unwrap();

@@ -1,10 +1,12 @@
 //! The names in a flow log's directory.
 //!
 //! `TIME-RANDOM.jsonl` holds records. The empty marker `deleted-until-TIME` says that files with
-//! records up to that time were deleted.
+//! records up to that time were deleted. `lost-TIME-TIME` says that a power loss may have dropped records of that
+//! period, and `synced-until-TIME` that a clean exit has synced the earlier ones.
 
 use std::fs::DirBuilder;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -12,6 +14,8 @@ use jiff::Timestamp;
 
 const LOG_EXTENSION: &str = "jsonl";
 const MARKER_PREFIX: &str = "deleted-until-";
+const LOSS_MARKER_PREFIX: &str = "lost-";
+const SYNC_MARKER_PREFIX: &str = "synced-until-";
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 
 /// Creates `directory` if it is missing.
@@ -54,4 +58,24 @@ pub(super) fn build_marker_name(time: Timestamp) -> String {
 pub(super) fn parse_marker_name(path: &Path) -> Option<Timestamp> {
     let name = path.file_name()?.to_str()?;
     name.strip_prefix(MARKER_PREFIX)?.parse().ok()
+}
+
+pub(super) fn build_loss_marker_name(period: &RangeInclusive<Timestamp>) -> String {
+    let [start, end] = [period.start(), period.end()].map(|time| time.strftime(TIME_FORMAT));
+    format!("{LOSS_MARKER_PREFIX}{start}-{end}")
+}
+
+pub(super) fn parse_loss_marker_name(path: &Path) -> Option<RangeInclusive<Timestamp>> {
+    let name = path.file_name()?.to_str()?;
+    let (start, end) = name.strip_prefix(LOSS_MARKER_PREFIX)?.split_once('-')?;
+    Some(start.parse().ok()?..=end.parse().ok()?)
+}
+
+pub(super) fn build_sync_marker_name(time: Timestamp) -> String {
+    format!("{SYNC_MARKER_PREFIX}{}", time.strftime(TIME_FORMAT))
+}
+
+pub(super) fn parse_sync_marker_name(path: &Path) -> Option<Timestamp> {
+    let name = path.file_name()?.to_str()?;
+    name.strip_prefix(SYNC_MARKER_PREFIX)?.parse().ok()
 }

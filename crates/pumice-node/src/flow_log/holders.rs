@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -71,6 +72,7 @@ pub(super) struct Query {
     pub destination: Option<SocketAddr>,
     pub tolerance: Duration,
     pub deleted_until: Option<Timestamp>,
+    pub loss_periods: Vec<RangeInclusive<Timestamp>>,
 }
 
 #[derive(Default)]
@@ -342,9 +344,12 @@ impl Query {
             Some(start) => !is_same_host(other) && add_time(start, self.tolerance) >= opened_at,
             None => other.records[0].time > known_since,
         };
-        // A flow that opened before `deleted_until` may have no record left.
+        // A flow that opened before `deleted_until`, or in a period of loss, may have no record left.
+        let is_after_loss = (self.loss_periods.iter())
+            .any(|period| known_since <= *period.end() && *period.start() <= latest);
         let is_latest = time <= known_since
             || self.deleted_until <= Some(known_since)
+                && !is_after_loss
                 && !others.into_iter().any(may_have_replaced);
         let is_open =
             (opened_at..history.get_close_time().unwrap_or(Timestamp::MAX)).contains(&time);
@@ -571,6 +576,7 @@ mod tests {
                     destination: None,
                     tolerance: Duration::from_millis(TOLERANCE_MILLIS as u64),
                     deleted_until: None,
+                    loss_periods: Vec::new(),
                 };
                 let holders = query.find_holders(&records, &[]);
                 let is_true =
@@ -645,6 +651,7 @@ mod tests {
                     destination: None,
                     tolerance: Duration::from_millis(TOLERANCE_MILLIS as u64),
                     deleted_until: None,
+                    loss_periods: Vec::new(),
                 };
                 (query.find_holders(&records, &ends).first()).map(|holder| holder.relation)
             };

@@ -6,6 +6,7 @@
 mod files;
 mod holders;
 mod outcomes;
+mod power_loss;
 mod query;
 mod retention;
 mod writer;

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use jiff::Timestamp;
 use pumice_config::ConfigError;
 
 use super::Record;
-use super::files::{has_log_extension, parse_marker_name};
+use super::files::{has_log_extension, parse_loss_marker_name, parse_marker_name};
 use super::holders::{Holder, Query};
 use super::outcomes::{OutcomeRecord, find_ending};
 
@@ -35,6 +36,8 @@ pub struct TupleHistory {
     pub damaged_line_count: usize,
     /// Retention has deleted records up to this time, in at least one of the directories.
     pub deleted_until: Option<Timestamp>,
+    /// The periods of which a power loss may have dropped records, in at least one of the directories.
+    pub loss_periods: Vec<RangeInclusive<Timestamp>>,
     /// The files that end within a record or in zeros, as after a power loss.
     pub truncated_paths: Vec<PathBuf>,
 }
@@ -46,6 +49,8 @@ impl TupleHistory {
         for path in paths {
             if let Some(time) = parse_marker_name(path) {
                 history.deleted_until = history.deleted_until.max(Some(time));
+            } else if let Some(period) = parse_loss_marker_name(path) {
+                history.loss_periods.push(period);
             } else if path.is_dir() {
                 history.read_directory(path, public_source)?;
             } else {
@@ -97,6 +102,7 @@ impl TupleHistory {
             .filter_map(|path| parse_marker_name(path))
             .max();
         self.deleted_until = self.deleted_until.max(marker_time);
+        (self.loss_periods).extend(paths.iter().filter_map(|path| parse_loss_marker_name(path)));
         Ok(())
     }
 
@@ -170,6 +176,7 @@ impl TupleHistory {
             destination: destination.map(to_canonical),
             tolerance,
             deleted_until: self.deleted_until,
+            loss_periods: self.loss_periods.clone(),
         };
         let ends = Vec::from_iter(self.endings.iter().filter_map(OutcomeRecord::get_end));
         let mut holders = query.find_holders(&self.records, &ends);

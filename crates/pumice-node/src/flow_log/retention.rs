@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::files::{
     build_marker_name, create_directory, is_disk_full, parse_log_name, parse_marker_name,
 };
+use super::power_loss::{mark_lost_records, read_boot_time};
 use super::writer::FILE_DURATION;
 use crate::config::FlowLogConfig;
 
@@ -45,11 +46,11 @@ pub(crate) struct RetentionStatus {
     unmarked_time: Option<Timestamp>,
 }
 
-struct LogFile {
-    path: PathBuf,
+pub(super) struct LogFile {
+    pub path: PathBuf,
     length: u64,
     creation_time: Timestamp,
-    modification_time: Timestamp,
+    pub modification_time: Timestamp,
 }
 
 impl Retention {
@@ -60,6 +61,19 @@ impl Retention {
             // The gateway can still forward established flows, and retention may free space.
             Err(error) if is_disk_full(&error) => {}
             result => drop(result?),
+        }
+        if !config.sync {
+            let result = read_boot_time().and_then(|time| mark_lost_records(directory, time));
+            let directory = directory.display();
+            match result {
+                Ok(None) => {}
+                Ok(Some(period)) => {
+                    tracing::warn!(%directory, ?period, "the host has restarted without a clean exit of the gateway; flow log records may be lost")
+                }
+                Err(error) => {
+                    tracing::warn!(%directory, %error, "cannot check the flow log for a power loss")
+                }
+            }
         }
         let (pass_requests, receiver) = mpsc::sync_channel(1);
         let retention = Self {
@@ -190,7 +204,7 @@ fn write_pending_marker(
 }
 
 /// Returns the log files, oldest first, and the times of the markers.
-fn list_directory(directory: &Path) -> io::Result<(Vec<LogFile>, Vec<Timestamp>)> {
+pub(super) fn list_directory(directory: &Path) -> io::Result<(Vec<LogFile>, Vec<Timestamp>)> {
     let (mut files, mut markers) = (Vec::new(), Vec::new());
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
@@ -239,7 +253,7 @@ fn advance_marker(
 }
 
 /// An operator, or a gateway that shares the directory, may remove a file at any time.
-fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),

@@ -15,6 +15,7 @@ use pumice_wire::Instant;
 
 use super::files::{build_log_name, create_directory};
 use super::outcomes::OutcomeRecord;
+use super::power_loss::mark_clean_exit;
 use super::{Record, Retention};
 use crate::config::FlowLogConfig;
 
@@ -46,6 +47,8 @@ pub(crate) struct FlowLogWriter {
     slow_until: Instant,
     /// Whether the process is about to exit, so that a further record might not be written.
     is_closed: bool,
+    /// Syncs the files after the last write.
+    exit_thread: Option<JoinHandle<()>>,
     background_write: Option<BackgroundWrite>,
     pub(crate) record_count: u64,
     pub(crate) failure_count: u64,
@@ -99,6 +102,7 @@ impl FlowLogWriter {
             is_slow: false,
             slow_until: Instant::ZERO,
             is_closed: false,
+            exit_thread: None,
             background_write: None,
             record_count: 0,
             failure_count: 0,
@@ -126,10 +130,25 @@ impl FlowLogWriter {
         }
     }
 
-    /// Stops the worker's forwarding, before the exit. Returns whether records still wait for a write.
+    /// Stops the worker's forwarding, before the exit. Returns whether records still wait for a write or a sync.
     pub(crate) fn close(&mut self) -> bool {
         self.is_closed = true;
-        !self.buffer.is_empty() && self.retry_time.is_none()
+        if !self.buffer.is_empty() {
+            return self.retry_time.is_none();
+        }
+        if self.exit_thread.is_none() && !self.config.sync {
+            let directory = self.config.directory.clone();
+            let mark_exit = move || {
+                if let Err(error) = mark_clean_exit(&directory, Timestamp::now()) {
+                    tracing::warn!(directory = %directory.display(), %error, "cannot sync the flow log");
+                }
+            };
+            // Without the thread, the next boot only counts as a power loss.
+            self.exit_thread = (std::thread::Builder::new().name("flow-log".into()))
+                .spawn(mark_exit)
+                .ok();
+        }
+        (self.exit_thread.as_ref()).is_some_and(|thread| !thread.is_finished())
     }
 
     /// Writes the events of `worker`'s turn. Returns whether its outbox may be sent.

@@ -1,0 +1,133 @@
+//! Marks the periods whose records a power loss may have dropped, for a log without `sync`.
+//!
+//! A killed process loses nothing that it has written. So records may be missing only if the host has booted since
+//! the newest file was written, and no clean exit has synced that file.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use jiff::{SignedDuration, Timestamp};
+
+use super::files::{
+    build_loss_marker_name, build_sync_marker_name, parse_loss_marker_name, parse_sync_marker_name,
+};
+use super::retention::{ignore_missing, list_directory};
+
+/// Ten times the default of `vm.dirty_expire_centisecs`, after which Linux writes a page to the disk.
+const MAX_WRITEBACK_DELAY: SignedDuration = SignedDuration::from_mins(5);
+
+pub(super) fn read_boot_time() -> io::Result<Timestamp> {
+    let text = fs::read_to_string("/proc/stat")?;
+    let seconds = (text.lines()).find_map(|line| line.strip_prefix("btime ")?.parse().ok());
+    (seconds.and_then(|seconds| Timestamp::from_second(seconds).ok()))
+        .ok_or_else(|| io::Error::other("/proc/stat has no btime"))
+}
+
+/// Call it before the first record. Returns the period that it has marked.
+pub(super) fn mark_lost_records(
+    directory: &Path,
+    boot_time: Timestamp,
+) -> io::Result<Option<RangeInclusive<Timestamp>>> {
+    let (files, _) = list_directory(directory)?;
+    let Some(last_write_time) =
+        (files.last().map(|file| file.modification_time)).filter(|&time| time < boot_time)
+    else {
+        return Ok(None);
+    };
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let covered_until = (parse_sync_marker_name(&path))
+            .or_else(|| parse_loss_marker_name(&path).map(|period| *period.end()));
+        if covered_until >= Some(last_write_time) {
+            return Ok(None);
+        }
+    }
+    let period = subtract_writeback_delay(last_write_time)..=boot_time;
+    File::create(directory.join(build_loss_marker_name(&period)))?;
+    File::open(directory)?.sync_all()?;
+    Ok(Some(period))
+}
+
+/// Syncs the recent files, and records that a later boot has lost nothing that was written before `now`.
+pub(super) fn mark_clean_exit(directory: &Path, now: Timestamp) -> io::Result<()> {
+    let (files, _) = list_directory(directory)?;
+    if files.is_empty() {
+        return Ok(());
+    }
+    let writeback_time = subtract_writeback_delay(now);
+    for file in (files.iter()).filter(|file| file.modification_time >= writeback_time) {
+        ignore_missing(File::open(&file.path).and_then(|file| file.sync_data()))?;
+    }
+    // Names have whole seconds.
+    let time = Timestamp::from_second(now.as_second() + 1).map_err(io::Error::other)?;
+    File::create(directory.join(build_sync_marker_name(time)))?;
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if parse_sync_marker_name(&path).is_some_and(|old_time| old_time < time) {
+            ignore_missing(fs::remove_file(path))?;
+        }
+    }
+    File::open(directory)?.sync_all()
+}
+
+fn subtract_writeback_delay(time: Timestamp) -> Timestamp {
+    (time.checked_sub(MAX_WRITEBACK_DELAY)).unwrap_or(Timestamp::MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::super::files::build_log_name;
+    use super::super::{Relation, TupleHistory};
+    use super::*;
+
+    /// The opening of a flow at 1,000 s, whose end is never seen.
+    const RECORD: &str = r#"{"version":1,"time":"1970-01-01T00:16:40Z","event":"opened","flow":{"session":"00000001","source":"10.0.0.1:5","destination":"198.51.100.1:80","public_source":"203.0.113.1:1024","public_destination":"198.51.100.1:80","opener":{"endpoint_id":1},"acceptor":{"underlay":"10.2.0.9:7500"}}}"#;
+
+    #[test]
+    fn flow_is_only_possibly_held_after_a_boot_that_follows_no_clean_exit() {
+        use Relation::{Held, PossiblyHeld};
+        let convert_time = |second| Timestamp::from_second(second).unwrap();
+        for (exit_second, boot_second, expected) in [
+            (None, 6000, [Held, PossiblyHeld, PossiblyHeld]),
+            // The exit was that of an earlier process.
+            (Some(2000), 6000, [Held, PossiblyHeld, PossiblyHeld]),
+            (Some(5000), 6000, [Held; 3]),
+            // The process was killed.
+            (None, 500, [Held; 3]),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join(build_log_name(convert_time(1000)));
+            fs::write(&path, RECORD).unwrap();
+            let file = File::open(&path).unwrap();
+            file.set_modified(convert_time(5000).into()).unwrap();
+            if let Some(second) = exit_second {
+                mark_clean_exit(directory.path(), convert_time(second)).unwrap();
+            }
+            mark_lost_records(directory.path(), convert_time(boot_second)).unwrap();
+            let repeated_period = mark_lost_records(directory.path(), convert_time(boot_second));
+            assert_eq!(repeated_period.unwrap(), None);
+            let address = "203.0.113.1:1024".parse().unwrap();
+            let history = TupleHistory::load(&[directory.path().into()], address).unwrap();
+            assert!(history.skipped_paths.is_empty());
+            let relations = [4000, 5010, 9000].map(|second| {
+                history.find_holders(convert_time(second), None, Duration::ZERO)[0].relation
+            });
+            assert_eq!(relations, expected, "{exit_second:?} {boot_second}");
+        }
+        assert!(read_boot_time().unwrap() <= Timestamp::now());
+    }
+
+    #[test]
+    fn golden_markers_have_their_times() {
+        let text = include_str!("../../../../golden/v3/flow-log-markers.txt");
+        let paths = Vec::from_iter(text.lines().map(Path::new));
+        let [start, end, exit_time] =
+            [4700, 6000, 5001].map(|own| Timestamp::from_second(own).unwrap());
+        assert_eq!(parse_loss_marker_name(paths[0]), Some(start..=end));
+        assert_eq!(parse_sync_marker_name(paths[1]), Some(exit_time));
+    }
+}

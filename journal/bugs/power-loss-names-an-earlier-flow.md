@@ -1,0 +1,22 @@
+# After a power loss, `flow-log` could name an earlier flow as `held`
+
+**Found by** an independent model tester, reading [the journal](../flow-log-proofs.md). Without `sync`, a lost opening record leaves its predecessor `held` if that one's end was not seen. Power loss itself was not reproduced.
+
+**Cause.** Nothing in the directory showed that records might be missing.
+
+| option | result |
+|---|---|
+| A synced mark every few seconds | Not built. A copy of a running gateway's directory, and a killed gateway's, look like one that lost power, so nearly every answer would be uncertain. |
+| A marker file while the gateway runs | Not built. It must be created again in a moved directory, and needs an inode on a full disk. |
+| At the start, compare the newest file with the host's boot time (chosen) | A kill loses nothing and leaves no marker. |
+
+**Fix.** A clean exit syncs the recent files and leaves `synced-until-TIME`. A gateway that starts without `sync`, and finds its newest file older than the boot and not covered by that marker, writes `lost-TIME-TIME`: from 5 minutes before that file's last write until the boot. A flow whose successor could have opened in that period is `possibly held`, and the command warns.
+Both markers are empty, so 0.4.0 ignores them.
+
+A UDP record does not wait for `sync`, but a UDP flow is now `held` only [at and between its own records](flow-log-holds-ended-flows.md), so a lost one makes no other flow certain.
+
+**Cost.** The exit waits for the sync, within the 10 s that a slow log already has. After one power loss, every idle flow that is older stays `possibly held`. A reboot after a kill, or after an exit of 0.4.0, counts as a power loss.
+
+**What remains.** Until that gateway starts again, its directory equals a copy of a running one. The same holds if its only unsynced file is lost entirely. `sync = true` prevents both.
+
+**Test.** `flow_is_only_possibly_held_after_a_boot_that_follows_no_clean_exit`.
