@@ -1,6 +1,8 @@
 //! The keys of the cluster configuration as files and the admin API write them, and their conversion to and
 //! from [`SharedConfig`].
 
+mod port_tables;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
@@ -228,9 +230,12 @@ impl SharedKeys {
         Self::NAMES.into_iter().map(compute_digest).collect()
     }
 
-    /// The keys as a file.
+    /// The keys as a file, which has the keys of a range of ports only once.
     pub fn format_toml(&self) -> Result<String, toml::ser::Error> {
-        let mut table = toml::Table::try_from(self)?;
+        let mut table = toml::Table::try_from(Self {
+            services: port_tables::merge_entries(&self.services),
+            ..self.clone()
+        })?;
         // A later `[[routes]]` table could not be appended to `routes = []`.
         table.retain(|_, value| value.as_array().is_none_or(|items| !items.is_empty()));
         toml::to_string(&table)
@@ -446,5 +451,46 @@ mod tests {
                 services = [{name = 'a', address = '192.0.2.1:80'}, {name = 'b', address = '192.0.2.2:80'}]"
             )
         );
+    }
+
+    #[test]
+    fn file_has_the_keys_of_a_range_of_ports_once() {
+        let keys = normalize_keys(
+            "public.addresses = ['203.0.113.1', '2001:db8:1::1']
+            services = [
+                {name = 'a', addresses = ['192.0.2.1', '2001:db8::1'], ports = [80, '443-444', 'udp/1000-2999'], access = 'public', idle_timeout = '9s', allowed_sources = ['10.0.0.0/8']},
+                {name = 'a', addresses = ['192.0.2.2'], ports = ['udp/1500'], access = 'public', idle_timeout = '9s', allowed_sources = ['10.0.0.0/8']},
+                {name = 'a', addresses = ['192.0.2.3'], ports = [80, 81], access = 'inside'},
+                {name = 'a:443', address = '192.0.2.3:8443', access = 'inside'},
+                {name = 'b', address = '192.0.2.4:80', access = 'inside'},
+            ]",
+        );
+        let text = keys.format_toml().unwrap();
+        assert_eq!(text.matches("[[services]]").count(), 6, "{text}");
+        assert_eq!(normalize_keys(&text), keys);
+    }
+
+    #[test]
+    fn random_services_survive_a_file() {
+        use rand::{Rng, SeedableRng};
+        for seed in 0..300 {
+            let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+            let mut text = String::new();
+            for (host, port, prefix) in (1..4).flat_map(|host| {
+                (65531..=u16::MAX).flat_map(move |port| ["", "udp/"].map(|own| (host, port, own)))
+            }) {
+                let name = ["a", "b"][usize::from(random.random_bool(0.2))];
+                let rate = 1 + u32::from(random.random_bool(0.2));
+                if random.random_bool(0.7) {
+                    text += &format!(
+                        "{{name = '{name}', addresses = ['192.0.2.{host}'], ports = ['{prefix}{port}'], limits = {{rate = {rate}}}}},"
+                    );
+                }
+            }
+            let keys = normalize_keys(&format!(
+                "public.addresses = ['203.0.113.1']\nservices = [{text}]"
+            ));
+            assert_eq!(normalize_keys(&keys.format_toml().unwrap()), keys);
+        }
     }
 }
