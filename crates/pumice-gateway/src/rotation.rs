@@ -35,10 +35,16 @@ pub enum EndpointCoverage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum KeyInUse {
-    #[error("a key is missing or changed, but {0} backups may be sealed with it")]
+    #[error(
+        "a key is missing or changed, but {0} backups may be sealed with it; only a restart drops a key in use"
+    )]
     Backups(u64),
-    #[error("a cluster secret is missing, but the credential of endpoint {0} is from it")]
+    #[error(
+        "a cluster secret is missing, but the credential of endpoint {0} is from it; only a restart drops a key in use"
+    )]
     Credential(EndpointId),
+    #[error("the file is outdated, since a rotation has retired its cluster secret")]
+    RetiredSecret,
 }
 
 /// Why a phase is not safe yet.

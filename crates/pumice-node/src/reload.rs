@@ -231,6 +231,5 @@ fn check_key_change(
     if uses_xdp && keys.hash_secret != controller.get_settings().keys.hash_secret {
         return Err("the XDP program changes to another cluster's secret only at a restart".into());
     }
-    (controller.inspect().check_keys_in_use(read_clock(), keys))
-        .map_err(|error| format!("{error}; only a restart drops a key in use"))
+    (controller.inspect().check_keys_in_use(read_clock(), keys)).map_err(|error| error.to_string())
 }

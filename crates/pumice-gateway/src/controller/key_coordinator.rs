@@ -312,6 +312,11 @@ pub(super) fn check_keys_in_use(
     if new_keys.hash_secret != old_keys.hash_secret {
         return Ok(());
     }
+    // The file from just before the retirement has that secret only as its previous one, and may be restored.
+    let active_key = new_keys.cluster_secret.derive_backup_secret();
+    if (old_keys.reset_only_keys.iter()).any(|(_, key)| *key == active_key) {
+        return Err(KeyInUse::RetiredSecret);
+    }
     let live_entries = registry.entries.iter_present().filter(|entry| {
         let max_silence = new_keys.dead_endpoint_silence.unwrap_or(Duration::MAX);
         entry.get_silence(context.now) < max_silence
@@ -424,5 +429,22 @@ mod tests {
         };
         assert_eq!(check_keys(&[]), Ok(()));
         assert_eq!(check_keys(&[7]), Err(KeyInUse::Credential(EndpointId(7))));
+    }
+
+    #[test]
+    fn retired_secret_cannot_become_the_cluster_secret_again() {
+        let mut own = Fixture::new(1);
+        let mut settings = own.policy.settings.clone();
+        settings.keys.add_secret(|| Secret([9; 32]));
+        let added_keys = settings.keys.clone();
+        settings.keys.activate_secret();
+        let activated_keys = settings.keys.clone();
+        settings.keys.retire_outdated_keys();
+        own.policy =
+            crate::policy::Policy::new(&crate::config::ConfigStore::new(settings, 0).unwrap());
+        let check_keys =
+            |keys| check_keys_in_use(&own.create_context(0), &own.create_registry(&[], 0), keys);
+        assert_eq!(check_keys(&added_keys), Err(KeyInUse::RetiredSecret));
+        assert_eq!(check_keys(&activated_keys), Ok(()));
     }
 }
