@@ -10,9 +10,7 @@ use pumice_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    ConfigError, ExistingFile, FormatVersion, SecretBytes, load_secret_toml, write_secret_file,
-};
+use crate::{ConfigError, ExistingFile, FormatVersion, SecretBytes, StagedFile, load_secret_toml};
 
 const FILE_COMMENT: &str = "\
 # A Pumice endpoint credential. Keep it secret, and use it in one process at a time.
@@ -119,6 +117,15 @@ impl CredentialFile {
 
     /// Writes the file at `path` with mode 0600.
     pub fn save(&self, path: &Path, existing_file: ExistingFile) -> Result<(), ConfigError> {
+        self.stage(path, existing_file)?.commit()
+    }
+
+    /// Like [`Self::save`], but `path` changes only at [`StagedFile::commit`].
+    pub fn stage(
+        &self,
+        path: &Path,
+        existing_file: ExistingFile,
+    ) -> Result<StagedFile, ConfigError> {
         let claims = self.credential.get_claims();
         if !hash_names(&self.service_names).eq(claims.services.iter().copied()) {
             return Err(ConfigError::for_key(
@@ -155,7 +162,7 @@ impl CredentialFile {
         };
         let text =
             toml::to_string(&document).map_err(|error| ConfigError::for_file(path, error))?;
-        write_secret_file(path, &format!("{comment}{text}"), existing_file)
+        StagedFile::create(path, &format!("{comment}{text}"), existing_file)
     }
 }
 

@@ -13,7 +13,7 @@ mod values;
 pub use credential::{CredentialFile, CredentialKind};
 pub use error::ConfigError;
 pub use load::{MAX_FILE_BYTES, load_text, load_toml, parse_toml, resolve_path};
-pub use secret::{ExistingFile, load_secret_text, load_secret_toml, write_secret_file};
+pub use secret::{ExistingFile, StagedFile, load_secret_text, load_secret_toml, write_secret_file};
 pub use service_ports::{ServicePorts, parse_service_name};
 pub use values::{
     ConfigDuration, ConfigSize, FormatVersion, PATH_MTU_RANGE, PortRange, SecretBytes, check_range,

@@ -6,6 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
+use tempfile::TempPath;
 
 use crate::ConfigError;
 use crate::load::{open_file, parse_toml, read_text, resolve_path};
@@ -50,8 +51,57 @@ pub fn write_secret_file(
     contents: &str,
     existing_file: ExistingFile,
 ) -> Result<(), ConfigError> {
-    write_atomically(path, contents, existing_file)
-        .map_err(|error| ConfigError::for_file(path, format_args!("cannot write: {error}")))
+    StagedFile::create(path, contents, existing_file)?.commit()
+}
+
+/// A secret file that is on its disk under a temporary name. Dropping it deletes it.
+#[derive(Debug)]
+pub struct StagedFile {
+    /// As the caller has named it.
+    path: PathBuf,
+    target_path: PathBuf,
+    temporary_path: TempPath,
+    existing_file: ExistingFile,
+}
+
+impl StagedFile {
+    /// Does all of [`write_secret_file`] but the renaming. It keeps no file descriptor.
+    pub fn create(
+        path: &Path,
+        contents: &str,
+        existing_file: ExistingFile,
+    ) -> Result<Self, ConfigError> {
+        let (target_path, temporary_path) = write_temporary_file(path, contents, existing_file)
+            .map_err(|error| describe_write_error(path, &error))?;
+        Ok(Self {
+            path: path.into(),
+            target_path,
+            temporary_path,
+            existing_file,
+        })
+    }
+
+    /// Gives the file its name.
+    pub fn commit(self) -> Result<(), ConfigError> {
+        let result = match self.existing_file {
+            ExistingFile::Refuse => self.temporary_path.persist_noclobber(&self.target_path),
+            ExistingFile::Replace => self.temporary_path.persist(&self.target_path),
+        };
+        (result.map_err(io::Error::from))
+            .and_then(|()| File::open(get_directory(&self.target_path))?.sync_all())
+            .map_err(|error| describe_write_error(&self.path, &error))
+    }
+}
+
+fn describe_write_error(path: &Path, error: &io::Error) -> ConfigError {
+    ConfigError::for_file(path, format_args!("cannot write: {error}"))
+}
+
+fn get_directory(path: &Path) -> &Path {
+    (path
+        .parent()
+        .filter(|parent| !parent.as_os_str().is_empty()))
+    .unwrap_or(Path::new("."))
 }
 
 /// The final target of the symbolic link `path`, even a missing one, or else `path` itself.
@@ -66,21 +116,22 @@ fn resolve_links(path: &Path) -> io::Result<PathBuf> {
     }
 }
 
-fn write_atomically(path: &Path, contents: &str, existing_file: ExistingFile) -> io::Result<()> {
-    let path = &match existing_file {
+/// Returns the path that it is to replace, and its own.
+fn write_temporary_file(
+    path: &Path,
+    contents: &str,
+    existing_file: ExistingFile,
+) -> io::Result<(PathBuf, TempPath)> {
+    let path = match existing_file {
         ExistingFile::Replace => resolve_links(path)?,
         ExistingFile::Refuse => path.to_owned(),
     };
     if path.metadata().is_ok_and(|old| !old.is_file()) {
         return Err(io::Error::other("expected a regular file"));
     }
-    let directory = path
-        .parent()
-        .filter(|parent| !parent.as_os_str().is_empty())
-        .unwrap_or(Path::new("."));
     let mut file = tempfile::Builder::new()
         .permissions(PermissionsExt::from_mode(0o600))
-        .tempfile_in(directory)?;
+        .tempfile_in(get_directory(&path))?;
     // A file that root replaces must stay readable for the service's user. The group of a file that
     // everyone could read was not chosen for a secret.
     if existing_file == ExistingFile::Replace
@@ -97,11 +148,7 @@ fn write_atomically(path: &Path, contents: &str, existing_file: ExistingFile) ->
     }
     file.write_all(contents.as_bytes())?;
     file.as_file().sync_all()?;
-    match existing_file {
-        ExistingFile::Refuse => file.persist_noclobber(path)?,
-        ExistingFile::Replace => file.persist(path)?,
-    };
-    File::open(directory)?.sync_all()
+    Ok((path, file.into_temp_path()))
 }
 
 #[cfg(test)]

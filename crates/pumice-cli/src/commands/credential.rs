@@ -81,14 +81,22 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Checks every file before it writes one, so that a bad file changes nothing.
+/// Writes every new file before it renames one, so that a bad file or disk changes nothing.
 fn renew_files(arguments: &RenewArguments) -> anyhow::Result<()> {
     let keys = load_keys(&arguments.keys)?;
     let files: Vec<_> = (arguments.files.iter())
         .map(|path| renew_credential(&keys, &arguments.keys, path))
         .collect::<Result<_, _>>()?;
-    for (path, file) in arguments.files.iter().zip(files) {
-        file.save(path, ExistingFile::Replace)?;
+    let staged_files: Vec<_> = (arguments.files.iter().zip(files))
+        .map(|(path, file)| file.stage(path, ExistingFile::Replace))
+        .collect::<Result<_, _>>()?;
+    for (index, file) in staged_files.into_iter().enumerate() {
+        // The exit status of a `ConfigError` would say that nothing has changed.
+        (file.commit())
+            .map_err(|error| anyhow::anyhow!("{error}; the {index} files before it are renewed"))?;
+    }
+    // A closed standard output ends the process.
+    for path in &arguments.files {
         writeln!(std::io::stdout(), "Renewed {}.", path.display())?;
     }
     Ok(())

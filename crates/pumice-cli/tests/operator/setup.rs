@@ -181,6 +181,44 @@ fn one_command_renews_3000_credentials_or_none() {
 }
 
 #[test]
+fn renewal_is_complete_or_absent_despite_an_unwritable_file_or_a_closed_output() {
+    let directory = create_cluster_directory();
+    let (path, key_path) = (directory.path(), directory.path().join("keys.toml"));
+    for id in [1, 2] {
+        let arguments =
+            format!("credential issue --id {id} --address 10.0.0.{id} --output {id}.toml");
+        expect_exit(path, &arguments, 0, "Wrote");
+    }
+    let mut keys = load_keys(&key_path).unwrap();
+    keys.add_secret(pumice_node::keys::generate_secret);
+    keys.activate_secret();
+    pumice_node::keys::save_keys(&key_path, &keys, pumice_config::ExistingFile::Replace).unwrap();
+    let read_files = || ["1.toml", "2.toml"].map(|name| fs::read(path.join(name)).unwrap());
+    let (old_files, entry_count) = (read_files(), path.read_dir().unwrap().count());
+
+    // This path can be read, and not even root can replace it, since its directory is gone.
+    let removed_directory = tempfile::tempdir().unwrap();
+    let removed_path = removed_directory.path().join("3.toml");
+    fs::copy(path.join("2.toml"), &removed_path).unwrap();
+    let input = fs::File::open(removed_path).unwrap();
+    drop(removed_directory);
+    let mut command = crate::build_command(path, "credential renew 1.toml /dev/stdin 2.toml");
+    let output = command.stdin(input).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(2) && message.contains("cannot write"),
+        "{output:?}"
+    );
+    assert!(read_files() == old_files);
+    assert_eq!(path.read_dir().unwrap().count(), entry_count);
+
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let mut command = crate::build_command(path, "credential renew 1.toml 2.toml");
+    command.stdout(closed_pipe).status().unwrap();
+    assert!((read_files().iter().zip(&old_files)).all(|(new, old)| new != old));
+}
+
+#[test]
 fn ambiguous_max_age_is_read_as_months_with_a_warning() {
     let directory = create_cluster_directory();
     let path = directory.path().join("a.toml");
