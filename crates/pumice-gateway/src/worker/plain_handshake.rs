@@ -15,8 +15,9 @@ use crate::config::Owner;
 use crate::counters::REFUSAL_LABELS;
 use crate::directory::Endpoint;
 use crate::plain::{FlowHashes, is_routable};
+use crate::record::Side;
 use crate::snapshot::BalancerKey;
-use crate::{DropReason, Event, Locator, PortBlock};
+use crate::{DropReason, Event, FlowEventKind, Locator, PortBlock};
 
 /// With `serve`'s timeout of 10 s, a client with a cookie waits 5 min for a full accept queue.
 const MAX_BUSY_HANDOVER_COUNT: u8 = 30;
@@ -85,6 +86,7 @@ impl<'a> Turn<'a> {
             }),
             _ => self.admit_plain_syn(&tuple, Some(rejection)).ok(),
         };
+        self.log_handover(&tuple, rejecter_id, placement.map(|(backend, _)| backend));
         if let Some((backend, offer)) = placement {
             self.state.plain.holders.insert(&tuple, backend.get_id());
             // The new holder sends no SYN-ACK.
@@ -110,6 +112,28 @@ impl<'a> Turn<'a> {
             self.send_to_peer(tuple.reverse(), &reset);
         }
         Ok(())
+    }
+
+    /// No segment of either backend shows that the client with `tuple` has left the rejecter for `successor`.
+    fn log_handover(
+        &mut self,
+        tuple: &Tuple,
+        rejecter_id: EndpointId,
+        successor: Option<&Endpoint>,
+    ) {
+        if successor.is_some_and(|own| own.get_id() == rejecter_id) {
+            return;
+        }
+        let rejecter = self.snapshot.find_sender(self.now, rejecter_id);
+        for (kind, backend) in [
+            (FlowEventKind::Reset, rejecter),
+            (FlowEventKind::Opened, successor),
+        ] {
+            if let Some(backend) = backend {
+                let session = self.describe_plain_flow(backend, Side::Acceptor, tuple.reverse());
+                (self.state.flow_events).push_kept(kind, Protocol::Tcp, &session);
+            }
+        }
     }
 
     /// Sends a SYN to its backend. A lasting refusal draws an RST. Otherwise the client retransmits.

@@ -1,6 +1,6 @@
 //! A plain client whose SYN cookie has established it with a backend whose server refuses it.
 
-use pumice_gateway::issue_credential;
+use pumice_gateway::{FlowEventKind, FlowLogMode, issue_credential};
 use pumice_sim::{
     ANYCAST, BACKEND_PORT, Datagram, End, FilterAction, ProcessId, SECOND, SERVICE, TestCluster,
 };
@@ -61,6 +61,49 @@ fn client_with_a_cookie_is_reset_if_no_backend_takes_it() {
     assert_eq!(refuse_client(2, FilterAction::Pass), (true, 2));
     // An older gateway skips the frame.
     assert_eq!(refuse_client(1, FilterAction::Drop), (true, 1));
+}
+
+#[test]
+fn handover_is_logged_as_the_end_at_one_backend_and_the_opening_at_the_next() {
+    for mode in [FlowLogMode::Enabled, FlowLogMode::Blocked] {
+        let mut site = Site::new();
+        let cluster = &mut site.cluster;
+        cluster.agent_config.max_unvalidated_count = 0;
+        let mut backends = [1, 2].map(|id| (id, cluster.add_backend(id)));
+        cluster.wait_until_ready();
+        for (_, backend) in backends {
+            cluster.update_stack(backend, |stack, _| {
+                stack.set_deferred_port(BACKEND_PORT, true)
+            });
+        }
+        cluster.start_connect(site.peer, 0, SERVICE);
+        cluster.run_for(SECOND / 4);
+        backends
+            .sort_by_key(|&(_, process)| cluster.get_endpoint(process).unwrap().flows.is_empty());
+        let [(first_id, process), (second_id, _)] = backends;
+        for gateway in site.gateways {
+            crate::flow_events::set_log_mode(cluster, gateway, mode);
+        }
+        cluster.update_flow(End { process, index: 0 }, |stack, flow, now| {
+            stack.abort(now, flow)
+        });
+        cluster.run_for(SECOND / 4);
+        let mut events = Vec::new();
+        for gateway in site.gateways {
+            cluster.update_gateway(gateway, |gateway, _| {
+                let own_events =
+                    (gateway.workers.iter_mut()).flat_map(|worker| worker.drain_flow_events());
+                events.extend(
+                    own_events.map(|own| (own.kind, own.session.acceptor.get_endpoint_id().0)),
+                );
+            });
+        }
+        let expected = [
+            (FlowEventKind::Reset, first_id),
+            (FlowEventKind::Opened, second_id),
+        ];
+        assert_eq!(events, expected, "{mode:?}");
+    }
 }
 
 /// Lets the server that the client waits for leave it unanswered for 10 s, as `serve` reports that.
