@@ -5,9 +5,11 @@
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use pumice_wire::{Instant, SourceQuota};
+use hashbrown::HashMap;
+use pumice_wire::{Instant, ServiceId, SourceQuota};
 
 use crate::keys::KeyedHasher;
 use crate::token_bucket::TokenBucket;
@@ -37,31 +39,66 @@ pub struct Limits {
     pub rate_per_source: Option<NonZeroU32>,
 }
 
-/// The state of [`Limits`], which all workers share.
+/// The state of [`Limits`] at one address, which all workers share.
 pub(crate) struct Limiter {
     limits: Limits,
     hasher: KeyedHasher,
-    /// Keeps the sources of two addresses apart at a backend.
+    /// Keeps the sources of two services apart, in `source_buckets` and at a backend.
     salt: u64,
-    bucket: TokenBucket,
-    source_buckets: Vec<TokenBucket>,
+    /// With its rate.
+    bucket: Option<(Arc<TokenBucket>, NonZeroU32)>,
+    source_buckets: Option<(Arc<[TokenBucket]>, NonZeroU32)>,
     /// Written by the controller.
     pub connection_count: AtomicU64,
 }
 
-impl Limiter {
-    pub fn new(limits: Limits, hasher: KeyedHasher, salt: u64) -> Self {
-        let bucket_count = limits.rate_per_source.map_or(0, |_| SOURCE_BUCKET_COUNT);
+/// Creates the limiters of one configuration, so that the addresses of a service count together.
+pub(crate) struct LimiterFactory {
+    hasher: KeyedHasher,
+    /// By salt and rate.
+    buckets: HashMap<(u64, NonZeroU32), Arc<TokenBucket>>,
+    /// By the logarithm of the rate, so there are at most 32 however many services there are. In one table for
+    /// all, a SYN under a low rate would take many tokens from a source under a high one.
+    source_tables: HashMap<u32, Arc<[TokenBucket]>>,
+}
+
+impl LimiterFactory {
+    pub fn new(hasher: KeyedHasher) -> Self {
         Self {
-            limits,
             hasher,
-            salt,
-            bucket: TokenBucket::default(),
-            source_buckets: (0..bucket_count).map(|_| TokenBucket::default()).collect(),
-            connection_count: AtomicU64::new(0),
+            buckets: HashMap::new(),
+            source_tables: HashMap::new(),
         }
     }
 
+    /// `service_id` is absent for outbound flows.
+    pub fn create_limiter(&mut self, limits: Limits, service_id: Option<ServiceId>) -> Limiter {
+        let salt = service_id.map_or(0, |id| self.hasher.hash(&id));
+        let create_table = || {
+            (0..SOURCE_BUCKET_COUNT)
+                .map(|_| TokenBucket::default())
+                .collect()
+        };
+        Limiter {
+            limits,
+            hasher: self.hasher,
+            salt,
+            bucket: (limits.rate).map(|rate| {
+                (
+                    Arc::clone(self.buckets.entry((salt, rate)).or_default()),
+                    rate,
+                )
+            }),
+            source_buckets: limits.rate_per_source.map(|rate| {
+                let table = self.source_tables.entry(rate.ilog2());
+                (Arc::clone(table.or_insert_with(create_table)), rate)
+            }),
+            connection_count: AtomicU64::new(0),
+        }
+    }
+}
+
+impl Limiter {
     /// Whether a SYN is within the limits. One that its source's rate refuses takes nothing from the others.
     pub fn try_admit(&self, now: Instant, source: Client) -> bool {
         self.check_limits(source, |bucket, rate| bucket.try_acquire(now, rate))
@@ -77,18 +114,13 @@ impl Limiter {
         source: Client,
         check_bucket: impl Fn(&TokenBucket, u32) -> bool,
     ) -> bool {
-        let Limits {
-            connections,
-            rate,
-            rate_per_source,
-            ..
-        } = self.limits;
-        connections.is_none_or(|limit| self.connection_count.load(Relaxed) < limit.get().into())
-            && rate_per_source.is_none_or(|rate| {
+        (self.limits.connections)
+            .is_none_or(|limit| self.connection_count.load(Relaxed) < limit.get().into())
+            && self.source_buckets.as_ref().is_none_or(|(buckets, rate)| {
                 let index = self.hash_source(source) as usize % SOURCE_BUCKET_COUNT;
-                check_bucket(&self.source_buckets[index], rate.get())
+                check_bucket(&buckets[index], rate.get())
             })
-            && rate.is_none_or(|rate| check_bucket(&self.bucket, rate.get()))
+            && (self.bucket.as_ref()).is_none_or(|(bucket, rate)| check_bucket(bucket, rate.get()))
     }
 
     pub fn has_connection_limit(&self) -> bool {
@@ -142,5 +174,29 @@ impl Client {
                 is_inside: true,
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn services_share_a_table_of_sources_and_no_token() {
+        let mut factory = LimiterFactory::new(crate::Secret([1; 32]).derive_hasher("test"));
+        let source = Client {
+            ip: [192, 0, 2, 1].into(),
+            is_inside: false,
+        };
+        for rate in 1..=100 {
+            let limits = Limits {
+                rate_per_source: NonZeroU32::new(rate),
+                ..Limits::default()
+            };
+            let limiter = factory.create_limiter(limits, Some(ServiceId(rate.into())));
+            let admissions = (0..200).filter(|_| limiter.try_admit(Instant::ZERO, source));
+            assert_eq!(admissions.count(), rate as usize);
+        }
+        assert_eq!(factory.source_tables.len(), 7);
     }
 }

@@ -13,7 +13,7 @@ use crate::PortBlock;
 use crate::config::{AcceptedReservations, ConfigStore, Owner, RetiredIndex};
 use crate::datagram::DatagramPolicy;
 use crate::keys::{KeyedHasher, PLACEMENT_CONTEXT};
-use crate::limits::Limiter;
+use crate::limits::{Limiter, LimiterFactory};
 use crate::plain::EgressTable;
 use crate::prefix_map::PrefixMap;
 use crate::sealer::Sealer;
@@ -56,10 +56,10 @@ pub(crate) struct ServicePolicy {
 }
 
 impl ServicePolicy {
-    pub fn new(service: &Service, hasher: KeyedHasher) -> Self {
+    pub fn new(service: &Service, limiters: &mut LimiterFactory) -> Self {
         Self {
             service_id: service.service_id,
-            limiter: Limiter::new(service.limits, hasher, hasher.hash(&service.address)),
+            limiter: limiters.create_limiter(service.limits, Some(service.service_id)),
             access: service.access,
             allowed_sources: (service.allowed_sources.as_ref())
                 .map(|prefixes| prefixes.iter().map(|&prefix| (prefix, ())).collect()),
@@ -99,19 +99,20 @@ impl Policy {
         }));
         // Acceptors count a source by this hash, so it outlasts a rotation.
         let source_hasher = (settings.keys.hash_secret).derive_hasher("pumice v2 source");
+        let mut limiters = LimiterFactory::new(source_hasher);
         let (retired, generation) = (store.build_retired_index(), store.get_version().generation);
         Self {
             datagrams: DatagramPolicy::new(
                 &settings,
                 retired.iter_plain_prefixes(),
                 generation,
-                source_hasher,
+                &mut limiters,
             ),
             retired,
             revision: store.get_revision(),
             priority_tokens: [&secrets[0], &secrets[secrets.len() - 1]]
                 .map(|accepted| accepted.secret.derive_priority_token()),
-            outbound_limiter: Limiter::new(settings.outbound_limits, source_hasher, 0),
+            outbound_limiter: limiters.create_limiter(settings.outbound_limits, None),
             sealer: Sealer::new(&settings.keys),
             placement_hasher: settings.keys.hash_secret.derive_hasher(PLACEMENT_CONTEXT),
             cookie_hasher: secret.derive_hasher("pumice v1 cookie"),
@@ -122,7 +123,7 @@ impl Policy {
             },
             secrets,
             services: services
-                .map(|service| (service.address, ServicePolicy::new(service, source_hasher)))
+                .map(|service| (service.address, ServicePolicy::new(service, &mut limiters)))
                 .collect(),
             routes: routes.map(|route| (route.prefix, route.underlay)).collect(),
             egress: EgressTable::new(&settings),

@@ -189,13 +189,19 @@ impl PlainTable {
 
     /// The quota of `offer`, under a key that this host can compute again for a cookie's ACK.
     pub fn localize_quota(&self, offer: PlainOffer, outer_tuple: &Tuple) -> Option<SourceQuota> {
-        let (quota, mut tuple) = (offer.quota?, *outer_tuple);
-        tuple.destination = InnerAddress {
-            ip: SourceQuota::truncate_source(tuple.destination.ip),
+        let quota = offer.quota?;
+        let client = InnerAddress {
+            ip: SourceQuota::truncate_source(outer_tuple.destination.ip),
             port: 0,
         };
+        // All addresses of the service count together.
+        let tuple = Tuple {
+            source: client,
+            destination: client,
+        };
+        let seed = pumice_wire::mix_bits(self.hash_seed ^ offer.threshold.service_id.0);
         Some(SourceQuota {
-            source_key: hash_tuple(self.hash_seed, &tuple),
+            source_key: hash_tuple(seed, &tuple),
             ..quota
         })
     }

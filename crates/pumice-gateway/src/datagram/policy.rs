@@ -11,7 +11,7 @@ use pumice_wire::{
     ServiceId, find_dtls_id, find_quic_id,
 };
 
-use crate::keys::KeyedHasher;
+use crate::limits::LimiterFactory;
 use crate::policy::ServicePolicy;
 use crate::prefix_map::PrefixMap;
 use crate::{Service, SettingsError, SharedConfig};
@@ -138,11 +138,11 @@ impl DatagramPolicy {
         shared: &SharedConfig,
         retired_prefixes: impl Iterator<Item = IpNet>,
         generation: u64,
-        source_hasher: KeyedHasher,
+        limiters: &mut LimiterFactory,
     ) -> Self {
         let services = shared.datagram_services.iter();
-        let build_policy = |own: &DatagramService| DatagramServicePolicy {
-            common: ServicePolicy::new(&own.service, source_hasher),
+        let mut build_policy = |own: &DatagramService| DatagramServicePolicy {
+            common: ServicePolicy::new(&own.service, limiters),
             idle_seconds: (own.idle_timeout.as_millis().div_ceil(1000).try_into())
                 .unwrap_or(u32::MAX),
             affinity: own.affinity,

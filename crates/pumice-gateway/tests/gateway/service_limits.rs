@@ -53,6 +53,38 @@ fn greedy_source_leaves_the_rest_of_the_rate_to_others() {
 }
 
 #[test]
+fn addresses_of_a_service_share_its_rates() {
+    let rate = NonZeroU32::new(5);
+    let all_limits = [(rate, None), (None, rate)].map(|(rate, rate_per_source)| Limits {
+        rate,
+        rate_per_source,
+        ..Limits::default()
+    });
+    for limits in all_limits {
+        let (mut gateway, _) = Gateway::with_backend(|_| {});
+        let other_address = "192.0.2.1:4242";
+        gateway.replace_settings(|settings| {
+            settings.services[0].limits = limits;
+            let mut service = settings.services[0].clone();
+            service.address = other_address
+                .parse::<std::net::SocketAddr>()
+                .unwrap()
+                .into();
+            settings.services.push(service);
+        });
+        let device = Peer::create_device();
+        let offered_ports = (1..=20).filter(|&port| {
+            let address = [SERVICE, other_address][usize::from(port % 2)];
+            (gateway
+                .send_open(&device, port, address)
+                .get_frames(&device))
+            .is_empty()
+        });
+        assert_eq!(offered_ports.count(), 5, "{limits:?}");
+    }
+}
+
+#[test]
 fn service_is_full_while_its_backends_report_the_limit() {
     let (mut gateway, mut backend) = Gateway::with_backend(|_| {});
     gateway.replace_settings(|settings| {

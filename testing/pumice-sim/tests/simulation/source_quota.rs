@@ -50,6 +50,38 @@ fn each_kind_of_client_gets_its_quota_and_regains_what_it_closes() {
     }
 }
 
+#[test]
+fn addresses_of_a_service_share_the_quota_of_a_source() {
+    let other_address = pumice_wire::InnerAddress {
+        port: 4242,
+        ..SERVICE
+    };
+    for has_agent in [false, true] {
+        let mut site = Site::with_config(|cluster| {
+            let services = &mut cluster.settings.services;
+            services[0].limits.connections_per_source = NonZeroU32::new(3);
+            let mut service = services[0].clone();
+            service.address = other_address;
+            services.push(service);
+        });
+        let cluster = &mut site.cluster;
+        cluster.add_backend(1);
+        let client = if has_agent {
+            cluster.add_device()
+        } else {
+            site.peer
+        };
+        cluster.wait_until_ready();
+        let mut ends = Vec::new();
+        for address in [SERVICE, other_address].repeat(5) {
+            ends.push(cluster.start_connect(client, 0, address));
+            cluster.run_for(SECOND);
+        }
+        ends.retain(|&end| cluster.get_flow(end).error.is_none());
+        assert_eq!(ends.len(), 3, "has_agent: {has_agent}");
+    }
+}
+
 /// Opens a connection from the plain peer to `backend`.
 fn connect_peer(site: &mut Site, backend: ProcessId) -> Connection {
     let count_flows = |cluster: &TestCluster| cluster.get_endpoint(backend).unwrap().flows.len();
