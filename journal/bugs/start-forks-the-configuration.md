@@ -10,6 +10,7 @@ Found by independent model testers on real processes, and by one of a million se
 | One gateway's file had no shared keys. 15 of 18 first starts had a conflict. | That file became a generation 1 too. | It stays provisional until a copy or an update arrives. | `file_without_shared_keys_yields_to_any_other` |
 | An agent with only UDP flows restarted while all gateways were down. The cluster returned to generation 1. | It read its saved copy only if it had restored a TCP flow. | UDP entries count too. | `agent_with_only_udp_flows_restores_the_configuration_after_its_restart` |
 | A restarted gateway refused an applied service for some milliseconds, which reset 6 to 12 of 5,000 clients of `connect`. | Refusals did not ask whether the configuration was current. | During the discovery or a fetch, the opener is sent to another gateway instead. | `gateway_that_may_be_stale_refuses_no_connection` |
+| Workers started under the file's keys although the saved configuration was loaded. With a lifted revocation in the file, 300 of 300 flows were reset. | Restoring published no snapshot. | It does, and that reset needs a [current configuration](stale-gateway-enforces-a-lifted-revocation.md). | `stale_gateway_ends_no_backend_whose_revocation_is_lifted` |
 
 ## Options for late copies
 

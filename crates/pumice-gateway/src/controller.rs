@@ -610,6 +610,8 @@ impl Controller {
     pub fn get_unready_cause(&self) -> Option<UnreadyCause> {
         self.membership
             .get_unready_cause(self.leases, self.is_secret_in_use())
+            .or((self.configuration.may_predate_rollback())
+                .then_some(UnreadyCause::StateBeforeRollback))
     }
 
     /// Whether an inside endpoint has registered here, or has a peer's lease. None has in a new cluster.

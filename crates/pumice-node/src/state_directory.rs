@@ -79,9 +79,14 @@ impl StateDirectory {
                     restore(controller, read_clock(), bytes)
                 })
             });
+        let reopened_paths = reopened_paths.collect();
+        // Workers start before the control thread's first turn, and must not run under the file's shared keys.
+        let now = read_clock();
+        controller.restart_catch_up_timeout(now);
+        controller.flush(now);
         Self {
             path: path.to_owned(),
-            reopened_paths: reopened_paths.collect(),
+            reopened_paths,
             request: Notify::new(),
             progress: watch::Sender::default(),
         }

@@ -131,6 +131,13 @@ impl ConfigStore {
         (self.start_file.as_ref()).is_some_and(|file| !(self.is_provisional && file.is_default()))
     }
 
+    /// Whether the file of the start is neither what the former process last read, nor the entries in force.
+    pub fn has_changed_start_file(&self) -> bool {
+        (self.start_file.as_ref().zip(self.last_file.as_ref())).is_some_and(|(file, last_file)| {
+            !file.is_default() && file != last_file && *file != self.config.get_head().entries
+        })
+    }
+
     pub fn has_retired_entries(&self) -> bool {
         !self.config.retired.is_empty()
     }

@@ -64,6 +64,8 @@ pub(super) struct ConfigCoordinator {
     deferred_survivors: BTreeMap<SocketAddr, Receiver>,
     /// Likewise for the discovery.
     deferred_newcomers: BTreeMap<SocketAddr, Receiver>,
+    /// Whether a peer of version 0.3 reported at the latest pass over the directory.
+    hears_former_release: bool,
     is_snapshot_stale: bool,
 }
 
@@ -82,6 +84,7 @@ impl ConfigCoordinator {
             deferred_newcomers: BTreeMap::new(),
             discovery: Discovery::new(context.now, context.config.discovery_timeout),
             saved_version: ConfigVersion::default(),
+            hears_former_release: false,
             is_snapshot_stale: false,
         }
     }
@@ -201,6 +204,13 @@ impl ConfigCoordinator {
         self.sync.is_fetching()
             || view.membership.get_catch_up().is_waiting()
             || self.discovery.is_active()
+            || self.may_predate_rollback()
+    }
+
+    /// Whether the saved configuration may be from before a return to version 0.3, whose gateways have since run other
+    /// files. Flows of those files would stall here, and applying the file as a change would give them other blocks.
+    pub fn may_predate_rollback(&self) -> bool {
+        self.hears_former_release && self.store.has_changed_start_file()
     }
 
     fn build_update_context(&self, view: &ClusterView<'_>) -> UpdateContext {
@@ -346,8 +356,9 @@ impl ConfigCoordinator {
         let iter_peer_summaries =
             || iter_summaries(&self.sync, view).filter_map(|(_, summary)| summary);
         // Only version 0.3 sends its status without a summary.
-        self.coverage.has_predecessor |= (peers.iter_reports())
+        self.hears_former_release = (peers.iter_reports())
             .any(|report| (self.sync.find_summary(report.gateway.control_address)).is_none());
+        self.coverage.has_predecessor |= self.hears_former_release;
         let observations = Observations {
             hears_cluster: view.membership.get_info().state != GatewayState::Starting
                 && now >= visibility.first_lease_end

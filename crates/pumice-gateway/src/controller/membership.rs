@@ -43,6 +43,10 @@ pub enum UnreadyCause {
         "it has lost most of its endpoints, or hears no endpoint and no peer; check its network"
     )]
     Isolated,
+    #[error(
+        "a peer runs version 0.3, and this gateway's saved configuration differs from its changed file; if the site has returned to 0.3 since the save, stop it and delete the `cluster-config*` files in every gateway's `state_directory`, and otherwise undo the change"
+    )]
+    StateBeforeRollback,
     #[error("it is fetching the directory from its peers")]
     CatchingUp,
 }

@@ -3,7 +3,9 @@ use pumice_wire::Datagram;
 use super::*;
 use crate::ConfigAction;
 use crate::controller::endpoint_directory::Registry;
-use crate::controller::fixture::{Fixture, create_claims, create_outbox, take_datagrams};
+use crate::controller::fixture::{
+    Fixture, create_claims, create_gateway, create_outbox, take_datagrams,
+};
 use crate::controller::membership::Membership;
 
 /// A gateway that waits 2 s for an endpoint's copy. Endpoint 7 is registered.
@@ -189,5 +191,44 @@ fn gateway_is_not_the_first_if_an_older_endpoint_has_been_accepted_before() {
         gateway.revoke_endpoint(2000).unwrap();
         gateway.call(10_000, |own, view, _| own.release_retired_entries(view));
         assert_eq!(gateway.coordinator.knows_all_holders(), is_first);
+    }
+}
+
+/// The peer sends no summary, as one of version 0.3.
+#[test]
+fn saved_configuration_is_held_back_if_the_file_has_changed_and_a_peer_is_of_version_0_3() {
+    let mut former = Gateway::new(1);
+    former.count_challenges(2000);
+    former.revoke_endpoint(2000).unwrap();
+    let bytes = former.coordinator.store.poll_copy_to_save().unwrap();
+    for (is_file_changed, has_peer) in [(true, true), (true, false), (false, true)] {
+        let mut gateway = Gateway::new(1);
+        let mut settings = gateway.fixture.policy.settings.clone();
+        (settings.shared.revoked_endpoints).extend(is_file_changed.then_some(EndpointId(8)));
+        gateway.coordinator.store = ConfigStore::new(settings, 0).unwrap();
+        gateway.coordinator.restore_copy(&bytes).unwrap();
+        if has_peer {
+            let (context, peer) = (
+                gateway.fixture.create_context(0),
+                create_gateway(2, GatewayState::Ready),
+            );
+            (gateway.membership).replace_members(&context, [(peer.data_address, peer)].into());
+            (gateway.membership).handle_status(&context, (peer, None), 1, &[]);
+        }
+        gateway.count_challenges(2000);
+        gateway.call(2000, |own, view, _| {
+            own.release_retired_entries(view);
+            own.settle_start_file(view);
+        });
+        let coordinator = &gateway.coordinator;
+        assert_eq!(
+            coordinator.may_predate_rollback(),
+            is_file_changed && has_peer
+        );
+        assert_eq!(
+            coordinator.store.has_start_file(),
+            is_file_changed && has_peer
+        );
+        assert_eq!(coordinator.coverage.has_predecessor, has_peer);
     }
 }
