@@ -555,3 +555,33 @@ fn flow_times_out_if_all_gateways_are_replaced_before_any_endpoint_has_its_gener
     let error = site.cluster.get_flow(opener).error;
     assert_eq!(error, Some(pumice_agent::FlowError::TimedOut));
 }
+
+/// A backend is silent during a rolling restart if `is_backend_paused`, and returns before the change.
+fn check_release_after_a_rolling_restart(is_backend_paused: bool) {
+    let mut site = Site::new();
+    let backend = site.cluster.add_backend(1);
+    site.cluster.add_client(2);
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.set_paused(backend, is_backend_paused);
+    site.cluster.run_for(5 * SECOND);
+    for index in [0, 1] {
+        site.restart_gateway(index);
+        site.cluster.run_for(8 * SECOND);
+    }
+    site.cluster.set_paused(backend, false);
+    site.cluster.run_for(5 * SECOND);
+    site.apply_edit(0, rename_service).unwrap();
+    site.cluster.run_for(200 * SECOND);
+    assert_eq!(site.count_retired(), [0, 0], "the entry is not released");
+}
+
+#[test]
+fn entry_is_released_after_a_rolling_restart() {
+    check_release_after_a_rolling_restart(false);
+}
+
+#[test]
+#[should_panic(expected = "the entry is not released")]
+fn known_issue_entry_is_released_after_a_rolling_restart_with_a_silent_backend() {
+    check_release_after_a_rolling_restart(true);
+}
