@@ -21,7 +21,8 @@ isDefaultClass: true
 #     portsPerNode: 1024                     # default: up to 1,024
 egress: []
 
-# The prefixes of the pods and of the Services' cluster addresses, which no egress rule takes.
+# The prefixes of the pods and of the Services' cluster addresses, which no egress rule takes. Nor does one take
+# the addresses that the nodes and the API servers have in `nodeSubnet`.
 clusterPrefixes: []
 
 gateways:
@@ -42,6 +43,14 @@ agents:
   resources: {}
   # The port of each node's loopback address that answers the probes.
   probePort: 7403
+
+# A pod with SYS_ADMIN beside each agent, which raises the kernel settings of the node and of the pods with flows.
+# Without it, a pod's closed socket loses its data after 102 s without an agent.
+tuner:
+  enabled: true
+  # Where the container runtime mounts the pods' network namespaces. cri-dockerd uses /run/docker/netns.
+  namespaceDirectory: /run/netns
+  resources: {}
 
 controller:
   replicas: 2

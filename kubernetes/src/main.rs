@@ -1,4 +1,4 @@
-//! Pumice in Kubernetes: the controller, the node agent and the gateway's launcher.
+//! Pumice in Kubernetes: the controller, the node agent, the tuner and the gateway's launcher.
 //!
 //! Each command is a blocking loop on the main thread. A tokio runtime beside it follows the API server.
 
@@ -11,6 +11,7 @@ mod probes;
 mod programs;
 mod service_spec;
 mod settings;
+mod tuner;
 mod watches;
 
 use std::process::ExitCode;
@@ -27,6 +28,8 @@ enum Command {
     Agent(agent::Arguments),
     /// Write this node's gateway configuration, and run `pumice gateway` with it
     Gateway(gateway::Arguments),
+    /// Raise the kernel settings of this node and its pods that keep a closed socket's data while no agent runs
+    Tuner(tuner::Arguments),
     /// Remove the devices, rules and files that a node's stopped agent and gateway have left
     Cleanup(agent::StateArguments),
 }
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
         Command::Controller(arguments) => controller::run(&arguments),
         Command::Agent(arguments) => agent::run(&arguments),
         Command::Gateway(arguments) => gateway::run(&arguments),
+        Command::Tuner(arguments) => tuner::run(&arguments),
         Command::Cleanup(arguments) => {
             agent::clean_up(&arguments).and_then(|()| gateway::clean_up())
         }

@@ -38,3 +38,4 @@ pub use dry_run::restore_without_device;
 pub use error::TunError;
 pub use queries::{ClientInfo, TunStatus};
 pub use services::TunServices;
+pub use sysctls::{SYSCTL_DIRECTORY, raise_orphan_limit, raise_sysctls};

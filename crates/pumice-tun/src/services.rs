@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pumice::health::HealthCheck;
 use pumice::offer::{Offer, OfferState, ResetPolicy};
 use pumice_agent::{Agent, Listener};
-use pumice_wire::{InnerAddress, Instant, Protocol, ServiceId};
+use pumice_wire::{InnerAddress, Instant, Protocol, ServiceId, Tuple};
 use tokio::sync::watch;
 
 use crate::data_path::{DataPath, Output};
@@ -168,6 +168,16 @@ impl TunServices {
             (self.path).update_bridge(&mut Output::default(), |bridge, now, _| match protocol {
                 Protocol::Tcp => bridge.agent.stop_listening(now, address),
                 _ => bridge.agent.stop_listening_for_datagrams(now, address),
+            });
+        }
+    }
+
+    /// Ends the TCP flows of `tuples`, whose sources are the local ends. The caller knows that their sockets behind
+    /// the host's NAT are gone, which a missing tracking entry does not prove to the agent.
+    pub fn report_deleted_sockets(&self, tuples: &[Tuple]) {
+        for tuple in tuples {
+            (self.path).update_bridge(&mut Output::default(), |bridge, now, _| {
+                bridge.handle_deleted_socket(now, tuple)
             });
         }
     }

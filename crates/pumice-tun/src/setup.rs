@@ -23,7 +23,7 @@ use crate::orphan_limit::OrphanLimit;
 use crate::records::{AccessRecord, ClusterRecord, IdentityRecord, KernelId, MAX_SAVED_GATEWAYS};
 use crate::services::add_listener;
 use crate::state_file::StateFile;
-use crate::sysctls::{delete_device_and_restore_sysctls, raise_sysctls};
+use crate::sysctls::{SYSCTL_DIRECTORY, delete_device_and_restore_sysctls, raise_sysctls};
 use crate::{TunConfig, TunError, TunInstance};
 
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
@@ -233,7 +233,11 @@ pub(super) fn open_device(
     let repair = host
         .repair(now, &queues)
         .map_err(TunError::describe(format!("configure {name}")))?;
-    raise_sysctls(name, bridge.agent.get_config().user_timeout);
+    raise_sysctls(
+        SYSCTL_DIRECTORY,
+        name,
+        bridge.agent.get_config().user_timeout,
+    );
     let device = Device::find(name).ok().flatten();
     host.device_alias = device.and_then(|device| device.get_alias().map(str::to_owned));
     bridge.orphan_limit = OrphanLimit::read_setting();

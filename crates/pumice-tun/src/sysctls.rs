@@ -11,6 +11,8 @@ use pumice_io::tun::Device;
 
 use crate::orphan_limit::OrphanLimit;
 
+/// Where Linux has the settings. A container can read them there, but not write them.
+pub const SYSCTL_DIRECTORY: &str = "/proc/sys";
 /// The start of a device's alias. Each raised setting follows, as ` name=value`.
 const ALIAS_PREFIX: &str = "pumice has raised";
 /// It exceeds the longest interval between two retransmissions.
@@ -40,12 +42,12 @@ const CLOSE_WAIT_TIMEOUT: Sysctl = Sysctl {
 
 impl Sysctl {
     pub fn read_value<T: std::str::FromStr>(&self) -> io::Result<T> {
-        let text = fs::read_to_string(format!("/proc/sys/{}", self.name))?;
+        let text = fs::read_to_string(format!("{SYSCTL_DIRECTORY}/{}", self.name))?;
         (text.trim().parse()).map_err(|_| io::ErrorKind::InvalidData.into())
     }
 
-    fn write_value(&self, value: u8) -> io::Result<()> {
-        fs::write(format!("/proc/sys/{}", self.name), value.to_string())
+    fn write_value(&self, directory: &str, value: u8) -> io::Result<()> {
+        fs::write(format!("{directory}/{}", self.name), value.to_string())
     }
 
     /// The value that the device with `alias` needs, if its agent has raised the setting.
@@ -68,7 +70,7 @@ impl Sysctl {
     }
 
     /// Raises the setting to at least `value` for `device_name`, unless the administrator has changed it.
-    fn raise_value(&self, device_name: &str, value: u8) -> io::Result<()> {
+    fn raise_value(&self, directory: &str, device_name: &str, value: u8) -> io::Result<()> {
         let old_value: u32 = self.read_value()?;
         if old_value != u32::from(self.default_value)
             && old_value != u32::from(self.compute_needed_value()?)
@@ -76,7 +78,7 @@ impl Sysctl {
             return Ok(());
         }
         if old_value < u32::from(value) {
-            self.write_value(value.max(self.compute_needed_value()?))?;
+            self.write_value(directory, value.max(self.compute_needed_value()?))?;
         }
         let mut device = Device::find(device_name)?.ok_or(io::ErrorKind::NotFound)?;
         let alias = (device.get_alias())
@@ -93,14 +95,15 @@ impl Sysctl {
     /// Lowers the setting from `raised_value` to what the remaining devices need, unless it has another value.
     fn restore_value(&self, raised_value: u8) -> io::Result<()> {
         match self.read_value::<u32>()? == u32::from(raised_value) {
-            true => self.write_value(self.compute_needed_value()?),
+            true => self.write_value(SYSCTL_DIRECTORY, self.compute_needed_value()?),
             false => Ok(()),
         }
     }
 }
 
 /// Makes closed sockets outlast `user_timeout` without the agent of `device_name`. A failure is logged.
-pub(crate) fn raise_sysctls(device_name: &str, user_timeout: Duration) {
+/// `directory` is [`SYSCTL_DIRECTORY`], or a writable mount of it.
+pub fn raise_sysctls(directory: &str, device_name: &str, user_timeout: Duration) {
     let values = [
         (
             ORPHAN_RETRIES,
@@ -112,11 +115,21 @@ pub(crate) fn raise_sysctls(device_name: &str, user_timeout: Duration) {
     for (sysctl, value) in values {
         // A host without connection tracking lacks its setting.
         if let Some(value) = value
-            && let Err(error) = sysctl.raise_value(device_name, value)
+            && let Err(error) = sysctl.raise_value(directory, device_name, value)
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(%error, sysctl = sysctl.name, value, "cannot raise a setting that keeps the data of closed sockets while no agent runs");
         }
+    }
+}
+
+/// Makes the closed sockets of this thread's network namespace outlast `user_timeout`, unless its administrator has
+/// set a limit. It is for a container behind an agent's host, so nothing restores the default.
+pub fn raise_orphan_limit(directory: &str, user_timeout: Duration) -> io::Result<()> {
+    let is_default = ORPHAN_RETRIES.read_value::<u8>()? == ORPHAN_RETRIES.default_value;
+    match OrphanLimit::compute_raised_setting(user_timeout) {
+        Some(value) if is_default => ORPHAN_RETRIES.write_value(directory, value),
+        _ => Ok(()),
     }
 }
 

@@ -36,14 +36,13 @@ template:
         image: {{ .root.Values.image | quote }}
         command: [pumice-kubernetes, {{ .component }}]
         resources: {{ toJson .resources }}
+        env:
+          - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          - {name: NODE_ADDRESS, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
         securityContext:
           allowPrivilegeEscalation: false
           readOnlyRootFilesystem: true
           seccompProfile: {type: RuntimeDefault}
           capabilities: {drop: [ALL], add: {{ toJson .capabilities }}}
-{{- end }}
-
-{{- define "pumice.nodeEnvironment" -}}
-- {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
-- {name: NODE_ADDRESS, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
 {{- end }}

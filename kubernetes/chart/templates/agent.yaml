@@ -14,7 +14,6 @@ spec:
             - --probe-address=127.0.0.1:{{ $port }}
             - --node-name=$(NODE_NAME)
             - --node-address=$(NODE_ADDRESS)
-          env: {{- include "pumice.nodeEnvironment" . | nindent 12 }}
           readinessProbe: {httpGet: {host: 127.0.0.1, path: /ready, port: {{ $port }}}, periodSeconds: 2}
           livenessProbe: {httpGet: {host: 127.0.0.1, path: /live, port: {{ $port }}}, initialDelaySeconds: 30, timeoutSeconds: 5}
           volumeMounts:

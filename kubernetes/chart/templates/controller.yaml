@@ -20,8 +20,6 @@ spec:
             {{- if .Values.gateways.enabled }}
             - --has-gateways-on-nodes
             {{- end }}
-          env:
-            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           readinessProbe: {httpGet: {path: /ready, port: 7403}, periodSeconds: 2}
           livenessProbe: {httpGet: {path: /live, port: 7403}}
           volumeMounts:

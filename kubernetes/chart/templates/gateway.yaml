@@ -16,7 +16,6 @@ spec:
             - --output-directory=/run/pumice
             - --node-name=$(NODE_NAME)
             - --node-address=$(NODE_ADDRESS)
-          env: {{- include "pumice.nodeEnvironment" . | nindent 12 }}
           readinessProbe: {exec: {command: [{{ $curl }}, "http://localhost/ready"]}, periodSeconds: 2}
           livenessProbe: {exec: {command: [{{ $curl }}, "http://localhost/live"]}, initialDelaySeconds: 30, timeoutSeconds: 5}
           volumeMounts:

@@ -3,7 +3,7 @@
 {{- $rules := dict }}
 {{- $_ := set $rules "agent" (list
   $getNode
-  (dict "apiGroups" (list "") "resources" (list "namespaces" "pods" "services") "verbs" $watch)
+  (dict "apiGroups" (list "") "resources" (list "namespaces" "nodes" "pods" "services") "verbs" $watch)
   (dict "apiGroups" (list "discovery.k8s.io") "resources" (list "endpointslices") "verbs" $watch)) }}
 {{- $_ := set $rules "controller" (list
   (dict "apiGroups" (list "") "resources" (list "nodes" "services") "verbs" $watch)

@@ -1,16 +1,18 @@
 //! Applying a plan to the node and to the gateways.
 
-use std::net::IpAddr;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use anyhow::Context;
 use pumice::offer::{Offer, OfferSource};
 use pumice_tun::{TunListener, TunServices};
+use pumice_wire::Tuple;
 
 use super::plan::Plan;
-use super::pod_interface::PodInterface;
+use super::pod_identity::PodIdentity;
 use super::routing::{MARK_MASK, get_mark, install_routes};
 use super::ruleset::{TABLE_NAME, format_changes, format_table};
+use super::tunnel::Tunnel;
 use crate::files::save_file;
 use crate::programs::{run_nft, run_program};
 use crate::settings::Settings;
@@ -18,27 +20,29 @@ use crate::settings::Settings;
 /// The plan in force on this node.
 pub struct Host<'a> {
     settings: &'a Settings,
+    /// By group.
+    tunnels: BTreeMap<u8, Tunnel>,
     plan_path: PathBuf,
     plan: Plan,
 }
 
 impl<'a> Host<'a> {
     /// Installs the predecessor's plan from `plan_path` without the rules of deleted pods, or an empty one.
-    pub fn restore(settings: &'a Settings, plan_path: PathBuf) -> anyhow::Result<Self> {
-        let plan = match std::fs::read(&plan_path) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Plan::default(),
-            result => (result.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)))
-                .with_context(|| format!("cannot read {}", plan_path.display()))?,
-        };
+    pub fn restore(
+        settings: &'a Settings,
+        tunnels: BTreeMap<u8, Tunnel>,
+        plan_path: PathBuf,
+    ) -> anyhow::Result<Self> {
         let mut host = Self {
             settings,
+            tunnels,
+            plan: Plan::load(&plan_path)?,
             plan_path,
-            plan,
         };
         host.install_all_routes()?;
         run_nft(&format_table(settings, &host.plan))?;
         let mut plan = host.plan.clone();
-        plan.verify_egress_pods(false, PodInterface::is_deleted, PodInterface::find);
+        plan.verify_pods(false, PodIdentity::is_deleted, PodIdentity::find);
         if plan != host.plan {
             host.install_rules(plan)?;
         }
@@ -72,15 +76,29 @@ impl<'a> Host<'a> {
     fn install_rules(&mut self, plan: Plan) -> anyhow::Result<Plan> {
         // Once `plan` is saved, a successor no longer knows these addresses.
         let released_egress = self.plan.list_released_egress(&plan);
-        delete_egress_entries(&released_egress);
+        self.end_egress_flows(&released_egress);
         save_file(&self.plan_path, &serde_json::to_string(&plan)?)?;
         run_nft(&format_changes(self.settings, &self.plan, &plan)).or_else(|error| {
             tracing::warn!("replacing the nftables table: {error:#}");
             run_nft(&format_table(self.settings, &plan))
         })?;
         // Until now, the former rules could mark the flows of an address's next pod.
-        delete_egress_entries(&released_egress);
+        self.end_egress_flows(&released_egress);
         Ok(std::mem::replace(&mut self.plan, plan))
+    }
+
+    /// Deletes the tracking entries of each source address and group, whose NAT the address's next pod would inherit,
+    /// and ends their TCP flows.
+    fn end_egress_flows(&self, sources: &[(IpAddr, u8)]) {
+        for &(ip, group) in sources {
+            let mark = get_mark(group);
+            let listing =
+                delete_tracking_entries(&format!("--orig-src {ip} --mark {mark}/{MARK_MASK}"));
+            if let Some(tunnel) = self.tunnels.get(&group) {
+                tunnel
+                    .report_deleted_sockets(listing.lines().filter_map(parse_tcp_entry).collect());
+            }
+        }
     }
 
     /// Saves `plan`, installs its rules, and only then offers its services.
@@ -148,20 +166,27 @@ impl<'a> Host<'a> {
     }
 }
 
-/// Deletes the tracking entries of each source address and group, whose NAT the address's next pod would inherit.
-fn delete_egress_entries(sources: &[(IpAddr, u8)]) {
-    for &(ip, group) in sources {
-        let mark = get_mark(group);
-        delete_tracking_entries(&format!("--orig-src {ip} --mark {mark}/{MARK_MASK}"));
-    }
+/// Deletes the entries that match the `conntrack` options in `filter`, and returns a line for each.
+fn delete_tracking_entries(filter: &str) -> String {
+    run_program(&format!("conntrack --delete {filter}"), "").unwrap_or_else(|error| {
+        // It also fails if no entry matches.
+        if !error.to_string().contains(" 0 flow entries") {
+            tracing::warn!("{error:#}");
+        }
+        String::new()
+    })
 }
 
-/// Deletes the entries that match the `conntrack` options in `filter`.
-fn delete_tracking_entries(filter: &str) {
-    // It also fails if no entry matches.
-    if let Err(error) = run_program(&format!("conntrack --delete {filter}"), "")
-        && !error.to_string().contains(" 0 flow entries")
-    {
-        tracing::warn!("{error:#}");
-    }
+/// The tuple after source NAT of the TCP entry in `line`. The reply's fields follow those of the original direction.
+fn parse_tcp_entry(line: &str) -> Option<Tuple> {
+    let words = line.strip_prefix("tcp ")?.split_whitespace();
+    let find_reply_field = |key| words.clone().filter_map(|own| own.strip_prefix(key)).nth(1);
+    let parse_address = |ip_key, port_key| {
+        let ip = find_reply_field(ip_key)?.parse().ok()?;
+        Some(SocketAddr::new(ip, find_reply_field(port_key)?.parse().ok()?).into())
+    };
+    Some(Tuple {
+        source: parse_address("dst=", "dport=")?,
+        destination: parse_address("src=", "sport=")?,
+    })
 }

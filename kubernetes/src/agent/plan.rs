@@ -1,17 +1,20 @@
 //! What a node should deliver and send, as a function of the API server's objects.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::path::Path;
 
-use k8s_openapi::api::core::v1::{Namespace, Pod, Service, ServicePort};
+use anyhow::Context;
+use k8s_openapi::api::core::v1::{Namespace, Node, Pod, Service, ServicePort};
 use k8s_openapi::api::discovery::v1::EndpointSlice;
 use k8s_openapi::apimachinery::pkg::util::intstr::IntOrString;
 use kube::ResourceExt;
 use pumice_wire::Protocol;
 use serde::{Deserialize, Serialize};
 
-use super::pod_interface::PodInterface;
+use super::pod_identity::PodIdentity;
+use crate::nodes::list_node_addresses;
 use crate::service_spec::{BalancedService, parse_protocol};
 use crate::settings::Settings;
 
@@ -28,24 +31,28 @@ pub struct Plan {
     pub services: BTreeMap<String, LocalService>,
     /// For each annotated pod, its rule's group, or `None` if it may not use that rule.
     pub egress_pods: BTreeMap<IpAddr, Option<u8>>,
-    /// For each address whose pod has or had an egress annotation, that pod.
+    /// For each address whose pod serves a Service, or has or had an egress annotation, that pod.
+    #[serde(default, rename = "egress_owners")]
+    owners: BTreeMap<IpAddr, AddressOwner>,
+    /// The addresses in `nodeSubnet` that no egress rule takes. While none is known, that is all of them.
     #[serde(default)]
-    egress_owners: BTreeMap<IpAddr, EgressOwner>,
+    pub cluster_hosts: BTreeSet<IpAddr>,
     /// Ports are allotted in rotation, so that one is reused long after its flows have ended.
     last_port: u16,
 }
 
 /// A pod whose address can have marked tracking entries. They outlast a change of its annotation.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct EgressOwner {
+struct AddressOwner {
     uid: Option<String>,
     /// The groups of all rules that it has used.
     groups: BTreeSet<u8>,
     /// The pod has the address for as long as this exists.
-    interface: Option<PodInterface>,
+    #[serde(flatten)]
+    identity: Option<PodIdentity>,
     /// The `resourceVersion` of the pod's latest object that was not terminating.
     version: Option<String>,
-    /// Whether `version` has changed since [`Plan::verify_egress_pods`].
+    /// Whether `version` has changed since [`Plan::verify_pods`].
     #[serde(skip)]
     is_updated: bool,
     /// Whether the latest exchange with the API server has shown that the pod has the address.
@@ -53,10 +60,10 @@ struct EgressOwner {
     is_confirmed: bool,
 }
 
-impl EgressOwner {
+impl AddressOwner {
     /// Whether it has used a rule, and only the API server can tell that it still has its address.
     fn needs_confirmation(&self) -> bool {
-        self.interface.is_none() && !self.groups.is_empty()
+        self.identity.is_none() && !self.groups.is_empty()
     }
 }
 
@@ -81,14 +88,48 @@ impl LocalService {
 }
 
 impl Plan {
+    /// Reads the file at `path`, without which the plan is empty.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        match std::fs::read(path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Self::default()),
+            result => (result.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)))
+                .with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    /// The addresses of the pods that can have flows.
+    pub fn list_pod_addresses(&self) -> BTreeSet<IpAddr> {
+        let pods = self.services.values().flat_map(|own| own.pods.keys());
+        BTreeSet::from_iter((pods.map(SocketAddr::ip)).chain(self.owners.keys().copied()))
+    }
+
+    /// Replaces the cluster's hosts with `nodes` and the endpoints of the API servers' `slices`.
+    pub fn update_cluster_hosts<'a>(
+        &mut self,
+        settings: &Settings,
+        nodes: impl Iterator<Item = &'a Node>,
+        slices: impl Iterator<Item = &'a EndpointSlice>,
+    ) {
+        let api_servers = (slices.flat_map(|slice| &slice.endpoints))
+            .filter_map(|endpoint| endpoint.addresses.first()?.parse::<IpAddr>().ok())
+            .filter(|ip| settings.node_subnet.0.contains(ip));
+        self.cluster_hosts = (api_servers.chain(list_node_addresses(settings, nodes))).collect();
+    }
+
     /// Replaces the services, which keep their local ports. `slices` have only this node's endpoints.
     /// The ports are those that the gateways have accepted, so a refused edit withdraws none.
+    /// A slice can be older than the node's `pods`, so a pod that is not live there takes no new flows.
     pub fn update_services<'a>(
         &mut self,
         settings: &Settings,
         objects: impl Iterator<Item = &'a Service>,
         slices: impl Iterator<Item = &'a EndpointSlice>,
+        pods: impl Iterator<Item = &'a Pod>,
     ) {
+        let live_uids = HashSet::from_iter(
+            (pods.filter(|pod| pod.metadata.deletion_timestamp.is_none() && !is_finished(pod)))
+                .filter_map(|pod| pod.metadata.uid.as_ref()),
+        );
         let mut slices_by_service = HashMap::<_, Vec<_>>::new();
         for slice in slices {
             let key = (
@@ -109,9 +150,9 @@ impl Plan {
                 let Some((protocol, slices)) = parse_protocol(port).zip(slices) else {
                     continue;
                 };
-                let pods = slices
-                    .iter()
-                    .flat_map(|slice| iter_pods(slice, find_target_port(&service, port, slice)));
+                let pods = slices.iter().flat_map(|slice| {
+                    iter_pods(slice, find_target_port(&service, port, slice), &live_uids)
+                });
                 for (pod, is_ready) in pods {
                     let name = service.format_entry_name(pod.is_ipv4(), protocol, port.port);
                     let known_service = self.services.get(&name).or(former_services.get(&name));
@@ -136,8 +177,8 @@ impl Plan {
 
     /// The address and each group of the egress pods that no longer have that address in `new_plan`.
     pub fn list_released_egress(&self, new_plan: &Self) -> Vec<(IpAddr, u8)> {
-        let sources = self.egress_owners.iter().flat_map(|(&ip, owner)| {
-            let new_owner = (new_plan.egress_owners.get(&ip)).filter(|own| own.uid == owner.uid);
+        let sources = self.owners.iter().flat_map(|(&ip, owner)| {
+            let new_owner = (new_plan.owners.get(&ip)).filter(|own| own.uid == owner.uid);
             (owner.groups.iter())
                 .filter(move |group| new_owner.is_none_or(|own| !own.groups.contains(group)))
                 .map(move |&group| (ip, group))
@@ -145,9 +186,9 @@ impl Plan {
         sources.collect()
     }
 
-    /// Whether any egress pod has no interface, and so depends on [`Self::confirm_egress_pods`].
+    /// Whether any egress pod has no identity, and so depends on [`Self::confirm_egress_pods`].
     pub fn needs_confirmation(&self) -> bool {
-        (self.egress_owners.values()).any(EgressOwner::needs_confirmation)
+        (self.owners.values()).any(AddressOwner::needs_confirmation)
     }
 
     /// Confirms exactly the egress pods that have their address in `pods`, a current list from the API server.
@@ -158,36 +199,39 @@ impl Plan {
                 uids.insert(ip, &pod.metadata.uid);
             }
         }
-        for (ip, owner) in &mut self.egress_owners {
+        for (ip, owner) in &mut self.owners {
             owner.is_confirmed = uids.get(ip) == Some(&&owner.uid);
         }
     }
 
     /// The addresses with a rule or its flows that may belong to another pod by now.
     pub fn list_unconfirmed_addresses(&self) -> BTreeSet<IpAddr> {
-        (self.egress_owners.iter())
+        (self.owners.iter())
             .filter(|(_, owner)| owner.needs_confirmation() && !owner.is_confirmed)
             .map(|(&ip, _)| ip)
             .collect()
     }
 
-    /// Takes the rule from each address whose pod's interface has been deleted, whatever the last known object says.
-    /// Only a later version of that object binds the address to another interface, as after a restart of the pod's
-    /// sandbox. If `is_retry`, it also looks for the missing interfaces of confirmed pods.
-    pub fn verify_egress_pods(
+    /// Takes the rule and the services from each address whose pod's identity has been deleted, whatever the last
+    /// known object says. Only a later version of that object binds the address to another identity, as after a restart
+    /// of the pod's sandbox. If `is_retry`, it also looks for the missing identities of confirmed pods.
+    pub fn verify_pods(
         &mut self,
         is_retry: bool,
-        is_deleted: impl Fn(&PodInterface) -> bool,
-        find_interface: impl Fn(IpAddr) -> Option<PodInterface>,
+        is_deleted: impl Fn(&PodIdentity) -> bool,
+        find_identity: impl Fn(IpAddr) -> Option<PodIdentity>,
     ) {
-        for (&ip, owner) in &mut self.egress_owners {
+        for (&ip, owner) in &mut self.owners {
             let is_updated = std::mem::take(&mut owner.is_updated);
-            match owner.interface.as_ref().map(&is_deleted) {
-                Some(true) | None if is_updated => owner.interface = find_interface(ip),
-                None if is_retry && owner.is_confirmed => owner.interface = find_interface(ip),
+            match owner.identity.as_ref().map(&is_deleted) {
+                Some(true) | None if is_updated => owner.identity = find_identity(ip),
+                None if is_retry && owner.is_confirmed => owner.identity = find_identity(ip),
                 Some(true) => {
                     self.egress_pods.remove(&ip);
                     owner.groups.clear();
+                    for service in self.services.values_mut() {
+                        service.pods.retain(|pod, _| pod.ip() != ip);
+                    }
                 }
                 Some(false) | None => {}
             }
@@ -201,9 +245,9 @@ impl Plan {
         Some(self.last_port)
     }
 
-    /// Replaces the egress pods with those of this node's `pods`. A pod's annotation overrides its namespace's,
-    /// and an empty one selects no rule.
-    pub fn update_egress_pods<'a>(
+    /// Replaces the owners and the egress pods with those of this node's `pods`, after [`Self::update_services`].
+    /// A pod's annotation overrides its namespace's, and an empty one selects no rule.
+    pub fn update_pods<'a>(
         &mut self,
         settings: &Settings,
         pods: impl Iterator<Item = &'a Pod>,
@@ -214,7 +258,8 @@ impl Plan {
                 Some((own.name_any(), own.annotations().get(EGRESS_ANNOTATION)?))
             }));
         let former_pods = std::mem::take(&mut self.egress_pods);
-        let former_owners = std::mem::take(&mut self.egress_owners);
+        let former_owners = std::mem::take(&mut self.owners);
+        let service_addresses = self.list_pod_addresses();
         for pod in sort_by_precedence(pods) {
             let namespace = pod.namespace().unwrap_or_default();
             let annotation = pod.annotations().get(EGRESS_ANNOTATION);
@@ -233,10 +278,10 @@ impl Plan {
                 if pod.metadata.deletion_timestamp.is_none() && owner.version != version {
                     (owner.version, owner.is_updated, owner.is_confirmed) = (version, true, true);
                 }
-                if name.is_empty() && owner.groups.is_empty() {
-                    self.egress_owners.remove(&ip);
+                if name.is_empty() && owner.groups.is_empty() && !service_addresses.contains(&ip) {
+                    self.owners.remove(&ip);
                 } else {
-                    self.egress_owners.insert(ip, owner);
+                    self.owners.insert(ip, owner);
                 }
                 if name.is_empty() {
                     self.egress_pods.remove(&ip);
@@ -288,21 +333,31 @@ fn find_target_port(
 }
 
 /// The address of each endpoint of `slice` with `port`, and whether it takes new flows.
-fn iter_pods(slice: &EndpointSlice, port: Option<u16>) -> impl Iterator<Item = (SocketAddr, bool)> {
+fn iter_pods(
+    slice: &EndpointSlice,
+    port: Option<u16>,
+    live_uids: &HashSet<&String>,
+) -> impl Iterator<Item = (SocketAddr, bool)> {
     slice.endpoints.iter().filter_map(move |endpoint| {
         let address = SocketAddr::new(endpoint.addresses.first()?.parse().ok()?, port?);
         let is_ready = (endpoint.conditions.as_ref())
             .is_none_or(|own| own.ready != Some(false) && own.terminating != Some(true));
-        Some((address, is_ready))
+        let pod = (endpoint.target_ref.as_ref()).filter(|own| own.kind.as_deref() == Some("Pod"));
+        let is_live =
+            (pod.and_then(|own| own.uid.as_ref())).is_none_or(|uid| live_uids.contains(uid));
+        Some((address, is_ready && is_live))
     })
+}
+
+fn is_finished(pod: &Pod) -> bool {
+    let phase = pod.status.as_ref().and_then(|own| own.phase.as_deref());
+    matches!(phase, Some("Succeeded" | "Failed"))
 }
 
 /// The addresses that belong to `pod` alone. A finished pod's status has some that it has given up.
 fn list_pod_addresses(pod: &Pod) -> Vec<IpAddr> {
     let has_host_network = pod.spec.as_ref().and_then(|spec| spec.host_network) == Some(true);
-    let status = pod.status.as_ref().filter(|status| {
-        !has_host_network && !matches!(status.phase.as_deref(), Some("Succeeded" | "Failed"))
-    });
+    let status = (pod.status.as_ref()).filter(|_| !has_host_network && !is_finished(pod));
     let entries = status.into_iter().flat_map(|own| &own.pod_ips).flatten();
     entries.filter_map(|entry| entry.ip.parse().ok()).collect()
 }
@@ -312,6 +367,7 @@ mod tests {
     use serde_json::{Value, from_value, json};
 
     use super::*;
+    use crate::agent::pod_interface::PodInterface;
     use crate::service_spec::tests::create_service;
     use crate::settings::tests::create_settings;
 
@@ -331,7 +387,7 @@ mod tests {
         let mut plan = Plan::default();
         let objects = ["a", "b", "c"].map(|name| create_service("a", name, json!({})));
         let mut update = |slices: &[EndpointSlice]| {
-            plan.update_services(&create_settings(), objects.iter(), slices.iter());
+            plan.update_services(&create_settings(), objects.iter(), slices.iter(), [].iter());
             assert!(
                 (plan.services.values().flat_map(|own| own.pods.keys()))
                     .all(|pod| pod.port() == 8080)
@@ -385,6 +441,7 @@ mod tests {
                 &create_settings(),
                 [&object].into_iter(),
                 [&slice].into_iter(),
+                [].iter(),
             );
             assert_eq!(Vec::from_iter(plan.services.keys()), ["k8s.a.b:80"]);
             let service = &plan.services["k8s.a.b:80"];
@@ -417,7 +474,7 @@ mod tests {
             }))
             .unwrap()];
             let mut plan = Plan::default();
-            plan.update_egress_pods(&create_settings(), pods.iter(), namespaces.iter());
+            plan.update_pods(&create_settings(), pods.iter(), namespaces.iter());
             assert_eq!(plan.egress_pods.into_values().next(), expected, "{pods:?}");
         }
     }
@@ -439,7 +496,7 @@ mod tests {
             }))
             .unwrap()];
             let old_plan = plan.clone();
-            plan.update_egress_pods(&create_settings(), pods.iter(), [].iter());
+            plan.update_pods(&create_settings(), pods.iter(), [].iter());
             let expected =
                 Vec::from_iter(is_released.then_some((IpAddr::from([10, 244, 0, 1]), 3)));
             assert_eq!(old_plan.list_released_egress(&plan), expected, "{uid}");
@@ -468,9 +525,9 @@ mod tests {
             }))
             .unwrap()];
             let (old_plan, name) = (plan.clone(), "pod".to_owned());
-            let interface = PodInterface { name, index };
-            plan.update_egress_pods(&create_settings(), pods.iter(), [].iter());
-            plan.verify_egress_pods(false, |own| *own != interface, |_| Some(interface.clone()));
+            let interface = PodIdentity::Interface(PodInterface { name, index });
+            plan.update_pods(&create_settings(), pods.iter(), [].iter());
+            plan.verify_pods(false, |own| *own != interface, |_| Some(interface.clone()));
             assert_eq!(
                 (
                     plan.egress_pods.len(),
@@ -483,7 +540,7 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_pod_without_a_device_loses_its_rule_between_two_confirmations() {
+    fn known_issue_pod_without_an_identity_loses_its_rule_between_two_confirmations() {
         const MESSAGE: &str = "the next pod has the deleted pod's rule";
         let pods: [Pod; 1] = [from_value(json!({
             "metadata": {
@@ -496,11 +553,11 @@ mod tests {
         let count_usable_rules =
             |plan: &Plan| plan.egress_pods.len() - plan.list_unconfirmed_addresses().len();
         let mut plan = Plan::default();
-        plan.update_egress_pods(&create_settings(), pods.iter(), [].iter());
-        plan.verify_egress_pods(true, |_| false, |_| None);
+        plan.update_pods(&create_settings(), pods.iter(), [].iter());
+        plan.verify_pods(true, |_| false, |_| None);
         assert_eq!(count_usable_rules(&plan), 1);
-        // The API server falls silent, and another pod gets the address. No device of the node changes.
-        plan.verify_egress_pods(true, |_| false, |_| None);
+        // The API server falls silent, and another pod gets the address. No device or namespace shows either.
+        plan.verify_pods(true, |_| false, |_| None);
         let rule_count = count_usable_rules(&plan);
         plan.confirm_egress_pods(&[]);
         assert_eq!(count_usable_rules(&plan), 0);
@@ -533,14 +590,14 @@ mod tests {
             ("ip link add pod type bridge", "10.244.0.0/24", true),
         ] {
             let mut plan = Plan::default();
-            plan.update_egress_pods(&create_settings(), pods.iter(), [].iter());
+            plan.update_pods(&create_settings(), pods.iter(), [].iter());
             // The API server reports neither the first pod's deletion nor the second pod.
             let rule_counts = [&pods[..], &[]].map(|listed_pods| {
                 node.run(add_command);
                 node.run("ip link set pod up");
                 node.run(&format!("ip route add {prefix} dev pod"));
                 plan.confirm_egress_pods(listed_pods);
-                plan.verify_egress_pods(true, PodInterface::is_deleted, PodInterface::find);
+                plan.verify_pods(true, PodIdentity::is_deleted, PodIdentity::find);
                 node.run("ip link delete pod");
                 assert_eq!(plan.needs_confirmation(), is_shared, "{add_command}");
                 count_usable_rules(&plan)
@@ -559,8 +616,58 @@ mod tests {
     fn saved_plan_keeps_the_interfaces() {
         let text = include_str!("../../../golden/v3/kubernetes-plan-interfaces.json");
         let mut plan: Plan = serde_json::from_str(text).unwrap();
-        plan.verify_egress_pods(false, |own| own.name == "pod1" && own.index == 7, |_| None);
+        let (name, index) = ("pod1".to_owned(), 7);
+        let expected = PodIdentity::Interface(PodInterface { name, index });
+        plan.verify_pods(false, |own| *own == expected, |_| None);
         assert_eq!(Vec::from_iter(plan.egress_pods.into_values()), [None]);
+    }
+
+    #[test]
+    fn saved_plan_keeps_the_addresses_and_the_cluster_hosts() {
+        let text = include_str!("../../../golden/v3/kubernetes-plan-addresses.json");
+        let mut plan: Plan = serde_json::from_str(text).unwrap();
+        assert_eq!(serde_json::to_string(&plan).unwrap(), text.trim());
+        assert_eq!(plan.cluster_hosts.len(), 2);
+        // Version 0.4.0 writes a missing identity as null.
+        let text = text.replace("\"groups\":[],", "\"groups\":[],\"interface\":null,");
+        assert_eq!(serde_json::from_str::<Plan>(&text).unwrap(), plan);
+        plan.verify_pods(
+            false,
+            |own| matches!(own, PodIdentity::Address { .. }),
+            |_| None,
+        );
+        assert_eq!(Vec::from_iter(plan.egress_pods.into_values()), [None]);
+    }
+
+    #[test]
+    fn stale_slice_leads_to_no_pod_that_has_ended() {
+        let objects = [create_service("a", "b", json!({}))];
+        let mut slice = create_slice("b", &[json!({})]);
+        slice.endpoints[0].target_ref = from_value(json!({"kind": "Pod", "uid": "a"})).unwrap();
+        for (metadata, phase, expected_weight) in [
+            (json!({"uid": "a"}), "Running", 1),
+            (json!({"uid": "a"}), "Succeeded", 0),
+            (
+                json!({"uid": "a", "deletionTimestamp": "2026-01-01T00:00:00Z"}),
+                "Running",
+                0,
+            ),
+            (json!({"uid": "next"}), "Running", 0),
+        ] {
+            let pod = json!({"metadata": metadata, "status": {"phase": phase}});
+            let (mut plan, pods) = (Plan::default(), [from_value(pod).unwrap()]);
+            plan.update_services(
+                &create_settings(),
+                objects.iter(),
+                [&slice].into_iter(),
+                pods.iter(),
+            );
+            assert_eq!(
+                plan.services["k8s.a.b:80"].get_weight(),
+                expected_weight,
+                "{pods:?}"
+            );
+        }
     }
 
     #[test]

@@ -44,17 +44,15 @@ pub fn format_table(settings: &Settings, plan: &Plan) -> String {
         input_filter += &format!("iifname {device:?} jump untranslated\n");
         output_filter += &format!("oifname {device:?} ct mark & {MARK_MASK} != {mark} drop\n");
     }
-    let cluster_prefixes = settings
-        .cluster_prefixes
-        .iter()
-        .chain([&settings.node_subnet]);
-    let exemptions = String::from_iter(cluster_prefixes.map(|&prefix| {
+    let exemptions = String::from_iter(settings.cluster_prefixes.iter().map(|&prefix| {
         format!(
             "{} daddr {} return\n",
             format_family(is_ipv4(prefix)),
             prefix.0
         )
     }));
+    let node_family = format_family(is_ipv4(settings.node_subnet));
+    let node_subnet = settings.node_subnet.0;
     let (deletion, service_marking) = (
         format_table_deletion(TABLE_NAME),
         format_mark_statement("ct", SERVICE_GROUP),
@@ -67,6 +65,7 @@ pub fn format_table(settings: &Settings, plan: &Plan) -> String {
             map services {{ type inet_proto . inet_service : verdict; }}
             map egress-ip {{ type ipv4_addr : verdict; }}
             map egress-ip6 {{ type ipv6_addr : verdict; }}
+            set cluster-hosts {{ typeof {node_family} daddr; flags interval; elements = {{ {node_subnet} }}; }}
             set unconfirmed-ip {{ type ipv4_addr; }}
             set unconfirmed-ip6 {{ type ipv6_addr; }}
             chain unconfirmed {{
@@ -87,6 +86,7 @@ pub fn format_table(settings: &Settings, plan: &Plan) -> String {
             chain select-egress {{
                 fib daddr type != unicast return
                 {exemptions}
+                {node_family} daddr @cluster-hosts return
                 ip saddr vmap @egress-ip
                 ip6 saddr vmap @egress-ip6
             }}
@@ -185,6 +185,19 @@ pub fn format_changes(settings: &Settings, old: &Plan, new: &Plan) -> String {
             let chain = rule.map_or("refused".to_owned(), |rule| format!("egress-{}", rule.id));
             script += &format!("add element {map} {{ {ip} : goto {chain} }}\n");
         }
+    }
+    if old.cluster_hosts != new.cluster_hosts {
+        let mut elements = Vec::from_iter(
+            (new.cluster_hosts.iter())
+                // A saved plan can be of another `nodeSubnet`.
+                .filter(|ip| settings.node_subnet.0.contains(*ip))
+                .map(IpAddr::to_string),
+        );
+        if elements.is_empty() {
+            elements.push(settings.node_subnet.0.to_string());
+        }
+        let (set, elements) = (format!("{table} cluster-hosts"), elements.join(", "));
+        script += &format!("flush set {set}\nadd element {set} {{ {elements} }}\n");
     }
     let [old_addresses, new_addresses] = [old, new].map(Plan::list_unconfirmed_addresses);
     for ip in old_addresses.symmetric_difference(&new_addresses) {

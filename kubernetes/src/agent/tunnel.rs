@@ -1,11 +1,12 @@
 //! The TUN agent of one group, on a thread of its own.
 
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use pumice::AgentState;
 use pumice_tun::{TunAgent, TunConfig, TunInstance, TunServices};
+use pumice_wire::Tuple;
 
 use super::routing::{format_device_name, install_routes};
 use crate::settings::Settings;
@@ -22,11 +23,28 @@ pub fn build_instance(state_directory: &Path, group: u8) -> TunInstance {
 
 /// A handle to the state of one group's agent.
 #[derive(Clone, Default)]
-pub struct Tunnel(Arc<Mutex<Option<ReadinessCheck>>>);
+pub struct Tunnel(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    /// Present while the agent runs.
+    handles: Option<(ReadinessCheck, TunServices)>,
+    /// The sockets that were deleted while no agent ran.
+    deleted_sockets: Vec<Tuple>,
+}
 
 impl Tunnel {
     pub fn is_ready(&self) -> bool {
-        (self.0.lock()).is_ok_and(|check| check.as_ref().is_some_and(|is_ready| is_ready()))
+        (self.lock_state().handles.as_ref()).is_some_and(|(is_ready, _)| is_ready())
+    }
+
+    /// Ends the TCP flows of `tuples` as soon as the agent runs.
+    pub fn report_deleted_sockets(&self, tuples: Vec<Tuple>) {
+        let state = &mut *self.lock_state();
+        state.deleted_sockets.extend(tuples);
+        if let Some((_, services)) = &state.handles {
+            services.report_deleted_sockets(&std::mem::take(&mut state.deleted_sockets));
+        }
     }
 
     /// Runs the agent until it fails, and calls `on_start` once it forwards. Nothing stops it, so the process's
@@ -45,16 +63,18 @@ impl Tunnel {
             let agent = TunAgent::start(config).await?;
             install_routes(settings, group)?;
             let read_status = agent.create_status_reader();
-            self.set_check(Some(Box::new(move || {
+            let is_ready = move || {
                 let (status, _) = read_status();
                 status.state == AgentState::Ready && status.has_heard_gateway
-            })));
+            };
+            self.lock_state().handles = Some((Box::new(is_ready), agent.get_services()));
+            self.report_deleted_sockets(Vec::new());
             on_start(agent.get_services());
             let (_sender, stop_count) = tokio::sync::watch::channel(0);
             Ok(agent.run(stop_count).await?)
         });
-        // The check keeps the device and the state file open.
-        self.set_check(None);
+        // The handles keep the device and the state file open.
+        self.lock_state().handles = None;
         result
     }
 
@@ -69,9 +89,7 @@ impl Tunnel {
         }
     }
 
-    fn set_check(&self, check: Option<ReadinessCheck>) {
-        if let Ok(mut slot) = self.0.lock() {
-            *slot = check;
-        }
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -11,13 +11,14 @@ use pumice_config::{CredentialFile, CredentialKind, ExistingFile};
 use pumice_gateway::issue_group_credential;
 
 use super::{Arguments, CONTROLLER_NAME, Context, REQUEST_TIMEOUT};
-use crate::settings::{format_credential_name, list_service_claims};
+use crate::settings::{MAX_GROUP, format_credential_name, list_service_claims};
 
 /// Writes the credential of each group to the Secret. It reads the key file again, and so follows a rotation.
 pub fn publish_credentials(context: &Context, arguments: &Arguments) -> anyhow::Result<()> {
     let keys = pumice_node::keys::load_keys(&arguments.key_file)?;
     let (directory, mut files) = (tempfile::tempdir()?, BTreeMap::new());
-    for group in context.settings.iter_groups() {
+    // An agent needs the credential of a removed rule to reset that rule's connections.
+    for group in 0..=MAX_GROUP {
         let claims = context.settings.build_group_claims(group);
         let file = CredentialFile {
             credential: CredentialKind::Group(issue_group_credential(&keys.cluster_secret, claims)),

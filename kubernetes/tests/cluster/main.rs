@@ -1,6 +1,7 @@
 //! The chart and its programs in a Kubernetes cluster. It takes long to start, so one test has all the steps.
 
 mod announce;
+mod egress;
 mod site;
 mod tracking;
 mod watches;
@@ -551,6 +552,9 @@ fn check_eviction_and_cleanup(site: &Site, address: SocketAddr) {
             .collect::<Vec<_>>()
     };
     assert_eq!(list_leftovers(), [true; 4]);
+    // An evicted agent deletes its device and its state file.
+    node.run("ip link delete pumice-k1");
+    std::fs::remove_file(state_directory.join("pumice-k1.state")).unwrap();
     node.run(&format!(
         "{} cleanup --state-directory {}",
         site::kubelet::get_binary_path(),

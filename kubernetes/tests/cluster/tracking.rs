@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pumice_io::Signal;
 use pumice_testbed::{Namespace, wait_for_value, wait_until};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::site::echo::{Connection, EchoServer};
 use crate::site::{OUTSIDE_IPS, Site};
@@ -22,6 +22,8 @@ enum Outage {
     Agent,
     /// The API server is also down from the agent's restart on.
     AgentAndApiServer,
+    /// Only the API server is down, and only the node's kernel shows the pod's deletion.
+    ApiServer,
 }
 
 #[test]
@@ -43,7 +45,33 @@ fn pod_inherits_no_egress_before_the_agent_has_read_the_api_server() {
 }
 
 #[test]
-fn egress_of_a_pod_without_an_interface_waits_for_the_api_server() {
+fn pod_behind_a_shared_device_inherits_no_flows_without_the_api_server() {
+    let Some((mut site, _server)) = start_site() else {
+        return;
+    };
+    create_pod(&site, "hidden", "");
+    hide_device(&site, "hidden");
+    site.run_kubectl("annotate --overwrite pod hidden pumice/egress=partner");
+    wait_for_egress(&site, "hidden");
+    site.run_kubectl("expose pod hidden --type LoadBalancer --port 80 --target-port 8080");
+    let address = wait_for_addresses(&site, "hidden")[0];
+    Connection::wait_for(&site.outside, address, |own| own.server_name == "hidden");
+    check_address_reuse(&mut site, "hidden", Outage::ApiServer);
+    let result = Connection::try_open(&site.outside, address, RECEIVE_TIMEOUT);
+    assert_eq!(result.ok().map(|own| own.greeting), None);
+}
+
+/// Adds routes with a next hop, which hide the device of the pod `name` from the agent. Returns the pod's addresses.
+fn hide_device(site: &Site, name: &str) -> [IpAddr; 2] {
+    [0, 1].map(|family| {
+        let ip = get_pod_ip(site, name, family);
+        (site.nodes[NODE_INDEX].namespace).run(&format!("ip route add {ip} via {ip}"));
+        ip
+    })
+}
+
+#[test]
+fn egress_of_a_pod_without_an_identity_waits_for_the_api_server() {
     let Some((mut site, _server)) = start_site() else {
         return;
     };
@@ -51,10 +79,10 @@ fn egress_of_a_pod_without_an_interface_waits_for_the_api_server() {
         &site.nodes[NODE_INDEX].namespace,
         site.get_pod_namespace("other"),
     );
-    let ips = [0, 1].map(|family| get_pod_ip(&site, "other", family));
-    // A route with a next hop hides the pod's device from the agent.
+    let ips = hide_device(&site, "other");
+    // An address in two namespaces identifies no pod.
     for ip in ips {
-        node.run(&format!("ip route add {ip} via {ip}"));
+        (site.get_pod_namespace("second")).run(&format!("ip address add {ip} dev lo"));
     }
     site.run_kubectl("annotate --overwrite pod other pumice/egress=partner");
     wait_for_egress(&site, "other");
@@ -99,11 +127,17 @@ fn egress_of_a_pod_without_an_interface_waits_for_the_api_server() {
 }
 
 /// A site with an outside server, the egress pods `first` and `second`, and the pod `other`.
-fn start_site() -> Option<(Site, EchoServer)> {
+pub fn start_site() -> Option<(Site, EchoServer)> {
+    start_site_with(json!({}))
+}
+
+/// Like [`start_site`], with the chart's values for the `gateways`.
+pub fn start_site_with(gateways: Value) -> Option<(Site, EchoServer)> {
     let site = Site::start()?;
     let server = EchoServer::start(&site.outside, "outside");
     site.install_chart(json!({
         "pool": ["10.1.0.128/29"],
+        "gateways": gateways,
         "egress": [{"name": "partner", "id": 1, "public": EGRESS_IPS, "protocols": ["tcp", "udp"]}],
     }));
     for (name, rule) in [("other", ""), ("first", "partner"), ("second", "partner")] {
@@ -182,11 +216,23 @@ fn check_address_reuse(site: &mut Site, name: &str, outage: Outage) {
         &site.nodes[NODE_INDEX].namespace,
         &site.list_pods("pumice-agent")[NODE_INDEX],
     );
-    if outage != Outage::None {
+    let wait_for_removal = || {
+        wait_until("the table lacks the deleted pod", || {
+            let listing = node.run("nft list table inet pumice");
+            (flows.iter()).all(|(_, ip, _)| !listing.contains(&ip.to_string()))
+        })
+    };
+    if matches!(outage, Outage::Agent | Outage::AgentAndApiServer) {
         site.kill_pod(agent);
     }
-    site.run_kubectl(&format!("delete pod {name}"));
-    if outage == Outage::AgentAndApiServer {
+    if outage != Outage::ApiServer {
+        site.run_kubectl(&format!("delete pod {name}"));
+    }
+    if outage == Outage::ApiServer {
+        site.control_plane.api_server.send_signal(Signal::STOP);
+        site.get_pod_namespace(name).run("ip link delete eth0");
+        wait_for_removal();
+    } else if outage == Outage::AgentAndApiServer {
         site.control_plane.api_server.send_signal(Signal::STOP);
         site.pods.lock().unwrap().get_mut(agent).unwrap().is_held = false;
         wait_for_egress(site, "second");
@@ -194,11 +240,7 @@ fn check_address_reuse(site: &mut Site, name: &str, outage: Outage) {
         if outage == Outage::Agent {
             site.restart_pod(agent);
         }
-        wait_until("the table lacks the deleted pod", || {
-            !node
-                .run("nft list map inet pumice egress-ip")
-                .contains(&flows[0].1.to_string())
-        });
+        wait_for_removal();
         // The agent applies plans in order, so it has finished the deletion once a later pod has its rule.
         create_pod(site, &format!("after-{name}"), "partner");
     }

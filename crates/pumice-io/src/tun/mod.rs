@@ -9,6 +9,7 @@ mod kernel_settings;
 mod netlink;
 mod next_hop;
 mod next_hop_objects;
+mod peer_namespaces;
 mod policy_rules;
 mod prefix_rules;
 mod queue;
@@ -28,6 +29,7 @@ pub use device::{
 pub use interface::Interface;
 pub use kernel_settings::{is_forwarding_tracked, read_ephemeral_ports};
 pub use next_hop::NextHops;
+pub use peer_namespaces::PeerNamespace;
 pub use policy_rules::find_former_device_index;
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
 pub use resilient_routes::{copy_resilient_routes, delete_resilient_routes};

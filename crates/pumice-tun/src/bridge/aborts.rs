@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use pumice_agent::FlowId;
-use pumice_wire::{Instant, SegmentHeader, TcpFlags};
+use pumice_wire::{Instant, SegmentHeader, TcpFlags, Tuple};
 
 use super::Bridge;
 use crate::coalescer::Coalescer;
@@ -28,6 +28,23 @@ impl Bridge {
                 self.agent.send_segment(now, id, reset, [&[], &[]]);
                 self.fail_connection(now, id);
             }
+        }
+    }
+
+    /// Ends the flow of `tuple`, whose socket has vanished without a segment.
+    pub fn handle_deleted_socket(&mut self, now: Instant, tuple: &Tuple) {
+        let id = self.agent.find_flow_by_tuple(tuple);
+        let Some(connection) = (id.and_then(|id| self.connections.get_mut(id)))
+            .filter(|own| matches!(own.stage, Stage::Unconfirmed | Stage::Established))
+        else {
+            return;
+        };
+        let id = connection.id;
+        if !connection.is_stream_incomplete() {
+            self.release_connection(now, id);
+        // Resends complete a stream whose final segment they have, or end at `user_timeout`.
+        } else if !(connection.has_final_segment() && self.agent.is_awaiting_answer(id)) {
+            self.abort_connection(now, id);
         }
     }
 

@@ -26,6 +26,7 @@ use super::Node;
 use super::control_plane::{create_admin_client, format_kubeconfig};
 use super::echo::EchoServer;
 
+const NAMESPACE_DIRECTORY: &str = "/run/netns";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -285,6 +286,10 @@ impl State {
             );
             namespace.run(&format!("ip route add default via {ipv4}1"));
             namespace.run(&format!("ip route add default via {ipv6}1"));
+            let directory = get_host_path(&self.directory, node, NAMESPACE_DIRECTORY);
+            std::fs::create_dir_all(&directory)?;
+            let target = Path::new(NAMESPACE_DIRECTORY).join(namespace.get_name());
+            std::os::unix::fs::symlink(target, directory.join(&device))?;
             running_pod.addresses = vec![format!("{ipv4}2"), format!("{ipv6}2")];
             running_pod.namespace = Some(Arc::new(namespace));
             running_pod.device = Some(device);
@@ -428,6 +433,10 @@ fn build_commands(
     )
     .env("PATH", std::env::var_os("PATH").unwrap())
     .env("KUBECONFIG", pod_directory.join("kubeconfig"));
+    // The machine's own directory has the namespaces of all nodes and tests.
+    if let Some((_, path)) = (substitutions.iter()).find(|(own, _)| own == NAMESPACE_DIRECTORY) {
+        command.args(["--namespace-directory", path]);
+    }
 
     let source = container.readiness_probe.as_ref().unwrap();
     let probe_words = match (&source.exec, &source.http_get) {

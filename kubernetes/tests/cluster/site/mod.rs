@@ -112,6 +112,7 @@ impl Site {
             "deployment/pumice-controller",
             "daemonset/pumice-gateway",
             "daemonset/pumice-agent",
+            "daemonset/pumice-tuner",
         ] {
             self.run_kubectl(&format!(
                 "rollout status --namespace {RELEASE_NAMESPACE} {workload}"
