@@ -28,7 +28,7 @@ Starting the new pod before the old one stops would hide the kubelet's delay. It
 
 ## The controller's state
 
-It has none. An address belongs to the Service whose name the gateways' entry has, and every change carries `If-Match`, so two controllers that both believe they lead cannot give one address twice. The Service's status is only the second source, for gateways that have lost their configuration. No finalizer is needed, since an entry without a Service is removed at the next pass.
+It has none. An address belongs to the Service whose name the gateways' entry has, and every change carries `If-Match`, so two controllers that both believe they lead cannot give one address twice. The Service's status was only the second source, for gateways that have lost their configuration, until [an edit moved an address](bugs/kubernetes-controller-adopts-an-edited-address.md). No finalizer is needed, since an entry without a Service is removed at the next pass.
 
 `PUT /config` is all or nothing, so one refused Service would hold up all others. The controller bisects a refused batch, which takes 9 requests for one bad Service among 16, and leaves that Service out for 10 s.
 
