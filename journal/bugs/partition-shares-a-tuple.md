@@ -39,6 +39,6 @@ While a gateway is lost and not evicted, a new block, destination or route opens
 - The wait needs one side that knows of the other. If every gateway of both sides has restarted during the partition, and neither side's `peers` names the other, each looks like the whole cluster. A gateway of 0.4.0 does not wait at all.
 - A cloned host behind a partition still shares its original's tuples, since [refusing it failed](clone-wins-after-a-partition.md). The manual said that their bytes stay apart. That holds for TCP only: the tester's clone and original read each other's UDP replies, and the manual now says so.
 
-`rules_that_two_sides_give_other_owners_keep_their_flows_and_open_none` relied on the bug for its set-up. It now restarts both sides first, and keeps its assertions.
+`rules_that_two_sides_give_other_owners_keep_their_flows_and_open_none` relied on the bug for its set-up. Its gateways now have never met, and it keeps its assertions.
 
 Tests: `configuration/acceptance.rs` in the simulator, and the model.
