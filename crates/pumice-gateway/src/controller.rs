@@ -542,7 +542,7 @@ impl Controller {
 
     /// The settings in force.
     pub fn get_settings(&self) -> &Settings {
-        &self.policy.settings
+        self.configuration.store.get_settings()
     }
 
     /// This gateway's entry in the gateway list.

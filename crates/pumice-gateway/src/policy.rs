@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use pumice_wire::{
     Credential, Datagram, DatagramToken, EndpointId, FlowKey, Incarnation, InnerAddress, MacKey,
     Protocol, RefuseReason, ServiceId, Signer, Tuple,
@@ -26,6 +26,8 @@ pub(crate) struct Policy {
     pub egress: EgressTable,
     /// Present while some reservation of `settings` opens no flow yet.
     pub accepted: Option<AcceptedReservations>,
+    /// The UDP services of `settings` that only another side of a conflict has. They open no flow.
+    pub closed_udp_addresses: HashSet<InnerAddress>,
     /// That of the store when the policy was built.
     pub revision: u64,
     pub sealer: Sealer,
@@ -87,7 +89,8 @@ pub(crate) struct AcceptedSecret {
 
 impl Policy {
     pub fn new(store: &ConfigStore) -> Self {
-        let settings = store.build_policy_settings();
+        let mut settings = store.build_policy_settings();
+        let closed_udp_addresses = store.add_conflicting_udp_services(&mut settings);
         let secret = &settings.keys.cluster_secret;
         let mut public_addresses = settings.public_addresses.clone();
         public_addresses.sort_unstable();
@@ -128,6 +131,7 @@ impl Policy {
             routes: routes.map(|route| (route.prefix, route.underlay)).collect(),
             egress: EgressTable::new(&settings),
             accepted: store.build_accepted_reservations(),
+            closed_udp_addresses,
             public_addresses,
             settings,
         }

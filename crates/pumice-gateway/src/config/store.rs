@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use hashbrown::HashSet;
 use pumice_wire::codec::Field;
-use pumice_wire::{ConfigVersion, CopyHeader, Instant};
+use pumice_wire::{ConfigVersion, CopyHeader, InnerAddress, Instant};
 
 use self::acceptance::Acceptance;
 pub(crate) use self::acceptance::AcceptanceEvidence;
@@ -27,7 +27,8 @@ use super::{
     ConfigAction, ConfigConflict, ConfigOrigin, ConfigUpdate, GenerationSummary, RetiredIndex,
     RetiredStatus, Underlay, UpdatePreview,
 };
-use crate::{Affinity, ClusterKeys, Settings, SettingsError, SharedConfig};
+use crate::plain::EgressTable;
+use crate::{Affinity, ClusterKeys, Service, Settings, SettingsError, SharedConfig};
 
 /// What an update needs of the rest of the gateway.
 pub(crate) struct UpdateContext {
@@ -89,7 +90,6 @@ impl ConfigStore {
         })
     }
 
-    #[cfg(test)]
     pub fn get_settings(&self) -> &Settings {
         &self.settings
     }
@@ -108,6 +108,41 @@ impl ConfigStore {
             }
         }
         settings
+    }
+
+    /// Adds to `settings` the UDP services with flows that only the other sides of a conflict have, and returns their
+    /// addresses. No retired entry stands for a UDP service.
+    pub fn add_conflicting_udp_services(&self, settings: &mut Settings) -> HashSet<InnerAddress> {
+        let mut added_addresses = HashSet::new();
+        for other in
+            (self.config.iter_head_entries().skip(1)).filter_map(|own| own.to_shared().ok())
+        {
+            let addresses = HashSet::<_>::from_iter(
+                settings
+                    .datagram_services
+                    .iter()
+                    .map(|own| own.service.address),
+            );
+            let tcp_ids =
+                HashSet::<_>::from_iter(settings.services.iter().map(|own| own.service_id));
+            let egress = EgressTable::new(settings);
+            for udp_service in &other.datagram_services {
+                let Service {
+                    address,
+                    service_id,
+                    ..
+                } = udp_service.service;
+                if udp_service.affinity != Affinity::None
+                    && !addresses.contains(&address)
+                    && !tcp_ids.contains(&service_id)
+                    && egress.find_port_owner(address).is_none()
+                {
+                    added_addresses.insert(address);
+                    settings.datagram_services.push(udp_service.clone());
+                }
+            }
+        }
+        added_addresses
     }
 
     pub fn build_retired_index(&self) -> RetiredIndex {

@@ -341,6 +341,8 @@ impl<'a> Turn<'a> {
         };
         if !service.common.allows_opener(client.is_inside, client.ip) {
             return Err(Failure::Refused(RefuseReason::AccessDenied));
+        } else if (snapshot.policy.closed_udp_addresses).contains(&tuple.destination) {
+            return Err(Failure::Refused(RefuseReason::EgressConflict));
         } else if snapshot.remote_services.contains(&key) {
             return Err(Failure::Unreachable);
         }

@@ -4,7 +4,50 @@ use pumice_gateway::EgressRule;
 use pumice_wire::{DatagramPacket, Protocol, build_datagram_packet};
 
 use super::*;
+use crate::affinity_site::AffinitySite;
 use crate::datagram_site::{DatagramSite, create_udp_flow, get_peer_address};
+
+fn apply_shared(cluster: &mut TestCluster, gateway: ProcessId, shared: SharedConfig) {
+    let result = cluster.update_gateway(gateway, |own, now| {
+        own.controller
+            .update_config(now, &ConfigAction::Apply(shared).into())
+    });
+    result.unwrap().unwrap();
+}
+
+#[test]
+fn service_address_of_the_losing_side_keeps_its_flows_and_opens_none() {
+    let mut site = AffinitySite::new(0);
+    let mut shared = site.site.cluster.settings.shared.clone();
+    site.site.cluster.settings.datagram_services.remove(0);
+    let (mut site, gateways) = site.start::<2>(2);
+    let cluster = &mut site.site.cluster;
+    // Neither gateway gets the other's copy, also through an endpoint.
+    cluster.set_paused(gateways[0], true);
+    apply_shared(cluster, gateways[1], shared.clone());
+    site.run_for(30 * SECOND);
+    let backends = site.exchange(gateways[1], 0..10);
+    assert_eq!(backends.len(), 10);
+    let cluster = &mut site.site.cluster;
+    shared.datagram_services.remove(0);
+    for id in [8, 9] {
+        shared.revoked_endpoints.insert(pumice_wire::EndpointId(id));
+        apply_shared(cluster, gateways[0], shared.clone());
+    }
+    cluster.set_paused(gateways[0], false);
+    site.run_for(30 * SECOND);
+    for gateway in gateways {
+        assert_eq!(site.exchange(gateway, 0..20), backends);
+        let settings = site
+            .site
+            .cluster
+            .get_gateway(gateway)
+            .unwrap()
+            .controller
+            .get_settings();
+        assert_eq!(shared.list_changes(settings), []);
+    }
+}
 
 /// Two gateways that have never met start with files that give two hosts one block.
 #[test]
