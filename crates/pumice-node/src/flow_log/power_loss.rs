@@ -122,6 +122,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the earlier flow is held")]
+    fn known_issue_flow_is_only_possibly_held_before_the_gateway_that_lost_power_starts() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(build_log_name(Timestamp::UNIX_EPOCH));
+        // The record of the next flow, at 2,000 s, has not reached the disk.
+        fs::write(path, format!("{RECORD}\n")).unwrap();
+        let address = "203.0.113.1:1024".parse().unwrap();
+        let history = TupleHistory::load(&[directory.path().into()], address).unwrap();
+        let time = Timestamp::from_second(2001).unwrap();
+        let relation = history.find_holders(time, None, Duration::ZERO)[0].relation;
+        assert_ne!(relation, Relation::Held, "the earlier flow is held");
+    }
+
+    #[test]
     fn golden_markers_have_their_times() {
         let text = include_str!("../../../../golden/v3/flow-log-markers.txt");
         let paths = Vec::from_iter(text.lines().map(Path::new));

@@ -443,6 +443,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a forwarded flow has no record")]
+    fn known_issue_every_udp_flow_that_a_lone_blocked_gateway_forwards_is_logged() {
+        const FLOW_COUNT: usize = 20_000;
+        let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
+        let (mut writer, _) = create_writer(directory.path(), now);
+        writer.retry_time = Some(now + RETRY_INTERVAL);
+        let event = FlowEvent {
+            protocol: pumice_wire::Protocol::Udp,
+            ..create_event(FlowEventKind::Opened, 1)
+        };
+        writer.buffer_events(repeat_n(event, FLOW_COUNT));
+        assert!(writer.record_count > 10_000);
+        assert_eq!(
+            writer.record_count, FLOW_COUNT as u64,
+            "a forwarded flow has no record"
+        );
+    }
+
+    #[test]
     fn lost_migration_leaves_a_proof_from_before_the_move() {
         let (parent, now) = (tempfile::tempdir().unwrap(), read_clock());
         let [directory, volume] = ["link", "volume"].map(|name| parent.path().join(name));
