@@ -7,8 +7,8 @@ use hashbrown::HashMap;
 
 use crate::Instant;
 
-/// Keeps each entry for at least its lifetime, unless `capacity` later ones displace it. It has two generations,
-/// and replaces the older one when all of that has expired or the newer one is full.
+/// Keeps each entry for at least its lifetime, unless more than `capacity` are unexpired and `capacity` later ones
+/// displace it. It has two generations, and replaces the older one when all of that has expired or the newer one is full.
 #[derive(Debug)]
 pub struct RecentMap<K, V> {
     /// The newer one first. Each value has its expiry time.
@@ -37,6 +37,9 @@ impl<K: Hash + Eq, V> RecentMap<K, V> {
     /// Sets the value of `key` for `lifetime` from `now`.
     pub fn insert(&mut self, now: Instant, key: K, value: V, lifetime: Duration) {
         if self.end_times[1] <= now || self.generations[0].len() >= self.capacity {
+            if now < self.end_times[1] {
+                self.keep_unexpired_entries(now);
+            }
             self.generations.swap(0, 1);
             self.generations[0] = HashMap::new();
             self.end_times = [Instant::ZERO, self.end_times[0]];
@@ -44,6 +47,24 @@ impl<K: Hash + Eq, V> RecentMap<K, V> {
         self.end_times[0] = self.end_times[0].max(now + lifetime);
         self.generations[1].remove(&key);
         self.generations[0].insert(key, (value, now + lifetime));
+    }
+
+    /// Moves the unexpired entries of the older generation to the newer one, if they fit in place of expired ones.
+    #[cold]
+    fn keep_unexpired_entries(&mut self, now: Instant) {
+        let [newer, older] = &mut self.generations;
+        newer.retain(|_, (_, end_time)| now < *end_time);
+        let is_unexpired = |&(_, end_time): &(V, Instant)| now < end_time;
+        let room = self.capacity - newer.len().min(self.capacity);
+        if older
+            .values()
+            .filter(|own| is_unexpired(own))
+            .nth(room)
+            .is_none()
+        {
+            newer.extend(older.drain().filter(|(_, own)| is_unexpired(own)));
+            self.end_times[0] = self.end_times[0].max(self.end_times[1]);
+        }
     }
 
     /// Removes the value of `key`, if it has one.
@@ -79,6 +100,21 @@ mod tests {
             let keys = (0..=second).filter(|key| map.get(now, key).is_some());
             assert!(keys.eq(second.saturating_sub(4)..=second), "at {second} s");
             assert!(map.count_entries() <= 10);
+        }
+    }
+
+    #[test]
+    fn expired_entries_displace_no_entry_with_a_longer_lifetime() {
+        let mut map = RecentMap::new(100);
+        (0..40).for_each(|key| map.insert(Instant::ZERO, key, (), LIFETIME * 100));
+        for key in 40..4000 {
+            let now = Instant::from_micros(key * 100_000);
+            map.insert(now, key, (), LIFETIME);
+            assert!(
+                (0..40).all(|key| map.get(now, &key).is_some()),
+                "key = {key}"
+            );
+            assert!(map.count_entries() <= 200);
         }
     }
 

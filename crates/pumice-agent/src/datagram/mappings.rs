@@ -8,12 +8,14 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::{Bound, RangeInclusive};
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use pumice_wire::{
     FlowCursor, FlowKey, FlowSection, InnerAddress, Instant, PortGrant, Protocol, Tuple,
     wire_struct,
 };
 use rand::Rng;
 
+use super::flow_records::decrement_count;
 use super::listing::{ListedEntry, describe_flow};
 
 /// The least that RFC 4787 allows. A flow outlasts it while its socket is open.
@@ -30,7 +32,7 @@ const ANSWERED_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// These take 40 MB, and 64 MB of a state file. Beyond it, new flows are refused.
 const MAX_FLOW_COUNT: usize = 1 << 17;
 /// An open socket keeps at most this many idle flows, so that one with ever new peers cannot fill the table.
-const MAX_IDLE_FLOWS_PER_SOCKET: usize = 1024;
+const MAX_IDLE_FLOWS_PER_SOCKET: u32 = 1024;
 /// After this many random ports that are taken, the search continues in order.
 const RANDOM_ATTEMPT_COUNT: u32 = 16;
 /// Bounds the cost of a packet while a large block is exhausted.
@@ -66,6 +68,8 @@ struct Entry {
     /// The queries sent, less the answers received. A duplicated answer makes it too low. It is unknown for a
     /// restored mapping.
     unanswered_count: Option<u32>,
+    /// Whether only its open socket keeps it. It then counts in `Mappings::kept_counts`.
+    is_kept: bool,
     /// Its time in `Mappings::timers`, which is not after its deadline.
     timer: Instant,
 }
@@ -82,6 +86,12 @@ impl Entry {
                 Instant::from_micros(time.as_micros().next_multiple_of(1_000_000))
             }
             _ => self.sent_time + ECHO_TIMEOUT,
+        }
+    }
+
+    fn stop_keeping(&mut self, kept_counts: &mut HashMap<InnerAddress, u32>) {
+        if std::mem::take(&mut self.is_kept) {
+            decrement_count(kept_counts, self.mapping.flow.tuple.source);
         }
     }
 
@@ -104,6 +114,8 @@ pub(super) struct Mappings {
     timers: BTreeSet<(Instant, FlowKey)>,
     /// The inner flows that end unless their socket is open.
     idle_flows: BTreeSet<FlowKey>,
+    /// The idle flows that each open socket keeps.
+    kept_counts: HashMap<InnerAddress, u32>,
 }
 
 impl Mappings {
@@ -141,6 +153,7 @@ impl Mappings {
     /// Records a packet of the inner `flow`, and returns its outer flow if it has a mapping.
     pub fn record_sent(&mut self, now: Instant, flow: &FlowKey) -> Option<FlowKey> {
         let entry = self.entries.get_mut(&get_key(*flow))?;
+        entry.stop_keeping(&mut self.kept_counts);
         entry.sent_time = now;
         entry.unanswered_count = (entry.unanswered_count).and_then(|count| count.checked_add(1));
         Some(entry.mapping.get_outer_flow())
@@ -162,6 +175,7 @@ impl Mappings {
     /// Records a packet in reverse of the inner `flow`.
     pub fn record_received(&mut self, now: Instant, flow: &FlowKey) {
         if let Some(entry) = self.entries.get_mut(&get_key(*flow)) {
+            entry.stop_keeping(&mut self.kept_counts);
             entry.received_time = now;
             entry.unanswered_count = entry.unanswered_count.map(|count| count.saturating_sub(1));
         }
@@ -291,6 +305,7 @@ impl Mappings {
             sent_time: now,
             received_time: now,
             unanswered_count,
+            is_kept: false,
             timer: Instant::ZERO,
         };
         self.entries.insert(get_key(flow), entry);
@@ -337,12 +352,16 @@ impl Mappings {
     ) -> Vec<SavedMapping> {
         let mut ended_mappings = Vec::new();
         for flow in std::mem::take(&mut self.idle_flows) {
-            let mut siblings = self.entries.range(get_source_range(flow));
-            let is_kept = is_socket_open(flow.tuple.source)
-                && siblings.nth(MAX_IDLE_FLOWS_PER_SOCKET).is_none();
+            let socket = flow.tuple.source;
+            let has_room = self.kept_counts.get(&socket) < Some(&MAX_IDLE_FLOWS_PER_SOCKET);
             match self.entries.get_mut(&get_key(flow)) {
                 Some(entry) if entry.get_deadline() > now => {}
-                Some(entry) if is_kept => entry.sent_time = now,
+                Some(entry) if is_socket_open(socket) && (entry.is_kept || has_room) => {
+                    if !std::mem::replace(&mut entry.is_kept, true) {
+                        *self.kept_counts.entry(socket).or_default() += 1;
+                    }
+                    entry.sent_time = now;
+                }
                 _ => ended_mappings.extend(self.remove_flow(flow)),
             }
             self.schedule_flow(flow);
@@ -359,7 +378,9 @@ impl Mappings {
     }
 
     pub fn remove_flow(&mut self, flow: FlowKey) -> Option<SavedMapping> {
-        let Entry { mapping, timer, .. } = self.entries.remove(&get_key(flow))?;
+        let mut entry = self.entries.remove(&get_key(flow))?;
+        entry.stop_keeping(&mut self.kept_counts);
+        let Entry { mapping, timer, .. } = entry;
         self.sockets.remove(&get_key(mapping.get_outer_flow()));
         self.timers.remove(&(timer, flow));
         self.idle_flows.remove(&flow);

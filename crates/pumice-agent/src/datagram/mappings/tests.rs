@@ -168,3 +168,29 @@ fn restored_mapping_cannot_take_the_port_of_another_socket() {
     let flow = create_flow(5002, 2, 9);
     assert!(!mappings.restore_mapping(Instant::ZERO, SavedMapping { flow, ..mapping }));
 }
+
+#[test]
+fn only_idle_flows_count_toward_the_limit_of_an_open_socket() {
+    let mut mappings = Mappings::default();
+    let flows = Vec::from_iter((1000..4000).map(|peer_port| create_flow(5000, 1, peer_port)));
+    for &flow in &flows {
+        open_flow(&mut mappings, flow).unwrap();
+    }
+    // Each round has the flows that stay active, whether the socket is open, and the flows that remain.
+    let rounds = [
+        (1..3000, true, 3000),
+        (0..2000, true, 3000),
+        (0..1000, true, 2024),
+        (0..0, false, 0),
+    ];
+    for (round, (active_range, is_open, expected_count)) in (0..).zip(rounds) {
+        for flow in &flows[active_range] {
+            mappings.record_sent(get_time(round * 121 + 60), flow);
+        }
+        let now = get_time((round + 1) * 121);
+        assert_eq!(mappings.poll_expired(now), None);
+        mappings.end_idle_flows(now, |_| is_open);
+        assert_eq!(mappings.count_flows(), expected_count, "round = {round}");
+    }
+    assert!(mappings.kept_counts.is_empty());
+}
