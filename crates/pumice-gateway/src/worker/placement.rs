@@ -108,7 +108,8 @@ impl<'a> Turn<'a> {
                 select_backend(backend, allows_overdue, excluded_id)
             })
         };
-        let first = (pick_backend(false, None).or_else(|| pick_backend(true, None)))
+        let first = (pick_backend(!balancer.skips_overdue_backends(), None))
+            .or_else(|| pick_backend(true, None))
             .ok_or(Failure::Unreachable)?;
         if rejecter_id.is_some() {
             let first_id = Some(first.locator.get_endpoint_id());
@@ -118,6 +119,10 @@ impl<'a> Turn<'a> {
             return (balancer.pick_next(flow_hash, previous_id, select_other))
                 .or(previous_id.and(Some(first)))
                 .ok_or(Failure::Unreachable);
+        }
+        let first_id = first.locator.get_endpoint_id();
+        if snapshot.is_source_remote(self.now, (&key, balancer), flow_hash, first_id) {
+            return Err(Failure::Unreachable);
         }
         let is_saturated = |placement: &Placement<'_>| {
             placement.backend.is_some_and(|backend| {
@@ -130,7 +135,7 @@ impl<'a> Turn<'a> {
         }
         // Only one alternative is tried. With more, the least loaded backend would receive every SYN that
         // saturated backends shed.
-        let second = pick_backend(false, Some(first.locator.get_endpoint_id()));
+        let second = pick_backend(false, Some(first_id));
         Ok(second
             .filter(|second| !is_saturated(second))
             .unwrap_or(first))

@@ -225,7 +225,18 @@ impl<'a> Turn<'a> {
             return Err(Failure::Unreachable);
         }
         let is_directory_complete = self.snapshot.is_directory_complete(self.now);
-        self.place_plain_flow(tuple, None).ok_or_else(|| {
+        let is_local = |(backend, offer): &(&Endpoint, PlainOffer)| {
+            let pool = key
+                .as_ref()
+                .zip(self.find_service_balancer(tuple.destination));
+            pool.is_none_or(|pool| {
+                let flow_hash = self.compute_flow_hashes(tuple)[offer.threshold.kind as usize];
+                !(self.snapshot).is_source_remote(self.now, pool, flow_hash, backend.get_id())
+            })
+        };
+        let placement = (self.place_plain_flow(tuple, None))
+            .filter(|own| self.snapshot.missing_backends.is_empty() || is_local(own));
+        placement.ok_or_else(|| {
             match key.is_some_and(|key| self.has_other_backend(&key, tuple.source.ip)) {
                 false if is_directory_complete => Failure::Refused(RefuseReason::NoBackend),
                 _ => Failure::Unreachable,
@@ -297,7 +308,9 @@ impl<'a> Turn<'a> {
         // If nearly all backends are overdue, this gateway is the likelier cause.
         let (backend, port) = balancer
             .pick_next_with_low_draw(flow_hash, rejecter_id, |backend| {
-                select(backend).filter(|(endpoint, _)| self.now < endpoint.overdue_at.load())
+                select(backend).filter(|(endpoint, _)| {
+                    self.now < endpoint.overdue_at.load() || !balancer.skips_overdue_backends()
+                })
             })
             .or_else(|| balancer.pick_next(flow_hash, rejecter_id, select))?;
         let threshold = Threshold {

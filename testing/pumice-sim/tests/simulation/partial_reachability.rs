@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pumice_gateway::{Affinity, Algorithm};
-use pumice_sim::{Micros, ProcessId, RuleId, SECOND, TestCluster};
+use pumice_sim::{ANYCAST, Micros, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{DatagramPacket, ServiceId, build_datagram_packet};
 
 use crate::affinity_site::*;
 use crate::datagram_site::*;
+use crate::plain_site::Site;
 
 const GATEWAY_COUNT: usize = 4;
 const BACKEND_COUNT: usize = 3;
@@ -219,4 +220,48 @@ fn sources_of_a_dead_backend_move_within_5_s_and_no_others_wait() {
         assert!((backends.iter()).all(|(index, id)| deliveries.get(index) == Some(id)));
     }
     assert_eq!(site.exchange(gateway, 0..100).len(), 100);
+}
+
+/// Clients connect through a gateway from the moment that it and one of its two peers lose a backend.
+fn check_connections_keep_source_affinity(is_plain: bool) {
+    for cut_index in 0..3 {
+        let mut site = Site::with_config(|cluster| {
+            let service_id = cluster.settings.services[0].service_id;
+            (cluster.settings.balancing.entry(service_id).or_default()).algorithm =
+                Algorithm::SourceAffinity;
+        });
+        site.cluster.add_gateways::<1>();
+        let backends = [1, 2, 3].map(|endpoint_id| site.cluster.add_backend(endpoint_id));
+        site.cluster.agent_config.anycast = Some(ANYCAST);
+        let client = if is_plain {
+            site.peer
+        } else {
+            site.cluster.add_device()
+        };
+        site.cluster.wait_until_ready();
+        site.cluster.run_for(5 * SECOND);
+        for step in 0..100 {
+            if step == 5 {
+                for gateway in site.gateways {
+                    cut_both_ways(&mut site.cluster, gateway, backends[cut_index]);
+                }
+            }
+            site.cluster.start_connect(client, 0, SERVICE);
+            site.cluster.run_for(SECOND / 10);
+        }
+        site.cluster.run_for(20 * SECOND);
+        let mut flow_counts = backends.map(|id| site.cluster.get_endpoint(id).unwrap().flows.len());
+        flow_counts.sort_unstable();
+        assert_eq!(flow_counts, [0, 0, 100], "cut_index = {cut_index}");
+    }
+}
+
+#[test]
+fn device_keeps_its_backend_at_a_gateway_that_loses_it() {
+    check_connections_keep_source_affinity(false);
+}
+
+#[test]
+fn plain_peer_keeps_its_backend_at_a_gateway_that_loses_it() {
+    check_connections_keep_source_affinity(true);
 }
