@@ -1,6 +1,7 @@
 //! The data path of one thread.
 
 mod answers;
+mod connection_rechecks;
 mod datagram_affinity;
 mod datagram_inbound;
 mod datagram_offload;

@@ -596,11 +596,15 @@ mod tests {
             tuple: reply.outer_tuple.reverse(),
             idle_seconds: 300,
             claim_micros: Default::default(),
+            is_provisional: Default::default(),
         };
         let slot_bytes = include_bytes!("../../../golden/v3/connection-id-slot.bin");
         assert_golden_slot(slot_bytes, SavedEntry::ConnectionId(id));
         id.claim_micros.0 = 9_000_000;
         let slot_bytes = include_bytes!("../../../golden/v3/timed-connection-id-slot.bin");
+        assert_golden_slot(slot_bytes, SavedEntry::ConnectionId(id));
+        id.is_provisional.0 = true;
+        let slot_bytes = include_bytes!("../../../golden/v3/provisional-connection-id-slot.bin");
         assert_golden_slot(slot_bytes, SavedEntry::ConnectionId(id));
     }
 

@@ -30,6 +30,7 @@ mod frame;
 mod frame_parts;
 #[cfg(feature = "std")]
 mod group;
+mod handshake_id;
 mod held_flows;
 mod holder_table;
 mod horizon;
@@ -117,6 +118,7 @@ pub use group::{
     Enrollment, EnrollmentError, EnrollmentSecret, GroupClaims, GroupCredential,
     MAX_GROUP_HOST_BITS,
 };
+pub use handshake_id::HandshakeId;
 pub use held_flows::{
     EndCause, FlowCursor, FlowFilter, FlowHandle, FlowSection, FlowUsage, HeldFlow,
 };

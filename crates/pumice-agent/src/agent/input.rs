@@ -166,6 +166,7 @@ impl Agent {
             | Frame::DatagramHeld { .. }
             | Frame::DatagramIdentified { .. }
             | Frame::ConnectionQuery { .. }
+            | Frame::ConnectionVerdict { .. }
             | Frame::DatagramQuery { .. }
             | Frame::DatagramOpen { .. }
             | Frame::DatagramYield { .. }

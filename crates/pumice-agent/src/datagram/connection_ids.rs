@@ -16,8 +16,14 @@ use crate::plain::Thresholds;
 
 /// They take about 200 MB. Beyond it, a new connection has only tuple affinity.
 const MAX_ID_COUNT: usize = 500_000;
-/// A further id replaces the oldest that its tuple has brought, so that one flow cannot fill the table.
-const MAX_IDS_PER_TUPLE: usize = 16;
+/// A further id replaces the least recently used one that its tuple has brought, so that one flow cannot fill the table.
+const MAX_IDS_PER_TUPLE: usize = 256;
+/// Beyond this many, it does so if that one has had no packet for `ACTIVE_DURATION`. The others may belong to the
+/// connections that share one socket.
+const MAX_IDLE_IDS_PER_TUPLE: usize = 16;
+const ACTIVE_DURATION: Duration = Duration::from_secs(60);
+/// The packets of a provisional claim ask a gateway to verify it at most once in this time.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 type Key = (ServiceId, ConnectionId);
 
@@ -35,6 +41,8 @@ wire_struct! {
         pub idle_seconds: u32,
         /// When the backend first saw it, in microseconds of the host's monotonic clock.
         pub claim_micros: Suffix<u64>,
+        /// Whether another backend may have an older claim. It requires a `claim_micros` above 0.
+        pub is_provisional: Suffix<bool>,
     }
 }
 
@@ -61,6 +69,14 @@ struct Claim {
     end_time: Instant,
     /// Its time in [`ConnectionIds::timers`], which is not after `end_time`.
     check_time: Instant,
+    recheck_time: Instant,
+}
+
+impl Claim {
+    /// It is above 0.
+    fn get_age_micros(&self, now: Instant) -> u64 {
+        (now.as_micros().saturating_sub(self.saved.claim_micros.0)).max(1)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -90,8 +106,29 @@ impl ConnectionIds {
         let claim = self.claims.get(&key)?;
         Some(match claim.latest_tuple == *tuple {
             true => 0,
-            false => (now.as_micros().saturating_sub(claim.saved.claim_micros.0)).max(1),
+            false => claim.get_age_micros(now),
         })
+    }
+
+    /// The age of the claim of `key` in microseconds, if it is provisional and its next recheck is due.
+    pub fn poll_recheck(&mut self, now: Instant, key: Key) -> Option<u64> {
+        let claim = (self.claims.get_mut(&key))
+            .filter(|own| own.saved.is_provisional.0 && now >= own.recheck_time)?;
+        claim.recheck_time = now + RECHECK_INTERVAL;
+        Some(claim.get_age_micros(now))
+    }
+
+    /// Confirms or ends the claim of `key`, if it is provisional.
+    pub fn apply_verdict(&mut self, key: Key, is_owner: bool, thresholds: &mut Thresholds) {
+        match (self.claims.get_mut(&key)).filter(|own| own.saved.is_provisional.0) {
+            Some(claim) if is_owner => {
+                claim.saved.is_provisional.0 = false;
+                (self.notices)
+                    .push_back(DatagramNotice::Save(SavedEntry::ConnectionId(claim.saved)));
+            }
+            Some(_) => self.remove_id(key, thresholds),
+            None => {}
+        }
     }
 
     /// Whether any connection has begun at the service's `address`.
@@ -186,15 +223,25 @@ impl ConnectionIds {
         }
         keys.reserve_exact(1);
         keys.push(key);
-        if keys.len() > MAX_IDS_PER_TUPLE {
-            let oldest_key = keys[0];
-            self.remove_id(oldest_key, thresholds);
+        let max_end_time = match keys.len() {
+            ..=MAX_IDLE_IDS_PER_TUPLE => Instant::ZERO,
+            count if count <= MAX_IDS_PER_TUPLE => end_time - ACTIVE_DURATION,
+            _ => Instant::MAX,
+        };
+        let end_times =
+            (keys.iter()).filter_map(|own| Some((self.claims.get(own)?.end_time, *own)));
+        if let Some((_, idle_key)) = end_times
+            .filter(|own| own.0 <= max_end_time)
+            .min_by_key(|own| own.0)
+        {
+            self.remove_id(idle_key, thresholds);
         }
         let claim = Claim {
             saved,
             latest_tuple: saved.tuple,
             end_time,
             check_time: end_time,
+            recheck_time: now + RECHECK_INTERVAL,
         };
         self.claims.insert(key, claim);
         self.timers.insert((end_time, key));
@@ -255,25 +302,36 @@ mod tests {
 
     use super::*;
 
+    fn create_instant(seconds: u64) -> Instant {
+        Instant::ZERO + Duration::from_secs(seconds)
+    }
+
+    fn create_id(port: u16, number: u16) -> SavedConnectionId {
+        let address = SocketAddr::from(([192, 0, 2, 1], port)).into();
+        SavedConnectionId {
+            service_id: ServiceId(1),
+            id: u128::from(number).to_be_bytes(),
+            tuple: Tuple {
+                source: address,
+                destination: address,
+            },
+            idle_seconds: 100,
+            claim_micros: Suffix(0),
+            is_provisional: Suffix(false),
+        }
+    }
+
+    fn list_numbers(ids: &ConnectionIds) -> Vec<u16> {
+        Vec::from_iter(
+            (0..=1000).filter(|&number| ids.has_id(ServiceId(1), create_id(1, number).id)),
+        )
+    }
+
     #[test]
     fn tuple_keeps_its_latest_ids_until_they_are_idle() {
         let (mut ids, mut thresholds) = (ConnectionIds::default(), Thresholds::default());
-        let create_instant = |seconds| Instant::ZERO + Duration::from_secs(seconds);
-        let create_id = |port, number| {
-            let address = SocketAddr::from(([192, 0, 2, 1], port)).into();
-            SavedConnectionId {
-                service_id: ServiceId(1),
-                id: [number; 16],
-                tuple: Tuple {
-                    source: address,
-                    destination: address,
-                },
-                idle_seconds: 100,
-                claim_micros: Suffix(0),
-            }
-        };
         ids.record_packet(create_instant(0), create_id(1, 0), true, &mut thresholds);
-        for number in 1..=200 {
+        for number in 1..=1000 {
             ids.record_packet(
                 create_instant(0),
                 create_id(2, number),
@@ -282,14 +340,32 @@ mod tests {
             );
         }
         ids.record_packet(create_instant(50), create_id(3, 0), false, &mut thresholds);
-        for (seconds, expected_count) in [(99, 17), (100, 1), (149, 1), (150, 0)] {
+        for (seconds, expected_count) in [(99, 257), (100, 1), (149, 1), (150, 0)] {
             ids.remove_expired(create_instant(seconds), &mut thresholds);
-            let numbers = (0..=200).filter(|&number| ids.has_id(ServiceId(1), [number; 16]));
-            assert!(numbers.eq([0].into_iter().chain(185..=200).take(expected_count)));
+            let expected_numbers = [0].into_iter().chain(745..=1000).take(expected_count);
+            assert!(expected_numbers.eq(list_numbers(&ids)));
             let report = thresholds.build_report(create_instant(seconds), ServiceId(1));
             assert_eq!(report.iter().flatten().count(), expected_count.min(1));
         }
         assert!(ids.first_tuples.is_empty() && ids.address_counts.is_empty());
-        assert!(ids.keys_by_tuple.is_empty() && ids.notices.len() == 2 * 201);
+        assert!(ids.keys_by_tuple.is_empty() && ids.notices.len() == 2 * 1001);
+    }
+
+    #[test]
+    fn further_id_replaces_an_idle_one_but_no_active_one() {
+        let (mut ids, mut thresholds) = (ConnectionIds::default(), Thresholds::default());
+        let packets = (0..16).map(|number| (0, number));
+        for (seconds, number) in packets
+            .chain([(70, 0)])
+            .chain((16..40).map(|number| (70, number)))
+        {
+            ids.record_packet(
+                create_instant(seconds),
+                create_id(1, number),
+                false,
+                &mut thresholds,
+            );
+        }
+        assert!([0].into_iter().chain(16..40).eq(list_numbers(&ids)));
     }
 }

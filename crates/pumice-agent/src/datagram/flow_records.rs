@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use pumice_wire::{
-    FlowCursor, FlowOffer, FlowSection, Instant, RecordState, ServiceId, Tuple, wire_struct,
+    FlowCursor, FlowOffer, FlowSection, HandshakeId, Instant, RecordState, ServiceId, Tuple,
+    wire_struct,
 };
 
 use super::closed_ports::ClosedPorts;
@@ -59,8 +60,11 @@ pub(super) struct Record {
     pub stage: Stage,
     /// When the client has last sent a datagram to this process.
     pub requested_at: Option<Instant>,
-    /// Whether that datagram was part of a handshake, or had a connection id for which there was no room.
-    pub expects_id: bool,
+    /// Whether that datagram was part of a handshake.
+    pub is_in_handshake: bool,
+    /// The connection id that the flow takes without a search: that of the server's handshake, or one for which
+    /// there was no room.
+    pub expected_id: Option<HandshakeId>,
     end_time: Instant,
     /// Its key in [`FlowRecords::timers`], which is not after `end_time`.
     check_time: Instant,
@@ -197,7 +201,8 @@ impl FlowRecords {
             gateway: GatewayKey::NONE,
             stage,
             requested_at: None,
-            expects_id: false,
+            is_in_handshake: false,
+            expected_id: None,
             end_time,
             check_time: end_time,
             recheck_time: now + RECHECK_INTERVAL,
@@ -275,9 +280,15 @@ impl FlowRecords {
         record.stage != Stage::Unanswered && self.renew_record(now, tuple, Stage::Established)
     }
 
-    pub fn set_expects_id(&mut self, tuple: &Tuple, expects_id: bool) {
+    pub fn set_in_handshake(&mut self, tuple: &Tuple, is_in_handshake: bool) {
         if let Some(record) = self.records.get_mut(tuple) {
-            record.expects_id = expects_id;
+            record.is_in_handshake = is_in_handshake;
+        }
+    }
+
+    pub fn set_expected_id(&mut self, tuple: &Tuple, id: HandshakeId) {
+        if let Some(record) = self.records.get_mut(tuple) {
+            record.expected_id = Some(id);
         }
     }
 

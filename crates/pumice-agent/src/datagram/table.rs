@@ -6,10 +6,10 @@ use std::time::Duration;
 use pumice_wire::codec::Suffix;
 use pumice_wire::{
     Claims, ConnectionId, ConnectionOffer, DatagramPacket, DirectOffer, FlowCursor, FlowHandle,
-    FlowKey, FlowSection, FragmentKey, Frame, FrameParts, HeartbeatAck, HeldFlow, InnerAddress,
-    Instant, IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant, Protocol,
-    REASSEMBLY_TIMEOUT, Reassembler, RecordState, ServiceId, ServiceOffer, Tuple, Unreachable,
-    Verdict, build_datagram_packet, hash_tuple, is_handshake_datagram, join_fragments,
+    FlowKey, FlowSection, FragmentKey, Frame, FrameParts, HandshakeId, HeartbeatAck, HeldFlow,
+    InnerAddress, Instant, IpPacket, LinkToken, PacketInfo, PacketKind, ParseError, PortGrant,
+    Protocol, REASSEMBLY_TIMEOUT, Reassembler, RecordState, ServiceId, ServiceOffer, Tuple,
+    Unreachable, Verdict, build_datagram_packet, hash_tuple, is_handshake_datagram, join_fragments,
     set_identification,
 };
 use rand::{Rng, SeedableRng};
@@ -35,8 +35,6 @@ use crate::{ListenError, Listener};
 
 /// A draining backend stays this long after its latest datagram, for the reply and for lagging gateways.
 const DRAIN_DELAY: Duration = Duration::from_secs(2);
-/// The first connection id that follows a handshake's datagram within this time needs no search.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer packet of [`DatagramTable::send_payload`] leaves as fragments.
 const ETHERNET_MTU: u16 = 1500;
 /// A packet goes through its first choice if this many gateways are all silent.
@@ -420,6 +418,12 @@ impl DatagramTable {
         let records = &mut self.affinity.records;
         let route = if let Some(tuple) = records.find_tuple(&inner_tuple.reverse()) {
             let record = *records.get(&tuple)?;
+            if record.is_in_handshake
+                && packet.kind == PacketKind::Udp
+                && let Some(id) = HandshakeId::parse(packet.get_payload())
+            {
+                records.set_expected_id(&tuple, id);
+            }
             if packet.kind == PacketKind::Error {
                 records.record_refusal(now, &tuple);
             } else if records.record_reply(now, &tuple) {
@@ -477,7 +481,7 @@ impl DatagramTable {
         };
         if packet.kind == PacketKind::Udp {
             self.drain_end = self.drain_end.max(uplink.now + DRAIN_DELAY);
-            records.set_expects_id(tuple, is_handshake_datagram(packet.get_payload()));
+            records.set_in_handshake(tuple, is_handshake_datagram(packet.get_payload()));
             if records.record_request(uplink.now, tuple, arrival.key, info.is_internal) {
                 self.request_recheck(uplink, tuple);
             }
@@ -501,12 +505,16 @@ impl DatagramTable {
         self.replies.find_inner_tuple(uplink.now, tuple, server)
     }
 
-    /// Whether the flow of `tuple` has an answered handshake, and no id has followed it yet.
-    fn expects_id(&self, now: Instant, tuple: &Tuple, service_id: ServiceId) -> bool {
+    /// Whether the server has given `id` to the flow of `tuple`. `payload` is that of a packet with it, or empty.
+    fn expects_id(
+        &self,
+        tuple: &Tuple,
+        (service_id, id): (ServiceId, ConnectionId),
+        payload: &[u8],
+    ) -> bool {
         (self.affinity.records.get_for_service(tuple, service_id))
-            .filter(|own| own.expects_id && own.stage != Stage::Unanswered)
-            .and_then(|own| own.requested_at)
-            .is_some_and(|time| now - time < HANDSHAKE_TIMEOUT)
+            .and_then(|own| own.expected_id)
+            .is_some_and(|own| own.is_match(id, payload))
     }
 
     /// Whether the server has answered `tuple`, or the connection that has moved to it.
@@ -528,7 +536,7 @@ impl DatagramTable {
         id: ConnectionId,
     ) -> (RecordState, u64) {
         let now = uplink.now;
-        if self.expects_id(now, tuple, service_id) {
+        if self.expects_id(tuple, (service_id, id), &[]) {
             return (RecordState::Confirmed, 0);
         } else if let Some(age) = (self.connection_ids).find_claim_age(now, (service_id, id), tuple)
         {
@@ -562,17 +570,18 @@ impl DatagramTable {
             idle_seconds,
             ..
         } = offer;
-        let (now, tuple) = (uplink.now, DatagramPacket::parse(bytes)?.flow.tuple);
+        let packet = DatagramPacket::parse(bytes)?;
+        let (now, tuple) = (uplink.now, packet.flow.tuple);
         let Some(port) = (self.listeners.find_port(service_id)).filter(|_| idle_seconds > 0) else {
             return Ok(false);
         };
         let is_known = offer.id.is_none_or(|id| {
-            self.connection_ids.has_id(service_id, id) || self.expects_id(now, &tuple, service_id)
+            self.connection_ids.has_id(service_id, id)
+                || self.expects_id(&tuple, (service_id, id), packet.get_payload())
         });
         if !is_known && !offer.is_unclaimed {
             return Ok(false);
         }
-        let mut lacks_room = false;
         // Anybody can forge an id that names this backend, so a new one needs a flow that the server has answered.
         if let Some(id) = offer.id
             && (is_known || self.is_answered(uplink, &tuple, service_id))
@@ -582,16 +591,27 @@ impl DatagramTable {
                 id,
                 tuple,
                 idle_seconds,
-                claim_micros: Suffix(now.as_micros()),
+                claim_micros: Suffix(now.as_micros().max(1)),
+                is_provisional: Suffix(!is_known),
             };
-            let follows_handshake = self.expects_id(now, &tuple, service_id);
             let (ids, records) = (&mut self.connection_ids, &mut self.affinity.records);
+            let follows_handshake = (records.get_for_service(&tuple, service_id))
+                .is_some_and(|own| own.is_in_handshake);
             match ids.record_packet(now, saved, follows_handshake, &mut records.thresholds) {
                 Some(first_tuple) => {
                     records.prolong_record(now, &first_tuple);
                     ids.set_recorded(first_tuple, service_id, records.get(&first_tuple).is_some());
                 }
-                None => lacks_room = true,
+                None => records.set_expected_id(&tuple, HandshakeId::from_id(id)),
+            }
+            if let Some(age_micros) = ids.poll_recheck(now, (service_id, id)) {
+                let frame = Frame::ConnectionRecheck {
+                    tuple,
+                    service_id,
+                    id,
+                    age_micros,
+                };
+                self.send_frame(uplink, &tuple.reverse(), arrival.key, &frame);
             }
         }
         self.drain_end = (self.drain_end).max(now + Duration::from_secs(idle_seconds.into()));
@@ -607,7 +627,7 @@ impl DatagramTable {
             };
             self.receive_packet(uplink, bytes, info.fragment_length, Some(placement))?;
         }
-        self.affinity.records.set_expects_id(&tuple, lacks_room);
+        self.affinity.records.set_in_handshake(&tuple, false);
         Ok(true)
     }
 
@@ -767,6 +787,14 @@ impl DatagramTable {
                     self.replies.save_reservation(uplink.now, &record.saved);
                     self.counters.opened_count += 1;
                 }
+            }
+            Frame::ConnectionVerdict {
+                service_id,
+                id,
+                is_owner,
+            } => {
+                let thresholds = &mut self.affinity.records.thresholds;
+                (self.connection_ids).apply_verdict((service_id, id), is_owner, thresholds);
             }
             Frame::DatagramYield { tuple, reservation } => {
                 let is_ended = self.affinity.yield_flow(uplink, &tuple, reservation);

@@ -13,6 +13,7 @@ use hashbrown::HashMap;
 use pumice_wire::{ConnectionId, EndpointId, FlowOffer, Instant, PacketInfo, RecordState, Tuple};
 
 use crate::DropReason;
+use crate::token_bucket::TokenBucket;
 
 /// The datagrams that wait for one lookup. Later ones are dropped.
 const MAX_PACKET_COUNT: usize = 16;
@@ -74,6 +75,8 @@ pub(crate) struct FlowLookup {
     pub packets: Vec<HeldPacket>,
     /// That of its first packet, which it then searches for instead of the tuple.
     pub connection_id: Option<ConnectionId>,
+    /// The backend that has asked for this search, to verify its own claim.
+    pub claimant_id: Option<EndpointId>,
     /// How many of the last candidates have no threshold for the tuple, until the search has paid for those.
     pub unlikely_count: usize,
     pub target: Option<(EndpointId, FlowOffer)>,
@@ -266,6 +269,7 @@ pub(crate) struct FlowLookups {
     next_id: u64,
     used_bytes: usize,
     max_bytes: usize,
+    pub recheck_budget: TokenBucket,
 }
 
 impl FlowLookups {
@@ -278,6 +282,7 @@ impl FlowLookups {
             next_id: seed,
             used_bytes: 0,
             max_bytes,
+            recheck_budget: TokenBucket::default(),
         }
     }
 
@@ -362,6 +367,21 @@ impl FlowLookups {
         packets.reserve_exact(1);
         packets.extend(packet);
         Ok(packet_count.is_none())
+    }
+
+    /// Adds a search for `id` that begins with `claim`, an age in microseconds and its backend.
+    pub fn insert_recheck(
+        &mut self,
+        tuple: Tuple,
+        id: ConnectionId,
+        claim: (u64, EndpointId),
+    ) -> Result<(), DropReason> {
+        self.insert(tuple, None)?;
+        if let Some(lookup) = self.get_mut(&tuple) {
+            (lookup.connection_id, lookup.claimant_id) = (Some(id), Some(claim.1));
+            lookup.oldest_claim = Some(claim);
+        }
+        Ok(())
     }
 
     /// Gives the lookup of `tuple` its id and its timer.

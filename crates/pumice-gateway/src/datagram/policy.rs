@@ -92,6 +92,14 @@ pub(crate) struct DatagramServicePolicy {
 }
 
 impl DatagramServicePolicy {
+    /// Whether gateways search for the backend of a connection id, since the id does not name it.
+    pub fn searches_ids(&self) -> bool {
+        matches!(self.affinity, Affinity::Dtls | Affinity::Quic)
+            && self
+                .id_layout
+                .is_some_and(|layout| layout.server_id.is_none())
+    }
+
     /// The id in the IP packet `bytes`, if it has one that the service's affinity follows.
     pub fn read_packet_id(&self, bytes: &[u8]) -> Option<PacketId> {
         let layout = self.id_layout?;

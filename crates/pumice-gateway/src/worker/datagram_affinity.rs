@@ -207,7 +207,7 @@ impl<'a> Turn<'a> {
         }
     }
 
-    fn find_affine_service(&self, tuple: &Tuple) -> Option<&'a DatagramServicePolicy> {
+    pub(super) fn find_affine_service(&self, tuple: &Tuple) -> Option<&'a DatagramServicePolicy> {
         let flow = FlowKey {
             protocol: Protocol::Udp,
             tuple: *tuple,
@@ -215,7 +215,7 @@ impl<'a> Turn<'a> {
         (self.snapshot.policy.datagrams.find_service(&flow)).filter(|own| own.has_affinity())
     }
 
-    fn get_flow_lookup(&mut self, tuple: &Tuple) -> Option<&mut FlowLookup> {
+    pub(super) fn get_flow_lookup(&mut self, tuple: &Tuple) -> Option<&mut FlowLookup> {
         self.state.datagrams.lookups.get_mut(tuple)
     }
 
@@ -246,7 +246,11 @@ impl<'a> Turn<'a> {
     }
 
     /// The lookup keeps its slot through its first round, so the scheduler paces those queries too.
-    fn start_flow_lookup(&mut self, tuple: &Tuple, target: Option<(EndpointId, FlowOffer)>) {
+    pub(super) fn start_flow_lookup(
+        &mut self,
+        tuple: &Tuple,
+        target: Option<(EndpointId, FlowOffer)>,
+    ) {
         let (now, state) = (self.now, &mut *self.state);
         state.datagrams.lookups.start_lookup(now, tuple);
         if let (Some(lookup), Some((target_id, _))) =
@@ -352,7 +356,7 @@ impl<'a> Turn<'a> {
         self.count_event(Event::QuerySent);
     }
 
-    fn send_to_backend(&mut self, endpoint_id: EndpointId, frame: &Frame<'_>) {
+    pub(super) fn send_to_backend(&mut self, endpoint_id: EndpointId, frame: &Frame<'_>) {
         if let Some(backend) = self.snapshot.directory.get_leased(self.now, endpoint_id) {
             self.send_frame(&self.get_inside_route(backend), frame);
         }
@@ -426,7 +430,8 @@ impl<'a> Turn<'a> {
         };
         candidate_ids.retain(|&id| Some(id) != lookup.get_target_id());
         (lookup.is_complete, lookup.is_blocked) = (is_complete, is_blocked);
-        lookup.unlikely_count = unlikely_count;
+        // A recheck has paid from its own budget.
+        lookup.unlikely_count = unlikely_count * usize::from(lookup.claimant_id.is_none());
         let step = lookup.start_round(round_id, candidate_ids, is_busy);
         self.take_flow_step(tuple, step);
     }
@@ -535,6 +540,9 @@ impl<'a> Turn<'a> {
             }
             Step::ReplaceTarget => self.replace_target(&tuple),
             Step::Retry => self.repeat_flow_queries(&tuple),
+            Step::UseConfirmed(holder_id) if lookup.claimant_id.is_some() => {
+                self.end_recheck(&tuple, holder_id)
+            }
             Step::UseConfirmed(holder_id) => {
                 if let Some(target_id) = provisional_target_id.filter(|&id| id != holder_id) {
                     self.send_to_backend(target_id, &Frame::DatagramYield { tuple, reservation });
@@ -659,7 +667,14 @@ impl<'a> Turn<'a> {
             (self.find_better_peer(tuple), self.is_lookup_blocked(tuple));
         match holder_id {
             _ if is_blocked => self.fail_flow_lookup(tuple, Failure::Unreachable, better_peer),
-            Some(holder_id) => self.deliver_packets(tuple, holder_id, Event::SessionRecovered),
+            Some(holder_id) => {
+                let lookup = self.get_flow_lookup(tuple).filter(|own| own.is_complete);
+                let denied_id = lookup.and_then(|own| own.connection_id);
+                self.deliver_packets(tuple, holder_id, Event::SessionRecovered);
+                if let Some((service, id)) = self.find_affine_service(tuple).zip(denied_id) {
+                    self.send_verdict(holder_id, (service.common.service_id, id), true);
+                }
+            }
             None => self.drop_flow_lookup(tuple, DropReason::UnknownConnectionId),
         }
     }
@@ -779,7 +794,7 @@ impl<'a> Turn<'a> {
         }
     }
 
-    fn remove_flow_lookup(&mut self, tuple: &Tuple) -> Vec<HeldPacket> {
+    pub(super) fn remove_flow_lookup(&mut self, tuple: &Tuple) -> Vec<HeldPacket> {
         self.release_flow_slot(tuple);
         (self.state.datagrams.lookups.remove(tuple)).map_or(Vec::new(), |lookup| lookup.packets)
     }
@@ -791,6 +806,6 @@ impl<'a> Turn<'a> {
     }
 }
 
-fn offers_service(endpoint: &Endpoint, service_id: ServiceId) -> bool {
+pub(super) fn offers_service(endpoint: &Endpoint, service_id: ServiceId) -> bool {
     endpoint.credential.claims.allows_service(service_id)
 }

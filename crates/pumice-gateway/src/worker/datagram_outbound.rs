@@ -71,6 +71,15 @@ impl<'a> Turn<'a> {
             (&Frame::DatagramRecheck { tuple, offer }, Sender::Inside(backend)) => {
                 self.handle_recheck(backend, tuple, offer)
             }
+            (
+                &Frame::ConnectionRecheck {
+                    tuple,
+                    service_id,
+                    id,
+                    age_micros,
+                },
+                Sender::Inside(backend),
+            ) => self.handle_connection_recheck(backend, tuple, (service_id, id), age_micros),
             (&Frame::MappingRequest { flow }, Sender::Inside(host)) => {
                 self.answer_request(host, flow)
             }

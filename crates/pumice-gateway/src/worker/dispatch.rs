@@ -157,6 +157,7 @@ impl<'a> Turn<'a> {
             | Frame::DatagramIdentified { .. }
             | Frame::DatagramAnswer { .. }
             | Frame::DatagramRecheck { .. }
+            | Frame::ConnectionRecheck { .. }
             | Frame::MappingRequest { .. } => self.handle_datagram_frame(input, &frame),
             Frame::Backup { backup } => self.handle_backup(input, backup),
             Frame::Deny {

@@ -112,11 +112,19 @@ impl QuicSite {
     }
 
     fn open_connection(&mut self, number: u32, address_index: u32) -> Connection {
-        let (backend_index, _) = self.exchange(0, address_index, LONG_HEADER).unwrap();
+        let (backend_index, reply_flow) = self.exchange(0, address_index, LONG_HEADER).unwrap();
         let connection = Connection {
             number,
             backend_index,
         };
+        // A long header with version 1, no destination id, and the connection's id as its source.
+        let handshake = [b"\xc0\0\0\0\x01\0\x08", &connection.build_payload()[1..9]].concat();
+        (self.site).send_from_host(
+            self.backends[backend_index],
+            build_datagram_packet(&reply_flow, &handshake),
+        );
+        self.site.cluster.run_for(SECOND / 100);
+        self.site.receive_packets(None);
         self.assert_delivery(0, address_index, connection);
         connection
     }
@@ -398,17 +406,33 @@ fn move_to_active_tuple(site: &mut QuicSite, is_handshake: bool) -> (Connection,
 }
 
 #[test]
-fn id_of_another_backend_follows_only_a_handshake_in_progress() {
+fn id_reaches_its_backend_from_the_tuple_of_another_backends_handshake() {
     for (layout, is_handshake) in LAYOUTS
         .into_iter()
         .flat_map(|own| [(own, false), (own, true)])
     {
         let (connection, index) =
             move_to_active_tuple(&mut QuicSite::start(layout, 4), is_handshake);
-        assert_eq!(
-            index != connection.backend_index,
-            is_handshake && layout == LAYOUTS[0]
-        );
+        assert_eq!(index, connection.backend_index);
+    }
+}
+
+#[test]
+fn first_id_that_the_handshake_has_not_shown_stays_with_its_backend() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    for number in 0..CLIENT_COUNT {
+        let (backend_index, _) = site.exchange(0, number, LONG_HEADER).unwrap();
+        let connection = Connection {
+            number,
+            backend_index,
+        };
+        site.assert_delivery(0, number, connection);
+        site.site.cluster.run_for(2 * SECOND);
+        // The complete search has verified the claim, so that it needs no recheck.
+        let query_count = site.count_events(Event::QuerySent);
+        site.assert_delivery(0, number, connection);
+        assert_eq!(site.count_events(Event::QuerySent), query_count);
+        site.assert_delivery(1, 1000 + number, connection);
     }
 }
 
@@ -437,11 +461,32 @@ fn connection_returns_to_its_backend_after_leaving_the_tuple_of_a_handshake() {
     check_return_from_active_tuple(true);
 }
 
+/// Returns a connection that has moved to the address 0 while its backend was silent, and the other backend that
+/// has claimed its id.
+fn move_during_silence(site: &mut QuicSite) -> (Connection, usize) {
+    let connections = site.open_connections();
+    let other_index = connections[0].backend_index;
+    let connection = *(connections
+        .iter()
+        .find(|own| own.backend_index != other_index))
+    .unwrap();
+    let backend = site.backends[connection.backend_index];
+    site.site.cluster.set_paused(backend, true);
+    site.site.cluster.run_for(8 * SECOND);
+    for gateway_index in [0, 1, 0] {
+        let delivery = site.exchange(gateway_index, 0, &connection.build_payload());
+        assert_eq!(delivery.unwrap().0, other_index);
+        site.site.cluster.run_for(SECOND);
+    }
+    site.site.cluster.set_paused(backend, false);
+    (connection, other_index)
+}
+
 #[test]
 fn connection_returns_to_its_backend_after_a_restart_of_either_claimant() {
     for is_owner in [false, true] {
         let mut site = QuicSite::start(LAYOUTS[0], 4);
-        let (connection, other_index) = move_to_active_tuple(&mut site, true);
+        let (connection, other_index) = move_during_silence(&mut site);
         let index = if is_owner {
             connection.backend_index
         } else {
@@ -457,19 +502,61 @@ fn connection_returns_to_its_backend_after_a_restart_of_either_claimant() {
 #[test]
 fn connection_returns_to_its_backend_after_a_silence_in_which_another_has_claimed_its_id() {
     let mut site = QuicSite::start(LAYOUTS[0], 4);
-    let connections = site.open_connections();
-    let other_index = connections[0].backend_index;
-    let connection = *(connections
-        .iter()
-        .find(|own| own.backend_index != other_index))
-    .unwrap();
-    let backend = site.backends[connection.backend_index];
-    site.site.cluster.set_paused(backend, true);
-    site.site.cluster.run_for(8 * SECOND);
-    let delivery = site.exchange(0, 0, &connection.build_payload());
-    assert_eq!(delivery.unwrap().0, other_index);
-    site.site.cluster.set_paused(backend, false);
+    let (connection, _) = move_during_silence(&mut site);
     check_later_moves(&mut site, connection);
+}
+
+#[test]
+fn connection_that_keeps_its_port_returns_to_a_backend_that_was_silent() {
+    for restart_mask in 0..4 {
+        let mut site = QuicSite::start(LAYOUTS[0], 4);
+        let (connection, other_index) = move_during_silence(&mut site);
+        if restart_mask & 1 != 0 {
+            site.backends[other_index] =
+                (site.site).restart_host(site.backends[other_index], other_index as u32 + 1);
+        }
+        if restart_mask & 2 != 0 {
+            site.gateways = (site.gateways).map(|id| site.site.cluster.restart_gateway(id));
+        }
+        site.site.cluster.run_for(3 * SECOND);
+        // This packet starts the recheck.
+        site.exchange(0, 0, &connection.build_payload());
+        for gateway_index in [0, 1] {
+            site.assert_delivery(gateway_index, 0, connection);
+        }
+    }
+}
+
+#[test]
+fn id_that_changes_beside_a_dead_backend_stays_and_its_rechecks_end() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let mut connection = site.open_connections()[0];
+    (site.site.cluster).kill(site.backends[(connection.backend_index + 1) % 4]);
+    site.backends[(connection.backend_index + 1) % 4] = site.site.add_host(5);
+    site.site.cluster.run_for(8 * SECOND);
+    connection.number += 1000;
+    let query_counts = Vec::from_iter((0..HOLDER_TIMEOUT / SECOND + 5).map(|_| {
+        site.assert_delivery(0, 0, connection);
+        site.site.cluster.run_for(SECOND);
+        site.count_events(Event::QuerySent)
+    }));
+    let [first, second, .., earlier, _, last] = query_counts[..] else {
+        unreachable!();
+    };
+    assert!(first < second && earlier == last, "{query_counts:?}");
+}
+
+#[test]
+fn connections_that_share_a_socket_lose_no_packet_once_their_ids_are_known() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let connections = Vec::from_iter((0..64).map(|number| site.open_connection(number, 0)));
+    for connection in &connections {
+        let packet = build_datagram_packet(&create_flow(0), &connection.build_payload());
+        site.send_packet(0, &packet);
+    }
+    site.site.cluster.run_for(SECOND);
+    let backend = site.backends[connections[0].backend_index];
+    assert_eq!(site.site.receive_packets(Some(backend)).len(), 64);
 }
 
 #[test]
