@@ -62,7 +62,16 @@ impl Settings {
     }
 
     fn parse(text: &str) -> anyhow::Result<Self> {
-        let settings: Self = serde_json::from_str(text)?;
+        let mut settings: Self = serde_json::from_str(text)?;
+        // Packets and gateways have only the IPv4 form of an IPv4-mapped prefix.
+        for prefix in (settings.egress.iter_mut().flat_map(|rule| &mut rule.public))
+            .chain(&mut settings.pool)
+            .chain(&mut settings.cluster_prefixes)
+            .chain(&mut settings.inner_prefixes)
+            .chain([&mut settings.node_subnet])
+        {
+            prefix.0 = prefix.to_canonical();
+        }
         settings.validate_identities()?;
         settings.validate_addresses()?;
         Ok(settings)
@@ -242,6 +251,20 @@ pub mod tests {
             (0..20_000)
                 .filter(|&id| settings.is_own_endpoint(id))
                 .eq(ids)
+        );
+    }
+
+    #[test]
+    fn mapped_prefixes_stand_for_their_ipv4_form() {
+        let settings = parse_with(json!({
+            "nodeSubnet": "::ffff:10.1.0.0/120", "clusterPrefixes": ["::ffff:10.244.0.0/112"],
+            "innerPrefixes": ["::ffff:240.0.0.0/107", "fd70::/64"],
+            "pool": ["::ffff:192.0.2.0/126", "2001:db8::/126"],
+            "egress": [{"name": "partner", "id": 3, "public": ["::ffff:203.0.113.1"], "namespaces": ["payments"]}],
+        }));
+        assert_eq!(
+            format!("{:?}", settings.unwrap()),
+            format!("{:?}", create_settings())
         );
     }
 
