@@ -6,7 +6,7 @@
 
 **Fix.** A reply goes to every owner of its port, and each host filters by its own mappings. XDP gets no grant for such a block. During a conflict, the other heads' UDP addresses with affinity stay in the workers' policy, and open no flow.
 
-With the first half alone, 5 of the 30 flows still broke, against 10. Since [new blocks wait for all members](partition-shares-a-tuple.md), the tester's two hosts open no outbound flow during the partition, so that script's set-up now fails. The tests make both owners from gateways that have never met.
+With the first half alone, 5 of the 30 flows still broke, against 10. Since [new blocks wait for all members](partition-shares-a-tuple.md), the tester's two hosts open no outbound flow during the partition, so that script's set-up now fails. Reduced to its inbound flows, it loses 0 of 10. The tests make both owners from gateways that have never met.
 
 **Not taken.** Retiring UDP addresses needs a kind of entry that 0.4.0 refuses.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Each port is an entry of the cluster configuration with its own copy of the list, so the file stood for 30 million prefixes. The control thread encoded and decoded them, and renewed no lease meanwhile.
 
-**Fix.** Tables with `ports` may expand to 1,048,576 prefixes in all. That is checked before the expansion, by the command and by the API.
+**Fix.** Tables with `ports` may expand to 1,048,576 prefixes in all. That is checked before the expansion, by the command and by the API. The tester's file is now refused, with no stall and a peak of 83 MiB.
 
 | option | why not |
 |---|---|

@@ -159,11 +159,21 @@ fn removed_rule_keeps_its_protocols_beside_a_rule_of_its_host_that_lacks_them() 
 }
 
 #[test]
-fn saved_copy_with_protocols_opens_and_is_written_unchanged() {
+fn saved_copy_keeps_the_protocols_of_its_retired_entries() {
     let mut store = ConfigStore::new(create_egress_file(), 0).unwrap();
     store.restore_copy(PROTOCOLS_COPY).unwrap();
     assert_eq!(store.config, create_store_with_removed_protocol().config);
     assert_eq!(list_protocols(&store), [Protocol::Tcp, Protocol::Icmp]);
+}
+
+#[test]
+fn saved_copy_with_a_waiting_reservation_still_waits() {
+    let mut store = ConfigStore::new(create_egress_file(), 0).unwrap();
+    let bytes = include_bytes!("../../../../../../golden/v3/cluster-config-waiting.bin");
+    store.restore_copy(bytes).unwrap();
+    assert!(store.is_awaiting_acceptance());
+    let versions = [store.get_accepted_version(), store.get_version()];
+    assert_eq!(versions.map(|version| version.generation), [1, 3]);
 }
 
 #[test]
