@@ -121,6 +121,21 @@ fn no_reachability_matrix_moves_a_flow_at_a_restarted_gateway() {
     }
 }
 
+/// A tuple names no backend, and a relay has one hop.
+#[test]
+#[should_panic(expected = "relayed datagrams are lost")]
+fn known_issue_no_datagram_is_lost_if_no_peer_reaches_all_missing_backends() {
+    let (mut site, [gateway, peers @ ..]) = start_site(AffinitySite::new(0));
+    let holders = site.exchange(gateway, 0..FLOW_COUNT);
+    for (index, peer) in peers.into_iter().enumerate() {
+        cut_both_ways(&mut site.site.cluster, gateway, site.backends[index % 2]);
+        cut_both_ways(&mut site.site.cluster, peer, site.backends[index % 2]);
+    }
+    site.run_for(8 * SECOND);
+    let deliveries = site.exchange(gateway, 0..FLOW_COUNT);
+    assert_eq!(deliveries, holders, "relayed datagrams are lost");
+}
+
 /// Each gateway's report differs from the other's for a part of a period after each death.
 #[test]
 fn crashes_of_other_hosts_delay_no_new_flow() {
