@@ -165,7 +165,7 @@ impl<'a> Turn<'a> {
             }
             Some(_) => self.admit_plain_syn(&tuple, rejection),
         };
-        let (backend, offer) = match result {
+        let (backend, offer) = match result.map_err(|own| self.withhold_stale_refusal(own)) {
             Ok(placement) => placement,
             Err(Failure::Refused(reason)) => {
                 self.state.counters.count_refusal(reason);

@@ -74,3 +74,31 @@ fn client_with_a_cookie_is_reset_if_its_only_backend_rejects_it() {
     );
     assert_eq!(replies, [(TcpFlags::RST, 71)]);
 }
+
+/// The cluster's configuration may allow the client that the file refuses.
+#[test]
+fn client_gets_no_reset_from_the_file_of_a_discovering_gateway() {
+    let mut settings = create_settings();
+    (settings.services.iter_mut())
+        .for_each(|service| service.access = pumice_gateway::Access::Inside);
+    let mut gateway = Gateway::with_settings(10, settings, |config| {
+        (config.holder_timeout, config.discovery_timeout) = (Some(SECOND * 120), SECOND * 2);
+    });
+    let tuple = Tuple {
+        source: parse_inner("198.51.100.1:5000"),
+        destination: parse_inner(SERVICE),
+    };
+    let header = SegmentHeader {
+        flags: TcpFlags::SYN,
+        ..SegmentHeader::default()
+    };
+    let syn = PacketBuilder::for_plain_header(tuple, &header).to_vec();
+    let reply_counts = [(); 2].map(|()| {
+        gateway.advance(SECOND * 3 / 2);
+        gateway.worker.handle_plain_packet(gateway.now, &syn);
+        let mut reply_count = 0;
+        (gateway.worker).drain_plain_packets(|| gateway.now, |_| reply_count += 1);
+        reply_count
+    });
+    assert_eq!(reply_counts, [0, 1]);
+}
