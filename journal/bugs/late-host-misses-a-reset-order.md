@@ -12,7 +12,7 @@
 | List it among the entries that peers await | The list has 96 ids, and a full one blocks other releases. One dead host would do that for good. |
 | Reset every segment from a tuple that its host does not own | A gateway that lags by one generation would reset new flows. |
 
-**What remains.** A host that no running gateway has ever heard, and that returns after over a day, misses the order.
+**What remains.** A host that no running gateway has ever heard, and that returns after over a day, misses the order. `known_issue_unknown_host_that_returns_a_day_after_an_order_resets_its_flow` shows it. Keeping every order for ever would fill the copy.
 
 The same tester found that the dry run of an order printed `FLOWS AT MOST 0` for a silent host with 10 flows, since an order stops counting silent hosts. The estimate now includes them.
 

@@ -332,25 +332,42 @@ fn peer_of_a_silent_holder_is_reset_by_an_order_just_after_all_gateways_restart(
     }
 }
 
+/// The host is silent during a reset order, and for `absence` more after `holder_timeout`. If it `is_unknown`, all
+/// gateways restart before the order.
+fn check_reset_of_a_returning_host(is_unknown: bool, absence: u64) {
+    let (mut site, connection) = create_outbound_site();
+    site.cluster.add_client(2);
+    site.cluster.run_for(SECOND);
+    site.cluster.set_paused(connection.opener.process, true);
+    if is_unknown {
+        site.restart_all_gateways();
+    }
+    site.apply_edit(0, |own| own.egress_rules.clear()).unwrap();
+    (site.update_config(0, ConfigAction::ResetRetiredFlows)).unwrap();
+    site.cluster.run_for(200 * SECOND);
+    assert_eq!(site.count_retired(), [0, 0]);
+    let return_time = site.cluster.now() + absence;
+    site.cluster.skip_to(return_time);
+    site.cluster.run_for(20 * SECOND);
+    site.cluster.set_paused(connection.opener.process, false);
+    site.cluster.run_for(3 * SECOND);
+    let error = site.cluster.get_flow(connection.opener).error;
+    assert!(
+        error == Some(FlowError::Aborted),
+        "the flow has ended with {error:?}"
+    );
+}
+
 #[test]
 fn host_that_returns_long_after_an_order_resets_its_flow() {
-    for is_unknown in [false, true] {
-        let (mut site, connection) = create_outbound_site();
-        site.cluster.add_client(2);
-        site.cluster.run_for(SECOND);
-        site.cluster.set_paused(connection.opener.process, true);
-        if is_unknown {
-            site.restart_all_gateways();
-        }
-        site.apply_edit(0, |own| own.egress_rules.clear()).unwrap();
-        (site.update_config(0, ConfigAction::ResetRetiredFlows)).unwrap();
-        site.cluster.run_for(200 * SECOND);
-        assert_eq!(site.count_retired(), [0, 0]);
-        site.cluster.set_paused(connection.opener.process, false);
-        site.cluster.run_for(3 * SECOND);
-        let error = site.cluster.get_flow(connection.opener).error;
-        assert_eq!(error, Some(FlowError::Aborted), "is_unknown={is_unknown}");
-    }
+    check_reset_of_a_returning_host(false, 25 * 3600 * SECOND);
+    check_reset_of_a_returning_host(true, 23 * 3600 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the flow has ended with None")]
+fn known_issue_unknown_host_that_returns_a_day_after_an_order_resets_its_flow() {
+    check_reset_of_a_returning_host(true, 25 * 3600 * SECOND);
 }
 
 #[test]
