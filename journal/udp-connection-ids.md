@@ -51,6 +51,7 @@ A client on the port of another backend's handshake, or on any known port while 
 
 A claim ends the search at once only on the tuple of its latest packet, so a gateway's death costs what it did. A move now asks every backend, for which the budget has always charged. The claim's time is saved, since an age from the restart would make a restarted owner the younger one.
 A silent backend delays a move by 200 ms, after which the oldest answer wins. Waiting for it would hold all moved clients for 5 s whenever any backend dies. The wrong claim therefore still wins while the owner is silent, on a port that the wrong backend knows, and for as long as the client stays on that port.
+A [later fix](bugs/connection-id-stays-at-the-wrong-backend.md) reads the id from the server's handshake after all, and verifies the claims of incomplete searches.
 
 ## Counting moved clients
 

@@ -10,5 +10,5 @@
 
 My first simulator test passed without the fix: its membership still listed the peer as starting, so the peer was excluded once its report expired.
 
-Test: `relays_prefer_the_peers_that_the_gateway_hears`. Without the fix, 36 of 80 requests needed a retransmission.
-The remaining loss is `known_issue_no_relay_goes_to_an_unreachable_peer`: 3 of a plain peer's 80 requests need one, and none if the gateway reaches both peers.
+Without the fix, 36 of 80 requests needed a retransmission, and with it 3.
+[Hints for every partially reachable endpoint](relayed-udp-flow-reopens-at-another-backend.md) later removed those too. Test: `no_relay_goes_to_an_unreachable_peer`.
