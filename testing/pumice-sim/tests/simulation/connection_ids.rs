@@ -614,6 +614,54 @@ fn moved_client_gets_replies_after_a_restart_and_its_errors_reach_the_server() {
     assert_eq!(site.site.receive_packets(Some(site.backends[0])).len(), 1);
 }
 
+/// Routers hash an error by its own header, so it can reach another gateway than its flow does.
+#[test]
+#[should_panic(expected = "errors about moved clients are lost")]
+fn known_issue_icmp_error_about_a_moved_client_reaches_its_backend_through_any_gateway() {
+    let loss_counts = LAYOUTS.map(|layout| {
+        let mut site = QuicSite::start(layout, 4);
+        let connections = site.open_connections();
+        let is_error_lost = |site: &mut QuicSite, address_index, connection: Connection| {
+            site.assert_delivery(0, address_index, connection);
+            let reply = build_datagram_packet(&create_flow(address_index).reverse(), b"reply");
+            let reply = DatagramPacket::parse(&reply).unwrap();
+            site.send_packet(1, &reply.build_unreachable(Unreachable::Port));
+            site.site.cluster.run_for(SECOND / 2);
+            let backend = site.backends[connection.backend_index];
+            site.site.receive_packets(Some(backend)).is_empty()
+        };
+        let is_lost_after_move = |&&connection: &&Connection| {
+            assert!(!is_error_lost(&mut site, connection.number, connection));
+            is_error_lost(&mut site, 1000 + connection.number, connection)
+        };
+        connections.iter().filter(is_lost_after_move).count()
+    });
+    assert_eq!(loss_counts, [0, 0], "errors about moved clients are lost");
+}
+
+#[test]
+#[should_panic(expected = "the push to the new port is lost")]
+fn known_issue_moved_client_that_had_no_reply_gets_a_push_after_a_restart() {
+    let count_pushes = |should_restart: bool| {
+        let mut site = QuicSite::start(LAYOUTS[0], 1);
+        let report = site.open_connection(0, 0).build_payload();
+        site.send_packet(0, &build_datagram_packet(&create_flow(1), &report));
+        site.site.cluster.run_for(SECOND);
+        let mut backend = site.backends[0];
+        let bytes = site.site.receive_packets(Some(backend)).pop().unwrap();
+        if should_restart {
+            backend = site.site.restart_host(backend, 1);
+        }
+        site.site.cluster.run_for(10 * SECOND);
+        let flow = DatagramPacket::parse(&bytes).unwrap().flow.reverse();
+        (site.site).send_from_host(backend, build_datagram_packet(&flow, b"push"));
+        site.site.cluster.run_for(SECOND);
+        site.site.receive_packets(None).len()
+    };
+    assert_eq!(count_pushes(false), 1);
+    assert_eq!(count_pushes(true), 1, "the push to the new port is lost");
+}
+
 #[test]
 fn moved_client_reaches_a_backend_that_only_a_peer_hears() {
     for layout in LAYOUTS {

@@ -192,6 +192,49 @@ fn restarted_backend_finds_the_only_gateway_that_passes_the_nat() {
     }
 }
 
+/// Returns whether a push arrives within 2 s of the death of the idle device's gateway, 70 s after the backend's
+/// restart. If `has_pushed`, the backend has used the flow since that restart.
+fn push_after_restart_and_gateway_death(has_pushed: bool) -> bool {
+    let (mut cluster, []) = create_cluster();
+    cluster.gateway_config.wakes_from_peer_address = true;
+    cluster.add_gateways::<3>();
+    let connection = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1)[0];
+    cluster.run_for(35 * SECOND);
+    let mut backend = Successor::start(&mut cluster, connection.acceptor, false, |_| {});
+    let push = |backend: &mut Successor, cluster: &mut TestCluster, payload: &'static [u8]| {
+        backend.payload = payload;
+        backend.send_payload(cluster);
+        backend.run_for(cluster, 2 * SECOND);
+        backend.header.sequence += payload.len() as u32;
+        (cluster.get_flow(connection.opener).received).ends_with(payload)
+    };
+    backend.run_for(&mut cluster, 2 * SECOND);
+    assert!(!has_pushed || push(&mut backend, &mut cluster, b"first"));
+    backend.run_for(&mut cluster, 70 * SECOND);
+    // The next keepalive, which would open the NAT for a survivor, is then far away.
+    cluster.network.sent.clear();
+    while count_frames(&cluster, |_, frame| {
+        matches!(frame, Frame::NatKeepalive { .. })
+    }) < 2
+    {
+        backend.run_for(&mut cluster, SECOND / 10);
+    }
+    backend.run_for(&mut cluster, SECOND / 10);
+    let gateway = cluster.find_gateway(connection.opener).unwrap();
+    cluster.kill(gateway);
+    push(&mut backend, &mut cluster, b"second")
+}
+
+#[test]
+#[should_panic(expected = "no survivor has woken the device")]
+fn known_issue_backend_that_restarted_before_a_gateways_death_wakes_its_devices() {
+    assert!(push_after_restart_and_gateway_death(true));
+    assert!(
+        push_after_restart_and_gateway_death(false),
+        "no survivor has woken the device"
+    );
+}
+
 #[test]
 fn device_that_restarts_with_another_anycast_setting_is_answered_from_the_address_it_uses() {
     for (was_routed, has_backup) in [(true, true), (false, true), (false, false)] {
