@@ -528,6 +528,27 @@ fn connection_that_keeps_its_port_returns_to_a_backend_that_was_silent() {
 }
 
 #[test]
+#[should_panic(expected = "the other backend has kept the id")]
+fn known_issue_connection_returns_to_a_backend_that_was_silent_beyond_holder_timeout() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let (connection, _) = move_during_silence(&mut site);
+    let backend = site.backends[connection.backend_index];
+    let mut receiver_index = None;
+    for (is_paused, duration) in [(true, HOLDER_TIMEOUT + 10 * SECOND), (false, 10 * SECOND)] {
+        site.site.cluster.set_paused(backend, is_paused);
+        for _ in 0..duration / SECOND {
+            site.site.cluster.run_for(SECOND);
+            receiver_index = (site.exchange(0, 0, &connection.build_payload())).map(|own| own.0);
+        }
+    }
+    assert_eq!(
+        receiver_index.unwrap(),
+        connection.backend_index,
+        "the other backend has kept the id"
+    );
+}
+
+#[test]
 fn id_that_changes_beside_a_dead_backend_stays_and_its_rechecks_end() {
     let mut site = QuicSite::start(LAYOUTS[0], 4);
     let mut connection = site.open_connections()[0];
