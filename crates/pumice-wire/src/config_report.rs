@@ -12,7 +12,7 @@ use crate::{ParseError, wire_struct};
 
 /// The most [`ConfigReport::flow_counts`].
 pub const MAX_RETIRED_COUNTS: usize = 12;
-/// The most [`ConfigSummary::awaited_ids`].
+/// The most [`SummarySuffix::awaited_ids`].
 pub const MAX_AWAITED_IDS: usize = 96;
 
 wire_struct! {
