@@ -32,7 +32,7 @@ pub enum Health {
     Unknown,
     /// It has passed its first check, or `rise_count` consecutive ones.
     Healthy,
-    /// It has failed its first check. It is unhealthy, but its connections are not reset yet.
+    /// It has failed its first check, or its name has never had an address. It is unhealthy, but its connections are not reset yet.
     Suspect,
     /// It has failed `fall_count` consecutive checks.
     Failed,
@@ -114,10 +114,11 @@ impl HealthCheck {
     pub fn spawn(self, initial_health: Health) -> watch::Receiver<Health> {
         let (sender, receiver) = watch::channel(initial_health);
         tokio::spawn(async move {
-            let addresses = tokio::sync::Mutex::default();
+            let addresses = tokio::sync::Mutex::new(LastAddresses::default());
+            let has_address = || addresses.try_lock().is_ok_and(|own| own.has_address());
             tokio::select! {
                 () = sender.closed() => {}
-                () = self.publish_health(&sender, || self.probe_server(&addresses)) => {}
+                () = self.publish_health(&sender, || self.probe_server(&addresses), has_address) => {}
             }
         });
         receiver
@@ -127,6 +128,7 @@ impl HealthCheck {
         &self,
         sender: &watch::Sender<Health>,
         probe_server: impl Fn() -> F,
+        has_address: impl Fn() -> bool,
     ) {
         let mut ticks = tokio::time::interval(self.interval.max(Duration::from_millis(1)));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -145,7 +147,12 @@ impl HealthCheck {
                 ticks.reset_after(self.interval.min(LOCAL_ERROR_RETRY_DELAY));
                 continue;
             }
-            let health = tracker.record_result(result.is_ok(), self.rise_count, self.fall_count);
+            let mut health =
+                tracker.record_result(result.is_ok(), self.rise_count, self.fall_count);
+            // No check has reached the server, which may have the connections of a previous process.
+            if health == Health::Failed && !has_address() {
+                (health, tracker) = (Health::Suspect, HealthTracker::new(Health::Suspect));
+            }
             let old_health = *sender.borrow();
             if health == old_health {
                 continue;
@@ -321,7 +328,7 @@ mod tests {
             _ => Ok(()),
         };
         tokio::select! {
-            () = check.publish_health(&sender, probe_server) => {}
+            () = check.publish_health(&sender, probe_server, || true) => {}
             result = receiver.changed() => result.unwrap(),
         }
         assert_eq!(*receiver.borrow(), Health::Healthy);

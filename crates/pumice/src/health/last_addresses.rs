@@ -15,6 +15,11 @@ pub(super) struct LastAddresses {
 }
 
 impl LastAddresses {
+    /// Whether any lookup has succeeded.
+    pub fn has_address(&self) -> bool {
+        !self.addresses.is_empty()
+    }
+
     /// Starts a lookup unless one is running. If there are earlier addresses, it waits only for a new lookup, for up to
     /// `max_wait`, and returns those unless the lookup has succeeded. It may be cancelled.
     pub async fn refresh_addresses<F>(

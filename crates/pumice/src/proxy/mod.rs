@@ -6,6 +6,7 @@
 mod connect;
 mod connect_pacer;
 mod connections;
+mod name_monitor;
 mod protocol_header;
 mod relay;
 mod serve;

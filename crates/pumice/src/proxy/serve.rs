@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::connect_pacer::ConnectPacer;
 use super::connections::{ConnectionError, Connections, describe_error};
+use super::name_monitor::spawn_name_monitor;
 use super::protocol_header::{ProxySource, encode_local_header, encode_proxy_header};
 use super::relay::{LOCAL_SIDE, ORPHAN_STALL_TIMEOUT, prepare_socket, relay_connection};
 use crate::offer::{Offer, ResetPolicy};
@@ -82,19 +83,23 @@ impl ServeProxy {
         let overdue = Arc::new(OverdueHandshakes::new(self.offer.clone(), probe_header));
         let server = Arc::new(ConnectPacer::new(self.server.clone()));
         let mut shutdown = pin!(shutdown);
+        let mut is_resolved = spawn_name_monitor(self.server.clone(), CONNECT_TIMEOUT);
         self.offer.mark_changed();
         loop {
             tokio::select! {
-                stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &server, &overdue),
-                Ok(()) = self.offer.changed() => {
-                    let offer = *self.offer.borrow();
-                    self.listener.set_healthy(offer.is_healthy);
-                    self.listener.set_weight(offer.weight);
-                    // The driver may run on another thread, and must accept no connection after the resets.
-                    schedule_resets(offer);
+                stream = self.listener.accept() => {
+                    self.spawn_connection(&mut connections, stream?, &server, &overdue);
+                    continue;
                 }
+                Ok(()) = self.offer.changed() => {}
+                Ok(()) = is_resolved.changed() => {}
                 () = &mut shutdown => break,
             }
+            let offer = *self.offer.borrow();
+            (self.listener).set_healthy(offer.is_healthy && *is_resolved.borrow());
+            self.listener.set_weight(offer.weight);
+            // The driver may run on another thread, and must accept no connection after the resets.
+            schedule_resets(offer);
         }
         drop(self.listener);
         let mut drain = pin!(connections.drain(&self.endpoint, self.drain_timeout));
