@@ -131,6 +131,11 @@ impl Listeners {
             .find_map(|entry| entry.listener.service)
     }
 
+    /// Whether `port` belongs to another service than `service_id`, as after a restart that has swapped their ports.
+    pub fn has_other_service(&self, port: u16, service_id: ServiceId) -> bool {
+        self.find_port(service_id) != Some(port) && self.find_service(port).is_some()
+    }
+
     pub fn set_weight(&mut self, address: InnerAddress, weight: u16) {
         self.update_entry(address, |entry| entry.listener.weight = weight);
     }

@@ -99,7 +99,7 @@ impl Agent {
         let needs_cookie = quota_reason == Some(RejectReason::CookieRequired);
         if let Some(reason) = quota_reason
             .filter(|_| !needs_cookie)
-            .or_else(|| self.check_listener(arrival, local_address))
+            .or_else(|| self.check_offered_listener(arrival, local_address, offer))
         {
             let rejection = Frame::PlainReject {
                 reason,
@@ -353,6 +353,7 @@ impl Agent {
             return Err(DropReason::Unexpected);
         }
         if self.reset_schedule.covers_cookies(offer.port)
+            || (self.listeners).has_other_service(offer.port, offer.threshold.service_id)
             || self
                 .quotas
                 .check_quota(
@@ -386,6 +387,20 @@ impl Agent {
             Some(syn_ack),
             deliver,
         )
+    }
+
+    /// Like [`Self::check_listener`], for a plain client's `offer`. Its port may be from an outdated heartbeat, so the
+    /// client repeats its SYN if no other backend takes it.
+    fn check_offered_listener(
+        &self,
+        arrival: &Arrival,
+        address: InnerAddress,
+        offer: PlainOffer,
+    ) -> Option<RejectReason> {
+        match (self.listeners).has_other_service(offer.port, offer.threshold.service_id) {
+            true => Some(RejectReason::Overloaded),
+            false => self.check_listener(arrival, address),
+        }
     }
 
     /// Sends the transport's SYN or SYN-ACK of the plain flow at `index`.

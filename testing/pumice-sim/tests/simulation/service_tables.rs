@@ -248,3 +248,50 @@ fn new_gateway_is_not_ready_while_a_backend_still_sends_its_services() {
         1
     );
 }
+
+/// Two services swap their ports, and `opener` connects to the first before the gateways have heard of it.
+fn assert_connection_follows_swapped_ports(add_opener: impl FnOnce(&mut Site) -> ProcessId) {
+    let (mut site, backend) = create_site(3, "*");
+    let opener = add_opener(&mut site);
+    site.cluster.run_for(6 * SECOND);
+    let address = site.cluster.get_address(backend);
+    let loss = (site.cluster.network).add_filter(FilterAction::Drop, move |sent| {
+        sent.source == address && sent.is_lease_traffic()
+    });
+    site.cluster.update_stack(backend, |stack, now| {
+        (0..2).for_each(|index| stack.stop_listening(now, create_listener(index).address));
+        for index in 0..2 {
+            let listener = Listener {
+                address: create_listener(1 - index).address,
+                ..create_listener(index)
+            };
+            stack.listen(now, listener).unwrap();
+        }
+    });
+    let opener = (site.cluster).start_connect(opener, 0, get_service_address(0));
+    site.cluster.run_for(SECOND / 10);
+    site.cluster.network.remove_rule(loss);
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(site.cluster.get_flow(opener).error, None);
+    let endpoint = site.cluster.get_endpoint(backend).unwrap();
+    let ports = Vec::from_iter(
+        (endpoint.flows.iter())
+            .map(|log| (endpoint.stack.get_flow_info(log.flow).unwrap().tuple.source).port),
+    );
+    assert_eq!(
+        ports,
+        [FIRST_PORT + 1],
+        "another service has the connection"
+    );
+}
+
+#[test]
+fn plain_client_does_not_reach_the_service_that_has_taken_its_port() {
+    assert_connection_follows_swapped_ports(|site| site.peer);
+}
+
+#[test]
+#[should_panic(expected = "another service has the connection")]
+fn known_issue_agent_does_not_reach_the_service_that_has_taken_its_port() {
+    assert_connection_follows_swapped_ports(|site| site.cluster.add_device());
+}

@@ -161,7 +161,7 @@ impl Agent {
         self.plain.spent_cookies.insert(arrival.now, frame_id);
         let quota = self.plain.localize_quota(offer, &outer_tuple);
         if let Some(reason) = (self.quotas.check_quota(arrival.now, quota, true))
-            .or_else(|| self.check_listener(arrival, local_address))
+            .or_else(|| self.check_offered_listener(arrival, local_address, offer))
         {
             self.push_handover(
                 arrival.sender,
