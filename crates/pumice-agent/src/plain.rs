@@ -20,7 +20,9 @@ mod thresholds;
 pub(crate) use cookies::{CookieJar, CookieMatch};
 pub use cookies::{CookieOffer, MAX_COOKIE_AGE};
 pub(crate) use duplicate_acks::Direction;
-pub(crate) use first_bytes::{find_copy_deadline, start_expiring_copy, try_withhold_ending};
+pub(crate) use first_bytes::{
+    FirstBytes, find_copy_deadline, start_expiring_copy, try_withhold_ending,
+};
 pub(crate) use flow::{Handshake, PlainFlow, PlainRecord};
 pub(crate) use port_pools::FinalNumbers;
 pub(crate) use refresh_acks::RefreshAcks;

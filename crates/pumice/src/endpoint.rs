@@ -283,7 +283,8 @@ impl Endpoint {
 
     /// Stops all listeners, waits up to `timeout` for the connections to finish closing, resets
     /// the rest, and says goodbye to the gateways. A peer that does not confirm its reset delays the goodbye
-    /// by 3 s plus the cluster's horizon.
+    /// by 3 s plus the cluster's horizon. The reset of an outbound plain flow that has just repeated its first bytes
+    /// waits up to 10 s before that.
     ///
     /// Fails if written data was lost by this timeout, or by a failure that no call on its stream has
     /// returned. Data that the program has discarded by resetting its stream does not count.

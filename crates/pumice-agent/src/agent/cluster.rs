@@ -84,8 +84,12 @@ impl Agent {
             return;
         }
         let horizon = self.cluster.hosts[LOCAL_HOST as usize].get_horizon();
+        // An RST is withheld until a repeated copy of its flow's first bytes has expired.
+        let last_reset_time = (self.flows.iter_ids())
+            .filter_map(|id| self.find_replay_deadline(now, id.index))
+            .fold(now, Instant::max);
         self.reset_wait = Some(ResetWait {
-            deadline: now + RESET_CONFIRMATION_TIMEOUT + horizon,
+            deadline: last_reset_time + RESET_CONFIRMATION_TIMEOUT + horizon,
             next_index: 0,
         });
         self.cluster.final_state = Some(AgentState::Departed);

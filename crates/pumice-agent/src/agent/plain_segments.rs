@@ -412,12 +412,19 @@ impl Agent {
         self.plain.get(index)?.first_bytes.find_replay_deadline(now)
     }
 
-    /// Sends the last ACK that the ended flow `id` has withheld, and offers its port again.
+    /// Sends the RST or the last ACK that the ended flow `id` has withheld, and offers its port again.
     pub(super) fn handle_replay_deadline(&mut self, now: Instant, id: FlowId) {
         if self.flows.get_by_id(id).is_none_or(Flow::is_active) {
             return;
         }
         self.plain.release_port(id.index);
+        // The resend timer has backed off, and may also wait for a search or for the budget.
+        if self.flows[id.index].sequences.is_reset_unconfirmed()
+            && (self.plain.get(id.index)).is_some_and(|plain| plain.first_bytes.is_reset_withheld)
+            && self.find_replay_deadline(now, id.index).is_none()
+        {
+            self.repeat_segment(now, id.index);
+        }
         if let Some(plain) = self.plain.get_mut(id.index)
             && plain.first_bytes.take_due_last_ack(now)
             && let (outer_tuple, Some(ack)) =

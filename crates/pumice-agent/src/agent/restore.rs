@@ -15,7 +15,7 @@ use super::plain_handshake::FIRST_RESEND_INTERVAL;
 use crate::backup_store::check_backup;
 use crate::cluster::host::LOCAL_HOST;
 use crate::flow::{Flow, Phase};
-use crate::plain::{CookieOffer, Handshake, PlainFlow, PlainRecord, PlainTable};
+use crate::plain::{CookieOffer, FirstBytes, Handshake, PlainFlow, PlainRecord, PlainTable};
 use crate::{AgentConfig, FlowId};
 
 /// What gateways know an incarnation by.
@@ -254,6 +254,7 @@ impl Agent {
         // A server that uses SYN cookies may lack the connection, and would reset the flow for a probe.
         if let SavedPhase::Unconfirmed(final_ack) = saved.phase {
             self.flows[id.index].sequences.cancel_confirmation();
+            flow.first_bytes = FirstBytes::restore(now, self.config.user_timeout);
             flow.final_ack_sequence = Some(flow.translate_sent(final_ack, 0).sequence);
             self.plain.schedule_resend(now + FIRST_RESEND_INTERVAL, id);
         }

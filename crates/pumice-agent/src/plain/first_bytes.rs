@@ -21,16 +21,20 @@ const MAX_QUEUE_TIME: Duration = Duration::from_millis(2500);
 /// Linux adds the index of the MSS to a cookie, so it takes a segment that starts this many bytes after the first
 /// for the ACK of a cookie with another MSS.
 const MAX_COOKIE_OFFSET: u32 = 3;
-/// A copy lives for at least the flow's wait divided by this, so that some copy passes a queue of any length.
+/// A copy lives for at least the flow's wait divided by this, so that some copy passes a long queue.
 const WAIT_DIVISOR: u32 = 3;
 /// That lifetime is at most `user_timeout` divided by this, so that many copies precede the timeout.
 const MIN_COPY_COUNT: u32 = 12;
+/// It is also at most this, as with the default `user_timeout`, since an RST and a stopping process wait for it.
+const MAX_LIFETIME: Duration = Duration::from_secs(10);
 
 /// The latest copy of an opener's first bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct FirstBytes {
     /// Until then a gateway may deliver it.
     deadline: Instant,
+    /// The same for any copy that a previous process has sent.
+    restored_deadline: Instant,
     /// Whether another copy has preceded it, which the server may have read.
     is_repeated: bool,
     /// Whether the ACK of the server's FIN is due at `deadline`.
@@ -43,7 +47,20 @@ impl FirstBytes {
     /// The time until which the server must keep its connection, if that is after `now`.
     #[inline]
     pub fn find_replay_deadline(&self, now: Instant) -> Option<Instant> {
-        (self.is_repeated && now < self.deadline).then_some(self.deadline)
+        let deadline = match self.is_repeated {
+            true => self.deadline.max(self.restored_deadline),
+            false => self.restored_deadline,
+        };
+        (now < deadline).then_some(deadline)
+    }
+
+    /// The state of a flow that is restored at `now`, and whose server has not answered the previous process. That
+    /// process has saved no deadline, so its last copy is taken to have the longest lifetime.
+    pub fn restore(now: Instant, user_timeout: Duration) -> Self {
+        Self {
+            restored_deadline: now + get_max_lifetime(user_timeout).max(MAX_QUEUE_TIME),
+            ..Self::default()
+        }
     }
 
     /// Takes a router's report that it has dropped the copy.
@@ -53,8 +70,13 @@ impl FirstBytes {
 
     /// Returns true once, when a withheld last ACK is due.
     pub fn take_due_last_ack(&mut self, now: Instant) -> bool {
-        self.deadline <= now && std::mem::take(&mut self.is_last_ack_withheld)
+        self.find_replay_deadline(now).is_none() && std::mem::take(&mut self.is_last_ack_withheld)
     }
+}
+
+/// The lifetime of a copy after a long wait.
+fn get_max_lifetime(user_timeout: Duration) -> Duration {
+    (user_timeout / MIN_COPY_COUNT).min(MAX_LIFETIME)
 }
 
 /// Whether a server could take the payload of `flow` at `sequence` for the first bytes of a connection.
@@ -98,7 +120,7 @@ pub(crate) fn start_expiring_copy(
         true => MAX_QUEUE_TIME,
         false => (timer.get_deadline() - now).min(MAX_EARLY_SILENCE),
     };
-    let queue_time = ((now - timer.wait_start) / WAIT_DIVISOR).min(user_timeout / MIN_COPY_COUNT);
+    let queue_time = ((now - timer.wait_start) / WAIT_DIVISOR).min(get_max_lifetime(user_timeout));
     // This host's cluster time lags by the delay from the gateway, and the copy takes the delay to it.
     let min_lifetime = registration.estimate_round_trip(target.address) + MIN_RESEND_INTERVAL;
     let deadline = now + lifetime.max(min_lifetime).max(queue_time);
@@ -108,7 +130,7 @@ pub(crate) fn start_expiring_copy(
 }
 
 /// Returns whether the segment with `header`, in the peer's numbering, must not be sent because it would end the
-/// server's connection too early. The resend timer repeats an RST, and [`FirstBytes::take_due_last_ack`] an ACK.
+/// server's connection too early. The agent sends it at [`FirstBytes::find_replay_deadline`].
 #[inline]
 pub(crate) fn try_withhold_ending(
     now: Instant,

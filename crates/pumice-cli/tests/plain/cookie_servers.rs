@@ -67,6 +67,25 @@ fn restarted_tun_agent_repeats_only_the_final_ack_and_keeps_its_options() {
     assert!(sockets.contains("wscale:"), "{sockets}");
 }
 
+/// The server has sent nothing, so the successor withholds its RST for the predecessor's copies of the first bytes.
+#[test]
+fn restarted_tun_agent_resets_an_unanswered_flow_before_it_stops() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let address = (PEER_IPS[0], SERVER_PORT);
+    let listener = site.peer.call(|| TcpListener::bind(address)).unwrap();
+    let mut host = add_tun_client(&site, 1);
+    let _client = host.namespace.call(|| TcpStream::connect(address)).unwrap();
+    let server = set_timeouts(listener.accept().unwrap().0);
+    host.arguments += " --drain-timeout 0s";
+    site.restart_endpoint(&mut host);
+    host.process.wait_for_output("the agent is ready");
+    host.process.send_signal(Signal::TERM);
+    assert_reset(&server);
+    host.process.wait_for_success();
+}
+
 #[test]
 fn request_does_not_follow_an_unacknowledged_proxy_header() {
     let Some(site) = Site::start(&["nft"]) else {

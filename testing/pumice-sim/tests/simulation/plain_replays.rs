@@ -1,9 +1,10 @@
 //! A plain server that uses SYN cookies accepts a late copy of a flow's first bytes as a new connection, so no
 //! gateway may deliver one.
 
+use pumice_agent::{SavedFlow, SavedPhase};
 use pumice_gateway::DropReason;
 use pumice_sim::{Connection, Datagram, End, FilterAction, Micros, ProcessId, SECOND, TestCluster};
-use pumice_wire::{Frame, Packet};
+use pumice_wire::{Backup, Frame, Packet, SegmentHeader, TcpFlags};
 
 use crate::cookie_handover::deliver_edited_acks;
 use crate::plain_site::Site;
@@ -159,6 +160,105 @@ fn no_copy_follows_the_segment_that_ends_the_servers_connection() {
             );
         }
     }
+}
+
+/// The request is lost for `wait`, and then arrives. With `is_ack_lost`, the host does not learn that.
+fn deliver_request_after(wait: Micros, is_ack_lost: bool) -> (TestCluster, Connection) {
+    let (mut cluster, connection @ Connection { opener, acceptor }, _) = open_flow();
+    let server_underlay = cluster.get_address(acceptor.process);
+    let loss = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.destination == server_underlay
+    });
+    cluster.send(opener, b"request");
+    cluster.run_for(wait);
+    cluster.network.remove_rule(loss);
+    let loss = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source == server_underlay && is_ack_lost
+    });
+    cluster.wait_until(|cluster| cluster.get_flow(acceptor).received == b"request");
+    cluster.run_for(SECOND / 10);
+    cluster.network.remove_rule(loss);
+    (cluster, connection)
+}
+
+#[test]
+fn leaving_host_sends_its_withheld_reset() {
+    for is_ack_lost in [false, true] {
+        for wait in (1..10).map(|count| count * count * SECOND / 2) {
+            let (mut cluster, Connection { opener, acceptor }) =
+                deliver_request_after(wait, is_ack_lost);
+            let (host, start) = (opener.process, cluster.now());
+            cluster.update_stack(host, |stack, now| stack.reset_flows(now));
+            while (cluster.update_stack(host, |stack, now| stack.poll_reset_deadline(now)))
+                .is_some()
+            {
+                assert!(cluster.now() - start < 11 * SECOND);
+                cluster.run_for(SECOND / 100);
+            }
+            cluster.update_stack(host, |stack, now| stack.leave(now));
+            cluster.run_for(SECOND);
+            assert!(
+                cluster.get_flow(acceptor).error.is_some(),
+                "no reset after a wait of {wait} us, is_ack_lost: {is_ack_lost}"
+            );
+        }
+    }
+}
+
+/// The agent restores its flow from what a state file has, while a repeated copy has 2 s to live, and then aborts it.
+fn assert_restored_flow_withholds_its_reset(is_ack_lost: bool) {
+    let (mut cluster, Connection { opener, acceptor }) =
+        deliver_request_after(6 * SECOND, is_ack_lost);
+    let id = cluster.get_flow(opener).flow;
+    let packets = (cluster.network.sent.iter()).flat_map(|(_, sent)| sent.iter_packets());
+    let request = (packets.filter(|packet| packet.payload == b"request").last())
+        .map(|packet| packet.parse_header().unwrap())
+        .unwrap();
+    cluster.update_stack(opener.process, |stack, now| {
+        let agent = stack.get_agent_mut();
+        let (info, backup) = (
+            agent.get_flow_info(id).unwrap(),
+            agent.get_backup(id).to_vec(),
+        );
+        agent.remove_flow(id);
+        let saved = SavedFlow {
+            tuple: info.tuple,
+            session_id: info.session_id.unwrap(),
+            peer_id: info.peer_id,
+            is_opener: true,
+            flow_key: (request.sequence - 1).0,
+            window_scale: 0,
+            phase: match is_ack_lost {
+                true => SavedPhase::Unconfirmed(&request),
+                false => SavedPhase::Established,
+            },
+            backup: Backup(&backup),
+            migration_key: None,
+            device_seed: None,
+            device_binding: None,
+        };
+        let id = agent.restore_flow(now, saved).unwrap();
+        let reset = SegmentHeader {
+            sequence: request.get_end_sequence(b"request".len()),
+            flags: TcpFlags::RST | TcpFlags::ACK,
+            ..request.clone()
+        };
+        agent.send_segment(now, id, &reset, [&[], &[]]);
+    });
+    cluster.run_for(SECOND);
+    let error = cluster.get_flow(acceptor).error;
+    assert_eq!(error, None, "the reset precedes the copy's deadline");
+}
+
+#[test]
+fn restarted_agent_withholds_the_reset_of_an_unanswered_flow() {
+    assert_restored_flow_withholds_its_reset(true);
+}
+
+#[test]
+#[should_panic(expected = "the reset precedes the copy's deadline")]
+fn known_issue_restarted_agent_withholds_the_reset_of_a_flow_that_was_just_answered() {
+    assert_restored_flow_withholds_its_reset(false);
 }
 
 /// Like [`open_flow`], but the last answer of the flow's gateway had no cluster time, as in version 0.3.1.
