@@ -13,6 +13,6 @@
 
 Taking a failed lookup for a local error would leave a dead server healthy during the outage, and a misspelled name undecided for ever. New connections do not use the last addresses: a removed container's address may belong to another server by then.
 
-**Cost.** While ports are exhausted, a server's failure goes unnoticed. A process that starts during the outage has no last addresses, so its check fails.
+**Cost.** While ports are exhausted, a server's failure goes unnoticed. The fix for names had [two gaps](serve-stays-healthy-without-its-name-server.md).
 
 **Tests.** `exhausted_ephemeral_ports_change_no_health`, `checks_continue_at_the_last_address_while_its_name_is_not_resolved` and `addresses_outlast_failed_and_slow_lookups_and_follow_late_answers`.

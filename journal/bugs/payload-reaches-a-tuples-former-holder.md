@@ -15,4 +15,9 @@ This gateway and the former holder have the same history in both. The first requ
 
 **What is left to narrow** are segments that the gateway passes and the holder would not claim. The holder's agent returns those unread, so no program gets a wrong byte and none is lost. A load balancer with connection tracking passes every such segment, since its stale entry matches on the tuple alone.
 
-**Status.** A limit, in `docs/guarantees.md`. The proof awaits a second reader.
+**Status.** A limit, in `docs/guarantees.md`. An independent model tester has read the proof, and accepts it with two additions:
+
+- The new backend must be cut off from this gateway too. Otherwise a query to every backend, before delivery, would find two claims. In the first execution that backend is then dead, and the flow must not wait for it.
+- That query could also precede each SYN, and would then refuse every new connection while any backend is silent. No service could run so.
+
+The former connection reads S itself, which `docs/guarantees.md` had omitted.

@@ -811,6 +811,22 @@ mod tests {
         assert!(!file.checks_path.exists());
     }
 
+    /// Version 0.4.0 has saved that all of its checks pass, but not which ones it had.
+    #[test]
+    #[should_panic(expected = "a check that has never run passes")]
+    fn known_issue_check_that_an_upgrade_adds_is_not_restored_as_passing() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = create_file(&directory.path().join("state"), 0);
+        (file.write_identity(file.read_identity().unwrap(), AccessRecord::default())).unwrap();
+        let cluster = ClusterRecord {
+            is_healthy: true,
+            ..Default::default()
+        };
+        file.write_cluster(&cluster).unwrap();
+        let check_ids = file.read_passing_checks([1].into());
+        assert!(check_ids.is_empty(), "a check that has never run passes");
+    }
+
     #[test]
     fn deleted_state_file_gets_no_config_copy() {
         let directory = tempfile::tempdir().unwrap();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use pumice::{DatagramSocket, Endpoint};
 use pumice_io::Signal;
-use pumice_testbed::{wait_for_value, wait_until};
+use pumice_testbed::{expect_failure, wait_for_value, wait_until};
 
 use crate::fixture::{InsideHost, PROGRAM, Site};
 use crate::udp_fixture::*;
@@ -195,6 +195,29 @@ fn serve_gives_no_client_the_address_of_a_recently_ended_flow() {
         BTreeSet::from_iter(server.sources.try_iter())
     });
     assert_eq!(first_sources.intersection(&second_sources).next(), None);
+}
+
+/// The successor has the same 16 ports as its predecessor, which has used 10 of them.
+#[test]
+fn known_issue_restarted_serve_gives_no_client_the_address_of_a_former_one() {
+    let Some(site) = start_site(&[]) else {
+        return;
+    };
+    let (mut host, server) = add_echo_proxy(&site, 1);
+    let path = "/proc/sys/net/ipv4/ip_local_port_range";
+    (host.namespace.call(|| std::fs::write(path, "40000 40015"))).unwrap();
+    let clients = [(); 2].map(|()| [(); 10].map(|()| connect_socket(&site.peer, UDP_SERVICES[0])));
+    let [first_sources, second_sources] = clients.each_ref().map(|sockets| {
+        site.restart_endpoint(&mut host);
+        sockets.iter().for_each(|socket| assert_echo(socket, 10));
+        BTreeSet::from_iter(server.sources.try_iter())
+    });
+    expect_failure("two clients have one source", || {
+        assert!(
+            first_sources.is_disjoint(&second_sources),
+            "two clients have one source"
+        );
+    });
 }
 
 #[test]

@@ -223,3 +223,37 @@ fn flow_does_not_reach_the_service_that_has_taken_its_port() {
         assert_eq!(exchange_datagrams(&mut site, host), OFFERS[0].1);
     }
 }
+
+/// The same queries without a restart. The network duplicates each first answer, and the second is 1.5 s late.
+#[test]
+#[should_panic(expected = "another socket has the answer")]
+fn known_issue_duplicated_answer_frees_no_port_of_a_full_block() {
+    let (mut site, [gateway, _], host) = DatagramSite::new(0).start_default();
+    let (server, gateway) = (get_peer_address(0, 53), site.cluster.get_address(gateway));
+    let send_queries = |site: &mut DatagramSite, ports: std::ops::Range<u16>| {
+        for port in ports {
+            let flow = create_udp_flow(site.get_socket_address(host, server.ip, port), server);
+            site.send_from_host(host, build_datagram_packet(&flow, &port.to_be_bytes()));
+        }
+        site.cluster.run_for(SECOND / 10);
+        site.receive_packets(None)
+    };
+    let [first, second] = [(); 2].map(|()| send_queries(&mut site, 5000..5016));
+    for queries in [first.clone(), first] {
+        build_echoes(queries).for_each(|answer| site.send_from_peer(gateway, &answer));
+    }
+    site.cluster.run_for(3 * SECOND / 2);
+    send_queries(&mut site, 6000..6016);
+    site.receive_packets(Some(host));
+    build_echoes(second).for_each(|answer| site.send_from_peer(gateway, &answer));
+    site.cluster.run_for(SECOND / 10);
+    for bytes in site.receive_packets(Some(host)) {
+        let packet = DatagramPacket::parse(&bytes).unwrap();
+        let expected = packet.flow.tuple.destination.port.to_be_bytes();
+        assert_eq!(
+            packet.get_payload(),
+            expected,
+            "another socket has the answer"
+        );
+    }
+}

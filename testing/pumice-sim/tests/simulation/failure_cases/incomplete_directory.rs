@@ -110,5 +110,7 @@ fn new_gateway_keeps_source_affinity() {
 
 #[test]
 fn new_gateway_keeps_source_affinity_if_it_hears_a_backend_late() {
-    assert_replacement_keeps_source_affinity(5 * SECOND / 2);
+    for delay in [SECOND, 3 * SECOND / 2, 2 * SECOND, 5 * SECOND / 2] {
+        assert_replacement_keeps_source_affinity(delay);
+    }
 }
