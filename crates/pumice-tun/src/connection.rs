@@ -1,6 +1,7 @@
 //! What the agent knows of one kernel connection. Sequence numbers are those that the peer sees.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use pumice_agent::{Agent, FlowId};
 use pumice_io::tun::{SocketInfo, SocketState};
@@ -20,6 +21,8 @@ const WRAP_FREE_LENGTH: u32 = 1 << 31;
 /// Segments that start within this many bytes of the peer's last ACK are kept to fill gaps. After a
 /// timeout, the kernel's congestion window is smaller. First transmissions serve only an aborted socket.
 const KEPT_WINDOW_LENGTH: u32 = 32 << 10;
+/// A socket with unacknowledged data sends at least this often: its timeout is at most 120 s, and an eighth late.
+const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(140);
 /// The most `earlier_segments` of a connection.
 const MAX_EARLIER_SEGMENT_COUNT: usize = 32;
 
@@ -923,11 +926,13 @@ impl Connection {
             .filter(|last| !(last.is_reported && self.is_gap_reported))
     }
 
-    /// Whether the peer lacks a byte that only the kernel can repeat.
-    pub fn is_retransmission_needed(&self) -> bool {
+    /// Whether the peer lacks a byte that only the kernel can repeat, and the socket may still do so. That of a
+    /// removed container keeps its tracking entry, so only its silence shows that it is gone.
+    pub fn is_retransmission_expected(&self, now: Instant) -> bool {
         (self.peer_position.zip(self.position)).is_some_and(|(peer, own)| {
             peer.receive_next.is_before(own.send_next)
                 && self.stage == Stage::Established
+                && now - self.last_send_time < MAX_RETRANSMISSION_INTERVAL
                 && self.find_next_segment().is_none()
                 && (self.unacknowledged_segment.as_ref())
                     .is_none_or(|last| !last.contains(peer.receive_next))
@@ -1206,6 +1211,20 @@ mod tests {
             steps,
             [(false, 100), (false, 100), (true, 200), (false, 399)]
         );
+    }
+
+    #[test]
+    fn retransmission_is_expected_only_until_the_sockets_longest_timeout() {
+        let mut connection = create_connection();
+        connection.deliver_segment(&create_header(1, 100), &[], &mut Coalescer::default());
+        for sequence in [100, 200] {
+            connection.record_sent(&create_header(sequence, 1), &[7; 100]);
+        }
+        connection.last_send_time = Instant::ZERO;
+        let results = [0, 135, 141, 3600].map(|seconds| {
+            connection.is_retransmission_expected(Instant::ZERO + Duration::from_secs(seconds))
+        });
+        assert_eq!(results, [true, true, false, false]);
     }
 
     #[test]

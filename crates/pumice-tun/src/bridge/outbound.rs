@@ -207,7 +207,7 @@ impl Bridge {
         if let Some((header, payload)) = connection.build_resend(limit) {
             self.agent.send_segment(now, id, &header, [payload, &[]]);
         }
-        if connection.is_retransmission_needed() {
+        if connection.is_retransmission_expected(now) {
             self.agent.await_retransmission(id);
         }
     }
