@@ -15,7 +15,7 @@
 
 - The table masquerades what it routes, since the host's own rule may name only its uplink.
 - It appears only once the host forwards and tracks connections. Otherwise it would turn tracking on for a router or a gateway.
-- From Linux 6.9 on it has an owner, so `nft flush ruleset` spares it. On older kernels the agent restores it within 1 s, and a container's packet in that time can break its connection. That fallback was not run.
+- A copy of it has an owner, so `nft flush ruleset` spares that one. [A review](container-table-takes-other-traffic.md) added the copy, and fixed four regressions.
 - Its rules resemble none of 0.4.0's. After a rollback, an established connection and a new one both worked.
 
 **Cost.** The table's rules for each packet that such a host receives, and two wake-ups a second for an agent with a default route. Virtual machines on a bridge now leave through the cluster too, and a firewall must let them reach the device.

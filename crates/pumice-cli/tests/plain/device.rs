@@ -551,3 +551,30 @@ fn error_names_the_permission_that_a_tun_device_needs() {
         }
     }
 }
+
+/// The gateway's link is a veth, so the agent cannot tell the peers that it reaches from containers.
+#[test]
+fn agents_default_route_leaves_the_gateway_on_its_host_its_plain_peers() {
+    let Some(mut site) = Site::start(&["nft"]) else {
+        return;
+    };
+    site.kill_gateway(1);
+    let _backend = site.add_echo_backend(1, HostKind::Tun);
+    let host = &site.gateway_hosts[0];
+    host.run("nft add table inet filter ; add chain inet filter input { type filter hook input priority 0 ; } ; add rule inet filter input ct state invalid drop");
+    host.run("ip route add 10.9.1.0/24 via 10.9.10.1");
+    let _agent = site.start_program(
+        host,
+        &format!("{PROGRAM} agent --state-file host.state --gateway 10.9.10.2:7400 --route 0.0.0.0/0 --route ::/0"),
+    );
+    wait_until("the agent's table exists", || {
+        host.run("nft list tables").contains("pumice")
+    });
+    for (address, expected_ip) in std::iter::zip(SERVICES, PEER_IPS) {
+        let connection = site.connect(address);
+        assert_eq!(
+            connection.observed_source.ip().to_canonical().to_string(),
+            expected_ip
+        );
+    }
+}

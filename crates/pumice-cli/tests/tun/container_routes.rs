@@ -1,10 +1,17 @@
 //! Which of a container's connections the agent's routes take, and what remains of an earlier configuration.
 
-use std::net::{TcpListener, TcpStream};
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
 
+use pumice_io::Signal;
 use pumice_testbed::{Namespace, TIMEOUT, set_timeouts, wait_until};
+use socket2::{Domain, Socket, Type};
 
-use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
+use crate::fixture::{
+    Agent, CLIENT_IP, Network, PROGRAM, SERVICE_IPV4, SERVICE_IPV6, accept_stream,
+    format_instance_options,
+};
 use crate::streams::exchange_messages;
 
 const DEFAULT_ROUTES: &str = "--route 0.0.0.0/0 --route ::/0";
@@ -102,18 +109,35 @@ fn default_route_takes_a_later_container_and_outlives_a_reload_of_the_firewall()
     };
     let (host, listener) = (&network.client, network.listen());
     let _backend_agent = network.start_backend_agent("");
-    let _agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+    let mut agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
     assert_eq!(host.run("nft list tables"), "");
     let container = add_container(&network);
     let wait_for_table = || {
         wait_until("the table exists", || {
-            host.run("nft list tables").contains("pumice_client0")
+            (host.run("nft list tables").lines()).any(|line| line == "table inet pumice_client0")
         })
     };
     wait_for_table();
     let (client, server) = open_pair(&container, &listener, SERVICE_IPV4);
+    // The container sends before the agent can restore anything.
+    agent.process.send_signal(Signal::STOP);
     host.run("nft flush ruleset ; add table inet nat ; add chain inet nat output { type nat hook postrouting priority 100 ; } ; add rule inet nat output oifname eth0 masquerade");
+    (&client).write_all(b"x").unwrap();
+    let new_client = container.call(|| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let address: SocketAddr = SERVICE_IPV4.parse().unwrap();
+        socket.connect(&address.into()).unwrap_err();
+        socket
+    });
+    agent.process.send_signal(Signal::CONT);
+    (&server).read_exact(&mut [0]).unwrap();
+    wait_until("the new socket has connected", || {
+        new_client.peer_addr().is_ok()
+    });
+    accept_stream(&listener);
     wait_for_table();
+    agent.restart(host);
     exchange_messages(&client, &server);
     open_pair(&container, &listener, SERVICE_IPV4);
 }
@@ -142,7 +166,7 @@ fn removed_route_lasts_only_as_long_as_a_containers_flow() {
         let [container_pair, host_pair] =
             [&container, host].map(|host| open_pair(host, &listener, SERVICE_IPV4));
         restart_with_routes(&network, &mut agent, KEPT_ROUTE);
-        std::thread::sleep(std::time::Duration::from_secs(2));
+        std::thread::sleep(Duration::from_secs(2));
         exchange_messages(&container_pair.0, &container_pair.1);
         drop(container_pair);
         wait_until("the routing is that of a first start", || {
@@ -187,4 +211,158 @@ fn restart_with_another_path_mtu_replaces_the_routes() {
         agent.restart(&network.client);
     }
     assert_eq!(dump_routing(&network.client), expected_routing);
+}
+
+/// The uplink is a veth, as a container's link is. `wg-quick` sets `src_valid_mark`.
+#[test]
+fn default_route_admits_incoming_connections_if_the_reverse_path_filter_uses_marks() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (host, container) = (&network.client, add_container(&network));
+    for name in ["rp_filter", "src_valid_mark"] {
+        host.set_sysctl(&format!("net/ipv4/conf/all/{name}"), "1");
+    }
+    let listener = network.listen();
+    // With a tracking entry, the agent writes its table before it reports its start.
+    let _pair = open_pair(&container, &listener, "10.9.2.2:8000");
+    let _backend_agent = network.start_backend_agent("");
+    let _agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+    open_pair(&container, &listener, SERVICE_IPV4);
+    for (server_host, port, public_port) in [(host, 2222, 2222), (&container, 50051, 9000)] {
+        let listener = server_host.call(|| TcpListener::bind(("0.0.0.0", port)));
+        let address = format!("{CLIENT_IP}:{public_port}");
+        open_pair(&network.backend, &listener.unwrap(), &address);
+    }
+}
+
+/// The rule is that of firewalld, which follows the translation of a reply.
+#[test]
+fn containers_replies_pass_a_firewalls_reverse_path_filter() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (host, container, listener) = (&network.client, add_container(&network), network.listen());
+    host.run(
+        "nft add chain inet nat paths { type filter hook prerouting priority 10 ; } ; \
+         add rule inet nat paths meta l4proto tcp fib saddr . mark . iif oif missing drop",
+    );
+    let _pair = open_pair(&container, &listener, "10.9.2.2:8000");
+    let _backend_agent = network.start_backend_agent("");
+    let _agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+    for address in [SERVICE_IPV4, SERVICE_IPV6] {
+        open_pair(&container, &listener, address);
+    }
+}
+
+/// `ip rule add` gives each rule a priority just before that of the main table, where the agent's are too.
+#[test]
+fn default_route_leaves_a_container_the_hosts_own_policy_rules() {
+    for selector in ["from 10.9.90.0/24", "iif container"] {
+        let Some(network) = Network::start(&["nft"]) else {
+            return;
+        };
+        let (host, container, listener) =
+            (&network.client, add_container(&network), network.listen());
+        host.run("ip route add 10.9.2.0/24 via 10.9.1.1 table 100");
+        host.run(&format!("ip rule add {selector} lookup 100"));
+        for prefix in ["192.0.2.77", "169.254.7.7"] {
+            host.run(&format!("ip rule add {selector} to {prefix} prohibit"));
+        }
+        let _pair = open_pair(&container, &listener, "10.9.2.2:8000");
+        let former_routing = dump_routing(host);
+        let _backend_agent = network.start_backend_agent("");
+        let mut agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+        open_pair(&container, &listener, SERVICE_IPV4);
+        let (_, server) = open_pair(&container, &listener, "10.9.2.2:8000");
+        assert_eq!(
+            server.peer_addr().unwrap().ip().to_canonical().to_string(),
+            CLIENT_IP
+        );
+        drop(server);
+        // The host's ICMP error tells a prohibited connection from one that a router or the cluster rejects.
+        for address in ["192.0.2.77:80", "169.254.7.7:80"] {
+            let result =
+                container.call(|| TcpStream::connect_timeout(&address.parse().unwrap(), TIMEOUT));
+            assert_eq!(
+                result.unwrap_err().kind(),
+                ErrorKind::HostUnreachable,
+                "{address}"
+            );
+        }
+        assert_eq!(agent.get_status().counters.host_repairs, 0);
+        agent.stop();
+        assert_eq!(dump_routing(host), former_routing);
+    }
+}
+
+/// The table turns on connection tracking for IPv6, which takes the next segment for a connection's first.
+#[test]
+fn known_issue_default_route_leaves_an_untracked_connection_its_path() {
+    const MESSAGE: &str = "the established connection keeps its path";
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (host, listener) = (&network.client, network.listen());
+    let guest = host.add_host("guest", 90);
+    host.enable_forwarding();
+    host.run("nft add table ip nat ; add chain ip nat output { type nat hook postrouting priority 100 ; } ; add rule ip nat output oifname eth0 masquerade");
+    network
+        .router
+        .run("ip route add fd09:90::/64 via fd09:1::2");
+    let [tracked_pair, (mut client, mut server)] =
+        ["10.9.2.2:8000", "[fd09:2::2]:8000"].map(|address| open_pair(&guest, &listener, address));
+    // A delayed ACK from the server would create the entry.
+    wait_until("the server has acknowledged everything", || {
+        pumice_io::get_send_queue_length(&client).unwrap() == 0
+    });
+    let _agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+    exchange_messages(&tracked_pair.0, &tracked_pair.1);
+    server
+        .set_read_timeout(Some(Duration::from_secs(3)))
+        .unwrap();
+    let result = (client.write_all(b"x")).and_then(|()| server.read_exact(&mut [0]));
+    pumice_testbed::expect_failure(MESSAGE, || result.expect(MESSAGE));
+}
+
+/// The pause stands for the 0.5 s between two readings of the kernel's settings.
+#[test]
+fn known_issue_default_route_takes_the_first_connection_after_forwarding_starts() {
+    const MESSAGE: &str = "the container's connection enters the cluster";
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (host, listener) = (&network.client, network.listen());
+    let mut agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+    agent.process.send_signal(Signal::STOP);
+    let container = add_container(&network);
+    let address = "10.9.2.2:8000".parse().unwrap();
+    // A SYN that is routed to the paused agent gets no answer.
+    let result = container.call(|| TcpStream::connect_timeout(&address, Duration::from_secs(10)));
+    drop(listener);
+    pumice_testbed::expect_failure(MESSAGE, || assert!(result.is_err(), "{MESSAGE}"));
+}
+
+#[test]
+fn known_issue_cleanup_removes_the_rules_and_the_table_of_a_deleted_device() {
+    const MESSAGE: &str = "the routing is that before the agent's start";
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (host, container, listener) = (&network.client, add_container(&network), network.listen());
+    let _pair = open_pair(&container, &listener, "10.9.2.2:8000");
+    let former_routing = dump_routing(host);
+    let clean_up = |is_device_deleted: bool| {
+        let mut agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+        agent.process.kill();
+        if is_device_deleted {
+            host.run("ip link delete client0");
+        }
+        let options = format_instance_options(&agent.instance);
+        host.run(&format!("{PROGRAM} agent cleanup {options}"));
+        dump_routing(host)
+    };
+    assert_eq!(clean_up(false), former_routing);
+    let routing = clean_up(true);
+    pumice_testbed::expect_failure(MESSAGE, || assert!(routing == former_routing, "{MESSAGE}"));
 }

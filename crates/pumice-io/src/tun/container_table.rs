@@ -18,21 +18,30 @@ use netlink_packet_netfilter::{NetfilterHeader, NetfilterMessage, NetfilterProto
 use pumice_wire::Protocol;
 
 use super::netlink::Netlink;
-use super::policy_rules::get_protocol_number;
+use super::policy_rules::{REPLY_MARK_BIT, get_protocol_number};
 use super::settings::{DeviceSettings, FIRST_TABLE, get_family};
 
 /// The kinds of device through which containers and virtual machines reach their host.
 const CONTAINER_DEVICE_KINDS: [&str; 2] = ["bridge", "veth"];
-/// The mark is set after, and cleared before, the chains of other programs, which thus never see it.
+/// A container's packet gets the mark after, and loses it before, the chains of other programs.
 const MARK_PRIORITY: i32 = 1000;
+/// After the translation of a reply to its container's address, and before a firewall's reverse-path filter.
+const REPLY_PRIORITY: i32 = libc::NF_IP_PRI_NAT_DST + 1;
 /// Before the usual source NAT, which may select or name another device's address.
 const MASQUERADE_PRIORITY: i32 = libc::NF_IP_PRI_NAT_SRC - 1;
 /// From `linux/netfilter/nf_tables.h`.
 const NFTA_CT_DREG: u16 = 1;
 const NFTA_CT_KEY: u16 = 2;
 const NFTA_CT_DIRECTION: u16 = 3;
+const NFTA_FIB_DREG: u16 = 1;
+const NFTA_FIB_RESULT: u16 = 2;
+const NFTA_FIB_FLAGS: u16 = 3;
+const NFT_FIB_RESULT_OIF: i32 = 1;
+const NFTA_FIB_F_SADDR: i32 = 1;
+const NFTA_FIB_F_MARK: i32 = 1 << 2;
 /// From `linux/netfilter/nf_conntrack_common.h`. It is unset only for the first packet of a connection.
 const IPS_CONFIRMED: u32 = 1 << 3;
+const IPS_SRC_NAT: u32 = 1 << 4;
 const ORIGINAL_DIRECTION: u8 = 0;
 const REPLY_DIRECTION: u8 = 1;
 
@@ -74,17 +83,22 @@ fn load_tracking_field(key: libc::c_int, direction: Option<u8>) -> Expressions {
 }
 
 fn match_first_packet() -> Rule {
+    match_status(IPS_CONFIRMED, 0)
+}
+
+/// Selects the connections whose status has `value` in the bits of `bit_mask`.
+fn match_status(bit_mask: u32, value: u32) -> Rule {
     let mask = vec![
         Bitwise::SourceRegister(Register::Reg1),
         Bitwise::DestinationRegister(Register::Reg1),
         Bitwise::Length(4),
-        Bitwise::Mask(DataAttribute::Value(IPS_CONFIRMED.to_ne_bytes().into())),
+        Bitwise::Mask(DataAttribute::Value(bit_mask.to_ne_bytes().into())),
         Bitwise::Xor(DataAttribute::Value(vec![0; 4])),
     ];
     vec![
         load_tracking_field(libc::NFT_CT_STATUS, None),
         Expressions::Bitwise(mask),
-        compare_register(Operator::Equal, &[0; 4]),
+        compare_register(Operator::Equal, &value.to_ne_bytes()),
     ]
 }
 
@@ -107,6 +121,25 @@ fn match_masqueraded(ip: IpAddr) -> Rule {
         compare_register(Operator::Equal, &[ORIGINAL_DIRECTION]),
         load_tracking_field(key, Some(REPLY_DIRECTION)),
         compare_register(Operator::Equal, &bytes),
+    ]
+}
+
+/// Selects the packets whose source address, with their mark, is routed to the device `device_index`.
+fn match_reverse_path(device_index: u32) -> Rule {
+    let attributes = [
+        (NFTA_FIB_DREG, libc::NFT_REG_1),
+        (NFTA_FIB_RESULT, NFT_FIB_RESULT_OIF),
+        (NFTA_FIB_FLAGS, NFTA_FIB_F_SADDR | NFTA_FIB_F_MARK),
+    ];
+    let lookup = Expressions::Other {
+        expression_type: "fib".into(),
+        attributes: (attributes
+            .map(|(kind, value)| DefaultNla::new(kind, value.to_be_bytes().into())))
+        .into(),
+    };
+    vec![
+        lookup,
+        compare_register(Operator::Equal, &device_index.to_ne_bytes()),
     ]
 }
 
@@ -158,6 +191,28 @@ fn build_chains(
         }
     }
     let is_marked = match_meta(MetaKey::Mark, Operator::Equal, &mark.to_ne_bytes());
+    // An uplink can be a bridge or a veth too. A source that has only the default route is no container, and
+    // with `src_valid_mark` its marked packet would fail a strict `rp_filter`.
+    let reverse_path = match_reverse_path(device_index);
+    mark_rules.push(
+        [
+            is_marked.clone(),
+            match_first_packet(),
+            reverse_path,
+            set_mark(0),
+        ]
+        .concat(),
+    );
+    let reply_mark = mark | REPLY_MARK_BIT;
+    let reply_rule = [
+        match_meta(MetaKey::Iif, Operator::Equal, &device_index.to_ne_bytes()),
+        match_status(IPS_SRC_NAT, IPS_SRC_NAT),
+        match_meta(MetaKey::Mark, Operator::Equal, &[0; 4]),
+        set_mark(reply_mark),
+    ];
+    // A reply that kept its mark would be routed back to the device.
+    let is_reply = match_meta(MetaKey::Mark, Operator::Equal, &reply_mark.to_ne_bytes());
+    mark_rules.insert(0, [is_reply, set_mark(0)].concat());
     let clear_rules = vec![[is_marked, set_mark(0)].concat()];
     let masquerade_rule = [
         match_meta(MetaKey::Iif, Operator::NotEqual, &[0; 4]),
@@ -169,6 +224,13 @@ fn build_chains(
     ];
     use InetHookNumber::{Forward, LocalIn, PostRouting, PreRouting};
     let chains = [
+        (
+            "replies",
+            "filter",
+            PreRouting,
+            REPLY_PRIORITY,
+            vec![reply_rule.concat()],
+        ),
         (
             "prerouting",
             "filter",
@@ -208,8 +270,8 @@ fn add_header(message: NfTablesMessage) -> NetfilterMessage {
     )
 }
 
-/// The table of one device. It outlives this value. From Linux 6.9 on, no other program can change or
-/// flush it until then.
+/// The table of one device, which outlives this value. While this value exists, the table has a copy with an
+/// owner, which `nft flush ruleset` spares. Only Linux 6.9 and later could give one table both properties.
 pub struct ContainerTable {
     netlink: Netlink<NetfilterMessage>,
     name: String,
@@ -240,19 +302,21 @@ impl ContainerTable {
         if chains == self.chains && self.count_rules()? == rule_count {
             return Ok(());
         }
-        match self.replace_table(&chains, TableFlags::Owner | TableFlags::Persisent) {
-            Err(error) if error.raw_os_error() == Some(libc::EOPNOTSUPP) => {
-                self.replace_table(&chains, TableFlags::empty())?
-            }
-            result => result?,
-        }
+        let owned_name = format!("{}_owned", self.name);
+        let changes = [
+            build_deletion(&self.name),
+            build_table(&self.name, TableFlags::empty(), &chains),
+            build_deletion(&owned_name),
+            build_table(&owned_name, TableFlags::Owner, &chains),
+        ];
+        self.commit_changes(changes.into_iter().flatten())?;
         self.chains = chains;
         Ok(())
     }
 
     /// Deletes the table, if it exists.
     pub fn delete(mut self) -> io::Result<()> {
-        self.commit_changes(Vec::new())
+        self.commit_changes(build_deletion(&self.name))
     }
 
     fn count_rules(&mut self) -> io::Result<usize> {
@@ -261,53 +325,60 @@ impl ContainerTable {
         Ok(self.netlink.send_request(request, NLM_F_DUMP)?.len())
     }
 
-    fn replace_table(&mut self, chains: &[Chain], flags: TableFlags) -> io::Result<()> {
-        let name = || self.name.clone();
-        let attributes = vec![TableAttribute::Name(name()), TableAttribute::Flags(flags)];
-        let mut additions = vec![NfTablesMessage::NewTable(TableMessage { attributes })];
-        for chain in chains {
-            let attributes = vec![
-                ChainAttribute::Table(name()),
-                ChainAttribute::Name(chain.name.into()),
-                ChainAttribute::Type(chain.kind.into()),
-                ChainAttribute::Hook(vec![
-                    Hook::Number(HookNumber::Inet(chain.hook)),
-                    Hook::Priority(chain.priority.cast_unsigned()),
-                ]),
-            ];
-            additions.push(NfTablesMessage::NewChain(ChainMessage { attributes }));
-            additions.extend(chain.rules.iter().map(|rule| {
-                let attributes = vec![
-                    RuleAttribute::Table(name()),
-                    RuleAttribute::Chain(chain.name.into()),
-                    RuleAttribute::Expressions(rule.iter().cloned().map(build_element).collect()),
-                ];
-                NfTablesMessage::NewRule(RuleMessage { attributes })
-            }));
-        }
-        self.commit_changes(additions)
-    }
-
-    /// Deletes the table and applies `additions`, in one transaction.
-    fn commit_changes(&mut self, additions: Vec<NfTablesMessage>) -> io::Result<()> {
-        let table = TableMessage {
-            attributes: vec![TableAttribute::Name(self.name.clone())],
-        };
+    /// Applies `changes` in one transaction.
+    fn commit_changes(
+        &mut self,
+        changes: impl IntoIterator<Item = NfTablesMessage>,
+    ) -> io::Result<()> {
         let subsystem = libc::NFNL_SUBSYS_NFTABLES as u16;
         let [begin, end] = [ControlMessage::BatchBegin, ControlMessage::BatchEnd].map(|message| {
             let header = NetfilterHeader::new(NetfilterProtoFamily::Unspec, 0, subsystem);
             (NetfilterMessage::new(header, message), 0)
         });
-        let build_addition = |message| (add_header(message), NLM_F_CREATE | NLM_F_APPEND);
-        // The deletion of a missing table would fail the transaction.
-        let mut requests = vec![
-            begin,
-            build_addition(NfTablesMessage::NewTable(table.clone())),
-            (add_header(NfTablesMessage::DeleteTable(table)), 0),
-        ];
-        requests.extend(additions.into_iter().map(build_addition).chain([end]));
-        self.netlink.send_batch(requests)
+        let requests = changes.into_iter().map(|message| match message {
+            NfTablesMessage::DeleteTable(_) => (add_header(message), 0),
+            _ => (add_header(message), NLM_F_CREATE | NLM_F_APPEND),
+        });
+        (self.netlink).send_batch([begin].into_iter().chain(requests).chain([end]))
     }
+}
+
+/// The table is created first, since the deletion of a missing one would fail the transaction.
+fn build_deletion(name: &str) -> Vec<NfTablesMessage> {
+    let table = TableMessage {
+        attributes: vec![TableAttribute::Name(name.to_owned())],
+    };
+    vec![
+        NfTablesMessage::NewTable(table.clone()),
+        NfTablesMessage::DeleteTable(table),
+    ]
+}
+
+fn build_table(name: &str, flags: TableFlags, chains: &[Chain]) -> Vec<NfTablesMessage> {
+    let name = || name.to_owned();
+    let attributes = vec![TableAttribute::Name(name()), TableAttribute::Flags(flags)];
+    let mut additions = vec![NfTablesMessage::NewTable(TableMessage { attributes })];
+    for chain in chains {
+        let attributes = vec![
+            ChainAttribute::Table(name()),
+            ChainAttribute::Name(chain.name.into()),
+            ChainAttribute::Type(chain.kind.into()),
+            ChainAttribute::Hook(vec![
+                Hook::Number(HookNumber::Inet(chain.hook)),
+                Hook::Priority(chain.priority.cast_unsigned()),
+            ]),
+        ];
+        additions.push(NfTablesMessage::NewChain(ChainMessage { attributes }));
+        additions.extend(chain.rules.iter().map(|rule| {
+            let attributes = vec![
+                RuleAttribute::Table(name()),
+                RuleAttribute::Chain(chain.name.into()),
+                RuleAttribute::Expressions(rule.iter().cloned().map(build_element).collect()),
+            ];
+            NfTablesMessage::NewRule(RuleMessage { attributes })
+        }));
+    }
+    additions
 }
 
 fn build_element(expression: Expressions) -> ListAttribute<ExpressionAttribute> {

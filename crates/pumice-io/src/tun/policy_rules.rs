@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use arrayvec::ArrayString;
 use ipnet::IpNet;
 use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP};
 use netlink_packet_route::RouteNetlinkMessage::{self, DelRule, GetRule, NewRule};
@@ -14,6 +15,7 @@ use netlink_packet_route::rule::{
 use netlink_packet_route::{AddressFamily, IpProtocol};
 use pumice_wire::Protocol;
 
+use super::device::transit::DISCARD_TABLE;
 use super::netlink::Netlink;
 use super::prefix_rules::{build_prefix_rules, find_routed_prefix, iter_exemptions};
 use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
@@ -38,6 +40,10 @@ const MULTICAST_IPV6: IpNet = IpNet::new_assert(IpAddr::V6(Ipv6Addr::from_bits(0
 /// otherwise copy a prefix's lookups into its default route, without their `suppressed_length`.
 const UNUSED_DEVICE_GROUP: u32 = FIRST_TABLE;
 
+/// With the number of a device's table, the mark that gives a container's reply the device as its reverse path.
+/// The containers' own mark cannot: an IPv6 lookup of nftables may ignore `suppressed_length`.
+pub(super) const REPLY_MARK_BIT: u32 = 1 << 31;
+
 /// The rules of a default route, at four consecutive priorities that end with the address rule's. A
 /// route in the main table would also take the agent's datagrams, other UDP, and the replies of the
 /// host's own servers. Only `connect` routes without a source address, and the device's address that
@@ -61,8 +67,8 @@ pub(super) enum Action {
     /// Continues at the priority that is this much higher.
     Skip(u32),
     Nothing,
-    /// One that no agent uses.
-    Other,
+    /// One that an agent uses only in a copy of another program's rule.
+    Other(RuleAction),
 }
 
 /// The fields of a rule that the agent sets.
@@ -71,12 +77,15 @@ pub(super) struct Rule {
     pub priority: u32,
     pub source: Option<IpNet>,
     pub destination: Option<IpNet>,
+    /// The capacity is `IFNAMSIZ`. A named constant here crashes rustc 1.95.
+    pub input_device: Option<ArrayString<16>>,
     pub protocol: Option<Protocol>,
     /// The number of an IP protocol that is no [`Protocol`].
     pub other_protocol: Option<IpProtocol>,
     pub source_ports: Option<(u16, u16)>,
     pub destination_ports: Option<(u16, u16)>,
-    /// Only the rules for a device's containers have one, which is the number of the device's table.
+    /// Only the rules for a device's containers have one, which is the number of the device's table, with
+    /// [`REPLY_MARK_BIT`] for their replies.
     pub mark: Option<u32>,
     pub action: Action,
     pub table: u32,
@@ -103,6 +112,7 @@ impl Rule {
         priority: 0,
         source: None,
         destination: None,
+        input_device: None,
         protocol: None,
         other_protocol: None,
         source_ports: None,
@@ -124,6 +134,7 @@ impl Rule {
                 RuleAttribute::Destination(ip) => {
                     rule.destination = IpNet::new(ip, header.dst_len).ok()
                 }
+                RuleAttribute::IifName(ref name) => rule.input_device = name.parse().ok(),
                 RuleAttribute::IpProtocol(number) => {
                     rule.protocol = ([Protocol::Tcp, Protocol::Udp, Protocol::Icmp].into_iter())
                         .find(|&protocol| get_ip_protocol(protocol, header.family) == number);
@@ -149,7 +160,7 @@ impl Rule {
             RuleAction::ToTable => Action::Lookup,
             RuleAction::Goto => Action::Skip(target.saturating_sub(rule.priority)),
             RuleAction::Nop => Action::Nothing,
-            _ => Action::Other,
+            action => Action::Other(action),
         };
         rule
     }
@@ -159,7 +170,8 @@ impl Rule {
         let (action, target) = match self.action {
             Action::Lookup => (RuleAction::ToTable, None),
             Action::Skip(distance) => (RuleAction::Goto, Some(self.priority + distance)),
-            Action::Nothing | Action::Other => (RuleAction::Nop, None),
+            Action::Nothing => (RuleAction::Nop, None),
+            Action::Other(action) => (action, None),
         };
         (message.header.family, message.header.action) = (family, action);
         message.header.src_len = self.source.map_or(0, |prefix| prefix.prefix_len());
@@ -173,6 +185,7 @@ impl Rule {
             self.mark.map(RuleAttribute::FwMark),
             (self.source).map(|prefix| RuleAttribute::Source(prefix.addr())),
             (self.destination).map(|prefix| RuleAttribute::Destination(prefix.addr())),
+            (self.input_device).map(|name| RuleAttribute::IifName(name.as_str().into())),
             (self.protocol).map(|own| RuleAttribute::IpProtocol(get_ip_protocol(own, family))),
             self.other_protocol.map(RuleAttribute::IpProtocol),
             (self.source_ports.map(build_range)).map(RuleAttribute::SourcePortRange),
@@ -197,6 +210,11 @@ impl Rule {
             }),
             _ => None,
         }
+    }
+
+    fn is_container_rule(&self, table: u32) -> bool {
+        self.mark
+            .is_some_and(|mark| mark & !REPLY_MARK_BIT == table)
     }
 
     /// Whether some agent has added this rule for an inner address.
@@ -381,14 +399,60 @@ fn build_default_route_rules(
     rules
 }
 
+/// What is left of another program's rule for a container's connection, with its original priority. A rule for
+/// some sources, devices or destinations stays whole, and one for all traffic loses its default route.
+fn copy_for_containers((rule, message): &(Rule, RuleMessage)) -> Option<Rule> {
+    use RuleAttribute::{
+        Destination, IifName, IpProtocol, Priority, Protocol, Source, SuppressPrefixLen, Table,
+    };
+    let is_gateway_rule = (FIRST_TABLE..=DISCARD_TABLE).contains(&rule.table);
+    let is_agent_rule = rule.has_kernel_protocol && (rule.mark.is_some() || !is_gateway_rule);
+    let has_known_selectors = message.header.tos == 0
+        && message.attributes.iter().all(|attribute| {
+            matches!(
+                attribute,
+                Destination(_)
+                    | IifName(_)
+                    | IpProtocol(_)
+                    | Priority(_)
+                    | Protocol(_)
+                    | Source(_)
+                    | SuppressPrefixLen(_)
+                    | Table(_)
+            )
+        });
+    let is_selective = rule.source.or(rule.destination).is_some() || rule.input_device.is_some();
+    let copy = Rule {
+        has_kernel_protocol: true,
+        ..*rule
+    };
+    match rule.action {
+        _ if is_agent_rule => None,
+        Action::Lookup if message.header.flags.contains(RuleFlags::Invert) => Some(Rule {
+            priority: rule.priority,
+            table: rule.table,
+            suppressed_length: Some(0),
+            ..Rule::OWN
+        }),
+        _ if !has_known_selectors || message.header.flags.contains(RuleFlags::Invert) => None,
+        Action::Lookup | Action::Other(_) if is_selective => Some(copy),
+        Action::Lookup => Some(Rule {
+            suppressed_length: rule.suppressed_length.or(Some(0)),
+            ..copy
+        }),
+        _ => None,
+    }
+}
+
 /// The rules, in order, that give containers the default route of `address_rule`. They precede its steps, and
-/// resemble none, so version 0.4.0 leaves them in place after a rollback.
+/// resemble none, so version 0.4.0 leaves them in place after a rollback. They include copies of those among
+/// `rules` that they overtake.
 fn build_container_rules(
     settings: &DeviceSettings,
     address_rule: Rule,
     is_ipv4: bool,
     routed_prefixes: impl Iterator<Item = IpNet>,
-    lookups: &[(Option<IpNet>, u32)],
+    rules: &[(Rule, RuleMessage)],
 ) -> Vec<Rule> {
     let base = Rule {
         priority: address_rule.priority.saturating_sub(4),
@@ -407,21 +471,35 @@ fn build_container_rules(
         destination: Some(prefix),
         ..skip
     });
-    let lookups = lookups.iter().map(|&(destination, table)| Rule {
-        destination,
-        table,
-        suppressed_length: destination.is_none().then_some(0),
+    let list_copies = |priorities: std::ops::Range<u32>| {
+        (rules.iter().filter_map(copy_for_containers))
+            .filter(move |copy| priorities.contains(&copy.priority))
+            .map(move |copy| Rule {
+                priority: base.priority,
+                mark: base.mark,
+                ..copy
+            })
+    };
+    let main_lookup = Rule {
+        table: MAIN_TABLE,
+        suppressed_length: Some(0),
         ..base
-    });
+    };
     let device_lookup = Rule {
         table: address_rule.table,
         ..base
     };
-    (iter_exemptions(settings, any_prefix, skip)
+    let reply_lookup = Rule {
+        mark: Some(address_rule.table | REPLY_MARK_BIT),
+        ..device_lookup
+    };
+    // A skip would jump over the rules that precede the address rule.
+    list_copies(base.priority..address_rule.priority)
+        .chain(iter_exemptions(settings, any_prefix, skip))
         .chain(skips)
-        .chain(lookups))
-    .chain([device_lookup])
-    .collect()
+        .chain(list_copies(address_rule.priority..DEFAULT_PRIORITY + 1))
+        .chain([main_lookup, device_lookup, reply_lookup])
+        .collect()
 }
 
 /// Replaces the container rules for `table` among `rules`, unless they are `expected_rules`. Returns the number added.
@@ -431,7 +509,11 @@ fn update_container_rules(
     (rules, table): (&[(Rule, RuleMessage)], u32),
     expected_rules: &[Rule],
 ) -> io::Result<usize> {
-    let old_rules = Vec::from_iter(rules.iter().filter(|(rule, _)| rule.mark == Some(table)));
+    let old_rules = Vec::from_iter(
+        rules
+            .iter()
+            .filter(|(rule, _)| rule.is_container_rule(table)),
+    );
     if old_rules.iter().map(|(rule, _)| rule).eq(expected_rules) {
         return Ok(0);
     }
@@ -455,7 +537,7 @@ pub(super) fn has_container_rules(
     netlink: &mut Netlink<RouteNetlinkMessage>,
     table: u32,
 ) -> io::Result<bool> {
-    Ok((list_rules(netlink)?.iter()).any(|(rule, _)| rule.mark == Some(table)))
+    Ok((list_rules(netlink)?.iter()).any(|(rule, _)| rule.is_container_rule(table)))
 }
 
 /// Deletes `rules`, which are in the order of their priorities. A default route's `UseDevice` must not
@@ -505,15 +587,18 @@ pub(super) fn update_rules(
         let known_rules = rules.iter().map(|(rule, _)| rule).chain(&prefix_rules);
         let routed_prefixes = BTreeSet::from_iter(known_rules.filter_map(find_routed_prefix));
         let lookups = list_later_lookups(&rules, priority.saturating_sub(1));
-        let build_rules = |build: fn(_, _, _, _, _) -> _| {
-            let prefixes = routed_prefixes.iter().copied();
-            build(settings, address_rule, ip.is_ipv4(), prefixes, &lookups[..])
-        };
+        let prefixes = routed_prefixes.iter().copied();
         if has_default_route {
-            expected_rules.extend(build_rules(build_default_route_rules));
+            expected_rules.extend(build_default_route_rules(
+                settings,
+                address_rule,
+                ip.is_ipv4(),
+                prefixes.clone(),
+                &lookups,
+            ));
         }
         let container_rules = match settings.has_container_rules {
-            true => build_rules(build_container_rules),
+            true => build_container_rules(settings, address_rule, ip.is_ipv4(), prefixes, &rules),
             false => Vec::new(),
         };
         let mut has_added_lookup = false;
@@ -600,7 +685,7 @@ pub(super) fn delete_rules(
     let own_rules = rules.iter().filter(|(rule, _)| {
         table.is_some_and(|table| {
             rule.table == table
-                || rule.mark == Some(table)
+                || rule.is_container_rule(table)
                 || rule.is_default_route_rule(&rules, table)
         }) || find_routed_prefix(rule).is_some_and(|prefix| routes.contains(&prefix))
     });
