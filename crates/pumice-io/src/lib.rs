@@ -25,6 +25,7 @@
 mod bpf;
 mod busy_poll;
 mod clock;
+mod ephemeral_ports;
 mod frame_injector;
 mod link_socket;
 mod message;
@@ -51,6 +52,7 @@ mod xsk;
 
 pub use busy_poll::BusyPoll;
 pub use clock::read_clock;
+pub use ephemeral_ports::disable_port_parity;
 pub use frame_injector::{FrameBuffer, FrameInjector, open_tap};
 pub use link_socket::{LinkPeer, LinkSocket, MulticastMemberships};
 pub use packet_socket::{Fanout, PacketSocket, attach_redirect};

@@ -129,6 +129,8 @@ pub(crate) fn start_connect(address: SocketAddr) -> io::Result<TcpStream> {
     // Without this from the start, a second urgent byte discards an unread first one.
     socket.set_out_of_band_inline(true)?;
     socket.set_linger(Some(Duration::ZERO))?;
+    // A kernel without the option only finds a port more slowly.
+    _ = pumice_io::disable_port_parity(&socket);
     match socket.connect(&address.into()) {
         // Linux has this error both for a lack of ports and for a lack of a source address.
         Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
@@ -368,6 +370,23 @@ mod tests {
         ] {
             assert!(text.parse::<HostAddress>().is_err(), "{text}");
         }
+    }
+
+    /// Otherwise each `connect` scans all even ports once those are in use, which stalls the caller's thread.
+    #[tokio::test]
+    async fn connects_take_even_and_odd_ports() {
+        let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+        let numbers = release.split(|own: char| !own.is_ascii_digit()).take(2);
+        if Vec::from_iter(numbers.map(|number| number.parse::<u32>().unwrap())) < vec![6, 8] {
+            return;
+        }
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut parities = BTreeSet::new();
+        for _ in 0..64 {
+            let socket = connect_address(listener.local_addr().unwrap()).await;
+            parities.insert(socket.unwrap().local_addr().unwrap().port() % 2);
+        }
+        assert_eq!(parities.len(), 2);
     }
 
     #[tokio::test]
