@@ -1,6 +1,7 @@
 //! `[floating]`, behind a Linux router without a routing protocol.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use pumice_io::Signal;
 use pumice_testbed::{repeat_after_pause, wait_for_value, wait_until};
@@ -178,6 +179,33 @@ fn service_addresses_on_the_link_need_no_route_and_outlive_each_owner() {
                 .contains("REACHABLE")
         });
     }
+}
+
+/// The router ignores the periodic announcements, so only a new series of them can update its entry.
+#[test]
+fn owner_announces_its_changed_mac_address() {
+    const MAC_PREFIX: &str = "02:00:00:00:01:0";
+    /// Exceeds the series that follows the election.
+    const SERIES_DURATION: Duration = Duration::from_secs(8);
+    let Some(mut test) = FailoverTest::start_with("[floating]", ON_LINK_SERVICES) else {
+        return;
+    };
+    test.connections = test.open_connections(&test.client);
+    disable_unreachability_detection(&test);
+    let (router, [ip, _]) = (&test.site.router, test.get_service_ips());
+    router.set_sysctl("net/ipv4/conf/eth0/drop_gratuitous_arp", "1");
+    std::thread::sleep(SERIES_DURATION);
+    let mut changed_index = None;
+    wait_until("the router has the new address", || {
+        // A busy machine can move the address to another gateway.
+        let owner = test.site.list_neighbor_gateways().remove(&ip);
+        if let Some(index) = owner.filter(|&index| changed_index != Some(index)) {
+            let command = format!("ip link set eth0 address {MAC_PREFIX}{index}");
+            test.site.gateway_hosts[index].run(&command);
+            changed_index = Some(index);
+        }
+        (router.run(&format!("ip neighbour show {ip}"))).contains(MAC_PREFIX)
+    });
 }
 
 #[test]

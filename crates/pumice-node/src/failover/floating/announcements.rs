@@ -47,6 +47,12 @@ impl Announcements {
         self.schedules = schedules.collect();
     }
 
+    /// Announces every address as if it were new.
+    pub fn restart_all(&mut self, now: Instant) {
+        let ips = std::mem::take(&mut self.schedules).into_keys();
+        self.set_addresses(now, ips);
+    }
+
     /// Announces every address again, since another gateway may have announced it.
     pub fn repeat_all(&mut self, now: Instant) {
         let time = now + Duration::from_millis(PAUSE_MILLIS[REPETITION_STEP]);

@@ -143,6 +143,11 @@ impl Election {
         self.settings = settings;
     }
 
+    /// Records that the interface has another MAC address, which makes every neighbour's entries wrong.
+    pub fn handle_mac_change(&mut self) {
+        self.announcements.restart_all(self.time);
+    }
+
     /// Records that a frame of any neighbour has arrived.
     pub fn handle_input(&mut self, now: Instant) {
         self.advance_time(now);

@@ -84,6 +84,9 @@ impl FloatingAddresses {
             logged_address_count: 0,
         });
         link.election.set_settings(settings);
+        if link.plan.mac_address != plan.mac_address {
+            link.election.handle_mac_change();
+        }
         if link.memberships.is_some() && link.plan == plan {
             return Ok(());
         }
