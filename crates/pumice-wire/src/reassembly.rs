@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use crate::Instant;
 
-/// An incomplete message is dropped after this long, well before an IPv4 identification repeats (RFC 4963).
+/// An incomplete message is dropped this long after its latest piece, well before an IPv4 identification repeats
+/// (RFC 4963).
 pub const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(2);
-/// Holds 60 datagrams of the greatest length. Beyond it, the oldest messages are dropped.
+/// Further pieces keep a message only this long after its first, which is Linux's `ipfrag_time`.
+const MAX_REASSEMBLY_DURATION: Duration = Duration::from_secs(30);
+/// Holds 60 datagrams of the greatest length. Beyond it, the messages with the earliest deadlines are dropped.
 const MAX_USED_BYTES: usize = 4 << 20;
 /// An upper bound on the memory that the maps take for one piece.
 const PIECE_OVERHEAD: usize = 256;
@@ -44,6 +47,7 @@ impl Piece {
 struct Message {
     /// Its key in `Reassembler::deadlines`.
     deadline: (Instant, u64),
+    max_deadline: Instant,
     /// Disjoint, by offset. Only the highest may be the last.
     pieces: BTreeMap<usize, Piece>,
     payload_length: usize,
@@ -71,7 +75,7 @@ pub struct Reassembler<K> {
 }
 
 impl<K: Ord + Copy> Reassembler<K> {
-    /// A message must be complete within `timeout` after its first piece.
+    /// A message must get each piece within `timeout` after the previous one.
     pub fn new(timeout: Duration) -> Self {
         Self {
             timeout,
@@ -93,6 +97,7 @@ impl<K: Ord + Copy> Reassembler<K> {
             self.used_bytes += MESSAGE_OVERHEAD;
             Message {
                 deadline,
+                max_deadline: now + MAX_REASSEMBLY_DURATION,
                 pieces: BTreeMap::new(),
                 payload_length: 0,
                 used_bytes: MESSAGE_OVERHEAD,
@@ -118,6 +123,12 @@ impl<K: Ord + Copy> Reassembler<K> {
             .is_some_and(|(_, last)| last.is_last && last.get_end() == message.payload_length)
         {
             return self.remove_message(key);
+        }
+        let deadline = (now + self.timeout).min(message.max_deadline);
+        if deadline > message.deadline.0 {
+            self.deadlines.remove(&message.deadline);
+            message.deadline.0 = deadline;
+            self.deadlines.insert(message.deadline, key);
         }
         while self.used_bytes > MAX_USED_BYTES
             && let Some((_, &oldest_key)) = self.deadlines.first_key_value()
@@ -210,6 +221,23 @@ mod tests {
             assert_eq!(reassembler.take_dropped_count(), 1, "{first:?} {second:?}");
             assert_eq!(reassembler.get_used_bytes(), 0);
         }
+    }
+
+    #[test]
+    fn only_new_pieces_prolong_a_message_and_only_up_to_the_limit() {
+        let mut reassembler = Reassembler::new(REASSEMBLY_TIMEOUT);
+        let create_instant = |seconds| Instant::ZERO + Duration::from_secs(seconds as u64);
+        for index in 0..29 {
+            for seconds in [index, index + 1] {
+                let piece = create_piece(index * 8, 8, false);
+                reassembler.insert_piece(create_instant(seconds), 0, piece);
+                assert_eq!(reassembler.get_deadline(), Some(create_instant(index + 2)));
+            }
+        }
+        reassembler.insert_piece(create_instant(29), 0, create_piece(29 * 8, 8, false));
+        reassembler.drop_expired(create_instant(30));
+        assert_eq!(reassembler.get_deadline(), None);
+        assert_eq!(reassembler.get_used_bytes(), 0);
     }
 
     #[test]
