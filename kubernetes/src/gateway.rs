@@ -97,7 +97,8 @@ pub fn clean_up() -> anyhow::Result<()> {
 }
 
 /// A gateway sees flows in midstream and in one direction. Connection tracking would call their packets
-/// invalid, which many nodes' firewalls drop.
+/// invalid, which many nodes' firewalls drop. The chain precedes the reassembly at priority -400, which would hold
+/// the fragments that routers spread over gateways.
 fn format_untracked_rules(settings: &Settings, device: &str) -> String {
     let rules = String::from_iter(settings.iter_public_prefixes().map(|prefix| {
         format!(
@@ -109,7 +110,7 @@ fn format_untracked_rules(settings: &Settings, device: &str) -> String {
     format!(
         "{}table inet {TABLE_NAME} {{
             chain prerouting {{
-                type filter hook prerouting priority raw;
+                type filter hook prerouting priority -450;
                 iifname {device:?} notrack
                 {rules}
             }}
