@@ -1,11 +1,13 @@
 //! Peers without an agent, on Linux's TCP, behind a router with ECMP. Each test needs root.
 
 mod announce;
+mod backend_hosts;
 mod blocked_worker;
 mod client_ports;
 mod config_changes;
 mod cookie_servers;
 mod cookie_timestamps;
+mod demoted_gateways;
 mod device;
 mod egress_changes;
 mod failover_fixture;
@@ -14,6 +16,7 @@ mod floating;
 mod flow_outcomes;
 mod health_checks;
 mod held_flows;
+mod host_datagrams;
 mod inbound;
 mod ip_fields;
 mod many_services;

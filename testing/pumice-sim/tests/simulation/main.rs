@@ -17,6 +17,7 @@ mod control_overload;
 mod cookie_handover;
 mod credential_renewal;
 mod datagram_balancing;
+mod datagram_delivery;
 mod datagram_idle_hosts;
 mod datagram_paused_gateways;
 mod datagram_restarts;
