@@ -47,7 +47,9 @@ A file from `nft list ruleset` that includes the agent's tables fails to load as
 
 - An upgrade from 0.4.0 and a rollback kept a container's connection on its former path, and one through the cluster.
 - Behind a bridge, TCP, ping and datagrams of 100 and 3,000 bytes had the egress address over both IP versions: with a strict `rp_filter`, after rules like those of `wg-quick`, and after a restart, a rollback and an upgrade. The repairs came to rest.
-- The lookup of translated sockets, the extension of tracking entries, whole kernel segments, the queueing discipline and the tunnel checksum were only read, with no find.
+- 96 sockets of a host and its container wrote up to 150 kB and closed in an outage of 30 s, with 5% loss and a device that carries UDP. Every byte arrived, also across a restart, a rollback and (for the host's sockets) an upgrade in the outage. The median came 0.2 to 0.4 s after the outage, and the last 8.5 to 16.3 s, in one run each.
+- A checked load of 3,687 TCP and 2,684 UDP flows, through 29 network and endpoint faults, had no violation.
+- The lookup of translated sockets, the extension of tracking entries, the queueing discipline and the tunnel checksum were read, with no find, and got no new scenario.
 
 ## A cost
 
