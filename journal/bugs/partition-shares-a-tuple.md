@@ -7,7 +7,7 @@
 **Fix.** A tuple that the last *accepted* generation did not give to the same host or `via` opens no flow. A generation is accepted once every member that has neither drained nor been evicted reports it, and none of them misses a gateway. Everything else in the generation applies at once.
 
 - A summary has the accepted version, so a gateway that starts or lags takes it from its peers. The saved copy has it too.
-- After a restart of all gateways, nobody knows the lost members. The configured peers then stand in for them, until all have been heard once.
+- After a restart of all gateways, nobody knows the lost members. The [saved members](restarted-seed-shares-a-tuple.md) and the configured peers then stand in for them, until all have been heard once or evicted.
 - New flows are delayed for one lease, so an ordinary change refuses none. Then they are refused.
 - An enlarged pool keeps using its accepted addresses and ports.
 
@@ -36,7 +36,7 @@ While a gateway is lost and not evicted, a new block, destination or route opens
 
 ## What remains
 
-- The wait needs one side that knows of the other. If every gateway of both sides has restarted during the partition, and neither side's `peers` names the other, each looks like the whole cluster. A gateway of 0.4.0 does not wait at all.
+- The wait needs one side that knows of the other. A side that has lost its disks, and whose `peers` names no gateway of the other, looks like the whole cluster. If the other side has seen it drain, neither waits. A gateway of 0.4.0 does not wait at all.
 - A cloned host behind a partition still shares its original's tuples, since [refusing it failed](clone-wins-after-a-partition.md). The manual said that their bytes stay apart. That holds for TCP only: the tester's clone and original read each other's UDP replies, and the manual now says so.
 
 `rules_that_two_sides_give_other_owners_keep_their_flows_and_open_none` relied on the bug for its set-up. Its gateways now have never met, and it keeps its assertions.

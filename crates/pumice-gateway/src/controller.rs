@@ -380,8 +380,10 @@ impl Controller {
             interval,
         );
         // 3. What may be concluded from that silence.
-        self.configuration
-            .release_retired_entries(borrow_view!(self, now));
+        let view = borrow_view!(self, now);
+        let get_zone = |address| self.evictor.exchange.get_zone(address);
+        (self.configuration).update_members(view, &self.directory.evictions, get_zone);
+        self.configuration.release_retired_entries(view);
         let context = borrow_context!(self, now);
         self.is_snapshot_stale |= self.placement.update_plain_snapshot(
             context,
@@ -740,12 +742,12 @@ impl Controller {
     pub fn restore_last_run(&mut self, now: Instant, bytes: &[u8]) -> Result<(), SettingsError> {
         let last_run = LastRun::decode_file(bytes, &self.policy.settings.keys.hash_secret)?;
         (self.directory).advance_cluster_time(now, last_run.clocks.cluster_time_millis);
-        self.configuration.discovery.restore_last_run(last_run);
+        self.configuration.restore_last_run(last_run);
         Ok(())
     }
 
     /// What to save for [`Self::restore_last_run`], if it has changed since the last call: the cluster time's lead
-    /// over the wall clock, and the result of [`Self::record_stop`].
+    /// over the wall clock, the members, and the result of [`Self::record_stop`].
     pub fn poll_last_run_to_save(&mut self, now: Instant) -> Option<Vec<u8>> {
         let clocks = self.read_clocks(now);
         let last_run = self.configuration.discovery.poll_last_run_to_save(clocks)?;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use pumice_wire::codec::{Field, Suffix, encode};
 use pumice_wire::{
     CONFIG_PAGE_LENGTH, ConfigSummary, ConfigVersion, CopyState, EndpointId, Frame, GatewayState,
-    Heartbeat, Instant, Outbox, Signer, SummarySuffix, iter_config_pages,
+    Heartbeat, Instant, Outbox, Signer, SummarySuffix, ZoneId, iter_config_pages,
 };
 
 use self::discovery::{Discovery, PeerEvidence};
@@ -114,6 +114,22 @@ impl ConfigCoordinator {
         self.saved_version = self.store.get_version();
         self.discovery.record_restored_config();
         Ok(())
+    }
+
+    pub fn restore_last_run(&mut self, last_run: LastRun) {
+        self.roster.restore_last_run(last_run.clone());
+        self.discovery.restore_last_run(last_run);
+    }
+
+    /// Call it before [`Self::release_retired_entries`]. See [`Roster::update_members`].
+    pub fn update_members(
+        &mut self,
+        view: &ClusterView<'_>,
+        evictions: &EvictionLog,
+        get_zone: impl Fn(SocketAddr) -> ZoneId,
+    ) {
+        let members = self.roster.update_members(view, evictions, get_zone);
+        self.discovery.record_known_members(members);
     }
 
     pub fn record_saved_copy(&mut self, mut bytes: &[u8]) {

@@ -179,6 +179,13 @@ impl Evictor {
                 membership.evict_peer(context, data_address);
             }
         }
+        // The membership protocol can give a gateway that had died before this process could hear it.
+        if let EvictionTarget::Gateway(address) = target
+            && self.iter_peers(target).next().is_none()
+        {
+            let member = (membership.get_peers().iter()).find(|own| own.control_address == address);
+            membership.evict_peer(context, member.map_or(address, |own| own.data_address));
+        }
         let is_own = is_own_target(context, target) && age + START_MARGIN < uptime;
         self.is_evicted |= is_own;
         Some(EvictionEffects {

@@ -149,11 +149,15 @@ impl Discovery {
     /// Records the peers that outlive this process. During the discovery, the former process's record stays.
     pub fn record_stop(&mut self, clocks: ClockReading, former_members: Vec<FormerMember>) {
         if !self.is_active() && !former_members.is_empty() {
-            self.last_run = LastRun {
-                clocks,
-                former_members,
-            };
+            (self.last_run.clocks, self.last_run.former_members) = (clocks, former_members);
             self.is_last_run_unsaved = true;
+        }
+    }
+
+    /// Records [`LastRun::known_members`]. During the discovery, the former process's record stays.
+    pub fn record_known_members(&mut self, members: Vec<FormerMember>) {
+        if !self.is_active() && self.last_run.known_members != members {
+            (self.last_run.known_members, self.is_last_run_unsaved) = (members, true);
         }
     }
 

@@ -17,7 +17,7 @@ const REFRESH_INTERVAL_MILLIS: u64 = 86_400_000;
 const MAX_DOWNTIME_MILLIS: u64 = 365 * 86_400_000;
 
 wire_struct! {
-    /// A peer that was running, and not draining, when this gateway stopped.
+    /// A peer of the process that has saved a [`LastRun`].
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub(crate) struct FormerMember {
         pub data_address: SocketAddr,
@@ -59,8 +59,10 @@ impl ClockReading {
 pub(crate) struct LastRun {
     /// With `former_members`, it is the time of the stop.
     pub clocks: ClockReading,
-    /// Empty unless the process has stopped after a drain.
+    /// The peers that were running and not draining at the stop. Empty unless the process has stopped after a drain.
     pub former_members: Vec<FormerMember>,
+    /// The gateways that had neither drained nor been evicted at the save, including silent ones.
+    pub known_members: Vec<FormerMember>,
 }
 
 impl LastRun {
@@ -69,7 +71,7 @@ impl LastRun {
         self.clocks.cluster_time_millis * u64::from(!self.former_members.is_empty())
     }
 
-    /// Whether an operator has declared `member` dead since the stop.
+    /// Whether an operator has declared `member` dead since the save.
     pub fn is_evicted(&self, member: &FormerMember, evictions: &EvictionLog) -> bool {
         let targets = [
             EvictionTarget::Gateway(member.data_address),
@@ -83,20 +85,23 @@ impl LastRun {
     /// A version byte, the fields, and a tag over both.
     pub fn encode_file(&self, hash_secret: &Secret) -> Vec<u8> {
         let members = List(self.former_members.clone());
-        let mut bytes = encode(&(FILE_VERSION, (self.clocks, members)));
+        let known_members = List(self.known_members.clone());
+        let mut bytes = encode(&(FILE_VERSION, ((self.clocks, members), known_members)));
         bytes.extend(compute_file_tag(&bytes, hash_secret).as_bytes());
         bytes
     }
 
     pub fn decode_file(bytes: &[u8], hash_secret: &Secret) -> Result<Self, SettingsError> {
-        let (clocks, List(former_members)) = (bytes.split_last_chunk::<{ blake3::OUT_LEN }>())
-            .filter(|(body, tag)| compute_file_tag(body, hash_secret) == **tag)
-            .and_then(|(body, _)| body.strip_prefix(&[FILE_VERSION]))
-            .and_then(|mut fields| Field::read(&mut fields).ok())
-            .ok_or(SettingsError::InvalidLastRunFile)?;
+        let ((clocks, List(former_members)), List(known_members)) = (bytes
+            .split_last_chunk::<{ blake3::OUT_LEN }>())
+        .filter(|(body, tag)| compute_file_tag(body, hash_secret) == **tag)
+        .and_then(|(body, _)| body.strip_prefix(&[FILE_VERSION]))
+        .and_then(|mut fields| Field::read(&mut fields).ok())
+        .ok_or(SettingsError::InvalidLastRunFile)?;
         Ok(Self {
             clocks,
             former_members,
+            known_members,
         })
     }
 }
@@ -124,6 +129,11 @@ mod tests {
                 data_address: ([192, 0, 2, 10], 7400).into(),
                 control_address: ([192, 0, 2, 10], 7401).into(),
                 zone: ZoneId(9),
+            }],
+            known_members: vec![FormerMember {
+                data_address: ([192, 0, 2, 11], 7400).into(),
+                control_address: ([192, 0, 2, 11], 7401).into(),
+                zone: ZoneId(8),
             }],
         };
         let secret = Secret([1; 32]);

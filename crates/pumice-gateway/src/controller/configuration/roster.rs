@@ -1,11 +1,14 @@
 //! Which gateways must accept a generation before its new reservations open flows.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use pumice_wire::{ConfigSummary, ConfigVersion, GatewayInfo, GatewayState};
+use pumice_wire::{ConfigSummary, ConfigVersion, GatewayInfo, GatewayState, ZoneId};
 
+use super::last_run::{FormerMember, LastRun};
 use crate::config::{AcceptanceEvidence, ConfigSync};
 use crate::controller::context::ClusterView;
+use crate::controller::eviction::EvictionLog;
 
 #[derive(Default)]
 pub(super) struct Roster {
@@ -13,9 +16,70 @@ pub(super) struct Roster {
     pub is_known: bool,
     /// The first of [`Self::iter_missing_addresses`], as of the last update. Peers wait for it too.
     pub missing_address: Option<SocketAddr>,
+    /// The former process's record. Its `known_members` leave it once they are members again, or evicted.
+    last_run: LastRun,
+    /// The members and the lost ones, by data address.
+    members: BTreeMap<SocketAddr, FormerMember>,
+    /// The control addresses of the saved members and configured peers that have been evicted since that record.
+    evicted_addresses: BTreeSet<SocketAddr>,
 }
 
 impl Roster {
+    pub fn restore_last_run(&mut self, last_run: LastRun) {
+        self.last_run = last_run;
+    }
+
+    /// Applies `evictions` to the gateways that this process has not heard, and returns [`LastRun::known_members`].
+    /// `get_zone` takes a control address.
+    pub fn update_members(
+        &mut self,
+        view: &ClusterView<'_>,
+        evictions: &EvictionLog,
+        get_zone: impl Fn(SocketAddr) -> ZoneId,
+    ) -> Vec<FormerMember> {
+        let peers = view.membership.get_peers();
+        let lost_addresses = BTreeSet::from_iter(peers.iter_lost_addresses());
+        (self.members).retain(|address, _| lost_addresses.contains(address));
+        // A gateway that is heard again has replaced the saved one, even if it drains.
+        let mut current_addresses = BTreeSet::from([view.context.config.data_address]);
+        for peer in peers.iter() {
+            current_addresses.insert(peer.data_address);
+            if peer.state != GatewayState::Draining {
+                let member = FormerMember {
+                    data_address: peer.data_address,
+                    control_address: peer.control_address,
+                    zone: get_zone(peer.control_address),
+                };
+                self.members.insert(peer.data_address, member);
+            }
+        }
+        let mut saved_members = std::mem::take(&mut self.last_run.known_members);
+        if !self.is_known {
+            let configured = peers
+                .configured
+                .iter_addresses()
+                .map(|address| FormerMember {
+                    data_address: address,
+                    control_address: address,
+                    zone: ZoneId::NONE,
+                });
+            let evicted = (saved_members.iter().copied().chain(configured))
+                .filter(|member| self.last_run.is_evicted(member, evictions));
+            (self.evicted_addresses).extend(evicted.map(|member| member.control_address));
+            saved_members.retain(|member| {
+                !current_addresses.contains(&member.data_address)
+                    && !self.evicted_addresses.contains(&member.control_address)
+            });
+            self.last_run.known_members = saved_members;
+        }
+        Vec::from_iter(
+            self.members
+                .values()
+                .chain(&self.last_run.known_members)
+                .copied(),
+        )
+    }
+
     /// `is_first_gateway` says that the cluster has had no gateway before this one.
     pub fn update(
         &mut self,
@@ -24,7 +88,6 @@ impl Roster {
         is_first_gateway: bool,
         is_catching_up: bool,
     ) {
-        let peers = view.membership.get_peers();
         let is_informed = |summary: &ConfigSummary| {
             let state = summary.get_copy_state();
             state.knows_members && state.missing_address.is_none()
@@ -33,23 +96,42 @@ impl Roster {
         self.is_known = self.is_known
             || is_first_gateway
             || summaries().any(is_informed)
-            || !peers.has_unheard_configured()
+            || self.iter_unconfirmed_addresses(view).next().is_none()
                 && !is_catching_up
                 && summaries().all(|own| own.get_copy_state().missing_address.is_none());
         let missing_address = self.iter_missing_addresses(view).next();
         self.missing_address = missing_address;
     }
 
-    /// The lost members. After a restart of all gateways, only the configured peers show who else may run.
+    /// After a restart of all gateways, only the saved members and the configured peers show who else may run.
+    fn iter_unconfirmed_addresses(
+        &self,
+        view: &ClusterView<'_>,
+    ) -> impl Iterator<Item = SocketAddr> {
+        let saved_members = &self.last_run.known_members;
+        let configured =
+            (view.membership.get_peers().iter_unheard_configured()).filter(|address| {
+                !self.evicted_addresses.contains(address)
+                    && saved_members
+                        .iter()
+                        .all(|own| own.control_address != *address)
+            });
+        saved_members
+            .iter()
+            .map(|own| own.data_address)
+            .chain(configured)
+    }
+
+    /// The lost members, and the unconfirmed gateways until [`Self::is_known`].
     fn iter_missing_addresses(&self, view: &ClusterView<'_>) -> impl Iterator<Item = SocketAddr> {
         let peers = view.membership.get_peers();
         let silent_members = (peers.iter()).filter(|peer| {
             peer.state != GatewayState::Draining && !peers.is_heard(peer.control_address)
         });
-        let configured = (!self.is_known).then(|| peers.iter_unheard_configured());
+        let unconfirmed = (!self.is_known).then(|| self.iter_unconfirmed_addresses(view));
         (peers.iter_lost_addresses())
             .chain(silent_members.map(|peer| peer.data_address))
-            .chain(configured.into_iter().flatten())
+            .chain(unconfirmed.into_iter().flatten())
     }
 
     /// The gateways that are not known to have `version`: those that this gateway or a member misses, and the members

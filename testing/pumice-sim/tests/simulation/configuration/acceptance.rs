@@ -7,6 +7,7 @@ use pumice_gateway::EgressRule;
 use pumice_wire::{EvictionTarget, RefuseReason};
 
 use super::conflicts::split_site;
+use super::last_runs::Disk;
 use super::*;
 use crate::fixtures::get_public_address;
 
@@ -107,6 +108,94 @@ fn restart_of_a_whole_side_waits_for_the_configured_peers() {
     site.call_gateway(0, |own, _| own.set_configured_peers(&[]));
     site.cluster.run_for(2 * SECOND);
     site.connect_ends([hosts[0], site.peer], server);
+}
+
+/// Restarts gateway 0 of a split site after a drain or a crash. It has no configured peer, and gets no members.
+fn restart_behind_partition(is_drained: bool, has_disk: bool) -> (Site, ProcessId, Disk) {
+    let mut site = Site::with_config(|own| own.settings.egress_rules.clear());
+    let host = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    let disk = site.stop_gateway(0, is_drained);
+    site.cluster.has_membership = false;
+    site.cluster.set_paused(site.gateways[1], true);
+    let disk = if has_disk { disk } else { Disk::default() };
+    site.start_gateway(0, &disk);
+    site.route_through(0);
+    site.cluster.run_for(5 * SECOND);
+    (site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)))).unwrap();
+    (site, host, disk)
+}
+
+#[test]
+fn restarted_gateway_waits_for_its_saved_members_until_their_eviction() {
+    for is_drained in [true, false] {
+        let (mut site, host, disk) = restart_behind_partition(is_drained, true);
+        let (server, peer_address) = (site.get_server_address(), site.get_gateway_address(1));
+        site.assert_awaited(0, (host, server), peer_address);
+        // The second process has never heard the peer.
+        let disk = disk.apply_changes(site.stop_gateway(0, false));
+        site.start_gateway(0, &disk);
+        site.cluster.run_for(5 * SECOND);
+        site.assert_awaited(0, (host, server), peer_address);
+        (site.cluster).evict(site.gateways[0], EvictionTarget::Gateway(peer_address));
+        site.cluster.run_for(2 * SECOND);
+        site.connect_ends([host, site.peer], server);
+    }
+}
+
+/// The peer has seen the drain, and so accepts its own reservations too.
+#[test]
+#[should_panic(expected = "the new reservation is accepted")]
+fn known_issue_gateway_without_disk_or_peers_accepts_no_reservation_behind_a_partition() {
+    let (mut site, ..) = restart_behind_partition(true, false);
+    site.cluster.run_for(5 * SECOND);
+    let awaited_peers = site.get_status(0).awaited_peers;
+    assert!(!awaited_peers.is_empty(), "the new reservation is accepted");
+}
+
+#[test]
+fn eviction_ends_the_wait_for_a_configured_peer() {
+    let mut site = Site::with_config(|own| own.settings.egress_rules.clear());
+    let connect = (site.cluster.add_backend(1), site.get_server_address());
+    site.cluster.run_for(5 * SECOND);
+    let peer_address = site.call_gateway(1, |own, _| own.get_info().control_address);
+    site.stop_gateway(1, true);
+    site.cluster.run_for(5 * SECOND);
+    let disk = site.stop_gateway(0, false);
+    site.start_gateway(0, &disk);
+    site.call_gateway(0, |own, _| own.set_configured_peers(&[peer_address]));
+    site.route_through(0);
+    site.cluster.run_for(5 * SECOND);
+    (site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)))).unwrap();
+    site.assert_awaited(0, connect, peer_address);
+    (site.cluster).evict(site.gateways[0], EvictionTarget::Gateway(peer_address));
+    site.cluster.run_for(2 * SECOND);
+    site.connect_ends([connect.0, site.peer], connect.1);
+}
+
+/// The membership protocol still lists the dead gateway when its replacement joins.
+#[test]
+fn eviction_ends_the_wait_for_a_member_that_was_never_heard() {
+    for is_still_member in [true, false] {
+        let mut site = Site::with_config(|own| own.settings.egress_rules.clear());
+        let connect = (site.cluster.add_backend(1), site.get_server_address());
+        site.cluster.run_for(5 * SECOND);
+        let dead_address = site.get_gateway_address(1);
+        site.cluster.set_paused(site.gateways[1], true);
+        site.cluster.add_gateways::<1>();
+        site.cluster.run_for(SECOND);
+        if !is_still_member {
+            site.cluster.kill(site.gateways[1]);
+            site.cluster.update_membership();
+        }
+        site.route_through(0);
+        (site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)))).unwrap();
+        site.assert_awaited(0, connect, dead_address);
+        (site.cluster).evict(site.gateways[0], EvictionTarget::Gateway(dead_address));
+        site.cluster.run_for(2 * SECOND);
+        assert_eq!(site.get_status(0).awaited_peers, []);
+        site.connect_ends([connect.0, site.peer], connect.1);
+    }
 }
 
 #[test]

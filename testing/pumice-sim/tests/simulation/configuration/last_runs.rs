@@ -6,14 +6,24 @@ use super::discovery::REVOKED_ID;
 use super::*;
 
 #[derive(Clone, Default)]
-struct Disk {
+pub(super) struct Disk {
     config: Option<Vec<u8>>,
     last_run: Option<Vec<u8>>,
 }
 
+impl Disk {
+    /// The disk after a process that has started with `self` and has saved `changes`.
+    pub(super) fn apply_changes(self, changes: Self) -> Self {
+        Self {
+            config: changes.config.or(self.config),
+            last_run: changes.last_run.or(self.last_run),
+        }
+    }
+}
+
 impl Site {
     /// Ends the gateway, with a drain if `is_drained`, and returns what it has saved.
-    fn stop_gateway(&mut self, index: usize, is_drained: bool) -> Disk {
+    pub(super) fn stop_gateway(&mut self, index: usize, is_drained: bool) -> Disk {
         if is_drained {
             self.call_gateway(index, |own, now| own.start_drain(now));
             self.cluster.run_for(SECOND);
@@ -28,7 +38,7 @@ impl Site {
         disk
     }
 
-    fn start_gateway(&mut self, index: usize, disk: &Disk) {
+    pub(super) fn start_gateway(&mut self, index: usize, disk: &Disk) {
         // A cluster's first gateway otherwise skips the discovery while no endpoint runs.
         self.cluster.gateway_config.discovery_timeout = pumice_gateway::DISCOVERY_TIMEOUT;
         self.gateways[index] = self.cluster.restart_gateway(self.gateways[index]);
@@ -100,6 +110,32 @@ fn drained_gateway_opens_flows_once_its_former_members_are_evicted() {
 fn known_issue_crashed_gateway_that_starts_alone_keeps_a_revocation_that_it_has_missed() {
     let (mut site, _, disks) = stop_gateways_around_a_change(false);
     site.start_gateway(1, &disks[1]);
+    assert!(
+        !site.is_new_backend_served(1, REVOKED_ID),
+        "the revoked backend is served"
+    );
+}
+
+/// The only running host has been paused since before the change, so its copy is as old as the gateway's.
+#[test]
+#[should_panic(expected = "the revoked backend is served")]
+fn known_issue_drained_gateway_keeps_a_revocation_that_its_first_endpoint_has_missed_too() {
+    let mut site = Site::new();
+    let holder = site.cluster.add_client(40);
+    site.cluster.run_for(5 * SECOND);
+    let stale_disk = site.stop_gateway(1, true);
+    site.cluster.set_paused(holder, true);
+    (site.apply_edit(0, |own| {
+        _ = own
+            .revoked_endpoints
+            .insert(pumice_wire::EndpointId(REVOKED_ID))
+    }))
+    .unwrap();
+    site.stop_gateway(0, false);
+    site.cluster.run_for(SECOND);
+    site.start_gateway(1, &stale_disk);
+    assert!(!site.is_new_backend_served(1, REVOKED_ID));
+    site.cluster.set_paused(holder, false);
     assert!(
         !site.is_new_backend_served(1, REVOKED_ID),
         "the revoked backend is served"
