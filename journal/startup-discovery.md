@@ -13,7 +13,7 @@ The entries in force do not depend on the order in which copies arrive.
 ## Design
 
 **Discovery** (`controller/configuration/discovery.rs`) lasts `discovery_timeout`, and until a fetch in progress has ended. Only a peer whose own discovery has ended shortens it, so a rolling restart pays nothing.
-Meanwhile the gateway forwards and recovers established flows. It opens no flow, refuses none, registers no new process, tells no endpoint that it is revoked, and makes no generation.
+Meanwhile the gateway forwards and recovers established flows. It opens no flow, places no datagram, refuses no flow, registers no new process, tells no endpoint that it is revoked, and makes no generation.
 
 | decision | rejected | why |
 |---|---|---|
@@ -61,3 +61,4 @@ Gateway 2's disk and inputs are equal. A must serve without an operator, and B c
 | The kernel's boot id tells a crash of the process from a power loss | B's power loss changes it too. After `kill` of all gateways, the first to return would wait although nothing has changed. |
 
 The same holds for a drained gateway whose first endpoint has been cut off since before the change, and so has a copy as old as the gateway's. That looks like a cluster without a change whose other gateways have died.
+That is [a choice, not a proof](reviews/configuration.md#proofs-and-limits): such a gateway could wait for an eviction, as it does without any endpoint.

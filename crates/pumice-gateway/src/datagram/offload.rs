@@ -91,7 +91,9 @@ impl DatagramOffload {
         let mut store_list = |key: BalancerKey| {
             *lists.entry(key).or_insert_with(|| {
                 let balancer = (snapshot.balancers.get(&key))
-                    .filter(|_| !snapshot.remote_services.contains(&key))
+                    .filter(|_| {
+                        !snapshot.is_discovering && !snapshot.remote_services.contains(&key)
+                    })
                     .filter(|_| !snapshot.missing_backends.contains_key(&key))?;
                 let position = (self.is_second_region, offset);
                 let list = store_backends(table, position, balancer, &snapshot.directory)?;

@@ -343,7 +343,7 @@ impl<'a> Turn<'a> {
             return Err(Failure::Refused(RefuseReason::AccessDenied));
         } else if (snapshot.policy.closed_udp_addresses).contains(&tuple.destination) {
             return Err(Failure::Refused(RefuseReason::EgressConflict));
-        } else if snapshot.remote_services.contains(&key) {
+        } else if snapshot.is_discovering || snapshot.remote_services.contains(&key) {
             return Err(Failure::Unreachable);
         }
         let Some(balancer) = snapshot.balancers.get(&key) else {

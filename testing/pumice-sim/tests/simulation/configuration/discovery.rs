@@ -1,9 +1,11 @@
 //! Starts of all gateways with absent, stale or current state. The order of the copies' arrivals must not matter.
 
-use pumice_gateway::Service;
+use pumice_gateway::{Affinity, Service};
 use pumice_wire::EndpointId;
 
 use super::*;
+use crate::affinity_site::AffinitySite;
+use crate::datagram_site::DatagramSite;
 use crate::fixtures::get_public_address;
 
 const BLOCK_LENGTH: usize = 16;
@@ -61,6 +63,39 @@ pub(super) fn add_service_port(settings: &mut Settings, port_offset: u16) {
     };
     let service = Service::new_public(settings.services[0].service_id, address);
     settings.services.push(service);
+}
+
+/// The revoked backend has an older copy, and is heard 1.5 s before the backend with the latest generation.
+#[test]
+fn revoked_backend_gets_no_datagram_during_the_discovery() {
+    for affinity in [Affinity::None, Affinity::Tuple] {
+        let mut site = AffinitySite::new(0);
+        site.site = DatagramSite::with_affinity(0, affinity);
+        let (mut site, [gateway]) = site.start(2);
+        let (revoked_backend, holder) = (site.backends[0], site.backends[1]);
+        let cluster = &mut site.site.cluster;
+        cluster.set_paused(revoked_backend, true);
+        let mut shared = cluster.settings.shared.clone();
+        shared.revoked_endpoints.insert(EndpointId(REVOKED_ID));
+        let result = cluster.update_gateway(gateway, |own, now| {
+            (own.controller).update_config(now, &ConfigAction::Apply(shared).into())
+        });
+        result.unwrap().unwrap();
+        cluster.run_for(2 * SECOND);
+        cluster.set_paused(holder, true);
+        cluster.run_for(SECOND);
+        let gateway = cluster.restart_gateway(gateway);
+        cluster.set_paused(revoked_backend, false);
+        let address = cluster.get_address(gateway);
+        for step in 0..100 {
+            site.site.cluster.set_paused(holder, step < 15);
+            site.send_request(address, step, 8);
+            site.run_for(SECOND / 10);
+        }
+        let backends = Vec::from_iter(site.take_deliveries().into_iter().map(|(_, id)| id));
+        assert!(!backends.contains(&revoked_backend), "{affinity:?}");
+        assert!(backends.contains(&holder), "{affinity:?}");
+    }
 }
 
 /// Only `holder` has the latest generation. Before it is heard, the gateways meet a new host with a pending connect,
