@@ -96,9 +96,10 @@ Ending the wait there was not tried: in a storm those reports come late, and res
 
 ### Errors of the checker
 
-No waiver was widened.
+No waiver was widened. The first three seeds now pass, since a restarted gateway registers no new process for 2 s. The checker is unchanged, so scripted histories in `pumice-check` show the first two errors.
 
 - **563090254.** A gateway restarts without downtime and registers a superseded process, which dies with its successor 90 ms later. SYNs go to its address within its lease, and nothing accepts them. The checker counts a pause or an isolation as a reason to have missed the successor, but not a restart.
 - **1564090896.** A restarted gateway first hears a resumed VM, which completes an exchange of its own flow. The checker takes that process for gone.
 - **650000354.** The checker holds a fenced process's own request to P4.
+- **8000000501583.** The link to a backend drops everything for 4 s. The gateway sends no `Reset` to an endpoint without a lease, so no dropped datagram has the session, and no waiver applies. The reset arrives 65 ms after the link returns.
 - **8000563002450.** The service is removed between two attempts of one SYN. The refusal is right, but its reason is `NotListening`, not `NoRoute`.

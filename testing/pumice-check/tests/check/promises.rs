@@ -374,6 +374,18 @@ fn p6_allows_the_lease_to_a_gateway_that_missed_the_successor() {
     }
 }
 
+/// The new gateway process hears the superseded process first, which then dies together with its successor.
+#[test]
+#[should_panic(expected = "reached the former address")]
+fn known_issue_checker_allows_a_restarted_gateway_the_lease_of_a_superseded_process() {
+    let mut run = create_run_with_stray(Action::Move, 4 * SECOND, None);
+    let departed = run.0.strays[0].departed;
+    run.add_fault(Action::Restart, GATEWAY, 3200 * MILLISECOND);
+    run.add_fault(Action::Kill, BACKEND, 3400 * MILLISECOND);
+    run.0.superseded_stops.push((departed, 3400 * MILLISECOND));
+    run.assert_violations(&[]);
+}
+
 #[test]
 fn p6_fails_when_another_identity_accepts_within_the_lease() {
     let successor = Endpoint {

@@ -314,6 +314,21 @@ fn only_a_superseded_process_answers_after_its_move_and_only_on_a_later_flow() {
     }
 }
 
+/// The new gateway process hears the superseded process first, which answers on a flow from before its `move`.
+#[test]
+#[should_panic(expected = "completed an exchange after its peer was gone")]
+fn known_issue_checker_allows_an_exchange_with_a_resumed_process() {
+    let mut run = create_run_after(Action::Move);
+    end_opener(&mut run, Outcome::Reset, 5000, 5100);
+    let endpoint = run.get_end(FLOW, Acceptor).endpoint;
+    run.0.superseded_endpoints.push(endpoint);
+    run.add_fault(Action::Restart, GATEWAY, 3800 * MILLISECOND);
+    let exchange = create_exchange(FLOW, Opener, ExchangeKind::Periodic, 4 * SECOND);
+    run.0.exchanges.push(exchange);
+    let report = run.check_alone();
+    assert_eq!(report.violations.get_count(P5), 0, "{report}");
+}
+
 #[test]
 fn vanish_excuses_only_the_flows_whose_devices_lost_power() {
     for (indices, ended_millis, expected) in [

@@ -281,6 +281,7 @@ fn late_config_copy_keeps_the_flows_of_a_rule_that_it_has_released() {
     assert_seeds_pass(&[9_000_000_000_563_044_351]);
 }
 
+/// The gateway's discovery outlasts the time in which it hears only the superseded process.
 #[test]
 fn restarted_gateway_gives_no_flow_to_a_superseded_process_that_it_hears_first() {
     assert_seeds_pass(&[563_090_254, 1_564_090_896, 650_000_354]);
@@ -290,6 +291,14 @@ fn restarted_gateway_gives_no_flow_to_a_superseded_process_that_it_hears_first()
 #[should_panic(expected = "although backend:0 listens")]
 fn known_issue_checker_allows_a_refusal_of_a_removed_service() {
     assert_seeds_pass(&[8_000_563_002_450]);
+}
+
+/// The link to the backend drops everything until 65 ms before the reset. The gateway sends no reset to an endpoint
+/// without a lease, so no dropped datagram has the session, and no waiver applies.
+#[test]
+#[should_panic(expected = "after its deadline")]
+fn known_issue_checker_allows_a_late_reset_of_a_backend_that_hears_no_gateway() {
+    assert_seeds_pass(&[8_000_000_501_583]);
 }
 
 /// Every gateway settles on the older process of one identity, and no promise fails.

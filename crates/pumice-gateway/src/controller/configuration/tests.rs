@@ -1,12 +1,12 @@
 use pumice_wire::Datagram;
 
 use super::*;
-use crate::ConfigAction;
 use crate::controller::endpoint_directory::Registry;
 use crate::controller::fixture::{
     Fixture, create_claims, create_gateway, create_outbox, take_datagrams,
 };
 use crate::controller::membership::Membership;
+use crate::{ConfigAction, Controller, UnreadyCause};
 
 /// A gateway that waits 2 s for an endpoint's copy. Endpoint 7 is registered.
 struct Gateway {
@@ -230,5 +230,39 @@ fn saved_configuration_is_held_back_if_the_file_has_changed_and_a_peer_is_of_ver
             is_file_changed && has_peer
         );
         assert_eq!(coordinator.coverage.has_predecessor, has_peer);
+    }
+}
+
+/// Routers and endpoints then send it no flow of the peer's configuration.
+#[test]
+fn gateway_whose_saved_configuration_is_held_back_stays_unready() {
+    let mut former = Gateway::new(1);
+    former.count_challenges(2000);
+    former.revoke_endpoint(2000).unwrap();
+    let bytes = former.coordinator.store.poll_copy_to_save().unwrap();
+    for is_file_changed in [true, false] {
+        let (config, mut settings) = (
+            &former.fixture.config,
+            former.fixture.policy.settings.clone(),
+        );
+        (settings.shared.revoked_endpoints).extend(is_file_changed.then_some(EndpointId(8)));
+        let mut controller =
+            Controller::new(config.clone(), settings, [0; 32], Instant::ZERO).unwrap();
+        controller.restore_config(Instant::ZERO, &bytes).unwrap();
+        let peer = create_gateway(2, GatewayState::Ready);
+        controller.set_peers(Instant::ZERO, [peer]);
+        for millis in (0..20_000).step_by(100) {
+            let context = former.fixture.create_context(millis);
+            (controller.membership).handle_status(&context, (peer, None), 0, &[]);
+            controller.handle_timeout(context.now);
+            controller.flush(context.now);
+            assert!(!is_file_changed || controller.get_state() == GatewayState::Starting);
+        }
+        let expected_cause = is_file_changed.then_some(UnreadyCause::StateBeforeRollback);
+        assert_eq!(controller.get_unready_cause(), expected_cause);
+        assert_eq!(
+            controller.get_state() == GatewayState::Ready,
+            !is_file_changed
+        );
     }
 }

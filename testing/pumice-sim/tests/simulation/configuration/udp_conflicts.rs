@@ -74,7 +74,7 @@ fn each_owner_of_a_port_gets_the_replies_of_its_own_flow() {
         (ips.iter()).all(|side| ends.iter().any(|ip| side.contains(ip)))
     });
     site.cluster.run_for(10 * SECOND);
-    let flows = [0, 1].map(|index| {
+    let send_request = |site: &mut DatagramSite, index: usize| {
         let (host, server) = (sides[index][1], server_addresses[index]);
         let flow = create_udp_flow(site.get_socket_address(host, server.ip, 4000), server);
         site.send_from_host(host, build_datagram_packet(&flow, b"request"));
@@ -82,10 +82,12 @@ fn each_owner_of_a_port_gets_the_replies_of_its_own_flow() {
         DatagramPacket::parse(&site.receive_packets(None)[0])
             .unwrap()
             .flow
-    });
+    };
+    let flows = [0, 1].map(|index| send_request(&mut site, index));
     site.cluster.network.remove_rule(rule);
     site.cluster.update_membership();
     site.cluster.run_for(10 * SECOND);
+    assert_eq!([0, 1].map(|index| send_request(&mut site, index)), flows);
     for [gateway, _] in sides {
         for (flow, expected_counts) in flows.iter().zip([[1, 0], [0, 1]]) {
             let reply = build_datagram_packet(&flow.reverse(), b"reply");
