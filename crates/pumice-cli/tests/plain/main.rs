@@ -13,6 +13,7 @@ mod egress_changes;
 mod failover_fixture;
 mod fixture;
 mod floating;
+mod floating_limit;
 mod flow_outcomes;
 mod health_checks;
 mod held_flows;

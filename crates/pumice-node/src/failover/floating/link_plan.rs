@@ -179,4 +179,25 @@ mod tests {
             );
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the oldest services no longer float")]
+    fn known_issue_removal_of_services_leaves_the_others_floating() {
+        let count_addresses = |host_numbers: &[u8]| {
+            let ips = host_numbers.iter().map(|own| format!("10.1.1.{own}/32 "));
+            let (planned, _) = run_plan(&String::from_iter(ips), false);
+            (planned.split(' '))
+                .map(|text| 1 << (32 - text.parse::<IpNet>().unwrap().prefix_len()))
+                .sum::<usize>()
+        };
+        let mut host_numbers = Vec::from_iter(16..152);
+        assert_eq!(count_addresses(&host_numbers), 136);
+        // The first eight stay adjacent, and 64 single addresses remain.
+        host_numbers.retain(|&own| own < 24 || own % 2 == 1);
+        assert_eq!(
+            count_addresses(&host_numbers),
+            72,
+            "the oldest services no longer float"
+        );
+    }
 }
