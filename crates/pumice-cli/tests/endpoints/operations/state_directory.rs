@@ -188,7 +188,10 @@ fn check_failed_saves(path: &Path, repair: impl FnOnce()) {
 
     repair();
     wait_until("the problem has ended", || !has_save_problem(&site));
-    assert_eq!(path.read_dir().unwrap().count(), 2);
+    wait_until(
+        "the directory has only both copies and last-run.bin",
+        || path.read_dir().unwrap().count() == 3,
+    );
     restart_alone(&mut site, 0);
     assert_eq!(site.fetch_shared_keys(0).services.len(), 2);
 }
