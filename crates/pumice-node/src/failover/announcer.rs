@@ -24,6 +24,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_TURN_SILENCE: Duration = Duration::from_millis(200);
 /// The least time between the starts of two watchdogs.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct Announcer {
     settings: WatchdogSettings,
@@ -108,7 +109,7 @@ impl Publisher for Announcer {
     }
 }
 
-/// It is killed on drop, which withdraws its routes.
+/// It ends on drop, which withdraws its routes.
 struct WatchdogProcess {
     child: Child,
     channel: Channel,
@@ -140,9 +141,46 @@ impl WatchdogProcess {
 }
 
 impl Drop for WatchdogProcess {
+    /// A watchdog deletes its routes when its channel closes. Those of a killed one end with its device, which
+    /// Linux does not report for IPv4, so only one that stays silent for [`REPLY_TIMEOUT`] is killed.
     fn drop(&mut self) {
+        self.channel.close();
+        let deadline = read_clock() + REPLY_TIMEOUT.saturating_sub(self.silence);
+        while matches!(self.child.try_wait(), Ok(None)) && read_clock() < deadline {
+            std::thread::sleep(EXIT_POLL_INTERVAL);
+        }
         // Both fail only if the process is gone.
         let _ = self.child.kill();
         let _ = self.child.wait();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs the shell command `script` as a watchdog that has been silent for `silence`, and drops it.
+    fn drop_watchdog(script: &str, silence: Duration) {
+        let (stream, child_stream) = UnixStream::pair().unwrap();
+        let child = (Command::new("sh").args(["-c", script]))
+            .stdin(OwnedFd::from(child_stream))
+            .spawn();
+        drop(WatchdogProcess {
+            child: child.unwrap(),
+            channel: Channel::new(stream).unwrap(),
+            silence,
+            turn_time: read_clock(),
+        });
+    }
+
+    #[test]
+    fn watchdog_finishes_its_cleanup_unless_it_is_silent() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("finished");
+        let script = format!("read line; : > '{}'", path.display());
+        drop_watchdog(&format!("kill -s STOP $$; {script}"), REPLY_TIMEOUT);
+        assert!(!path.exists());
+        drop_watchdog(&script, Duration::ZERO);
+        assert!(path.exists(), "the watchdog was killed before its cleanup");
     }
 }

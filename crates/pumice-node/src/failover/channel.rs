@@ -39,6 +39,12 @@ impl Channel {
         Ok(())
     }
 
+    /// Makes the other end read the end of the stream.
+    pub fn close(&self) {
+        // It fails only if that end is gone.
+        let _ = self.stream.shutdown(std::net::Shutdown::Write);
+    }
+
     /// The complete messages that have arrived. After the last one of a closed socket, it fails with
     /// [`io::ErrorKind::UnexpectedEof`].
     pub fn receive_messages<M: DeserializeOwned>(&mut self) -> io::Result<Vec<M>> {
