@@ -8,5 +8,5 @@ use pumice_io::tun::Device;
 /// routes and rules. It fails if their gateway is running.
 pub fn clean_up_host(device_name: &str) -> io::Result<()> {
     super::xdp::detach_programs()?;
-    Device::find(device_name)?.map_or(Ok(()), |device| device.delete_transit_device(device_name))
+    Device::delete_transit_device(device_name)
 }

@@ -18,7 +18,7 @@ use std::io;
 use ipnet::IpNet;
 use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
 use netlink_packet_route::RouteNetlinkMessage::{
-    DelRoute, DelRule, GetLink, GetRule, NewLink, NewRoute, NewRule,
+    self, DelRoute, DelRule, GetLink, GetRule, NewLink, NewRoute, NewRule,
 };
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteType};
@@ -26,6 +26,7 @@ use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessa
 use netlink_packet_route::{AddressFamily, IpProtocol};
 
 use super::{Device, QUEUE_LENGTH, filter_routes, get_destination, is_in_table};
+use crate::tun::netlink::Netlink;
 use crate::tun::settings::{FIRST_TABLE, get_family};
 
 /// The gateways of a host share both tables. No agent's device has the index 0 or 1.
@@ -73,9 +74,10 @@ impl Device {
             }
         }
         result = result.and(self.add_transit_rules(name, prefixes).map(drop));
-        self.delete_other_routes(prefixes)?;
+        let device_index = Some(self.get_index());
+        delete_other_routes(&mut self.netlink, device_index, prefixes)?;
         // Version 0.3.1 gave the device's packets a table of their own.
-        self.delete_input_rules(name, RuleAction::ToTable)?;
+        delete_input_rules(&mut self.netlink, name, RuleAction::ToTable)?;
         result
     }
 
@@ -112,25 +114,29 @@ impl Device {
         self.set_transit_routes(name, transit).map(|()| true)
     }
 
-    /// Deletes the device, which is called `name`, and the routes and rules that no other gateway uses.
-    pub fn delete_transit_device(mut self, name: &str) -> io::Result<()> {
-        if self.link.header.link_layer_type != LinkLayerType::None
-            || !(self.link.attributes).contains(&LinkAttribute::Mtu(u16::MAX.into()))
-        {
-            return Err(io::Error::other(format!("`{name}` is no gateway's device")));
-        } else if self.has_carrier() {
-            return Err(io::Error::other(format!("a running gateway uses `{name}`")));
+    /// Deletes the device `name` if it exists, and the routes and rules that no other gateway uses.
+    pub fn delete_transit_device(name: &str) -> io::Result<()> {
+        if let Some(device) = Self::find(name)? {
+            if device.link.header.link_layer_type != LinkLayerType::None
+                || !(device.link.attributes).contains(&LinkAttribute::Mtu(u16::MAX.into()))
+            {
+                return Err(io::Error::other(format!("`{name}` is no gateway's device")));
+            } else if device.has_carrier() {
+                return Err(io::Error::other(format!("a running gateway uses `{name}`")));
+            }
+            device.delete()?;
         }
-        self.delete_other_routes(&[])?;
-        self.delete_input_rules(name, RuleAction::Goto)?;
-        if filter_routes(&mut self.netlink, is_transit_route)?.is_empty() {
+        let netlink = &mut Netlink::open()?;
+        delete_other_routes(netlink, None, &[])?;
+        delete_input_rules(netlink, name, RuleAction::Goto)?;
+        if filter_routes(netlink, is_transit_route)?.is_empty() {
             let families = [AddressFamily::Inet, AddressFamily::Inet6];
             for rule in families.into_iter().flat_map(build_shared_rules).rev() {
                 // A host without IPv6 has none of its rules.
-                let _ = self.netlink.apply_change(DelRule(rule), 0, libc::ENOENT);
+                let _ = netlink.apply_change(DelRule(rule), 0, libc::ENOENT);
             }
         }
-        self.delete()
+        Ok(())
     }
 
     /// Returns whether a rule was missing.
@@ -153,44 +159,55 @@ impl Device {
         }
         Ok(is_changed)
     }
+}
 
-    /// Deletes the routes to the device except those of [`TRANSIT_TABLE`] for `prefixes`, and the
-    /// routes of [`DISCARD_TABLE`] that no gateway has.
-    fn delete_other_routes(&mut self, prefixes: &[IpNet]) -> io::Result<()> {
-        let output_device = RouteAttribute::Oif(self.get_index());
-        let is_own = |route: &RouteMessage| route.attributes.contains(&output_device);
-        let routes = filter_routes(&mut self.netlink, |route| {
-            route.header.protocol == RouteProtocol::Static
-                && (is_own(route) || is_transit_route(route))
-        })?;
-        let mut kept_prefixes = collect_prefixes(&routes, |route| {
-            is_in_table(route, TRANSIT_TABLE) && !is_own(route)
-        });
-        kept_prefixes.extend(prefixes);
-        for route in routes {
-            if !is_transit_route(&route)
-                || get_destination(&route).is_some_and(|prefix| !kept_prefixes.contains(&prefix))
-            {
-                self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
-            }
+/// Deletes the routes to `device_index` except those of [`TRANSIT_TABLE`] for `prefixes`, and the
+/// routes of [`DISCARD_TABLE`] that no gateway has.
+fn delete_other_routes(
+    netlink: &mut Netlink<RouteNetlinkMessage>,
+    device_index: Option<u32>,
+    prefixes: &[IpNet],
+) -> io::Result<()> {
+    let output_device = device_index.map(RouteAttribute::Oif);
+    let is_own = |route: &RouteMessage| {
+        output_device
+            .iter()
+            .any(|oif| route.attributes.contains(oif))
+    };
+    let routes = filter_routes(netlink, |route| {
+        route.header.protocol == RouteProtocol::Static && (is_own(route) || is_transit_route(route))
+    })?;
+    let mut kept_prefixes = collect_prefixes(&routes, |route| {
+        is_in_table(route, TRANSIT_TABLE) && !is_own(route)
+    });
+    kept_prefixes.extend(prefixes);
+    for route in routes {
+        if !is_transit_route(&route)
+            || get_destination(&route).is_some_and(|prefix| !kept_prefixes.contains(&prefix))
+        {
+            netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    /// Deletes the gateway's rules with `action` for packets from the device `name`.
-    fn delete_input_rules(&mut self, name: &str, action: RuleAction) -> io::Result<()> {
-        let request = GetRule(RuleMessage::default());
-        for reply in self.netlink.send_request(request, NLM_F_DUMP)? {
-            if let NewRule(rule) = reply
-                && rule.header.action == action
-                && (rule.attributes).contains(&RuleAttribute::IifName(name.to_owned()))
-                && (rule.attributes).contains(&RuleAttribute::Protocol(RouteProtocol::Kernel))
-            {
-                self.netlink.apply_change(DelRule(rule), 0, libc::ENOENT)?;
-            }
+/// Deletes the gateway's rules with `action` for packets from the device `name`.
+fn delete_input_rules(
+    netlink: &mut Netlink<RouteNetlinkMessage>,
+    name: &str,
+    action: RuleAction,
+) -> io::Result<()> {
+    let request = GetRule(RuleMessage::default());
+    for reply in netlink.send_request(request, NLM_F_DUMP)? {
+        if let NewRule(rule) = reply
+            && rule.header.action == action
+            && (rule.attributes).contains(&RuleAttribute::IifName(name.to_owned()))
+            && (rule.attributes).contains(&RuleAttribute::Protocol(RouteProtocol::Kernel))
+        {
+            netlink.apply_change(DelRule(rule), 0, libc::ENOENT)?;
         }
-        Ok(())
     }
+    Ok(())
 }
 
 fn is_transit_route(route: &RouteMessage) -> bool {
