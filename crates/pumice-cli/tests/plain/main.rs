@@ -15,6 +15,8 @@ mod fixture;
 mod floating;
 mod floating_limit;
 mod flow_outcomes;
+mod gateway_hosts;
+mod handshake_options;
 mod health_checks;
 mod held_flows;
 mod host_datagrams;

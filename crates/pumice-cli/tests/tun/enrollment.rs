@@ -8,7 +8,7 @@ use crate::fixture::{Network, PROGRAM, SERVER_PORT, SERVICE_IPV4};
 use crate::streams::{assert_reset, exchange_messages};
 
 /// Issues a credential for the hosts of the backend's subnet, and returns its option.
-fn issue_group_credential(network: &Network) -> String {
+pub fn issue_group_credential(network: &Network) -> String {
     let arguments = "credential issue --hosts 10.9.2.0/24 --id 1000 --address 100.64.0.0 \
                      --service web --output group.credential";
     let mut command = Command::new(PROGRAM);

@@ -32,3 +32,4 @@ mod streams;
 mod time_wait;
 mod translated_closed_sockets;
 mod translated_lifecycle;
+mod underlay_addresses;

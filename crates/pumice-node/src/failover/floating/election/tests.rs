@@ -38,6 +38,8 @@ struct Link {
     cache: BTreeMap<IpAddr, usize>,
     /// How often an entry has changed.
     move_count: usize,
+    /// The queries that have reached the router.
+    query_count: usize,
     loss_rate: f64,
     /// The least time between two of the router's replies.
     reply_interval: Duration,
@@ -63,6 +65,7 @@ impl Link {
             hosts: Vec::new(),
             cache: BTreeMap::new(),
             move_count: 0,
+            query_count: 0,
             loss_rate: 0.0,
             reply_interval: Duration::ZERO,
             next_reply_time: Instant::ZERO,
@@ -139,6 +142,7 @@ impl Link {
         if !self.hosts[index].can_reach_router {
             return;
         }
+        self.query_count += usize::from(output.should_query_routers);
         if output.should_query_routers && now >= self.next_reply_time {
             self.next_reply_time = now + self.reply_interval;
             self.deliver_frame(index, |election| {
@@ -357,6 +361,48 @@ fn survivor_takes_over_on_a_link_without_a_router() {
     link.hosts[1].election = None;
     link.run_for(FAILOVER_MILLIS);
     link.assert_converged(&[0]);
+}
+
+#[test]
+#[should_panic(expected = "the router uses the gateway that cannot receive")]
+fn known_issue_gateway_that_cannot_receive_yields_on_a_link_without_a_router() {
+    let list_used_gateways = |fault: fn(&mut Host)| {
+        let mut link = Link::start(2, 0);
+        (0..2).for_each(|index| link.get_election(index).settings.has_router = false);
+        link.next_reply_time = Instant::MAX;
+        fault(&mut link.hosts[0]);
+        link.run_for(30_000);
+        link.list_used_gateways()
+    };
+    assert_eq!(
+        list_used_gateways(|host| (host.can_send, host.can_receive) = (false, false)),
+        [1]
+    );
+    assert_eq!(
+        list_used_gateways(|host| host.can_receive = false),
+        [1],
+        "the router uses the gateway that cannot receive"
+    );
+}
+
+/// A router's limit applies to queries and announcements together, so each query can displace an announcement.
+#[test]
+#[should_panic(expected = "lost replies have raised the rate of queries")]
+fn known_issue_gateways_query_no_faster_when_the_router_limits_its_replies() {
+    let count_queries = |reply_interval| {
+        let mut link = Link::start(4, 0);
+        link.reply_interval = reply_interval;
+        link.run_for(5000);
+        link.query_count = 0;
+        link.run_for(10_000);
+        link.query_count
+    };
+    let unlimited_count = count_queries(Duration::ZERO);
+    let limited_count = count_queries(Duration::from_secs(1) / 20);
+    assert!(
+        limited_count <= unlimited_count * 5 / 4,
+        "lost replies have raised the rate of queries from {unlimited_count} to {limited_count} in 10 s"
+    );
 }
 
 #[test]
