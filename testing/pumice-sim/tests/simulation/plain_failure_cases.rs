@@ -1,7 +1,9 @@
 //! The faults of `failure_cases`, with a plain client and with a plain server.
 
 mod cluster_changes;
+mod cut_off_gateway;
 mod return_path;
+mod reused_egress_ports;
 
 use std::collections::HashSet;
 use std::time::Duration;

@@ -12,5 +12,6 @@ mod list_refresh;
 mod numbered_keys;
 mod recovery;
 mod stale_endpoints;
+mod stale_list_watches;
 mod tuples;
 mod wrong_keys;
