@@ -22,7 +22,7 @@ isDefaultClass: true
 egress: []
 
 # The prefixes of the pods and of the Services' cluster addresses, which no egress rule takes. Nor does one take
-# the addresses that the nodes and the API servers have in `nodeSubnet`.
+# `pool`, or the addresses that the nodes and the API servers have in `nodeSubnet`.
 clusterPrefixes: []
 
 gateways:

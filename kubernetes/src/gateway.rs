@@ -99,6 +99,7 @@ pub fn clean_up() -> anyhow::Result<()> {
 /// A gateway sees flows in midstream and in one direction. Connection tracking would call their packets
 /// invalid, which many nodes' firewalls drop. The chain precedes the reassembly at priority -400, which would hold
 /// the fragments that routers spread over gateways.
+/// The gateway's routes select the TCP and ICMP of the addresses that `settings` lack, such as retired ones.
 fn format_untracked_rules(settings: &Settings, device: &str) -> String {
     let rules = String::from_iter(settings.iter_public_prefixes().map(|prefix| {
         format!(
@@ -113,6 +114,7 @@ fn format_untracked_rules(settings: &Settings, device: &str) -> String {
                 type filter hook prerouting priority -450;
                 iifname {device:?} notrack
                 {rules}
+                fib daddr oifname {device:?} notrack
             }}
         }}\n",
         format_table_deletion(TABLE_NAME)

@@ -151,6 +151,11 @@ impl Settings {
         self.pool.iter().chain(egress_prefixes).copied()
     }
 
+    /// The destinations that no egress rule takes, besides the cluster's hosts.
+    pub fn iter_exempt_prefixes(&self) -> impl Iterator<Item = Prefix> {
+        self.cluster_prefixes.iter().chain(&self.pool).copied()
+    }
+
     pub fn iter_groups(&self) -> impl Iterator<Item = u8> {
         std::iter::once(SERVICE_GROUP).chain(self.egress.iter().map(|rule| rule.id))
     }

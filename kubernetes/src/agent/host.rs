@@ -13,6 +13,7 @@ use super::pod_identity::PodIdentity;
 use super::routing::{MARK_MASK, get_mark, install_routes};
 use super::ruleset::{TABLE_NAME, format_changes, format_table};
 use super::tunnel::Tunnel;
+use super::unanswered_flows::delete_unanswered_entries;
 use crate::files::save_file;
 use crate::programs::{run_nft, run_program};
 use crate::settings::Settings;
@@ -46,6 +47,7 @@ impl<'a> Host<'a> {
         if plan != host.plan {
             host.install_rules(plan)?;
         }
+        host.move_unanswered_flows();
         Ok(host)
     }
 
@@ -84,7 +86,19 @@ impl<'a> Host<'a> {
         })?;
         // Until now, the former rules could mark the flows of an address's next pod.
         self.end_egress_flows(&released_egress);
-        Ok(std::mem::replace(&mut self.plan, plan))
+        let old_plan = std::mem::replace(&mut self.plan, plan);
+        if old_plan.egress_pods != self.plan.egress_pods
+            || old_plan.cluster_hosts != self.plan.cluster_hosts
+        {
+            self.move_unanswered_flows();
+        }
+        Ok(old_plan)
+    }
+
+    fn move_unanswered_flows(&self) {
+        if let Err(error) = delete_unanswered_entries(self.settings, &self.plan) {
+            tracing::warn!("cannot move unanswered flows to their egress rules: {error:#}");
+        }
     }
 
     /// Deletes the tracking entries of each source address and group, whose NAT the address's next pod would inherit,
@@ -157,6 +171,7 @@ impl<'a> Host<'a> {
         if !listing.is_ok_and(|text| text.contains("@services")) {
             tracing::warn!("restoring the nftables table");
             run_nft(&format_table(self.settings, &self.plan))?;
+            self.move_unanswered_flows();
         }
         Ok(())
     }

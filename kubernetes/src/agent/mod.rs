@@ -8,6 +8,7 @@ mod pod_interface;
 mod routing;
 mod ruleset;
 mod tunnel;
+mod unanswered_flows;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

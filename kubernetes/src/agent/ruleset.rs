@@ -44,7 +44,7 @@ pub fn format_table(settings: &Settings, plan: &Plan) -> String {
         input_filter += &format!("iifname {device:?} jump untranslated\n");
         output_filter += &format!("oifname {device:?} ct mark & {MARK_MASK} != {mark} drop\n");
     }
-    let exemptions = String::from_iter(settings.cluster_prefixes.iter().map(|&prefix| {
+    let exemptions = String::from_iter(settings.iter_exempt_prefixes().map(|prefix| {
         format!(
             "{} daddr {} return\n",
             format_family(is_ipv4(prefix)),

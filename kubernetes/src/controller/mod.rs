@@ -18,6 +18,7 @@ use anyhow::ensure;
 use k8s_openapi::api::core::v1::{Node, Service};
 use kube::runtime::reflector::Store;
 use pumice_node::admin::AdminToken;
+use pumice_node::config::SharedKeys;
 
 use self::allocation::allocate_addresses;
 use self::election::Election;
@@ -100,8 +101,9 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
             context.repeat_as_leader(|| eviction::evict_absent_nodes(&context, arguments), wait)
         });
         let (mut refusals, mut reports) = (Refusals::default(), Reports::default());
+        let mut known = None;
         context.repeat_as_leader(
-            || context.reconcile(&mut refusals, &mut reports),
+            || context.reconcile(&mut known, &mut refusals, &mut reports),
             || _ = watches.wait_for_change(RESYNC_INTERVAL),
         )
     })
@@ -153,17 +155,34 @@ impl Context {
         }
     }
 
-    /// Makes the gateways' entries match the Services and the egress rules, and reports the outcome.
-    fn reconcile(&self, refusals: &mut Refusals, reports: &mut Reports) -> anyhow::Result<()> {
+    /// Makes the gateways' entries match the Services and the egress rules, and reports the outcome. `known` has the
+    /// gateways' last known entries and foreign keys, which show the pending edits while no gateway answers.
+    fn reconcile(
+        &self,
+        known: &mut Option<(Entries, SharedKeys)>,
+        refusals: &mut Refusals,
+        reports: &mut Reports,
+    ) -> anyhow::Result<()> {
         let fetched = self.gateways.fetch_config();
         let objects = self.services.state();
         let services = (objects.iter()).filter_map(|own| BalancedService::new(&self.settings, own));
         let services = Vec::from_iter(services);
-        let (keys, mut version) = fetched.inspect_err(|error| {
-            reports.report_failure(&self.server, &services, error);
-        })?;
-        let (mut current, foreign_keys) = Entries::extract(&self.settings, keys);
-        let mut allocation = allocate_addresses(&self.settings, &services, &current, &foreign_keys);
+        let mut report_failure = |known: &Option<(Entries, SharedKeys)>, error: &anyhow::Error| {
+            let entries = known.as_ref().map(|(current, foreign_keys)| {
+                let allocation =
+                    allocate_addresses(&self.settings, &services, current, foreign_keys);
+                (current, allocation.desired)
+            });
+            let is_pending = |owner: &str| {
+                (entries.as_ref()).is_some_and(|(current, desired)| {
+                    current.get_services(owner) != desired.get_services(owner)
+                })
+            };
+            reports.report_failure(&self.server, &services, is_pending, error);
+        };
+        let (keys, mut version) = fetched.inspect_err(|error| report_failure(known, error))?;
+        let (current, foreign_keys) = known.insert(Entries::extract(&self.settings, keys));
+        let mut allocation = allocate_addresses(&self.settings, &services, current, foreign_keys);
         let node_addresses = self.list_node_addresses();
         egress::add_egress_entries(&self.settings, &node_addresses, &mut allocation.desired);
         let mut put = |entries: &Entries| {
@@ -172,23 +191,23 @@ impl Context {
                 self.election.is_leader(),
                 "this controller is no longer the leader"
             );
-            (self.gateways).put_config(entries.merge_into(&foreign_keys), &mut version)
+            (self.gateways).put_config(entries.merge_into(foreign_keys), &mut version)
         };
         let mut apply_changes = || {
             if let Some(entries) = allocation.restored.take()
                 && let Verdict::Accepted = put(&entries)?
             {
-                current = entries;
+                *current = entries;
             }
-            refusals.apply_changes(Instant::now(), &mut current, &allocation.desired, &mut put)
+            refusals.apply_changes(Instant::now(), current, &allocation.desired, &mut put)
         };
-        let result = apply_changes();
-        result.inspect_err(|error| {
-            if !gateways::is_version_mismatch(error) {
-                reports.report_failure(&self.server, &services, error);
+        if let Err(error) = apply_changes() {
+            if !gateways::is_version_mismatch(&error) {
+                report_failure(known, &error);
             }
-        })?;
+            return Err(error);
+        }
         allocation.causes.extend(refusals.iter_causes());
-        reports.report_services(&self.server, &services, &current, &allocation)
+        reports.report_services(&self.server, &services, current, &allocation)
     }
 }

@@ -32,16 +32,16 @@ pub struct Reports {
 }
 
 impl Reports {
-    /// Tells the `services` that still wait for an address why nothing can be changed.
+    /// Tells the `services` that wait for an address or have a pending edit why nothing can be changed.
     pub fn report_failure(
         &mut self,
         server: &ApiServer,
         services: &[BalancedService],
+        is_pending: impl Fn(&str) -> bool,
         error: &anyhow::Error,
     ) {
-        for service in services
-            .iter()
-            .filter(|own| list_status_addresses(own).is_empty())
+        for service in (services.iter())
+            .filter(|own| list_status_addresses(own).is_empty() || is_pending(&own.owner))
         {
             self.publish_warning(server, service, "GatewayError", format!("{error:#}"));
         }

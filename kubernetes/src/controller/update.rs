@@ -23,6 +23,23 @@ pub struct OwnerEntries {
     pub egress: Vec<EgressConfig>,
 }
 
+impl OwnerEntries {
+    /// Removes the hosts that `current` lacks from the egress rules, and returns whether there were any.
+    fn remove_new_hosts(&mut self, current: &Self) -> bool {
+        let hosts =
+            BTreeSet::from_iter((current.egress.iter()).flat_map(|own| own.build_rule().inner));
+        let mut has_new_host = false;
+        self.egress.retain_mut(|config| {
+            let mut rule = config.build_rule();
+            has_new_host |= rule.inner.iter().any(|own| !hosts.contains(own));
+            rule.inner.retain(|own| hosts.contains(own));
+            *config = EgressConfig::from(&rule);
+            !rule.inner.is_empty()
+        });
+        has_new_host
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Entries(pub BTreeMap<Owner, OwnerEntries>);
 
@@ -142,6 +159,15 @@ impl Refusals {
                         retry_time: now + RESYNC_INTERVAL,
                     };
                     self.0.insert(owner.clone(), refusal);
+                    // New hosts get the ports that a change frees only once the gateways have released them.
+                    if let Some((entries, current_entries)) =
+                        candidate.0.get_mut(owner).zip(current.0.get(owner))
+                        && entries.remove_new_hosts(current_entries)
+                        && entries != current_entries
+                        && let Verdict::Accepted = put(&candidate)?
+                    {
+                        *current = candidate;
+                    }
                 }
                 (Verdict::Refused(_), _) => {
                     let second_half = batch.split_off(batch.len() / 2);

@@ -2,16 +2,20 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
 
-use pumice_testbed::{Namespace, TIMEOUT, set_timeouts, wait_until};
+use pumice_testbed::{
+    Namespace, TIMEOUT, expect_failure, set_timeouts, wait_for_value, wait_until,
+};
 use serde_json::json;
 
 use crate::site::echo::{Connection, EchoServer, SERVER_PORT, wait_for_refusal};
 use crate::site::{OUTSIDE_IPS, Site};
 use crate::tracking::{NODE_INDEX, create_pod, start_site, start_site_with};
-use crate::{EGRESS_IPS, parse_ip};
+use crate::{EGRESS_IPS, build_pod, parse_ip, wait_for_addresses};
 
 const ORPHAN_RETRIES_PATH: &str = "/proc/sys/net/ipv4/tcp_orphan_retries";
+const RESET_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[test]
 fn rule_takes_every_host_of_the_node_subnet_but_those_of_the_cluster() {
@@ -37,6 +41,31 @@ fn rule_takes_every_host_of_the_node_subnet_but_those_of_the_cluster() {
             assert_eq!(fetch_source(name, address), expected);
         }
     }
+}
+
+#[test]
+fn pod_with_a_rule_reaches_the_address_of_a_service() {
+    let Some(site) = Site::start() else {
+        return;
+    };
+    // The node of a gateway tracks no packet for the pool, so no rule takes one.
+    let node = &site.nodes[NODE_INDEX];
+    site.run_kubectl(&format!("label node {} pumice/gateway-", node.name));
+    let _server = EchoServer::start(&site.outside, "outside");
+    site.install_chart(json!({
+        "pool": ["10.1.0.128/29"],
+        "egress": [{"name": "partner", "id": 1, "public": EGRESS_IPS}],
+    }));
+    create_pod(&site, "first", "partner");
+    let mut pod = build_pod(json!({"app": "web"}));
+    (pod["apiVersion"], pod["kind"]) = (json!("v1"), json!("Pod"));
+    (pod["metadata"]["name"], pod["spec"]["nodeName"]) = (json!("web"), json!(site.nodes[0].name));
+    site.control_plane.apply_object(pod);
+    site.run_kubectl("expose pod web --type LoadBalancer --port 80 --target-port 8080");
+    let address = wait_for_addresses(&site, "web")[0];
+    Connection::wait_for(&site.get_pod_namespace("first"), address, |own| {
+        own.client_ip == parse_ip(&node.address)
+    });
 }
 
 #[test]
@@ -66,6 +95,38 @@ fn connections_end_with_their_pod_and_with_their_rule() {
     }
 }
 
+#[test]
+fn known_issue_inbound_connections_end_with_their_pod() {
+    const MESSAGE: &str = "the client of the deleted pod got no reset";
+    let Some((site, _server)) = start_site() else {
+        return;
+    };
+    // The kubelet would wait for the connections of the pod's own server.
+    let pod = site.get_pod_namespace("first");
+    let listener = pod.call(|| TcpListener::bind("0.0.0.0:9000")).unwrap();
+    site.run_kubectl("expose pod first --type LoadBalancer --port 80 --target-port 9000");
+    let address = wait_for_addresses(&site, "first")[0];
+    let mut client = set_timeouts(wait_for_value("the Service accepts", || {
+        (site
+            .outside
+            .call(|| TcpStream::connect_timeout(&address, TIMEOUT)))
+        .ok()
+    }));
+    client.write_all(b"?").unwrap();
+    let mut server = set_timeouts(listener.accept().unwrap().0);
+    server.write_all(b"!").unwrap();
+    client.read_exact(&mut [0]).unwrap();
+    let outbound_pairs = open_pairs(&site, &pod);
+    // The pod's sockets stay open, so they send no FIN.
+    site.run_kubectl("delete pod first");
+    // These resets show that the agent has handled the deletion.
+    (outbound_pairs.iter()).for_each(|(_, server)| assert_reset(server));
+    client.set_read_timeout(Some(RESET_TIMEOUT)).unwrap();
+    let result = pumice_testbed::retry_on_interrupt(|| client.read(&mut [0]));
+    let is_reset = result.is_err_and(|error| error.kind() == ErrorKind::ConnectionReset);
+    expect_failure(MESSAGE, || assert!(is_reset, "{MESSAGE}"));
+}
+
 /// With Linux's default, a closed socket would lose its data after 102 s without an agent.
 #[test]
 fn pods_with_flows_keep_closed_sockets_for_longer_than_the_user_timeout() {
@@ -90,7 +151,7 @@ fn pods_with_flows_keep_closed_sockets_for_longer_than_the_user_timeout() {
 }
 
 /// The client's and the server's socket of an idle connection of each IP version from `pod`, through its rule.
-fn open_pairs(site: &Site, pod: &Namespace) -> [(TcpStream, TcpStream); 2] {
+pub fn open_pairs(site: &Site, pod: &Namespace) -> [(TcpStream, TcpStream); 2] {
     [0, 1].map(|family| {
         let listener = site
             .outside

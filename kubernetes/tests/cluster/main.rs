@@ -2,6 +2,8 @@
 
 mod announce;
 mod egress;
+mod egress_changes;
+mod pending_edits;
 mod site;
 mod tracking;
 mod watches;

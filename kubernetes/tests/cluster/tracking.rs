@@ -170,11 +170,11 @@ fn wait_for_egress(site: &Site, name: &str) {
     }
 }
 
-fn get_pod_ip(site: &Site, name: &str, family: usize) -> IpAddr {
+pub fn get_pod_ip(site: &Site, name: &str, family: usize) -> IpAddr {
     parse_ip(&site.pods.lock().unwrap()[name].addresses[family])
 }
 
-fn bind_socket(namespace: &Namespace, ip: IpAddr, port: u16) -> UdpSocket {
+pub fn bind_socket(namespace: &Namespace, ip: IpAddr, port: u16) -> UdpSocket {
     let socket = namespace.call(|| UdpSocket::bind((ip, port))).unwrap();
     socket.set_read_timeout(Some(RECEIVE_TIMEOUT)).unwrap();
     socket
@@ -182,7 +182,7 @@ fn bind_socket(namespace: &Namespace, ip: IpAddr, port: u16) -> UdpSocket {
 
 /// Repeats a datagram with `payload` until `receiver` has one, and returns its source address.
 #[track_caller]
-fn deliver_datagram(
+pub fn deliver_datagram(
     sender: &UdpSocket,
     destination: SocketAddr,
     receiver: &UdpSocket,
