@@ -22,6 +22,8 @@ const MAX_RETRANSMISSION_GAP: Duration = Duration::from_secs(3);
 /// Two records of a UDP flow within this time show that it has lasted. A gateway repeats the record at the first
 /// packet after 2 minutes.
 const MAX_DATAGRAM_RECORD_GAP: Duration = Duration::from_secs(150);
+/// A report of an end is taken to be logged within this time, unless no later opening is nearer to its start.
+const MAX_REPORT_DELAY: Duration = Duration::from_secs(5);
 
 /// A flow that a query found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -258,8 +260,25 @@ impl Query {
                 || position.checked_sub(1).is_none_or(|previous| {
                     (end.start_time).is_some_and(|start| is_after(start, openings[previous].0))
                 });
+            // A delay shifts the start too, so an earlier use without a report may have had this duration.
+            let fits_earlier_use = end.start_time.is_some_and(|start| {
+                let duration = end.time.duration_since(start).unsigned_abs();
+                let earliest_start = subtract_time(start, MAX_REPORT_DELAY);
+                ((0..position).rev())
+                    .take_while(|&earlier| {
+                        nearest_position.is_some_and(|nearest| nearest <= earlier)
+                            || !is_after(earliest_start, openings[earlier].0)
+                    })
+                    .any(|earlier| {
+                        let (time, earlier_index) = openings[earlier];
+                        let end_time = add_time(time.min(start), duration);
+                        earlier_index != index
+                            && histories[earlier_index].ended_at.is_none()
+                            && !is_after(end_time, openings[earlier + 1].0)
+                    })
+            });
             let history = &mut histories[index];
-            match excludes_previous_use && !is_late {
+            match excludes_previous_use && !is_late && !fits_earlier_use {
                 true => set_earlier(&mut history.ended_at, end),
                 false => set_earlier(&mut history.possibly_ended_at, end),
             }

@@ -413,6 +413,10 @@ mod tests {
             // The end may be that of the first flow, from a clock that is ahead or a gateway that was paused.
             (vec![open(10), open(11), end(11, 0)], "PossiblyHeld"),
             (vec![open(10), open(20), end(30, 0)], "PossiblyHeld"),
+            (vec![open(10), open(20), end(22, 10)], "PossiblyHeld"),
+            (vec![open(10), open(30), end(38, 20)], "PossiblyHeld"),
+            (vec![open(10), open(14), end(14, 0)], "PossiblyHeld"),
+            (vec![open(10), open(14), end(18, 4)], "PossiblyHeld"),
         ] {
             let description = describe_holders(&lines, 50);
             let relation = description.split(' ').next();
