@@ -17,9 +17,9 @@ use crate::membership::MAX_MEMBER_COUNT;
 /// Over 300 times the largest gateway that the design plans for.
 const MAX_CACHE_CAPACITY: usize = 1_000_000_000;
 /// Every pair is an entry of the cluster configuration, of which each inside endpoint has a copy.
-const MAX_PORT_ENTRY_COUNT: usize = 32_768;
+pub(super) const MAX_PORT_ENTRY_COUNT: usize = 32_768;
 /// Each such entry has its own `allowed_sources`, which every gateway decodes at each change, on its control thread.
-const MAX_EXPANDED_PREFIX_COUNT: usize = 1 << 20;
+pub(super) const MAX_EXPANDED_PREFIX_COUNT: usize = 1 << 20;
 /// The larger of the two tables is then under 4 GiB.
 const MAX_XDP_CAPACITY: u32 = 32_000_000;
 const MAX_TIMEOUT: ConfigDuration = ConfigDuration(Duration::from_secs(24 * 3600));
