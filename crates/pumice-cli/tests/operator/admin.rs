@@ -113,6 +113,17 @@ fn loopback_without_a_token_takes_changes_only_from_users_that_can_read_the_key_
 }
 
 #[test]
+fn array_is_no_configuration() {
+    let directory = create_cluster_directory();
+    let (_gateway, address) = start_gateway(directory.path(), LOOPBACK_CONFIG);
+    for body in ["[]", " [[]]"] {
+        let request = format_request("PUT /config", body);
+        let (code, response) = send_request(connect(address), &request);
+        assert!(code == 422 && response.contains("no keys"), "{response}");
+    }
+}
+
+#[test]
 fn every_route_refuses_an_unknown_parameter() {
     let directory = create_cluster_directory();
     let (_gateway, address) = start_gateway(directory.path(), LOOPBACK_CONFIG);

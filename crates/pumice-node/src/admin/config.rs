@@ -199,7 +199,10 @@ pub(super) async fn post_release(
 fn build_apply_action(running: &NodeConfig, body: &[u8]) -> Result<ConfigAction, ApiError> {
     let Json(keys): Json<SharedKeys> = Json::from_bytes(body)?;
     // With defaults for all keys, a client's unset object would remove every service.
-    if serde_json::from_slice(body).is_ok_and(|EmptyBody {}| true) {
+    // Serde also reads a struct from an array, whose missing elements have their defaults too.
+    if body.trim_ascii_start().starts_with(b"[")
+        || serde_json::from_slice(body).is_ok_and(|EmptyBody {}| true)
+    {
         let cause = "the body has no keys";
         return Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, cause));
     }
