@@ -10,6 +10,7 @@ use pumice_gateway::EvictionPreview;
 use pumice_node::admin::{AdminClient, EvictionRequest};
 
 use super::admin_arguments::{AdminArguments, CHANGE_TIMEOUT};
+use super::flows::PARTIAL_DIRECTORY_WARNING;
 use crate::table::{escape_controls, format_list};
 
 #[derive(clap::Args)]
@@ -70,6 +71,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     if outcome.processes == EvictionPreview::default() {
         eprintln!("warning: this gateway knows no such process, or it has already departed");
+    }
+    if arguments.dry_run && outcome.may_lack_endpoints {
+        eprintln!("warning: {PARTIAL_DIRECTORY_WARNING}");
     }
     if let Some(cause) = outcome.save_failure.as_deref().map(escape_controls) {
         eprintln!("warning: the gateway has not saved the eviction: {cause}");

@@ -9,6 +9,7 @@ mod lab_hosts;
 mod links;
 mod reload;
 mod setup;
+mod stale_keys;
 
 use std::path::Path;
 use std::process::Command;

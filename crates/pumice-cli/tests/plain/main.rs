@@ -9,6 +9,7 @@ mod cookie_servers;
 mod cookie_timestamps;
 mod demoted_gateways;
 mod device;
+mod diagnostics;
 mod egress_changes;
 mod failover_fixture;
 mod fixture;

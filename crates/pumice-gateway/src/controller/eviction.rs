@@ -45,7 +45,7 @@ pub struct EvictedEndpoint {
     pub address: SocketAddr,
     /// Whether it holds a lease.
     pub is_heard: bool,
-    /// The TCP flows and the UDP flows with affinity of its last heartbeat.
+    /// The TCP flows, the UDP flows with affinity and the outbound UDP flows and pings of its last heartbeat.
     pub flow_count: u32,
 }
 
@@ -92,7 +92,8 @@ impl Evictor {
             address: entry.endpoint.address,
             is_heard: entry.endpoint.is_leased(context.now),
             flow_count: (entry.report.flow_count)
-                .saturating_add(entry.report.count_udp_flows(context.policy)),
+                .saturating_add(entry.report.count_udp_flows(context.policy))
+                .saturating_add(entry.report.mapping_count),
         };
         let peers = self
             .iter_peers(target)

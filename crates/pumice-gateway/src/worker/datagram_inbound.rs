@@ -179,12 +179,7 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         let packet = DatagramPacket::parse(bytes)?;
         packet.verify_checksum()?;
-        let (flow, source) = (&packet.flow, packet.flow.tuple.source);
-        // The cluster's own packets never leave it, and a forged one could make two servers answer each other.
-        let is_forged = self.has_inside_receiver(&flow.reverse()) && self.has_inside_receiver(flow)
-            || (self.snapshot.directory.find_by_inner_address(source.ip)).is_some()
-                && self.snapshot.policy.datagrams.find_service(flow).is_some();
-        if is_forged || !is_routable(source.ip) {
+        if self.has_forbidden_source(&packet.flow) {
             return Err(DropReason::ForbiddenSource);
         }
         let origin = PacketOrigin {
@@ -195,6 +190,20 @@ impl<'a> Turn<'a> {
             ..PacketOrigin::default()
         };
         self.route_inward(&packet, origin)
+    }
+
+    /// Whether a packet of `flow` is dropped for its source if it comes from outside.
+    #[inline]
+    pub(super) fn has_forbidden_source(&self, flow: &FlowKey) -> bool {
+        let (snapshot, source_ip) = (self.snapshot, flow.tuple.source.ip);
+        // The cluster's own packets never leave it, and a forged one could make two servers answer each other.
+        let is_forged = self.has_inside_receiver(&flow.reverse()) && self.has_inside_receiver(flow)
+            || snapshot
+                .directory
+                .find_by_inner_address(source_ip)
+                .is_some()
+                && snapshot.policy.datagrams.find_service(flow).is_some();
+        is_forged || !is_routable(source_ip)
     }
 
     /// Whether `flow` goes to a UDP service, or to a port that an egress rule gives a host for it.

@@ -131,7 +131,13 @@ impl<'a> Turn<'a> {
             .ok_or(Failure::Refused(RefuseReason::LimitReached))
         });
         match result {
-            Ok(_) => self.count_event(Event::MappingGranted),
+            Ok(_) => {
+                self.count_event(Event::MappingGranted);
+                // A flow to a service is traced when its backend is picked.
+                if !policy.datagrams.is_internal(&flow) {
+                    self.trace_grant(flow.protocol, flow.tuple);
+                }
+            }
             Err(Failure::Unreachable) => return Err(DropReason::ReceiverUnreachable),
             Err(Failure::Refused(reason)) => {
                 self.state.counters.count_refusal(reason);

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use pumice_wire::codec::Padding;
 use pumice_wire::{
     AddressCounter, Backup, EndpointId, Frame, GatewayState, KeyCommitment, MAX_BACKUP_LENGTH,
-    MIN_OUTSIDE_OPEN_LENGTH, Nonce, Packet, RefuseReason, ResetCause, Route, SegmentHeader,
-    SessionFlags, SessionId, SessionOption, TcpFlags, Tuple, get_max_segment_size,
+    MIN_OUTSIDE_OPEN_LENGTH, Nonce, Packet, Protocol, RefuseReason, ResetCause, Route,
+    SegmentHeader, SessionFlags, SessionId, SessionOption, TcpFlags, Tuple, get_max_segment_size,
 };
 
 use super::input::{Input, Sender};
@@ -68,6 +68,7 @@ impl<'a> Turn<'a> {
             .and_then(|opener| {
                 if is_inside && let Some(block) = self.find_port_block(&packet.tuple)? {
                     self.check_limits(packet.tuple, opener)?;
+                    self.trace_grant(Protocol::Tcp, packet.tuple);
                     let (public_ip, port_range) = (block.ip, block.ports.into_inner());
                     self.send_frame(
                         &opener_route,

@@ -3,7 +3,9 @@
 use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
-use pumice_wire::{EndpointId, FlowKey, InnerAddress, Instant, RefuseReason, Tuple};
+use pumice_wire::{
+    EndpointId, FlowKey, InnerAddress, Instant, Nonce, Protocol, RefuseReason, Tuple,
+};
 
 use super::placement::Failure;
 use super::{Turn, Worker};
@@ -16,7 +18,8 @@ use crate::{CachedFlow, FlowEvent, FlowLogMode, Locator, OfferCounts, ScanCursor
 pub enum Prediction {
     /// Offer it to the acceptor that has this locator and inner address.
     Offered(Locator, InnerAddress),
-    /// Let the opener connect to a plain server from one of these ports, lowest and highest.
+    /// Let the opener connect to a plain server from one of these ports, lowest and highest. The address is the
+    /// sender's own for a ping that the gateway answers.
     Granted(IpAddr, u16, u16),
     /// Refuse it.
     Refused(RefuseReason),
@@ -76,8 +79,11 @@ impl Worker {
         }
         match (turn.check_admission(endpoint, tuple, opener_id))
             .and_then(|()| turn.place_flow(tuple, opener, 0, None))
-            .and_then(|placement| turn.predict_limits(tuple, opener).map(|()| placement))
-        {
+            .and_then(|placement| {
+                turn.predict_limits(tuple, opener)?;
+                turn.pick_public_address(tuple, Nonce(0))?;
+                Ok(placement)
+            }) {
             Ok(placement) => Prediction::Offered(placement.locator, placement.address),
             Err(failure) => failure.into(),
         }
@@ -123,6 +129,9 @@ impl Worker {
         let prediction =
             match (service, snapshot.directory.get(sender_id)) {
                 (_, None) if client.is_inside => Prediction::Redirected,
+                (_, None) if turn.has_forbidden_source(&flow) => {
+                    Prediction::Refused(RefuseReason::Forbidden)
+                }
                 (Some(service), _) if !service.common.limiter.would_admit(now, client) => {
                     Prediction::Refused(RefuseReason::LimitReached)
                 }
@@ -136,6 +145,12 @@ impl Worker {
                     .map_or_else(Prediction::from, |block| {
                         Prediction::Granted(block.ip, *block.ports.start(), *block.ports.end())
                     }),
+                (None, None)
+                    if flow.protocol == Protocol::Icmp
+                        && snapshot.policy.datagrams.is_own_ip(tuple.destination.ip) =>
+                {
+                    Prediction::Granted(client.ip, tuple.source.port, tuple.source.port)
+                }
                 (None, None) => Prediction::Refused(RefuseReason::NoRoute),
             };
         (prediction, service.is_some_and(|own| own.has_affinity()))

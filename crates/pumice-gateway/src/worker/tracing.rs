@@ -72,6 +72,13 @@ impl Turn<'_> {
         self.trace(|| (decision, Some(FlowKey { protocol, tuple }), None));
     }
 
+    /// Traces that an egress rule gives an inside host public ports for a flow with the inner `tuple`.
+    #[inline]
+    pub(super) fn trace_grant(&mut self, protocol: Protocol, tuple: Tuple) {
+        let flow = FlowKey { protocol, tuple };
+        self.trace(|| (Decision::new("placed", "egress_rule"), Some(flow), None));
+    }
+
     /// `reason` is the label of its counter.
     pub(super) fn report_refusal(
         &mut self,

@@ -43,6 +43,9 @@ pub struct EvictionOutcome {
     pub lagging_peers: Vec<SocketAddr>,
     /// Why this gateway has not saved it in its `state_directory`.
     pub save_failure: Option<String>,
+    /// Whether the gateway may not know some endpoint at all, so that `processes` may lack it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_endpoints: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -79,14 +82,15 @@ pub(super) async fn post_eviction(
     };
     let evict = move |ControlLoop { controller, .. }: &mut ControlLoop| {
         let now = read_clock();
-        let processes = controller.inspect().preview_eviction(now, target);
-        (processes, (!dry_run).then(|| controller.evict(now, target)))
+        let outcome = EvictionOutcome {
+            processes: controller.inspect().preview_eviction(now, target),
+            may_lack_endpoints: !matches!(target, EvictionTarget::Gateway(_))
+                && controller.inspect().may_lack_endpoints(now),
+            ..EvictionOutcome::default()
+        };
+        (outcome, (!dry_run).then(|| controller.evict(now, target)))
     };
-    let (processes, sequence) = node.control.call(evict).await?;
-    let mut outcome = EvictionOutcome {
-        processes,
-        ..EvictionOutcome::default()
-    };
+    let (mut outcome, sequence) = node.control.call(evict).await?;
     if let Some(sequence) = sequence {
         let (endpoint_count, gateway_count) = (
             outcome.processes.endpoints.len(),

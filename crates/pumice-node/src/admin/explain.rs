@@ -79,8 +79,11 @@ impl AdminClient {
 
 pub(super) async fn get_explanation(
     State(node): State<Arc<Node>>,
-    Query(query): Query<ExplainQuery>,
+    Query(mut query): Query<ExplainQuery>,
 ) -> Result<Json<Explanation>, ApiError> {
+    for address in [&mut query.source, &mut query.destination] {
+        address.set_ip(address.ip().to_canonical());
+    }
     let tuple = Tuple {
         source: query.source.into(),
         destination: query.destination.into(),

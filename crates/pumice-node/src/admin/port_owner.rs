@@ -40,6 +40,8 @@ pub(super) async fn get_port_owner(
     State(node): State<Arc<Node>>,
     Query(query): Query<OwnerQuery>,
 ) -> Result<Json<Option<PortOwner>>, ApiError> {
+    // A dual-stack server reports an IPv4 peer in the IPv4-mapped form.
+    let public = SocketAddr::new(query.public.ip().to_canonical(), query.public.port());
     // Retired rules still have flows.
     let get_ranges = |control: &mut ControlLoop| {
         Vec::from_iter(control.controller.inspect().iter_block_ranges().cloned())
@@ -49,7 +51,7 @@ pub(super) async fn get_port_owner(
         node.control.call(get_ranges).await?,
     );
     Ok(Json(ranges.iter().find_map(|range| {
-        let inner_address = range.find_owner(query.public.into())?;
+        let inner_address = range.find_owner(public.into())?;
         let entries = cluster
             .endpoints
             .iter()

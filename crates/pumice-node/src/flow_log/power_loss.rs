@@ -136,6 +136,28 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the start with `sync` marks no loss")]
+    fn known_issue_power_loss_is_marked_although_sync_is_set_after_it() {
+        for sync in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join(build_log_name(Timestamp::UNIX_EPOCH));
+            // A process without `sync` has written it before the boot. The lock keeps it from retention.
+            let file = File::create(path).unwrap();
+            file.lock().unwrap();
+            file.set_modified(std::time::UNIX_EPOCH).unwrap();
+            let config = crate::config::FlowLogConfig {
+                sync,
+                ..crate::config::FlowLogConfig::new(directory.path())
+            };
+            let _retention = super::super::Retention::start(&config, 1).unwrap();
+            let is_marked = (directory.path().read_dir().unwrap())
+                .any(|entry| parse_loss_marker_name(&entry.unwrap().path()).is_some());
+            assert!(is_marked || sync);
+            assert!(is_marked, "the start with `sync` marks no loss");
+        }
+    }
+
+    #[test]
     fn golden_markers_have_their_times() {
         let text = include_str!("../../../../golden/v3/flow-log-markers.txt");
         let paths = Vec::from_iter(text.lines().map(Path::new));

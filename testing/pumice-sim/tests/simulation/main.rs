@@ -36,6 +36,7 @@ mod health_changes;
 mod idle_devices;
 mod late_resets;
 mod migration;
+mod operator_reports;
 mod overload;
 mod partial_reachability;
 mod plain_duplicate_acks;

@@ -82,6 +82,31 @@ fn addresses_of_a_service_share_the_quota_of_a_source() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the source has a second quota through its agent")]
+fn known_issue_source_has_one_quota_with_and_without_an_agent() {
+    let mut site = Site::with_config(|cluster| {
+        cluster.settings.services[0].limits.connections_per_source = NonZeroU32::new(3);
+    });
+    let cluster = &mut site.cluster;
+    cluster.add_backend(1);
+    let source_ip = cluster.get_address(site.peer).ip();
+    let device = cluster.start_endpoint(0, (source_ip, 7000).into());
+    cluster.wait_until_ready();
+    let [plain_count, agent_count] = [site.peer, device].map(|client| {
+        let mut ends = Vec::from_iter((0..5).map(|_| cluster.start_connect(client, 0, SERVICE)));
+        cluster.run_for(3 * SECOND);
+        ends.retain(|&end| cluster.get_flow(end).error.is_none());
+        assert!((ends.iter()).all(|&end| cluster.get_flow(end).session_id.is_some()));
+        ends.len()
+    });
+    assert_eq!(plain_count, 3);
+    assert_eq!(
+        agent_count, 0,
+        "the source has a second quota through its agent"
+    );
+}
+
 /// Opens a connection from the plain peer to `backend`.
 fn connect_peer(site: &mut Site, backend: ProcessId) -> Connection {
     let count_flows = |cluster: &TestCluster| cluster.get_endpoint(backend).unwrap().flows.len();
