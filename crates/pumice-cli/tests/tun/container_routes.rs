@@ -298,8 +298,7 @@ fn default_route_leaves_a_container_the_hosts_own_policy_rules() {
 
 /// The table turns on connection tracking for IPv6, which takes the next segment for a connection's first.
 #[test]
-fn known_issue_default_route_leaves_an_untracked_connection_its_path() {
-    const MESSAGE: &str = "the established connection keeps its path";
+fn default_route_leaves_an_untracked_connection_its_path() {
     let Some(network) = Network::start(&["nft"]) else {
         return;
     };
@@ -310,19 +309,62 @@ fn known_issue_default_route_leaves_an_untracked_connection_its_path() {
     network
         .router
         .run("ip route add fd09:90::/64 via fd09:1::2");
-    let [tracked_pair, (mut client, mut server)] =
+    let [tracked_pair, (client, server)] =
         ["10.9.2.2:8000", "[fd09:2::2]:8000"].map(|address| open_pair(&guest, &listener, address));
-    // A delayed ACK from the server would create the entry.
-    wait_until("the server has acknowledged everything", || {
-        pumice_io::get_send_queue_length(&client).unwrap() == 0
-    });
+    let guest_listener = guest.call(|| TcpListener::bind("[::]:9000")).unwrap();
+    let (remote_client, guest_server) =
+        open_pair(&network.backend, &guest_listener, "[fd09:90::2]:9000");
+    wait_for_acknowledgments([&client, &server, &remote_client, &guest_server]);
     let _agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
     exchange_messages(&tracked_pair.0, &tracked_pair.1);
-    server
-        .set_read_timeout(Some(Duration::from_secs(3)))
-        .unwrap();
-    let result = (client.write_all(b"x")).and_then(|()| server.read_exact(&mut [0]));
-    pumice_testbed::expect_failure(MESSAGE, || result.expect(MESSAGE));
+    exchange_messages(&client, &server);
+    exchange_messages(&guest_server, &remote_client);
+}
+
+/// A delayed ACK would create a tracking entry.
+fn wait_for_acknowledgments<'a>(streams: impl IntoIterator<Item = &'a TcpStream>) {
+    for stream in streams {
+        wait_until("the peer has acknowledged everything", || {
+            pumice_io::get_send_queue_length(stream).unwrap() == 0
+        });
+    }
+}
+
+#[test]
+fn containers_connections_keep_their_paths_after_their_tracking_entries_are_deleted() {
+    let Some(network) = Network::start(&["nft", "conntrack"]) else {
+        return;
+    };
+    let (host, container, listener) = (&network.client, add_container(&network), network.listen());
+    let mut pairs = vec![open_pair(&container, &listener, "10.9.2.2:8000")];
+    let _backend_agent = network.start_backend_agent("");
+    let mut agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+    pairs.extend(
+        [SERVICE_IPV4, SERVICE_IPV6].map(|address| open_pair(&container, &listener, address)),
+    );
+    for is_restarted in [false, true] {
+        wait_for_acknowledgments(pairs.iter().flat_map(|(client, server)| [client, server]));
+        if is_restarted {
+            agent.restart(host);
+        }
+        host.run("conntrack --flush");
+        for (client, server) in &pairs {
+            exchange_messages(client, server);
+        }
+    }
+    // Only the elements of open connections have an expiration of days.
+    let count_open_elements = || {
+        let table = host.run("nft list table inet pumice_client0");
+        let expirations = table.split(" expires ").skip(1);
+        expirations
+            .filter(|text| text.trim_start_matches(char::is_numeric).starts_with('d'))
+            .count()
+    };
+    assert_eq!(count_open_elements(), 2);
+    drop(pairs);
+    wait_until("no element is that of an open connection", || {
+        count_open_elements() == 0
+    });
 }
 
 /// The pause stands for the 0.5 s between two readings of the kernel's settings.

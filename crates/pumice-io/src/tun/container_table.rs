@@ -2,6 +2,11 @@
 //!
 //! A policy rule cannot tell a container's own connection from its reply to an incoming one, but connection
 //! tracking can. So this table marks the former's packets while they are routed, and masquerades them.
+//!
+//! A segment without a tracking entry belongs either to such a connection, whose entry was deleted, or to one
+//! that has never used the device. A [`FlowSet`] tells them apart.
+
+mod flow_set;
 
 use std::io;
 use std::net::IpAddr;
@@ -11,12 +16,14 @@ use netlink_packet_core_09::DefaultNla;
 use netlink_packet_netfilter::nftables::{
     Bitwise, ChainAttribute, ChainMessage, Cmp, DataAttribute, ExpressionAttribute, Expressions,
     Hook, HookNumber, Immediate, InetHookNumber, ListAttribute, Meta, MetaKey, NfTablesMessage,
-    Operator, Register, RuleAttribute, RuleMessage, TableAttribute, TableFlags, TableMessage,
+    Operator, Payload, Register, RuleAttribute, RuleMessage, TableAttribute, TableFlags,
+    TableMessage,
 };
 use netlink_packet_netfilter::none::ControlMessage;
 use netlink_packet_netfilter::{NetfilterHeader, NetfilterMessage, NetfilterProtoFamily};
-use pumice_wire::Protocol;
+use pumice_wire::{Protocol, TcpFlags};
 
+use self::flow_set::FlowSet;
 use super::netlink::Netlink;
 use super::policy_rules::{REPLY_MARK_BIT, get_protocol_number};
 use super::settings::{DeviceSettings, FIRST_TABLE, get_family};
@@ -44,8 +51,9 @@ const IPS_CONFIRMED: u32 = 1 << 3;
 const IPS_SRC_NAT: u32 = 1 << 4;
 const ORIGINAL_DIRECTION: u8 = 0;
 const REPLY_DIRECTION: u8 = 1;
+const TCP_FLAGS_OFFSET: u32 = 13;
 
-/// Each expression works on the first register.
+/// Each expression works on the first register, except those of a [`FlowSet`].
 type Rule = Vec<Expressions>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,8 +79,16 @@ fn match_meta(key: MetaKey, operator: Operator, value: &[u8]) -> Rule {
 }
 
 fn load_tracking_field(key: libc::c_int, direction: Option<u8>) -> Expressions {
+    load_tracking_field_into(libc::NFT_REG_1, key, direction)
+}
+
+fn load_tracking_field_into(
+    register: libc::c_int,
+    key: libc::c_int,
+    direction: Option<u8>,
+) -> Expressions {
     let mut attributes = vec![
-        DefaultNla::new(NFTA_CT_DREG, libc::NFT_REG_1.to_be_bytes().into()),
+        DefaultNla::new(NFTA_CT_DREG, register.to_be_bytes().into()),
         DefaultNla::new(NFTA_CT_KEY, key.to_be_bytes().into()),
     ];
     attributes.extend(direction.map(|value| DefaultNla::new(NFTA_CT_DIRECTION, vec![value])));
@@ -86,39 +102,71 @@ fn match_first_packet() -> Rule {
     match_status(IPS_CONFIRMED, 0)
 }
 
-/// Selects the connections whose status has `value` in the bits of `bit_mask`.
-fn match_status(bit_mask: u32, value: u32) -> Rule {
-    let mask = vec![
+fn mask_register(bit_mask: &[u8]) -> Expressions {
+    Expressions::Bitwise(vec![
         Bitwise::SourceRegister(Register::Reg1),
         Bitwise::DestinationRegister(Register::Reg1),
-        Bitwise::Length(4),
-        Bitwise::Mask(DataAttribute::Value(bit_mask.to_ne_bytes().into())),
-        Bitwise::Xor(DataAttribute::Value(vec![0; 4])),
-    ];
+        Bitwise::Length(bit_mask.len() as u32),
+        Bitwise::Mask(DataAttribute::Value(bit_mask.into())),
+        Bitwise::Xor(DataAttribute::Value(vec![0; bit_mask.len()])),
+    ])
+}
+
+/// Selects the connections whose status has `value` in the bits of `bit_mask`.
+fn match_status(bit_mask: u32, value: u32) -> Rule {
     vec![
         load_tracking_field(libc::NFT_CT_STATUS, None),
-        Expressions::Bitwise(mask),
+        mask_register(&bit_mask.to_ne_bytes()),
         compare_register(Operator::Equal, &value.to_ne_bytes()),
     ]
+}
+
+/// Compares the flags in `bit_mask` with `value`. The rule must have selected TCP.
+fn match_tcp_flags(bit_mask: TcpFlags, operator: Operator, value: TcpFlags) -> Rule {
+    vec![
+        Expressions::Payload(vec![
+            Payload::DestinationRegister(Register::Reg1),
+            Payload::Base(libc::NFT_PAYLOAD_TRANSPORT_HEADER as u32),
+            Payload::Offset(TCP_FLAGS_OFFSET),
+            Payload::Len(1),
+        ]),
+        mask_register(&[bit_mask.bits()]),
+        compare_register(operator, &[value.bits()]),
+    ]
+}
+
+fn match_version(ip: IpAddr) -> Rule {
+    match_meta(MetaKey::Nfproto, Operator::Equal, &[get_family(ip).into()])
+}
+
+fn match_protocol(protocol: Protocol, ip: IpAddr) -> Rule {
+    let number = get_protocol_number(protocol, get_family(ip));
+    match_meta(MetaKey::L4Proto, Operator::Equal, &[number])
 }
 
 /// Selects the packets of the IP version of `ip` that no other program has marked.
 fn match_unmarked(ip: IpAddr) -> Rule {
     [
         match_meta(MetaKey::Mark, Operator::Equal, &[0; 4]),
-        match_meta(MetaKey::Nfproto, Operator::Equal, &[get_family(ip).into()]),
+        match_version(ip),
     ]
     .concat()
 }
 
+fn match_original_direction() -> Rule {
+    vec![
+        load_tracking_field(libc::NFT_CT_DIRECTION, None),
+        compare_register(Operator::Equal, &[ORIGINAL_DIRECTION]),
+    ]
+}
+
+/// Selects both directions of the connections that have the source `ip` after translation.
 fn match_masqueraded(ip: IpAddr) -> Rule {
     let (key, bytes) = match ip {
         IpAddr::V4(ip) => (libc::NFT_CT_DST_IP, ip.octets().to_vec()),
         IpAddr::V6(ip) => (libc::NFT_CT_DST_IP6, ip.octets().to_vec()),
     };
     vec![
-        load_tracking_field(libc::NFT_CT_DIRECTION, None),
-        compare_register(Operator::Equal, &[ORIGINAL_DIRECTION]),
         load_tracking_field(key, Some(REPLY_DIRECTION)),
         compare_register(Operator::Equal, &bytes),
     ]
@@ -163,16 +211,32 @@ fn build_chains(
     device_addresses: &[IpAddr],
 ) -> Vec<Chain> {
     let mark = FIRST_TABLE + device_index;
-    let mut mark_rules = Vec::from_iter(
-        (device_addresses.iter())
-            .map(|&ip| [match_unmarked(ip), match_masqueraded(ip), set_mark(mark)].concat()),
-    );
+    let mut mark_rules = Vec::from_iter((device_addresses.iter()).map(|&ip| {
+        [
+            match_unmarked(ip),
+            match_original_direction(),
+            match_masqueraded(ip),
+            set_mark(mark),
+        ]
+        .concat()
+    }));
     for &ip in (settings.addresses.iter()).filter(|&&ip| settings.has_default_route(ip)) {
-        let match_protocol = |&protocol: &Protocol| {
-            let number = get_protocol_number(protocol, get_family(ip));
-            match_meta(MetaKey::L4Proto, Operator::Equal, &[number])
-        };
-        for protocol in settings.protocols.iter().map(match_protocol) {
+        let selectors = settings.protocols.iter().flat_map(|&protocol| {
+            let conditions = match protocol {
+                Protocol::Tcp => vec![
+                    match_tcp_flags(
+                        TcpFlags::SYN | TcpFlags::ACK,
+                        Operator::Equal,
+                        TcpFlags::SYN,
+                    ),
+                    FlowSet::from_ip(ip).match_members(),
+                ],
+                _ => vec![Rule::new()],
+            };
+            (conditions.into_iter())
+                .map(move |condition| [match_protocol(protocol, ip), condition].concat())
+        });
+        for selector in selectors {
             mark_rules.extend(CONTAINER_DEVICE_KINDS.map(|kind| {
                 let kind = match_meta(
                     MetaKey::Iifkind,
@@ -182,7 +246,7 @@ fn build_chains(
                 [
                     match_first_packet(),
                     match_unmarked(ip),
-                    protocol.clone(),
+                    selector.clone(),
                     kind,
                     set_mark(mark),
                 ]
@@ -214,6 +278,16 @@ fn build_chains(
     let is_reply = match_meta(MetaKey::Mark, Operator::Equal, &reply_mark.to_ne_bytes());
     mark_rules.insert(0, [is_reply, set_mark(0)].concat());
     let clear_rules = vec![[is_marked, set_mark(0)].concat()];
+    let mut forward_rules = clear_rules.clone();
+    for &ip in device_addresses {
+        let selector = [
+            match_version(ip),
+            match_protocol(Protocol::Tcp, ip),
+            match_masqueraded(ip),
+        ]
+        .concat();
+        forward_rules.extend(FlowSet::from_ip(ip).build_update_rules(&selector));
+    }
     let masquerade_rule = [
         match_meta(MetaKey::Iif, Operator::NotEqual, &[0; 4]),
         match_meta(MetaKey::Oif, Operator::Equal, &device_index.to_ne_bytes()),
@@ -238,14 +312,8 @@ fn build_chains(
             MARK_PRIORITY,
             mark_rules,
         ),
-        (
-            "input",
-            "filter",
-            LocalIn,
-            -MARK_PRIORITY,
-            clear_rules.clone(),
-        ),
-        ("forward", "filter", Forward, -MARK_PRIORITY, clear_rules),
+        ("input", "filter", LocalIn, -MARK_PRIORITY, clear_rules),
+        ("forward", "filter", Forward, -MARK_PRIORITY, forward_rules),
         (
             "postrouting",
             "nat",
@@ -289,8 +357,8 @@ impl ContainerTable {
         })
     }
 
-    /// Replaces the table atomically, unless it has the rules for these arguments. `device_addresses`
-    /// includes the former inner addresses.
+    /// Replaces the table's rules atomically, unless they are those for these arguments. Its sets keep their
+    /// elements. `device_addresses` includes the former inner addresses.
     pub fn update_rules(
         &mut self,
         settings: &DeviceSettings,
@@ -304,9 +372,12 @@ impl ContainerTable {
         }
         let owned_name = format!("{}_owned", self.name);
         let changes = [
-            build_deletion(&self.name),
             build_table(&self.name, TableFlags::empty(), &chains),
-            build_deletion(&owned_name),
+            // A saved ruleset may have restored the copy without an owner.
+            match self.chains.is_empty() {
+                true => build_deletion(&owned_name),
+                false => Vec::new(),
+            },
             build_table(&owned_name, TableFlags::Owner, &chains),
         ];
         self.commit_changes(changes.into_iter().flatten())?;
@@ -336,7 +407,9 @@ impl ContainerTable {
             (NetfilterMessage::new(header, message), 0)
         });
         let requests = changes.into_iter().map(|message| match message {
-            NfTablesMessage::DeleteTable(_) => (add_header(message), 0),
+            NfTablesMessage::DeleteTable(_) | NfTablesMessage::DeleteRule(_) => {
+                (add_header(message), 0)
+            }
             _ => (add_header(message), NLM_F_CREATE | NLM_F_APPEND),
         });
         (self.netlink).send_batch([begin].into_iter().chain(requests).chain([end]))
@@ -354,10 +427,17 @@ fn build_deletion(name: &str) -> Vec<NfTablesMessage> {
     ]
 }
 
+/// Creates what is missing, and replaces all rules.
 fn build_table(name: &str, flags: TableFlags, chains: &[Chain]) -> Vec<NfTablesMessage> {
     let name = || name.to_owned();
     let attributes = vec![TableAttribute::Name(name()), TableAttribute::Flags(flags)];
-    let mut additions = vec![NfTablesMessage::NewTable(TableMessage { attributes })];
+    let mut additions = vec![
+        NfTablesMessage::NewTable(TableMessage { attributes }),
+        NfTablesMessage::DeleteRule(RuleMessage {
+            attributes: vec![RuleAttribute::Table(name())],
+        }),
+    ];
+    additions.extend(FlowSet::ALL.map(|set| set.build_creation(name())));
     for chain in chains {
         let attributes = vec![
             ChainAttribute::Table(name()),
@@ -386,6 +466,8 @@ fn build_element(expression: Expressions) -> ListAttribute<ExpressionAttribute> 
         Expressions::Bitwise(_) => "bitwise",
         Expressions::Cmp(_) => "cmp",
         Expressions::Immediate(_) => "immediate",
+        Expressions::Lookup(_) => "lookup",
+        Expressions::Payload(_) => "payload",
         Expressions::Other {
             expression_type, ..
         } => expression_type,
