@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pumice_wire::{Claims, InnerAddress, MAX_HOST_SERVICES, ServiceId, ServiceOffer};
+use pumice_wire::{
+    Claims, InnerAddress, MAX_HOST_SERVICES, SequenceNumber, ServiceId, ServiceOffer,
+};
 
 use crate::ListenError;
 
@@ -134,6 +136,18 @@ impl Listeners {
     /// Whether `port` belongs to another service than `service_id`, as after a restart that has swapped their ports.
     pub fn has_other_service(&self, port: u16, service_id: ServiceId) -> bool {
         self.find_port(service_id) != Some(port) && self.find_service(port).is_some()
+    }
+
+    /// Like [`Self::has_other_service`], for the service with the [`ServiceId::compute_syn_tag`] of `tag`. A `tag`
+    /// of 0, as from a gateway of version 0.4.0, names no service.
+    pub fn has_other_tag(&self, port: u16, tag: SequenceNumber) -> bool {
+        let mut service_ids = self
+            .iter_entries(port)
+            .filter_map(|entry| entry.listener.service)
+            .peekable();
+        tag.0 != 0
+            && service_ids.peek().is_some()
+            && service_ids.all(|id| id.compute_syn_tag() != tag)
     }
 
     pub fn set_weight(&mut self, address: InnerAddress, weight: u16) {

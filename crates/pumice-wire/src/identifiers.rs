@@ -86,6 +86,12 @@ impl ServiceId {
     /// The bits above these hold the protocol and the port of a service such as `web:443`.
     const FAMILY_BIT_COUNT: u32 = 47;
 
+    /// The acknowledgment number of the packet in a [`Frame::Syn`](crate::Frame::Syn) for this service, which
+    /// TCP ignores. It is never 0, and differs within a family.
+    pub fn compute_syn_tag(self) -> crate::SequenceNumber {
+        crate::SequenceNumber(((self.0 ^ self.0 >> u32::BITS) as u32).max(1))
+    }
+
     /// SipHash-2-4, under the all-zero key, of `name` in ASCII lower case. That of `*` is [`Self::ANY`]. That of
     /// `NAME:PORT` or `NAME:udp/PORT` is in the family of `NAME`.
     #[cfg(feature = "std")]

@@ -135,9 +135,12 @@ impl Agent {
         }
 
         let tuple = segment.packet.tuple.reverse();
+        let has_other_service =
+            (self.listeners).has_other_tag(tuple.source.port, segment.header.acknowledgment);
         if let Some(reason) = self
             .quotas
             .check_quota(arrival.now, quota, is_validated)
+            .or(has_other_service.then_some(RejectReason::Overloaded))
             .or_else(|| self.check_admission(arrival, &segment, is_validated))
         {
             let mut free_port = None;
@@ -161,9 +164,10 @@ impl Agent {
             } else {
                 self.counters.rejection_count += 1;
             }
-            // The gateway may be about to fail open, so the opener repeats its SYN if no other backend takes it.
+            // The gateway may be about to fail open or to learn the port, so the opener repeats its SYN if no other
+            // backend takes it.
             if reason == RejectReason::Overloaded
-                && self.is_health_outdated(arrival, tuple.source.port)
+                && (has_other_service || self.is_health_outdated(arrival, tuple.source.port))
             {
                 let receipt = Frame::SynReceipt {
                     session_id,

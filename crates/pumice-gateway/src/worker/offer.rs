@@ -49,12 +49,15 @@ impl Turn<'_> {
             .ok_or(Failure::Unreachable)?;
         let (mut backup_buffer, mut packet_buffer) = ([0; MAX_BACKUP_LENGTH], [0; MAX_SYN_LENGTH]);
         let option = create_option(session, Side::Opener);
-        let packet = write_syn(
-            &mut packet_buffer,
-            session.public_tuple,
-            option,
-            &offer.header,
-        );
+        // The port is from the backend's last heartbeat, and another service may have taken it since.
+        let service = policy.find_service(session.opener_tuple.destination);
+        let header = SegmentHeader {
+            acknowledgment: service
+                .map(|own| own.service_id.compute_syn_tag())
+                .unwrap_or_default(),
+            ..offer.header.clone()
+        };
+        let packet = write_syn(&mut packet_buffer, session.public_tuple, option, &header);
         // The device may have a NAT that admits only this gateway, which an acceptor behind routers must know.
         if session.is_device(Side::Opener) && !session.flags.contains(SessionFlags::ANYCAST) {
             NatMark::Steered.write_to_packet(packet, session.public_tuple.source.ip.is_ipv4());

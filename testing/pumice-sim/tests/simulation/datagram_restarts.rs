@@ -257,3 +257,41 @@ fn known_issue_duplicated_answer_frees_no_port_of_a_full_block() {
         );
     }
 }
+
+/// Two services swap their ports, and a datagram arrives before the gateway has heard of it.
+#[test]
+#[should_panic(expected = "another service has the datagram")]
+fn known_issue_datagram_without_affinity_does_not_reach_the_service_that_has_taken_its_port() {
+    let mut site = DatagramSite::new(0);
+    let [gateway] = site.cluster.add_gateways();
+    let host = site.add_backend(1, &["udp", "other"], &[("udp", SERVER_PORT)]);
+    site.cluster.run_for(6 * SECOND);
+    let address = site.cluster.get_address(host);
+    (site.cluster.network).add_filter(pumice_sim::FilterAction::Drop, move |sent| {
+        sent.source == address && sent.is_lease_traffic()
+    });
+    site.cluster.update_stack(host, |stack, now| {
+        let agent = stack.get_agent_mut();
+        let get_address = |port| SocketAddr::from(([0; 4], port)).into();
+        agent.stop_listening_for_datagrams(now, get_address(SERVER_PORT));
+        for (name, port) in [("udp", 6000), ("other", SERVER_PORT)] {
+            let listener = Listener {
+                address: get_address(port),
+                service: Some(ServiceId::from_name(name)),
+                weight: 1,
+            };
+            agent.listen_for_datagrams(now, listener).unwrap();
+        }
+    });
+    let flow = create_udp_flow(get_peer_address(0, 7000), SERVICE);
+    let address = site.cluster.get_address(gateway);
+    site.send_from_peer(address, &build_datagram_packet(&flow, b"request"));
+    site.cluster.run_for(SECOND / 10);
+    for packet in site.receive_packets(Some(host)) {
+        let tuple = DatagramPacket::parse(&packet).unwrap().flow.tuple;
+        assert_ne!(
+            tuple.destination.port, SERVER_PORT,
+            "another service has the datagram"
+        );
+    }
+}

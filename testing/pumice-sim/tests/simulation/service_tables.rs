@@ -291,7 +291,6 @@ fn plain_client_does_not_reach_the_service_that_has_taken_its_port() {
 }
 
 #[test]
-#[should_panic(expected = "another service has the connection")]
-fn known_issue_agent_does_not_reach_the_service_that_has_taken_its_port() {
+fn agent_does_not_reach_the_service_that_has_taken_its_port() {
     assert_connection_follows_swapped_ports(|site| site.cluster.add_device());
 }
