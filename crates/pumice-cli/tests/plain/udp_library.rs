@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use pumice::{DatagramSocket, Endpoint};
 use pumice_io::Signal;
-use pumice_testbed::{expect_failure, wait_for_value, wait_until};
+use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::fixture::{InsideHost, PROGRAM, Site};
 use crate::udp_fixture::*;
@@ -199,7 +199,7 @@ fn serve_gives_no_client_the_address_of_a_recently_ended_flow() {
 
 /// The successor has the same 16 ports as its predecessor, which has used 10 of them.
 #[test]
-fn known_issue_restarted_serve_gives_no_client_the_address_of_a_former_one() {
+fn restarted_serve_gives_no_client_the_address_of_a_former_one() {
     let Some(site) = start_site(&[]) else {
         return;
     };
@@ -212,12 +212,7 @@ fn known_issue_restarted_serve_gives_no_client_the_address_of_a_former_one() {
         sockets.iter().for_each(|socket| assert_echo(socket, 10));
         BTreeSet::from_iter(server.sources.try_iter())
     });
-    expect_failure("two clients have one source", || {
-        assert!(
-            first_sources.is_disjoint(&second_sources),
-            "two clients have one source"
-        );
-    });
+    assert_eq!(first_sources.intersection(&second_sources).next(), None);
 }
 
 #[test]

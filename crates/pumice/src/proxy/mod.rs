@@ -9,6 +9,7 @@ mod connections;
 mod name_monitor;
 mod protocol_header;
 mod relay;
+mod reservation_file;
 mod serve;
 mod serve_udp;
 mod source_addresses;

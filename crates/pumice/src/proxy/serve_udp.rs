@@ -18,6 +18,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
 use super::connections::Connections;
+use super::reservation_file::ReservationFile;
 use super::source_addresses::{REUSE_DELAY, SourceAddresses};
 use crate::offer::{Offer, ResetPolicy};
 use crate::{DatagramSocket, Endpoint};
@@ -41,7 +42,8 @@ thread_local! {
 /// Carries the datagrams of a [`DatagramSocket`] to a local UDP server, from one socket for each client address.
 ///
 /// No other client gets a socket's address within 30 s of its last datagram. While none is free, the datagrams of
-/// new clients are dropped.
+/// new clients are dropped. A file in `$RUNTIME_DIRECTORY`, or else in `/dev/shm`, extends that to the addresses of
+/// former processes.
 #[derive(Debug)]
 pub struct UdpServeProxy {
     /// The endpoint of `socket`.
@@ -71,6 +73,13 @@ impl UdpServeProxy {
         let socket = Arc::new(self.socket);
         let ports = (read_ephemeral_ports().into_iter()).flat_map(|(first, last)| first..=last);
         let mut sessions = Sessions::new(socket.clone(), self.server, ports, MAX_SESSION_COUNT);
+        let path = ReservationFile::compute_path(self.server);
+        match ReservationFile::open(&path) {
+            Ok(file) => sessions.sources.set_file(file),
+            Err(error) => {
+                tracing::warn!(path = %path.display(), %error, "cannot save the source ports, so a restart can give late replies to other clients; set RUNTIME_DIRECTORY to a writable directory")
+            }
+        }
         let (mut shutdown, mut buffer) = (pin!(shutdown), vec![0; MAX_DATAGRAM_LENGTH]);
         let mut drain_timer = tokio::time::interval(DRAIN_CHECK_INTERVAL);
         let (mut drain_deadline, mut current_offer) = (None, None);

@@ -11,6 +11,8 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
+use super::reservation_file::{ReservationFile, Slot};
+
 /// No other client gets an address within this time of its session's last datagram. It is the time for which a
 /// flow with affinity waits for its first reply.
 pub(super) const REUSE_DELAY: Duration = Duration::from_secs(30);
@@ -38,6 +40,8 @@ pub(super) struct SourceAddresses {
     /// The index of the pool and the key of the port that each client has had last, until another takes it.
     former_ports: HashMap<SocketAddr, (usize, ReleaseKey)>,
     release_count: u64,
+    /// Has the addresses of other processes too.
+    file: Option<ReservationFile>,
 }
 
 impl SourceAddresses {
@@ -58,7 +62,13 @@ impl SourceAddresses {
             pools: Vec::new(),
             unused_ips: ips.into_iter(),
             former_ports: HashMap::new(),
+            file: None,
         }
+    }
+
+    /// Shares the reuse delays with the other processes that use `file`.
+    pub fn set_file(&mut self, file: ReservationFile) {
+        self.file = Some(file);
     }
 
     /// Calls `bind` with the former address of `client`, or else with the least recently used one whose
@@ -69,7 +79,8 @@ impl SourceAddresses {
         client: SocketAddr,
         mut bind: impl FnMut(SocketAddr) -> io::Result<T>,
     ) -> io::Result<(SocketAddr, T)> {
-        for _ in 0..MAX_BIND_COUNT {
+        let mut failure_count = 0;
+        while failure_count < MAX_BIND_COUNT {
             let former_port = self.former_ports.get(&client).copied();
             let Some((index, key)) = former_port.or_else(|| self.find_free_port(now)) else {
                 break;
@@ -86,10 +97,21 @@ impl SourceAddresses {
             if let Some(former_client) = former_client {
                 self.former_ports.remove(&former_client);
             }
-            match socket {
-                Some(socket) => return Ok((address, socket)),
+            let Some(socket) = socket else {
                 // The program that has the port may use the same server.
-                None => _ = self.insert_port(address, now, None),
+                self.insert_port(address, now + REUSE_DELAY, None);
+                failure_count += 1;
+                continue;
+            };
+            // The delay that this process has saved does not apply to the address's former client.
+            let allowed_end = key.0.map_or(now, |end| end.max(now));
+            let other_end = (self.file.as_ref())
+                .and_then(|file| file.read_end((index, port), now + REUSE_DELAY))
+                .filter(|&end| end > allowed_end);
+            self.save_end((index, port), other_end);
+            match other_end {
+                None => return Ok((address, socket)),
+                Some(end) => _ = self.insert_port(address, end, None),
             }
         }
         let cause = format!("every ephemeral port has been in use within {REUSE_DELAY:?}");
@@ -98,19 +120,27 @@ impl SourceAddresses {
 
     /// Takes back the `address` of `client`, which has carried its last datagram at `used_at`.
     pub fn release_address(&mut self, address: SocketAddr, client: SocketAddr, used_at: Instant) {
-        if let Some(former_port) = self.insert_port(address, used_at, Some(client)) {
-            self.former_ports.insert(client, former_port);
+        let end = used_at + REUSE_DELAY;
+        if let Some((index, key)) = self.insert_port(address, end, Some(client)) {
+            self.former_ports.insert(client, (index, key));
+            self.save_end((index, address.port()), Some(end));
+        }
+    }
+
+    fn save_end(&mut self, slot: Slot, end: Option<Instant>) {
+        if let Some(file) = &mut self.file {
+            file.write_end(slot, end);
         }
     }
 
     fn insert_port(
         &mut self,
         address: SocketAddr,
-        used_at: Instant,
+        delay_end: Instant,
         client: Option<SocketAddr>,
     ) -> Option<(usize, ReleaseKey)> {
         let index = self.pools.iter().position(|pool| pool.ip == address.ip())?;
-        let key = (Some(used_at + REUSE_DELAY), self.release_count);
+        let key = (Some(delay_end), self.release_count);
         self.release_count += 1;
         (self.pools[index].free_ports).insert(key, (address.port(), client));
         Some((index, key))
@@ -149,10 +179,57 @@ mod tests {
         ([192, 0, 2, 1], port).into()
     }
 
+    fn start_process(server: &str, directory: &tempfile::TempDir) -> SourceAddresses {
+        let mut addresses = SourceAddresses::new(server.parse().unwrap(), PORTS);
+        addresses.set_file(ReservationFile::open(&directory.path().join("ports")).unwrap());
+        addresses
+    }
+
+    #[test]
+    fn no_address_changes_its_client_within_the_reuse_delay_across_restarts() {
+        for server in ["[::1]:53", "127.0.0.1:5000"] {
+            let directory = tempfile::tempdir().unwrap();
+            let (mut rng, mut now) = (StdRng::seed_from_u64(0), Instant::now());
+            let (mut last_uses, mut reuse_count) = (HashMap::new(), 0);
+            for process_index in 0..200 {
+                let (mut addresses, mut open_addresses) =
+                    (start_process(server, &directory), Vec::new());
+                for port in 0..rng.random_range(0..30) {
+                    now += Duration::from_millis(rng.random_range(0..8) * 700);
+                    let client = create_client(process_index * 30 + port);
+                    let Ok((address, ())) = addresses.bind_address(now, client, |_| Ok(())) else {
+                        continue;
+                    };
+                    if let Some(used_at) = last_uses.insert(address, now) {
+                        assert!(used_at + REUSE_DELAY <= now, "{address}");
+                        reuse_count += 1;
+                    }
+                    match rng.random() {
+                        true => addresses.release_address(address, client, now),
+                        false => open_addresses.push(address),
+                    }
+                }
+                last_uses.extend(open_addresses.into_iter().map(|address| (address, now)));
+            }
+            assert!(
+                reuse_count > 500,
+                "only {reuse_count} addresses were reused"
+            );
+        }
+    }
+
     #[test]
     fn no_address_changes_its_client_within_the_reuse_delay_and_none_is_withheld_after_it() {
-        for (server, address_count) in [("[::1]:53", 16), ("127.0.0.1:5000", 8 * 15)] {
-            let mut addresses = SourceAddresses::new(server.parse().unwrap(), PORTS);
+        let servers = [("[::1]:53", 16), ("127.0.0.1:5000", 8 * 15)];
+        for ((server, address_count), has_file) in [false, true]
+            .into_iter()
+            .flat_map(|has_file| servers.map(|server| (server, has_file)))
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let mut addresses = match has_file {
+                true => start_process(server, &directory),
+                false => SourceAddresses::new(server.parse().unwrap(), PORTS),
+            };
             let (mut rng, mut now) = (StdRng::seed_from_u64(0), Instant::now());
             let (mut sessions, mut last_uses) = (HashMap::new(), HashMap::new());
             let mut refusal_count = 0;
