@@ -367,6 +367,37 @@ fn containers_connections_keep_their_paths_after_their_tracking_entries_are_dele
     });
 }
 
+#[test]
+fn default_route_replaces_the_table_of_a_saved_ruleset() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (host, container, listener) = (&network.client, add_container(&network), network.listen());
+    let _pair = open_pair(&container, &listener, "10.9.2.2:8000");
+    let _backend_agent = network.start_backend_agent("");
+    let mut agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+    let other_tables = "add table inet pumice_client0_owned ; add table inet pumice_client0 ; \
+                        add set inet pumice_client0 ipv4_flows { type ipv4_addr ; }";
+    for ruleset in [
+        &host.run("nft list table inet pumice_client0"),
+        other_tables,
+    ] {
+        agent.process.kill();
+        let path = network.get_path("ruleset");
+        std::fs::write(
+            &path,
+            format!("delete table inet pumice_client0\n{ruleset}\n"),
+        )
+        .unwrap();
+        host.run(&format!("nft -f {}", path.display()));
+        agent.restart(host);
+        wait_until("the agent has written its tables", || {
+            host.run("nft list ruleset").contains("flags owner")
+        });
+        open_pair(&container, &listener, SERVICE_IPV4);
+    }
+}
+
 /// The pause stands for the 0.5 s between two readings of the kernel's settings.
 #[test]
 fn known_issue_default_route_takes_the_first_connection_after_forwarding_starts() {

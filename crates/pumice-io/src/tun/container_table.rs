@@ -371,16 +371,16 @@ impl ContainerTable {
             return Ok(());
         }
         let owned_name = format!("{}_owned", self.name);
-        let changes = [
+        let additions = [
             build_table(&self.name, TableFlags::empty(), &chains),
-            // A saved ruleset may have restored the copy without an owner.
-            match self.chains.is_empty() {
-                true => build_deletion(&owned_name),
-                false => Vec::new(),
-            },
             build_table(&owned_name, TableFlags::Owner, &chains),
-        ];
-        self.commit_changes(changes.into_iter().flatten())?;
+        ]
+        .concat();
+        // A saved ruleset may have declared a set with other attributes, or the copy without an owner.
+        if self.commit_changes(additions.clone()).is_err() {
+            let deletions = [build_deletion(&self.name), build_deletion(&owned_name)];
+            self.commit_changes(deletions.into_iter().flatten().chain(additions))?;
+        }
         self.chains = chains;
         Ok(())
     }
