@@ -7,15 +7,25 @@
 | clients | reach the inside service's server: 0.4.0 | before the fix | now |
 |---|---|---|---|
 | plain | 9 of 800 | 8 | 0, in each of three runs |
-| with an agent | 48 of 800 | 50 | not fixed |
+| with an agent | 48 of 800 | 50 | 0, in each of three runs |
 
 **Cause.** A gateway takes the port from the backend's last heartbeat, and the backend checked only that the port had a listener.
 
 **Fix.** A plain client's offer names its service, so the backend rejects it as *overloaded* if another service has the port. The client repeats its SYN, or another backend takes it. A SYN cookie for such a port is reset.
 
-**Cost.** Up to two lookups for each plain SYN, not timed.
+`Syn` names no service, and ends with its packet, so it has no room for a suffix.
 
-**What remains.** `Syn` and `DatagramDirect` name no service; the second is by reading only. A frame ahead of each would fix it, but 0.4.0 counts that as malformed, so it needs a capability in the heartbeat and a measurement of the handshake rate.
-Refusing until a gateway has answered a heartbeat would only narrow it, since that gateway rebuilds its balancers later. Neither was built.
+| option | verdict |
+|---|---|
+| A frame ahead of each `Syn` | 0.4.0 counts it as malformed, so it needs a capability in the heartbeat. Not built. |
+| Refuse until a gateway has answered a heartbeat | It only narrows the bug, since that gateway rebuilds its balancers later. Not built. |
+| **32 bits of the service's id in the SYN's acknowledgment number** | TCP ignores that field without ACK, and every opener sends 0. No frame grows. |
 
-**Tests.** `plain_client_does_not_reach_the_service_that_has_taken_its_port`, and the expected failure `agent_does_not_reach_the_service_that_has_taken_its_port`.
+The backend rejects such a SYN as it does a plain one. A gateway of 0.4.0 passes on the opener's 0, so the bug lasts until the gateways are upgraded.
+With 0.4.0 as the gateways or as the backends, 150 of 150 connections from clients of 0.4.0 succeeded, to a TUN agent and to `serve`.
+
+**Cost.** Up to two lookups for each SYN at the backend, and one at the gateway, not timed. Two services have the same tag with a probability of 2^-32.
+
+**What remains.** `DatagramDirect` names no service, and has no unused field. A new frame type needs that capability, and a change of the XDP program, which writes the frame too. It was not built.
+
+**Tests.** `plain_client_does_not_reach_the_service_that_has_taken_its_port`, `agent_does_not_reach_the_service_that_has_taken_its_port`, and the expected failure `datagram_without_affinity_does_not_reach_the_service_that_has_taken_its_port`.

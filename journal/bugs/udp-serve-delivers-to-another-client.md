@@ -25,8 +25,19 @@ Eviction takes only sessions that have been silent for 5 s in both directions: f
 
 **Cost.** 940 new clients a second toward a server that is not in 127.0.0.0/8, and 4,000 toward any. A flood beyond that drops new clients, where it used to evict the previous ones.
 
-**What remains.** A server that sends after 30 s of silence to an evicted or ended session, or to the ports of a former process, can reach another client. The proxy saves nothing, and the server's datagram names no client. `docs/udp.md` states both.
-An independent model tester measured them. The first is a limit: behind nftables' SNAT with 16 ports, 16 of 16 notifications after 35 s of silence reached other clients too. The second is a known issue: one restart at 500 new clients a second, with replies after 2 s, misdelivered 24 of 3,004 replies (0.4.0: 10 of 2,992).
-No fix of it was built. Other loopback sources for the first 30 s would fail at a server that admits only 127.0.0.1, a wait of 30 s would be an outage, and ports that follow the clock would not cover lasting flows. A file with the used ports would fix it wherever a directory outlasts the process.
+**A limit.** A server that sends after 30 s of silence to an evicted or ended session can reach another client, since its datagram names no client. Behind nftables' SNAT with 16 ports, 16 of 16 notifications after 35 s of silence reached other clients too.
 
-**Tests.** `serve_gives_no_client_the_address_of_a_recently_ended_flow` (16 ports, real processes), the property `no_address_changes_its_client_within_the_reuse_delay_and_none_is_withheld_after_it`, and `eviction_takes_idle_sessions_by_their_reply_count_and_then_by_their_latest_datagram`. `flood_evicts_only_new_clients` now advances its clock by 5 s for each datagram.
+**Restarts.** An independent model tester showed that a new process took its predecessor's ports. One restart at 500 new clients a second, with replies after 2 s, misdelivered 24 of 3,004 replies (0.4.0: 10 of 2,992). Now it is 0 of about 2,970, in each of three runs.
+`ReservationFile` has the end of each address's delay, or a mark while a session has it. A process reads that slot after each bind, so it also sees the ports of a predecessor that still drains. A mark that a process has left counts as a datagram at the time of its discovery.
+
+| option | why not |
+|---|---|
+| Other loopback sources for the first 30 s | They fail at a server that admits only 127.0.0.1. |
+| A wait of 30 s | It is an outage. |
+| Ports that follow the clock | They do not cover lasting flows. |
+| The file in `/tmp` | systemd's `PrivateTmp` and a container's restart erase it. |
+
+It costs one read and two writes of 8 bytes for each session, not timed, and a sparse file of about 230 KB for each source IP address, which stays until the next boot.
+A process with a new directory or network namespace, as in a replaced container, has no record of its predecessor. That matters only if its server is elsewhere and it keeps the IP address.
+
+**Tests.** `restarted_serve_gives_no_client_the_address_of_a_former_one`, the property `no_address_changes_its_client_within_the_reuse_delay_across_restarts`, `serve_gives_no_client_the_address_of_a_recently_ended_flow` (16 ports, real processes), the property `no_address_changes_its_client_within_the_reuse_delay_and_none_is_withheld_after_it`, and `eviction_takes_idle_sessions_by_their_reply_count_and_then_by_their_latest_datagram`. `flood_evicts_only_new_clients` now advances its clock by 5 s for each datagram.
