@@ -305,7 +305,7 @@ impl Flow {
         match kind {
             SentKind::Original if !was_required => {
                 self.resend_timer.restart(now);
-                self.resend_timer.is_sample_valid = true;
+                self.resend_timer.set_sample_valid(true);
                 if is_reply && !self.is_opener {
                     self.resend_timer.reason = WaitReason::Peer;
                 }
@@ -313,7 +313,7 @@ impl Flow {
             SentKind::Original if !had_content && self.sequences.is_content_awaited() => {
                 self.resend_timer.handle_first_content(now)
             }
-            SentKind::Retransmission => self.resend_timer.is_sample_valid = false,
+            SentKind::Retransmission => self.resend_timer.set_sample_valid(false),
             SentKind::Unanswered
                 if header.flags.contains(TcpFlags::RST) && self.is_peer_connected =>
             {

@@ -1007,7 +1007,8 @@ impl Controller {
         self.endpoint_outbox.horizon = (self
             .recovery_rate
             .update_horizon(check.flow_count, worker_count))
-        .max(self.config.min_horizon);
+        .max(self.config.min_horizon)
+        .max(self.leases.get_min_horizon());
     }
 
     /// Endpoints that have only the next secret do not show that the cluster still accepts this gateway's.

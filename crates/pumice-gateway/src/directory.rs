@@ -195,6 +195,8 @@ pub(crate) struct Directory {
     former_incarnations: LargeMap<EndpointId, Arc<[Incarnation]>>,
     /// When the latest eviction was applied.
     pub evicted_at: Option<Instant>,
+    /// Until then, congestion lets the leases of live endpoints lapse, and new connections are refused. Clones share it.
+    pub refusing_until: Arc<AtomicInstant>,
 }
 
 impl Directory {

@@ -8,6 +8,9 @@
 const FRAMES_PER_MISS: u32 = 8;
 /// While it reads a storm, a worker starts one exchange for this many frames, so that no flood stops them all.
 const FRAMES_PER_EXCHANGE: u32 = 64;
+/// A backlog drains at least this many times as fast as that. The full factor of ten applies only once the rest of
+/// the storm is read, and an estimate that is too short draws resends.
+pub(crate) const STORM_SLOWDOWN: u32 = 4;
 
 /// What a worker has read since a turn last left no packet of an established flow unread.
 pub(crate) struct InputBacklog {

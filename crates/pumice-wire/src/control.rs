@@ -240,6 +240,8 @@ wire_message! {
         pub udp_offer_mask: u16 = 20,
         /// The outbound flows of UDP and ping, which `flow_count` omits.
         pub mapping_count: u32 = 21,
+        /// The longest period of the gateways that have the sender in lease, or 0 if that is at most the default.
+        pub max_period_millis: u16 = 22,
     }
 }
 
@@ -321,6 +323,7 @@ impl Heartbeat {
             config: None,
             udp_offer_mask: 0,
             mapping_count: 0,
+            max_period_millis: 0,
             zone: crate::ZoneId::NONE,
             watch_period_millis: 0,
             zone_changed_at_millis: 0,

@@ -227,6 +227,7 @@ impl Agent {
             user_timeout: self.config.user_timeout,
             idle_time: flow.sequences.get_idle_time(now),
             is_syn: flow.is_opening(),
+            is_inside: self.endpoint_id.is_inside(),
             jitter: self.rng.random(),
         }
     }

@@ -16,7 +16,7 @@ use pumice_wire::{
 use rand::Rng;
 
 use self::epoch::Epoch;
-use self::lease::Lease;
+use self::lease::{DEFAULT_PERIOD, Lease};
 use self::watchers::assign_watchers;
 use super::discovery::{Gateway, GatewayKey, GatewayList};
 use super::link::Link;
@@ -31,7 +31,9 @@ const FENCE_PERIOD_COUNT: u32 = 4;
 const RETENTION_PERIOD_COUNT: u32 = 10;
 /// The wait for an answer. It doubles up to half a period.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// The interval while a gateway is starting, so that flows use it soon after it is ready.
+/// A gateway that is starting gets at most this many heartbeats in a period.
+const MAX_STARTING_COUNT: u32 = 5;
+/// The shortest interval while a gateway is starting, so that flows use it soon after it is ready.
 const STARTING_INTERVAL: Duration = Duration::from_millis(200);
 /// A routine heartbeat goes early to share a pass over the gateways, so that the passes of a period
 /// do not grow with the number of gateways.
@@ -78,6 +80,8 @@ pub(crate) struct Registration {
     former_gateways: VecDeque<(GatewayKey, SocketAddr)>,
     /// The last arguments of [`Self::record_progress`], so that a datagram costs one lookup.
     last_progress: Option<(Instant, GatewayKey)>,
+    /// When the last two echoes of any gateways arrived, and their round trips. The later one is first.
+    last_echoes: [(Instant, Duration); 2],
     /// No heartbeat is due earlier.
     pub deadline: Instant,
     /// Whether the result of [`Self::build_list`] may have changed.
@@ -113,6 +117,7 @@ impl Registration {
             leases: BTreeMap::new(),
             former_gateways: VecDeque::new(),
             last_progress: None,
+            last_echoes: [(Instant::ZERO, Duration::ZERO); 2],
             deadline: Instant::MAX,
             is_list_stale: false,
             has_new_failure: false,
@@ -403,7 +408,10 @@ impl Registration {
             && lease.is_accepted
             && lease.promised_period.is_some();
         if ack.echoed_uptime_millis != 0 {
-            lease.add_round_trip(now, round_trip?);
+            self.last_echoes = [
+                (now, lease.add_round_trip(now, round_trip?)),
+                self.last_echoes[0],
+            ];
             lease.last_echoed_uptime_millis = ack.echoed_uptime_millis;
             lease.unechoed_count = 0;
             lease.is_accepted = ack.verdict == Verdict::Accepted;
@@ -452,7 +460,8 @@ impl Registration {
         let lease_duration = lease.period * LEASE_PERIOD_COUNT;
         // The jitter keeps endpoints that started together from sending together.
         let interval = match ack.gateway.state {
-            GatewayState::Starting => STARTING_INTERVAL.max(lease.get_min_interval()),
+            GatewayState::Starting => (STARTING_INTERVAL.max(lease.period / MAX_STARTING_COUNT))
+                .max(lease.get_min_interval()),
             _ => (lease.promised_period)
                 .map_or(lease.period, |period| period.min(lease.period))
                 .mul_f32(rng.random_range(MIN_PERIOD_SHARE..1.0)),
@@ -559,7 +568,12 @@ impl Registration {
         let is_leased = self.leases.values().any(|lease| lease.is_valid(now));
         // A starting gateway must tell this process from a new one, even if it has had only one lease.
         let is_settled = self.is_settled || self.first_accepted_at.is_some() && !is_leased;
+        let max_period = (self.leases.values())
+            .filter(|lease| lease.accepted_until.is_some() && lease.period > DEFAULT_PERIOD)
+            .map(|lease| lease.period)
+            .max();
         Heartbeat {
+            max_period_millis: max_period.map_or(0, |period| period.as_millis() as u16),
             cluster_time_millis: self.get_cluster_time_millis(now).max(1),
             takeover_count: self.takeover_count,
             precedence: Precedence {
@@ -589,6 +603,11 @@ impl Registration {
             .into();
         heartbeat.shrink_to_fit();
         self.deadline = Instant::MAX;
+        // A queue that two answers have just passed probably holds the others too.
+        let [(_, round_trip), (echoed_at, earlier_round_trip)] = self.last_echoes;
+        let shared_timeout = Some(round_trip.min(earlier_round_trip) * 2)
+            .filter(|&timeout| now - echoed_at < timeout && !self.is_leaving)
+            .unwrap_or_default();
         self.leases.retain(|&key, lease| {
             let is_routine =
                 lease.unanswered_count == 0 && now - lease.last_sent > lease.period / 2;
@@ -644,14 +663,13 @@ impl Registration {
                 let mut retry_interval =
                     FIRST_RETRY_INTERVAL * (1 << lease.unanswered_count.min(10));
                 // A storm delays the answers of all endpoints at once, so a lease holder retries late.
+                let mut min_interval = lease.get_answer_timeout(shared_timeout);
                 if lease.accepted_until.is_some() && !self.is_leaving {
                     retry_interval = retry_interval.max(horizon / 5);
+                    min_interval = min_interval.max(lease.get_paced_retry_interval());
                 }
                 lease.last_sent = now;
-                lease.next_heartbeat = now
-                    + retry_interval
-                        .min(lease.period / 2)
-                        .max(lease.get_min_interval());
+                lease.next_heartbeat = now + retry_interval.min(lease.period / 2).max(min_interval);
                 lease.unanswered_count = lease.unanswered_count.saturating_add(1);
                 lease.unechoed_count = lease.unechoed_count.saturating_add(1);
             }

@@ -30,6 +30,8 @@ const OUTAGE_DIVISOR: u32 = 5;
 const MIN_RESEND_COUNT: u32 = 12;
 /// After such a report, that bound is at least this, as with the default `user_timeout`.
 const MAX_QUEUED_INTERVAL: Duration = Duration::from_secs(10);
+/// The last resend whose answer meets P4. No report of a queue postpones a flow's resend beyond it.
+const LAST_TIMELY_RESEND: Duration = RECOVERY_BOUND.saturating_sub(Duration::from_millis(300));
 /// The first timeout of a wait from which each repeats a payload on a slow path.
 const FIRST_SLOW_PAYLOAD_TIMEOUT: u8 = 4;
 /// While gateways answer `Unreachable`, a flow tries each of them this often within `user_timeout`.
@@ -84,6 +86,8 @@ pub(crate) struct BackoffInput {
     /// The time since the peer's last segment.
     pub idle_time: Duration,
     pub is_syn: bool,
+    /// Whether the host is inside, so that the resends of its flows share datagrams.
+    pub is_inside: bool,
     /// Uniform in `0.0..1.0`.
     pub jitter: f32,
 }
@@ -94,8 +98,8 @@ bitflags::bitflags! {
     struct Samples: u8 {
         const FIRST = 1;
         const SECOND = 2;
-        /// The last one followed a resend, which may still be queued.
-        const LAST_AMBIGUOUS = 4;
+        /// The next answer measures one round trip (Karn's rule).
+        const NEXT_VALID = 4;
         /// The peer has sent an ACK without SACK blocks since the last resend, and may store nothing that
         /// follows a gap.
         const PAYLOAD_DUE = 8;
@@ -124,8 +128,8 @@ pub(crate) struct ResendTimer {
     /// The timeouts since `wait_start`. After 255 it continues at 128.
     pub timeout_count: u8,
     pub reason: WaitReason,
-    /// Whether the next answer measures one round trip (Karn's rule).
-    pub is_sample_valid: bool,
+    /// The resends before the last answer that may still be queued. Each explains one redundant ACK.
+    queued_resend_count: u8,
     samples: Samples,
 }
 
@@ -133,17 +137,29 @@ impl ResendTimer {
     /// Begins a wait that times out after the base timeout.
     #[inline]
     pub fn restart(&mut self, now: Instant) {
+        // Only a slow path holds a resend for long after the answer to its original.
+        let may_hold_resends = now - self.wait_start < RECOVERY_BOUND
+            || self.samples.contains(Samples::LAST_LONG)
+            || self.is_path_slow();
         *self = Self {
             wait_start: now,
+            queued_resend_count: self.queued_resend_count * u8::from(may_hold_resends),
             round_trip_micros: self.round_trip_micros,
             samples: self.samples
                 - (Samples::PAYLOAD_DUE
+                    | Samples::NEXT_VALID
                     | Samples::REDIRECTED
                     | Samples::SEARCH_ANSWERED
                     | Samples::TRANSPORT_PROBE),
             ..Self::default()
         };
         self.set_deadline(now + self.get_base_timeout());
+    }
+
+    /// Sets whether the next answer measures one round trip.
+    #[inline]
+    pub fn set_sample_valid(&mut self, is_valid: bool) {
+        self.samples.set(Samples::NEXT_VALID, is_valid);
     }
 
     /// The longest time that an answer takes on a working path.
@@ -179,6 +195,11 @@ impl ResendTimer {
         u32::try_from((time - self.wait_start).as_millis()).unwrap_or(u32::MAX)
     }
 
+    /// When the backoff last restarted. P4's bound begins then.
+    fn get_contact_time(&self) -> Instant {
+        self.wait_start + Duration::from_millis(self.contact_millis.into())
+    }
+
     /// Whether a segment at `now` follows a timeout, and another resend can still meet P4 after it.
     #[inline]
     pub fn is_early_resend(&self, now: Instant) -> bool {
@@ -192,7 +213,7 @@ impl ResendTimer {
 
     /// Leaves a segment that is sent at `now` the time for its answer or its `Queued`.
     pub fn postpone(&mut self, now: Instant) {
-        self.is_sample_valid = false;
+        self.set_sample_valid(false);
         let deadline = now + self.get_base_timeout() + MIN_RESEND_INTERVAL;
         self.set_deadline(deadline.max(self.get_deadline()));
     }
@@ -200,7 +221,7 @@ impl ResendTimer {
     /// Makes the first timeout after a handshake of `duration` that of RFC 6298, since one sample says
     /// little about the variance.
     pub fn handle_handshake(&mut self, now: Instant, duration: Duration) {
-        self.is_sample_valid = true;
+        self.set_sample_valid(true);
         let deadline = now + (3 * duration).min(MAX_EARLY_SILENCE);
         self.set_deadline(deadline.max(self.get_deadline()));
     }
@@ -235,8 +256,7 @@ impl ResendTimer {
     /// Counts a timeout and sets the next one. Intervals grow fast while the silence may be a storm,
     /// which lasts about a horizon, and slowly in a longer outage.
     pub fn back_off(&mut self, now: Instant, input: BackoffInput) {
-        let contact_time = self.wait_start + Duration::from_millis(self.contact_millis.into());
-        let silence = (now - contact_time).min(input.idle_time);
+        let silence = (now - self.get_contact_time()).min(input.idle_time);
         let backoff = BACKOFF_FACTOR * silence;
         let limit = |interval: Duration| interval.min(input.horizon).max(silence / OUTAGE_DIVISOR);
         let interval = match input.is_syn {
@@ -253,6 +273,10 @@ impl ResendTimer {
 
     /// Postpones the timeout, because a gateway expects to hold the segment for `hold_time`. Returns
     /// false for a second report before the next timeout, which may be a duplicate.
+    ///
+    /// The estimate may be far too long, the gateway may die, and nothing repeats the ACK of a segment that has left
+    /// the queue. So a flow keeps one resend within P4, and after that its own silence bounds the estimate. A device's
+    /// resend costs the gateway a datagram, so it is left out if the segment is expected to be queued even then.
     pub fn handle_queued(
         &mut self,
         now: Instant,
@@ -261,10 +285,20 @@ impl ResendTimer {
     ) -> bool {
         let is_new = self.reason != WaitReason::Queued;
         if is_new {
-            let backoff = BACKOFF_FACTOR * hold_time.max(now - self.wait_start);
-            let mut interval = backoff + self.get_base_timeout();
+            let silence = now - self.get_contact_time();
+            let mut interval = BACKOFF_FACTOR * hold_time.max(silence) + self.get_base_timeout();
+            let time_left = [now - self.wait_start, silence]
+                .map(|elapsed| LAST_TIMELY_RESEND.saturating_sub(elapsed))
+                .into_iter()
+                .find(|&time_left| time_left >= MIN_RESEND_INTERVAL);
+            interval = interval.min(match time_left {
+                _ if input.is_syn => interval,
+                Some(time_left) if input.is_inside || hold_time < time_left => time_left,
+                None if input.is_inside => BACKOFF_FACTOR * BACKOFF_FACTOR * silence,
+                _ => interval,
+            });
             // An early silence may have been spent on dead gateways, and a short hold is no storm.
-            if hold_time < MIN_RESEND_INTERVAL && now - self.wait_start < RECOVERY_BOUND {
+            if hold_time < MIN_RESEND_INTERVAL && silence < RECOVERY_BOUND {
                 interval = interval.min(MAX_EARLY_INTERVAL);
             }
             self.wait(now, WaitReason::Queued, interval, input);
@@ -306,7 +340,8 @@ impl ResendTimer {
         };
         let interval = (interval.mul_f32(1.0 - input.jitter / 3.0))
             .max(min_interval.mul_f32(1.0 + input.jitter / 8.0));
-        (self.reason, self.is_sample_valid) = (reason, false);
+        self.reason = reason;
+        self.set_sample_valid(false);
         self.set_deadline(now + interval);
     }
 
@@ -362,7 +397,8 @@ impl ResendTimer {
 
     /// Takes the peer's answer to a needless resend. After [`RECOVERY_BOUND`] it shows that the path
     /// works, and is *slow*: its queue holds the awaited content for longer than that. Further resends would
-    /// only lengthen the queue, so each timeout becomes up to twice the silence.
+    /// only lengthen the queue, so each timeout becomes up to twice the silence. An ACK that no resend explains,
+    /// such as one that a keepalive has drawn, shows no queue and postpones nothing.
     pub fn handle_redundant_ack(&mut self, now: Instant, user_timeout: Duration) {
         let silence = now - self.wait_start;
         // Such an ACK can also end an outage, whose silence says nothing about a queue. Unless the last
@@ -373,8 +409,10 @@ impl ResendTimer {
             false => silence.min(estimate.max(RECOVERY_BOUND)),
         };
         // The ACK of a needless resend follows that of its original, which was therefore late.
-        let is_proven = self.samples.contains(Samples::LAST_AMBIGUOUS) && silence >= RECOVERY_BOUND;
-        if (self.is_path_slow() || is_proven)
+        let is_explained = self.queued_resend_count > 0;
+        self.queued_resend_count -= u8::from(is_explained);
+        if is_explained
+            && (self.is_path_slow() || silence >= RECOVERY_BOUND)
             && let Some(timeout) = self.try_raise_slow_estimate(delay, user_timeout)
         {
             let interval = timeout.min(user_timeout.saturating_sub(silence) / 2);
@@ -418,7 +456,9 @@ impl ResendTimer {
     /// Takes an ACK that reports a gap. An ACK without SACK blocks that follows it may be the repetition
     /// of the peer's agent.
     pub fn handle_gap(&mut self) {
-        self.samples.remove(Samples::LAST_AMBIGUOUS);
+        if !self.is_path_slow() {
+            self.queued_resend_count = 0;
+        }
     }
 
     /// Takes an ACK that reports a gap, or may without SACK, and nothing new, for a transport that fills a gap at once.
@@ -431,7 +471,7 @@ impl ResendTimer {
         idle_time: Duration,
         user_timeout: Duration,
     ) {
-        let contact_time = self.wait_start + Duration::from_millis(self.contact_millis.into());
+        let contact_time = self.get_contact_time();
         if now - self.wait_start <= RECOVERY_BOUND {
             return;
         }
@@ -508,12 +548,19 @@ impl ResendTimer {
     #[inline]
     pub fn handle_answer(&mut self, now: Instant) {
         let is_ambiguous = self.timeout_count > 0 && self.reason != WaitReason::Queued;
+        let is_sample_valid = self.samples.contains(Samples::NEXT_VALID);
+        // The answer to a first transmission follows those to all earlier resends.
+        let resend_count = match is_sample_valid {
+            true => 0,
+            false if is_ambiguous || self.is_path_slow() => {
+                (self.queued_resend_count).saturating_add(self.timeout_count)
+            }
+            false => self.queued_resend_count,
+        };
         (self.samples).set(Samples::LAST_LONG, now - self.wait_start > RECOVERY_BOUND);
         if self.is_path_slow() {
             self.lower_slow_estimate(now - self.wait_start);
-            self.samples
-                .set(Samples::LAST_AMBIGUOUS, !self.is_sample_valid);
-        } else if self.is_sample_valid || is_ambiguous {
+        } else if is_sample_valid || is_ambiguous {
             let estimate = self.round_trip_micros;
             let sample = (now - self.wait_start)
                 .min(RECOVERY_BOUND)
@@ -533,16 +580,16 @@ impl ResendTimer {
             };
             (self.samples).set(Samples::SECOND, self.samples.contains(Samples::FIRST));
             self.samples.insert(Samples::FIRST);
-            self.samples.set(Samples::LAST_AMBIGUOUS, is_ambiguous);
         }
         self.restart(now);
+        self.queued_resend_count = resend_count;
     }
 
     /// Takes an answer that took `duration` on a slow path. ACKs of a flight arrive in bursts, so the gaps
     /// between them lower the estimate only by a share of their sum.
     fn lower_slow_estimate(&mut self, duration: Duration) {
         let estimate = Duration::from_micros(self.round_trip_micros.into());
-        let lowered = match self.is_sample_valid {
+        let lowered = match self.samples.contains(Samples::NEXT_VALID) {
             true => BACKOFF_FACTOR * duration,
             false if BACKOFF_FACTOR * duration < estimate => estimate - duration / 4,
             false => estimate,
@@ -572,6 +619,7 @@ mod tests {
             user_timeout: USER_TIMEOUT,
             queue_timeout: Duration::ZERO,
             is_syn: false,
+            is_inside: true,
             idle_time: Duration::MAX,
             jitter,
         }
@@ -666,12 +714,32 @@ mod tests {
 
     #[test]
     fn queued_postpones_each_timeout_once_and_by_at_most_a_twelfth_of_user_timeout() {
-        for (hold_millis, expected_millis) in [(0, 965), (1000, 2365), (60_000, 10_300)] {
+        for (is_inside, now_millis, hold_millis, expected_millis) in [
+            (false, 300, 0, 965),
+            (false, 300, 1000, 1700),
+            (false, 300, 2000, 4365),
+            (false, 300, 60_000, 10_300),
+            (true, 300, 60_000, 1700),
+            (true, 1600, 60_000, 8000),
+            (true, 9000, 60_000, 19_000),
+        ] {
+            let input = BackoffInput {
+                is_inside,
+                ..build_input(250, 0.0)
+            };
             let (mut timer, hold_time) = (create_timer(), Duration::from_millis(hold_millis));
-            assert!(timer.handle_queued(to_instant(300), hold_time, build_input(250, 0.0)));
-            assert!(!timer.handle_queued(to_instant(400), hold_time, build_input(250, 0.0)));
+            assert!(timer.handle_queued(to_instant(now_millis), hold_time, input));
+            assert!(!timer.handle_queued(to_instant(now_millis + 100), hold_time, input));
             assert!(timer.get_deadline().as_millis().abs_diff(expected_millis) <= 1);
         }
+    }
+
+    #[test]
+    fn queued_does_not_count_the_outage_before_the_first_answer_of_a_gateway() {
+        let (mut timer, now) = (create_timer(), to_instant(5500));
+        timer.handle_unreachable(to_instant(5000), false);
+        timer.handle_queued(now, Duration::from_millis(400), build_input(16_000, 0.0));
+        assert_eq!((timer.get_deadline() - now).as_millis(), 1065);
     }
 
     #[test]
@@ -714,7 +782,7 @@ mod tests {
     /// Returns the base timeout after an answer that takes `millis`, with a resend if it is late.
     fn add_sample(timer: &mut ResendTimer, millis: u64) -> u128 {
         timer.restart(Instant::ZERO);
-        timer.is_sample_valid = true;
+        timer.set_sample_valid(true);
         if timer.get_deadline() < to_instant(millis) {
             run_next_timeout(timer, 250, 0.0);
         }
@@ -755,12 +823,24 @@ mod tests {
             let mut timer = create_timer();
             add_sample(&mut timer, last_answer_millis);
             timer.restart(Instant::ZERO);
+            timer.queued_resend_count = 4;
             let timeouts = [(); 4].map(|()| {
                 timer.handle_redundant_ack(to_instant(10_000), USER_TIMEOUT);
                 timer.get_base_timeout().as_secs()
             });
             assert_eq!(timeouts, expected);
         }
+    }
+
+    #[test]
+    fn each_resend_explains_one_repeated_ack() {
+        let mut timer = create_timer();
+        add_sample(&mut timer, 500);
+        let deadlines = [3000, 6000].map(|millis| {
+            timer.handle_redundant_ack(to_instant(millis), USER_TIMEOUT);
+            timer.get_deadline().as_millis()
+        });
+        assert_eq!(deadlines, [7000; 2]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{DatagramHeader, Frame, Instant, Outbox, Route};
+use pumice_wire::{DatagramHeader, Frame, Horizon, Instant, Outbox, Route};
 
 use super::LEASE_PERIOD_COUNT;
 use super::endpoint_directory::Registry;
@@ -23,6 +23,10 @@ pub(super) struct LeaseSummary {
     pub lapsed_count: u32,
     /// The period that endpoints are told. It is at least the configured one.
     pub heartbeat_period: Duration,
+    /// Whether many heartbeats arrive late. Silence then shows a queue, and whatever it provokes would lengthen that.
+    pub is_congested: bool,
+    /// From then on, a UDP backend that has not learned of a longer period may take flows beyond its last thresholds.
+    pub thresholds_expire_at: Instant,
 }
 
 impl LeaseSummary {
@@ -32,7 +36,14 @@ impl LeaseSummary {
             leased_count: 0,
             lapsed_count: 0,
             heartbeat_period,
+            is_congested: false,
+            thresholds_expire_at: Instant::MAX,
         }
+    }
+
+    /// Under congestion, the queues that delay heartbeats delay queries and segments too.
+    pub fn get_min_horizon(&self) -> Horizon {
+        Horizon::from_duration(self.heartbeat_period / 2 * u32::from(self.is_congested))
     }
 
     pub fn get_lease_duration(&self) -> Duration {

@@ -6,6 +6,7 @@ mod entry_table;
 mod events;
 mod heartbeat;
 mod leases;
+mod pacer;
 mod pages;
 mod registry;
 mod service_bytes;
@@ -32,6 +33,7 @@ use self::heartbeat::{AdmissionEffects, HeartbeatRules, compute_missing_epoch};
 pub(super) use self::heartbeat::{HeartbeatSender, LeaseTerms, Verification, is_survivor};
 use self::leases::LeaseCheck;
 pub use self::leases::compute_min_lease;
+use self::pacer::HeartbeatPacer;
 pub(super) use self::pages::{FIRST_ID, record_revoked_host, send_directory_pages};
 pub(super) use self::registry::{Entry, Registry, Report};
 use self::service_bytes::ServiceBytes;
@@ -59,6 +61,7 @@ pub(super) struct EndpointDirectory {
     cluster_clock: ClusterClock,
     silent_sockets: SilentSockets,
     nonces: NonceIssuer,
+    pacer: HeartbeatPacer,
     host_failure_count: u16,
     started_at: Instant,
     /// See [`Controller::set_heartbeat_backlog`](super::Controller::set_heartbeat_backlog).
@@ -84,6 +87,7 @@ impl EndpointDirectory {
                 hasher: nonce_hasher,
                 wall_clock_offset_micros: config.wall_clock_offset_micros,
             },
+            pacer: HeartbeatPacer::default(),
             host_failure_count: 0,
             started_at: context.now,
             backlog_start: None,
@@ -176,6 +180,7 @@ impl EndpointDirectory {
             registry: &mut self.registry,
             cluster_clock: &mut self.cluster_clock,
             nonces: &self.nonces,
+            pacer: &mut self.pacer,
             evictions: &self.evictions,
             service_protocols: &self.service_protocols,
             service_bytes: &mut self.service_bytes,
@@ -316,7 +321,7 @@ impl EndpointDirectory {
     pub fn check_leases(&mut self, context: &Context<'_>) -> LeaseCheck {
         let read_at = self.backlog_start.unwrap_or(context.now);
         (self.service_tables).remove_unused(read_at - context.leases.get_lease_duration() * 4);
-        leases::check_leases(context, &mut self.registry, read_at)
+        leases::check_leases(context, &mut self.registry, &mut self.pacer, read_at)
     }
 
     pub fn send_silent_sockets(

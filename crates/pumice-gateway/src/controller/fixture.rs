@@ -119,6 +119,8 @@ impl Fixture {
                 sequence: 0,
                 watch_period_millis: 0,
                 period: PERIOD,
+                confirmed_period: PERIOD,
+                max_period: PERIOD,
                 secret_fingerprint: secret.fingerprint,
                 precedence: Default::default(),
                 takeover_count: 0,

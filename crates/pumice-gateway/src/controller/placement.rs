@@ -174,7 +174,11 @@ impl Placement {
             service_draws,
         });
         let affine_ids = context.policy.datagrams.affine_service_ids.iter();
-        let gaps = affine_ids.map(|&id| (id, digest.find_gaps(context, peers, id)));
+        let gaps = affine_ids.map(|&id| {
+            let mut gaps = digest.find_gaps(context, peers, id);
+            gaps.thresholds_expire_at = Some(context.leases.thresholds_expire_at);
+            (id, gaps)
+        });
         self.datagram_holders = Arc::new(self.datagram_holders.build_next(
             (now, context.leases.heartbeat_period),
             digest.holders.iter().any(|member| now < member.lease_end),

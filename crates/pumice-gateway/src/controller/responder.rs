@@ -128,7 +128,9 @@ impl Responder<'_> {
             if let Some(receiver) = apply_suspicion(times, &mut self.directory.registry, suspicion)
             {
                 self.counters.count_event(Event::EndpointSuspected);
-                self.send_ack(&receiver, Verdict::Challenge, None);
+                if !self.context.leases.is_congested {
+                    self.send_ack(&receiver, Verdict::Challenge, None);
+                }
             }
         }
         Ok(())

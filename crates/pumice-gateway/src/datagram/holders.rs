@@ -20,6 +20,8 @@ pub(crate) struct ServiceGaps {
     /// Whether one of those peers has not agreed for `holder_timeout`, or ever. It may then reach a backend that this
     /// gateway has given up or has never heard.
     pub has_lasting_disagreement: bool,
+    /// When a backend may stop waiting for this gateway before its lease ends, because the period has grown.
+    pub thresholds_expire_at: Option<Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -87,14 +89,14 @@ impl DatagramHolders {
 
     /// Whether a backend that cannot be skipped may have raised its threshold unheard, and so may hold any flow.
     pub fn lacks_threshold(&self, now: Instant, service_id: ServiceId) -> bool {
-        let lease_end = self
-            .gaps
-            .get(&service_id)
-            .and_then(|gaps| match self.has_listened(now) {
+        self.gaps.get(&service_id).is_some_and(|gaps| {
+            let lease_end = match self.has_listened(now) {
                 true => gaps.disputed_since,
                 false => gaps.silent_since,
-            });
-        lease_end.is_some_and(|time| now >= time + get_threshold_grace(self.period))
+            };
+            lease_end.is_some_and(|time| now >= time + get_threshold_grace(self.period))
+                || gaps.thresholds_expire_at.is_some_and(|time| now >= time)
+        })
     }
 }
 

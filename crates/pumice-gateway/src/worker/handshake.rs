@@ -172,6 +172,7 @@ impl<'a> Turn<'a> {
             return Err(Failure::Refused(RefuseReason::Forbidden));
         }
         if self.state.is_refusing
+            || self.now < self.snapshot.directory.refusing_until.load()
             || self.state.recoveries.is_nearly_full()
             || self.state.admission.try_shed_syn(self.now)
         {

@@ -185,7 +185,9 @@ impl<'a> Turn<'a> {
         }
         // An answer to a later query shows that this one was lost. Otherwise it may be queued, and the
         // holder gets one repeated query in each `probe_interval`.
-        let probe_interval = interval.min(timeout / MIN_QUERY_COUNT.into());
+        // That backs off, since the holder's queue may be as long as the horizon.
+        let probe_interval =
+            (interval.max((now - start) / 2)).min(timeout / MIN_QUERY_COUNT.into());
         let is_probe_due = now - timing.last_probe_at.max(recovery.queried_at) >= probe_interval;
         if is_probe_due {
             timing.last_probe_at = now;

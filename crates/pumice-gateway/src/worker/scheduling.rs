@@ -25,6 +25,9 @@ const MAX_SHORT_SYN_QUEUE: usize = 4;
 /// While input is unread, refusals and notices for SYNs may be one in this many of the datagrams that a turn can send for overdue requests.
 const DATAGRAMS_PER_SYN_ANSWER: usize = 16;
 
+/// A worker that reads a storm starts few requests. An estimate assumes that this lasts at most so long.
+const MAX_READING_TIME: Duration = Duration::from_millis(700);
+
 /// About 25 MB, and a second of a worker's highest rate. Further SYNs are refused.
 const MAX_QUEUED_SYN_COUNT: usize = 1 << 16;
 
@@ -201,6 +204,7 @@ impl Turn<'_> {
         self.record_load();
         let state = &mut *self.state;
         state.run = run;
+        let is_throttled = state.admission.input.is_storm();
         (state.admission).finish_turn(state.scheduler.has_delayed_packets());
         state.admission.record_syn_backlog(
             self.now,
@@ -208,7 +212,9 @@ impl Turn<'_> {
             state.scheduler.get_oldest_time(Class::Syn),
         );
         let backlog_count = state.scheduler.has_backlog().then_some(packet_count);
-        state.rate_meter.record_turn(self.now, backlog_count);
+        state
+            .rate_meter
+            .record_turn(self.now, backlog_count, is_throttled);
     }
 
     fn prefetch_run(&self, run: &[Entry<Request>]) {
@@ -394,7 +400,10 @@ impl Turn<'_> {
     }
 
     fn estimate_wait(&self, holder_id: EndpointId, class: Class) -> Duration {
-        (self.state.scheduler).estimate_wait(holder_id, class, self.state.rate_meter.get_rate())
+        let (scheduler, meter) = (&self.state.scheduler, &self.state.rate_meter);
+        let [current_wait, drain_wait] = [meter.get_rate(), meter.get_drain_rate()]
+            .map(|rate| scheduler.estimate_wait(holder_id, class, rate));
+        current_wait.min(MAX_READING_TIME).max(drain_wait)
     }
 
     /// Tells `source` not to resend for `wait`.

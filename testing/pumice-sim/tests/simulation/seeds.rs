@@ -212,8 +212,7 @@ fn resend_is_prompt_after_routers_withdraw_a_failed_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "P4 at")]
-fn known_issue_resend_is_prompt_after_an_outage_with_long_delays() {
+fn resend_is_prompt_after_an_outage_with_long_delays() {
     assert_seeds_pass(&[810_354_887]);
 }
 
@@ -244,8 +243,7 @@ fn known_issue_gateway_that_was_paused_during_a_key_rotation_recovers_flows_with
 }
 
 #[test]
-#[should_panic(expected = "after its deadline")]
-fn known_issue_unreachable_ends_the_wait_after_queued() {
+fn queued_after_an_outage_leaves_the_backoff_short() {
     assert_seeds_pass(&[
         4_563_069_656,
         4_565_089_145,
@@ -271,8 +269,7 @@ fn known_issue_holder_without_a_backup_is_reset_if_its_device_has_forgotten_the_
 }
 
 #[test]
-#[should_panic(expected = "timed out although both endpoints survived")]
-fn known_issue_vanished_devices_leave_a_live_flow_an_entry_in_a_small_recovery_table() {
+fn seed_with_vanished_devices_and_a_small_recovery_table_keeps_every_promise() {
     assert_seeds_pass(&[1_000_569_020_466]);
 }
 

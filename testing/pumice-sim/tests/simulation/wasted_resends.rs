@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use pumice_agent::FlowError;
-use pumice_sim::{FilterAction, Micros, ProcessId, SECOND, TestCluster};
+use pumice_sim::{
+    Connection, Datagram, FilterAction, Micros, ProcessId, RuleId, SECOND, TestCluster,
+};
 use pumice_wire::{Frame, ResetCause};
 
 use crate::fixtures::*;
@@ -205,4 +207,84 @@ fn known_issue_burst_after_a_round_trip_jump_does_not_overflow_its_link_for_seco
     let pushes = flows.iter().map(|flow| (flow.acceptor, flow.opener));
     let delay = transfer_all(&mut cluster, pushes.collect());
     assert!(delay < 2 * SECOND, "the last push is late: {delay}");
+}
+
+#[test]
+fn duplicate_acks_do_not_postpone_the_resend_of_a_lost_push() {
+    for idle_time in [0, 60 * SECOND] {
+        let mut cluster = TestCluster::new();
+        cluster.add_gateways::<2>();
+        let connection = open_inbound_flow(&mut cluster);
+        let (sender, receiver) = (connection.acceptor, connection.opener);
+        let victim = cluster.find_gateway(sender).unwrap();
+        cluster.kill(victim);
+        cluster.transfer(sender, receiver, b"resent");
+        cluster.run_for(idle_time + SECOND / 2);
+        let duplicate_ack = cluster.craft_next_sent(receiver).build_datagram(&[]);
+        let device = cluster.get_address(receiver.process);
+        let outage = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.destination == device
+        });
+        cluster.send(sender, b"push");
+        cluster.run_for(5 * SECOND);
+        cluster.network.remove_rule(outage);
+        let start = cluster.now();
+        while !cluster.get_flow(receiver).received.ends_with(b"push") {
+            cluster.inject(0, duplicate_ack.clone());
+            cluster.run_for(SECOND);
+        }
+        // A recent resend may explain one duplicate, and so one longer timeout.
+        let (delay, max_delay) = (cluster.now() - start, if idle_time > 0 { 2 } else { 6 });
+        assert!(
+            delay <= max_delay * SECOND,
+            "idle_time = {idle_time} µs, delay = {delay} µs"
+        );
+    }
+}
+
+/// Returns a backend's flow whose push has been forwarded, and whose ACKs are lost until the returned rule is
+/// removed. `silence` after the push, its gateway announces that it will hold the push for `wait_millis`.
+fn lose_ack_after_queued(
+    cluster: &mut TestCluster,
+    silence: Micros,
+    wait_millis: u16,
+) -> (Connection, RuleId) {
+    let [gateway] = cluster.add_gateways();
+    let connection = open_inbound_flow(cluster);
+    let [source, backend, device] = [
+        gateway,
+        connection.acceptor.process,
+        connection.opener.process,
+    ]
+    .map(|id| cluster.get_address(id));
+    let rule = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source == device
+    });
+    cluster.send(connection.acceptor, b"push");
+    cluster.run_for(silence);
+    let notice = Frame::Queued {
+        session_id: cluster.get_flow(connection.acceptor).session_id.unwrap(),
+        wait_millis,
+    };
+    cluster.inject(0, Datagram::from_frame(source, backend, notice));
+    cluster.run_for(1000);
+    (connection, rule)
+}
+
+#[test]
+fn no_estimate_of_a_queue_lets_a_lost_ack_outlast_the_recovery_bound() {
+    for (silence_millis, wait_millis) in [(100, 600), (100, 40_000), (900, 0), (1300, 5000)] {
+        let mut cluster = TestCluster::new();
+        let silence = silence_millis * 1000;
+        let (connection, rule) = lose_ack_after_queued(&mut cluster, silence, wait_millis);
+        cluster.network.remove_rule(rule);
+        cluster.network.sent.clear();
+        let (backend, gateway) = (connection.acceptor.process, cluster.list_gateways()[0]);
+        let delay =
+            cluster.wait_until(|cluster| !list_segment_times(cluster, backend, gateway).is_empty());
+        assert!(
+            (SECOND / 4..1800 * 1000 - silence).contains(&delay),
+            "silence = {silence} µs, wait_millis = {wait_millis}, delay = {delay} µs"
+        );
+    }
 }

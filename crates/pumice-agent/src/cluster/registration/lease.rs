@@ -7,7 +7,7 @@ use pumice_wire::{GatewayInfo, Instant, LeaseNonce, ZoneId};
 
 use super::LEASE_PERIOD_COUNT;
 
-const DEFAULT_PERIOD: Duration = Duration::from_secs(1);
+pub(super) const DEFAULT_PERIOD: Duration = Duration::from_secs(1);
 /// The least time between two heartbeats to one gateway, whatever provokes them.
 const MIN_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -95,16 +95,19 @@ impl Lease {
         self.is_accepted && self.accepted_until > Some(now)
     }
 
-    /// Whether the gateway answers, and is not of version 0.3.
+    /// Whether the gateway answers within a watcher's shortest period, and is not of version 0.3.
     pub fn can_watch(&self) -> bool {
-        self.unechoed_count <= 1 && !self.lacks_cluster_time
+        self.unechoed_count <= 1
+            && self.get_round_trip() < DEFAULT_PERIOD
+            && !self.lacks_cluster_time
     }
 
-    /// Records a round trip that ends `now`. A running process sends a heartbeat in each period, so
-    /// any longer time since the last one was a pause of this process, and is left out.
-    pub fn add_round_trip(&mut self, now: Instant, round_trip: Duration) {
-        let pause = now - (self.last_sent + self.period);
+    /// Records a round trip that ends `now`. A running process sends each heartbeat when it is due, so
+    /// any delay beyond that and a period was a pause of this process, and is left out. Returns the rest.
+    pub fn add_round_trip(&mut self, now: Instant, round_trip: Duration) -> Duration {
+        let pause = now - (self.last_sent + self.period).max(self.next_heartbeat);
         self.round_trips = [round_trip.saturating_sub(pause), self.round_trips[0]];
+        self.round_trips[0]
     }
 
     /// The shorter of the last two round trips, so that one late answer does not count.
@@ -134,6 +137,25 @@ impl Lease {
     /// heartbeats, and the chains lengthen the queue that made it late.
     pub fn get_min_interval(&self) -> Duration {
         self.round_trips[0].clamp(MIN_INTERVAL, self.period)
+    }
+
+    /// The shortest wait for an answer. A steady queue must draw no retries, or they would keep it full.
+    /// A gateway that limits the rate of heartbeats gets no retry within the host's `shared_timeout` either.
+    pub fn get_answer_timeout(&self, shared_timeout: Duration) -> Duration {
+        let timeout = (self.get_round_trip() * 2).clamp(self.get_min_interval(), self.period);
+        match self.period > DEFAULT_PERIOD {
+            true => timeout.max(shared_timeout.min(self.period * LEASE_PERIOD_COUNT)),
+            false => timeout,
+        }
+    }
+
+    /// A gateway lengthens its period to limit the rate of heartbeats. Retries then follow after a quarter of
+    /// it, a half and a whole, which fits three of them into a lease.
+    pub fn get_paced_retry_interval(&self) -> Duration {
+        match self.period > DEFAULT_PERIOD {
+            true => self.period / (4 >> self.unanswered_count.min(2)),
+            false => Duration::ZERO,
+        }
     }
 
     pub fn expedite_heartbeat(&mut self, now: Instant) {

@@ -12,6 +12,7 @@ use pumice_wire::{
 
 use super::acks::{NonceIssuer, Receiver};
 use super::cluster_clock::ClusterClock;
+use super::pacer::{HeartbeatPacer, Timeliness};
 use super::pages::record_revoked_host;
 use super::registry::{Registry, Report, iter_offer_changes};
 use super::service_bytes::ServiceBytes;
@@ -78,6 +79,8 @@ impl<'a> HeartbeatSender<'a> {
                 sequence: heartbeat.sequence,
                 watch_period_millis: heartbeat.watch_period_millis,
                 period: context.leases.heartbeat_period,
+                confirmed_period: context.leases.heartbeat_period,
+                max_period: Duration::from_millis(heartbeat.max_period_millis.into()),
                 secret_fingerprint,
                 precedence: heartbeat.precedence,
                 takeover_count: heartbeat.get_takeover_count(),
@@ -240,6 +243,7 @@ pub(super) struct HeartbeatRules<'a> {
     pub registry: &'a mut Registry,
     pub cluster_clock: &'a mut ClusterClock,
     pub nonces: &'a NonceIssuer,
+    pub pacer: &'a mut HeartbeatPacer,
     pub evictions: &'a EvictionLog,
     pub service_protocols: &'a BTreeMap<ServiceId, pumice_wire::Protocol>,
     pub service_bytes: &'a mut ServiceBytes,
@@ -300,6 +304,17 @@ impl HeartbeatRules<'_> {
             return Verification::Decided(Verdict::Challenge);
         }
         let is_registered = own_entry.is_some();
+        if let Some(entry) = own_entry {
+            let is_repeated = issued_at <= entry.report.proven_at
+                || entry.report.count_missing_heartbeats(&sender.report) > 0;
+            let is_overdue = now - issued_at > period * 5 / 4 || entry.get_overdue_at() <= now;
+            self.pacer
+                .record_heartbeat(match entry.is_leased(now) && now < lease_end {
+                    false => Timeliness::Lapsed,
+                    true if is_repeated || is_overdue => Timeliness::Late,
+                    true => Timeliness::OnTime,
+                });
+        }
         if lease_end <= now {
             if let Some(entry) = self.registry.entries.get_mut(&endpoint_id) {
                 entry.has_stale_heartbeat |= is_registered;
@@ -624,6 +639,13 @@ impl HeartbeatRules<'_> {
             (entry.challenge_count, entry.conflict_challenge_count) = (0, 0);
             entry.late_check_count = 0;
             (entry.has_stale_heartbeat, entry.is_lapse_confirmed) = (false, false);
+            report.confirmed_period =
+                report
+                    .period
+                    .min(match report.proven_at >= entry.report.arrived_at {
+                        true => entry.report.period,
+                        false => entry.report.confirmed_period,
+                    });
             entry.report.period = report.period;
             if old.address == sender.address {
                 if report.is_earlier_than(&entry.report) {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Instant, Suspicion, Verdict};
+use pumice_wire::{Instant, Suspicion, Verdict, get_threshold_grace};
 
 use super::acks::Receiver;
+use super::pacer::HeartbeatPacer;
 use super::registry::Registry;
 use super::watches::{WatchStep, check_watch};
 use crate::controller::context::{Context, LeaseSummary};
@@ -51,9 +52,10 @@ pub(crate) struct LeaseCheck {
 pub(super) fn check_leases(
     context: &Context<'_>,
     registry: &mut Registry,
+    pacer: &mut HeartbeatPacer,
     read_at: Instant,
 ) -> LeaseCheck {
-    let now = context.now;
+    let (now, is_congested) = (context.now, context.leases.is_congested);
     let (mut leased_count, mut lapsed_count, mut returning_count) = (0, 0, 0);
     let late_challenge_interval = (context.leases.get_lease_duration()).max(Duration::from_secs(
         (context.leases.lapsed_count / MAX_LATE_CHALLENGE_RATE).into(),
@@ -62,6 +64,8 @@ pub(super) fn check_leases(
     let (mut flow_count, mut has_new_lapse) = (0, false);
     // Each follows its endpoint's `challenge_count`.
     let mut repeats = Vec::new();
+    let affine_service_ids = &context.policy.datagrams.affine_service_ids;
+    let mut thresholds_expire_at = Instant::MAX;
     let last_check_at = context.leases.checked_at;
     for entry in registry.entries.iter_present_mut() {
         let (period, lease_end) = (entry.report.period, entry.get_lease_end());
@@ -69,7 +73,10 @@ pub(super) fn check_leases(
         match entry.is_leased(now) {
             true => {
                 leased_count += 1;
-                let step = check_watch(read_at, entry);
+                let step = match is_congested {
+                    true => WatchStep::Wait,
+                    false => check_watch(read_at, entry),
+                };
                 if let WatchStep::Suspect(suspicion) = step {
                     suspicions.push(suspicion);
                 }
@@ -102,9 +109,23 @@ pub(super) fn check_leases(
         }
         flow_count += u64::from(entry.report.flow_count) * u64::from(is_recent);
         // A heartbeat that is on time arrives with one period of the lease left.
-        let is_late = lease_end - read_at < period * 3 / 4;
+        let mut is_late = lease_end - read_at < period * 3 / 4;
         let must_raise = entry.must_raise_takeover_count();
-        if (is_late || must_raise) && entry.challenge_count < MAX_CHALLENGE_COUNT {
+        // A backend waits for this gateway's acknowledgment of its thresholds only as long as the period that it
+        // knows requires. An early challenge lets it confirm a longer one.
+        let confirmed_period = entry.report.confirmed_period;
+        if confirmed_period < period
+            && now < lease_end + get_threshold_grace(period)
+            && (entry.report.udp_service_ids.iter()).any(|id| affine_service_ids.contains(id))
+        {
+            let confirmed_end = lease_end - (period - confirmed_period) * LEASE_PERIOD_COUNT;
+            thresholds_expire_at =
+                thresholds_expire_at.min(confirmed_end + get_threshold_grace(confirmed_period));
+            is_late |= confirmed_end <= read_at;
+        }
+        // Under congestion a live endpoint's heartbeat is on its way, and a challenge would only draw another.
+        let is_challenge_due = is_late && (!is_congested || now - entry.challenged_at >= period);
+        if (is_challenge_due || must_raise) && entry.challenge_count < MAX_CHALLENGE_COUNT {
             entry.challenge_count += 1;
             entry.challenged_at = now;
             if is_late && entry.challenge_count == MAX_CHALLENGE_COUNT {
@@ -134,16 +155,19 @@ pub(super) fn check_leases(
     for endpoint_id in withdrawn_ids {
         registry.set_offers(endpoint_id, &[]);
     }
+    let rate_period = compute_period(
+        leased_count + returning_count,
+        context.config.max_heartbeat_rate,
+    );
     let summary = LeaseSummary {
         checked_at: now,
         leased_count,
         lapsed_count,
-        heartbeat_period: compute_period(
-            leased_count + returning_count,
-            context.config.max_heartbeat_rate,
-        )
-        .max(context.config.heartbeat_period),
+        heartbeat_period: pacer.update_period(context, rate_period),
+        is_congested: pacer.is_congested(now),
+        thresholds_expire_at,
     };
+    (registry.directory.refusing_until).store(pacer.get_refusal_end());
     LeaseCheck {
         summary,
         reminders,
@@ -170,7 +194,8 @@ mod tests {
         let entry = registry.entries.get_mut(&EndpointId(7)).unwrap();
         entry.report.watch_period_millis = 1000;
         let has_challenge = [900, 2900].map(|read_millis| {
-            let check = check_leases(&context, &mut registry, create_instant(read_millis));
+            let (pacer, read_at) = (&mut Default::default(), create_instant(read_millis));
+            let check = check_leases(&context, &mut registry, pacer, read_at);
             !check.reminders.is_empty()
         });
         assert_eq!(has_challenge, [false, true]);

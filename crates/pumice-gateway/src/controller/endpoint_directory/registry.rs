@@ -40,6 +40,10 @@ pub(crate) struct Report {
     pub watch_period_millis: u16,
     /// The period that the endpoint was last told.
     pub period: Duration,
+    /// The same, but of an answer that it has echoed, so a lost answer cannot raise it.
+    pub confirmed_period: Duration,
+    /// The longest period that any gateway has told it, or zero. A congested peer's exceeds `period`.
+    pub max_period: Duration,
     /// Of the cluster secret that issued the credential.
     pub secret_fingerprint: u64,
     pub precedence: Precedence,

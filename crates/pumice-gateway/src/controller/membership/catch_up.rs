@@ -10,6 +10,7 @@ use pumice_wire::{DirectoryEntry, EndpointHint, EndpointId, Frame, GatewayState,
 
 use super::peers::Peers;
 use crate::DropReason;
+use crate::controller::MAX_HEARTBEAT_RATE;
 use crate::controller::context::{Context, send_to_peer};
 use crate::controller::endpoint_directory::{FIRST_ID, Receiver, Registry, record_revoked_host};
 use crate::directory::create_signer;
@@ -20,6 +21,13 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without progress, the peers that are not ready are taken to be the whole cluster. Once the wait
 /// is over, the endpoints that have not answered are then taken to be dead.
 const SETTLE_TIMEOUT: Duration = Duration::from_millis(300);
+
+fn get_retry_interval(context: &Context<'_>) -> Duration {
+    match context.leases.is_congested {
+        true => context.leases.heartbeat_period,
+        false => RETRY_INTERVAL,
+    }
+}
 
 /// A transfer in progress.
 #[derive(Clone, Copy)]
@@ -131,10 +139,17 @@ impl CatchUp {
             .take_if(|deadline| is_caught_up || *deadline <= now)
             .is_some();
         if self.challenge_at <= now {
-            self.challenge_at = now + RETRY_INTERVAL;
+            self.schedule_challenges(context);
             self.due_challenges.extend(self.challenged.values());
         }
         has_wait_ended && self.progress == Progress::Complete && is_caught_up
+    }
+
+    /// The repeats draw at most twice as many heartbeats as the period allows.
+    fn schedule_challenges(&mut self, context: &Context<'_>) {
+        let round_duration =
+            Duration::from_secs(self.challenged.len() as u64) / (2 * MAX_HEARTBEAT_RATE);
+        self.challenge_at = context.now + get_retry_interval(context).max(round_duration);
     }
 
     /// Starts a transfer if one would add anything, or moves a stalled one to the next peer.
@@ -169,7 +184,7 @@ impl CatchUp {
 
     fn request_pages(&mut self, context: &Context<'_>, outbox: &mut Outbox, transfer: Transfer) {
         self.transfer = Some(Transfer {
-            retry_at: context.now + RETRY_INTERVAL,
+            retry_at: context.now + get_retry_interval(context),
             ..transfer
         });
         let frame = Frame::DirectoryRequest {
@@ -223,7 +238,7 @@ impl CatchUp {
             };
         } else if is_continued {
             self.transfer = Some(Transfer {
-                retry_at: now + RETRY_INTERVAL,
+                retry_at: now + get_retry_interval(context),
                 ..transfer
             });
         } else {
@@ -259,7 +274,7 @@ impl CatchUp {
             signer: create_signer(&credential, hint.incarnation),
         };
         if self.challenged.is_empty() {
-            self.challenge_at = now + RETRY_INTERVAL;
+            self.schedule_challenges(context);
         }
         self.challenged.insert(endpoint_id, receiver);
         self.due_challenges.push(receiver);

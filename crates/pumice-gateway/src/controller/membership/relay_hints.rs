@@ -156,7 +156,8 @@ impl RelayHints {
         // A relay that lacks a hint for an endpoint that most gateways reach is likely to succeed meanwhile.
         let leases = list_partially_reachable(context, peers, registry);
         let mut rare_ids = leases.endpoint_ids.iter().take(leases.rare_count);
-        if rare_ids.any(|id| !self.own_report.endpoint_ids.contains(id))
+        if !context.leases.is_congested
+            && rare_ids.any(|id| !self.own_report.endpoint_ids.contains(id))
             || !leases.offers.is_subset(&self.own_report.offers)
         {
             self.send_leases(context, peers, outbox, leases);
@@ -295,7 +296,8 @@ fn list_partially_reachable(
     let is_named = |&(index, (count, entry)): &(usize, (usize, &Entry))| {
         let (id, gateway_count) = (entry.endpoint.get_id(), count.max(min_mean_count) as u64);
         index < IDS_PER_PAGE
-            || mix_bits(seed << 32 | u64::from(id.0)) % gateway_count < REPORTER_COUNT
+            || !context.leases.is_congested
+                && mix_bits(seed << 32 | u64::from(id.0)) % gateway_count < REPORTER_COUNT
     };
     let named = Vec::from_iter(
         leases

@@ -252,7 +252,10 @@ impl Visibility {
         self.has_partial_directory = has_partial_directory;
         self.lacks_peer_endpoints = lacks_peer_endpoints;
         self.is_cut_off = is_cut_off;
-        let leased_count = context.leases.leased_count as usize;
+        // A peer with a longer period may still count the endpoints that have died.
+        let uncertain_count =
+            self.lapse_deadlines.len() - self.lapse_deadlines.partition_point(|&time| time <= now);
+        let leased_count = context.leases.leased_count as usize + uncertain_count;
         let is_outnumbered = !peers.is_standalone()
             && self.iter_remote_counts(peers).any(|(count, _)| {
                 count as usize / 2 > leased_count && count as usize >= leased_count + MIN_LOST_COUNT
@@ -338,6 +341,6 @@ fn compute_lapse_deadline(entry: &Entry) -> Instant {
     if entry.has_stale_heartbeat {
         return Instant::ZERO;
     }
-    let period = entry.report.period;
+    let period = entry.report.period.max(entry.report.max_period);
     entry.report.arrived_at + period * (1 + LEASE_PERIOD_COUNT) + period / LEASE_CHECKS_PER_PERIOD
 }
