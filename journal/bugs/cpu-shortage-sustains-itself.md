@@ -44,3 +44,5 @@ A restart of all gateways during a shortage was not run again.
 **Cost.** After a shortage, leases are up to eight times as long, and return to normal within three minutes at 3,000 endpoints. Meanwhile only watchers notice a crashed backend promptly, as in a larger cluster. Heavy loss counts as congestion.
 
 Tests: the module `control_overload`.
+
+Of 41,100 fresh seeds in seven families, run before the last change of `Queued`'s estimate, one failed: 1000007208148 exceeds the simulator's 100,000 datagrams, most of them SYNs that backends without a listener reject. It sent 48,000 before. The runs first differ at 0.18 s, in what backends send, and the doubling was not traced.
