@@ -25,7 +25,7 @@ A site with up to 256 endpoints sends each peer a page of hints for a period or 
 **Open.**
 
 - If no single peer reaches all backends that a gateway lacks, each datagram of their flows goes to one of several peers, and is lost at the others. A second hop would need a hop count in `DatagramRelay`, which has no room for one that 0.4.0 skips; a new frame type was not tried. Test: `known_issue_no_datagram_is_lost_if_no_peer_reaches_all_missing_backends`.
-- By the code, a backend that has just started is reported only from its second heartbeat. Until then, a second partially connected gateway could reopen one of its flows. That has not been reproduced.
+- By the code, a backend that has just started is reported only from its second heartbeat. Until then, a second partially connected gateway could reopen one of its flows. That has not been reproduced: in `flow_keeps_a_new_backend_that_two_gateways_cannot_reach`, it gets its first flow only after 2.9 s.
 
 **Tests.** `no_reachability_matrix_moves_a_flow` and its variant with restarts try every matrix of four gateways and three backends, up to order. Both failed before, as did `replies_reach_a_host_that_some_gateways_cannot` (78 of 100).
 `no_relay_goes_to_an_unreachable_peer` was an expected failure. The tester's scripts now show 0 of 150 flows moved and 0 of 10,000 datagrams lost.

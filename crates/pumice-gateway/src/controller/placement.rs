@@ -249,8 +249,9 @@ impl Placement {
         let bound_pages = encode_pages(digest.iter_silent_bounds(now));
         let is_needed = digest.has_unmatched_peer()
             || context.leases.heartbeat_period > context.config.heartbeat_period;
-        let mut service_pages =
-            encode_pages(digest.iter_service_reports(now).take_while(|_| is_needed));
+        let affine_ids = context.policy.datagrams.affine_service_ids.iter().copied();
+        let service_reports = digest.iter_service_reports(now, affine_ids);
+        let mut service_pages = encode_pages(service_reports.take_while(|_| is_needed));
         self.first_service_page =
             (self.first_service_page + MAX_SERVICE_PAGE_COUNT) % service_pages.len().max(1);
         service_pages.rotate_left(self.first_service_page);

@@ -136,6 +136,37 @@ fn known_issue_no_datagram_is_lost_if_no_peer_reaches_all_missing_backends() {
     assert_eq!(deliveries, holders, "relayed datagrams are lost");
 }
 
+/// A backend's first heartbeat has no count of answering gateways, so no peer reports it yet.
+#[test]
+fn flow_keeps_a_new_backend_that_two_gateways_cannot_reach() {
+    let (mut site, [near, _, far, other]) = start_site(AffinitySite::new(0));
+    site.add_backends(1);
+    for gateway in [far, other] {
+        cut_both_ways(
+            &mut site.site.cluster,
+            gateway,
+            site.backends[BACKEND_COUNT],
+        );
+    }
+    let mut holders = BTreeMap::new();
+    for step in 0..100 {
+        for gateway in [near, far] {
+            let address = site.site.cluster.get_address(gateway);
+            (step * 20..step * 20 + 20).for_each(|index| site.send_request(address, index, 8));
+            site.run_for(SECOND / 20);
+            for (index, backend) in site.take_deliveries() {
+                let holder = *holders.entry(index).or_insert(backend);
+                assert_eq!(
+                    backend, holder,
+                    "a flow of the new backend has moved: step = {step}"
+                );
+            }
+        }
+    }
+    let new_backend = site.backends[BACKEND_COUNT];
+    assert!(holders.values().any(|&own| own == new_backend));
+}
+
 /// Each gateway's report differs from the other's for a part of a period after each death.
 #[test]
 fn crashes_of_other_hosts_delay_no_new_flow() {
@@ -154,6 +185,34 @@ fn crashes_of_other_hosts_delay_no_new_flow() {
         }
     }
     assert_eq!(site.take_deliveries().len(), flow_count as usize);
+}
+
+/// Each of two gateways reaches all backends, and lacks another host whose credential has `service_names`.
+fn check_flows_open_without_other_hosts(service_names: &[&str], message: &str) {
+    let (mut site, gateways) = AffinitySite::new(0).start::<2>(BACKEND_COUNT);
+    let hosts = [11, 12].map(|endpoint_id| site.site.add_backend(endpoint_id, service_names, &[]));
+    site.run_for(3 * SECOND);
+    assert_eq!(site.exchange(gateways[0], 1000..1010).len(), 10);
+    for (gateway, host) in gateways.into_iter().zip(hosts) {
+        cut_both_ways(&mut site.site.cluster, gateway, host);
+    }
+    site.run_for(6 * SECOND);
+    for second in 0..2 * (HOLDER_TIMEOUT / SECOND) as u32 {
+        let gateway = gateways[second as usize % 2];
+        let opened_count = site.exchange(gateway, second * 10..second * 10 + 10).len();
+        assert_eq!(opened_count, 10, "{message}: second = {second}");
+    }
+}
+
+#[test]
+fn flows_open_while_each_gateway_lacks_a_host_of_another_service() {
+    check_flows_open_without_other_hosts(&["other"], "new flows are dropped");
+}
+
+#[test]
+#[should_panic(expected = "a host without an offer blocks new flows")]
+fn known_issue_flows_open_while_each_gateway_lacks_a_host_with_a_wildcard_credential() {
+    check_flows_open_without_other_hosts(&["*"], "a host without an offer blocks new flows");
 }
 
 #[test]
@@ -221,6 +280,72 @@ fn sources_keep_a_heavy_backend_that_a_restarted_gateway_has_never_heard() {
         );
         assert!(step < 50 || deliveries.len() == 100, "step = {step}");
     }
+}
+
+/// A backend counts the answers of a drained gateway for longer than that one's peers keep it.
+#[test]
+fn sources_keep_a_missing_backend_while_other_gateways_leave() {
+    for exit_interval in [1, 15, 60] {
+        let (mut site, [gateway, first, second, _]) = start_site(create_source_affinity_site());
+        let backends = site.exchange(gateway, 0..FLOW_COUNT);
+        cut_both_ways(&mut site.site.cluster, gateway, site.backends[0]);
+        for peer in [first, second] {
+            (site.site.cluster).update_gateway(peer, |own, now| own.controller.start_drain(now));
+        }
+        site.run_for(6 * SECOND);
+        let address = site.site.cluster.get_address(gateway);
+        for step in 0..120 {
+            if step == 0 || step == exit_interval {
+                (site.site.cluster).kill(if step == 0 { first } else { second });
+                site.site.cluster.update_membership();
+            }
+            (0..FLOW_COUNT).for_each(|index| site.send_request(address, index, 8));
+            site.run_for(SECOND / 10);
+            assert_eq!(
+                BTreeMap::from_iter(site.take_deliveries()),
+                backends,
+                "exit_interval = {exit_interval}, step = {step}"
+            );
+        }
+    }
+}
+
+/// Returns whether all sources keep their backends at a gateway that lacks one of those, and `host_count` hosts
+/// with 30 offers each.
+fn keeps_sources_without_hosts(host_count: u32) -> bool {
+    let names = Vec::from_iter((0..15).map(|index| format!("service{index}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let offers = Vec::from_iter(names.iter().copied().zip(9000..));
+    let mut site = create_source_affinity_site();
+    let settings = &mut site.site.cluster.settings;
+    for &(name, port) in &offers {
+        let mut own = settings.datagram_services[0].clone();
+        (own.service.service_id, own.service.address.port) = (ServiceId::from_name(name), port);
+        own.affinity = Affinity::Tuple;
+        settings.datagram_services.push(own);
+    }
+    let (mut site, [gateway, ..]) = start_site(site);
+    let hosts = Vec::from_iter((20..120).map(|id| site.site.add_backend(id, &names, &offers)));
+    let backend = site.site.add_host(200);
+    site.backends.push(backend);
+    site.run_for(5 * SECOND);
+    let backends = site.exchange(gateway, 0..FLOW_COUNT);
+    assert!(backends.values().any(|&own| own == backend));
+    for &host in hosts[..host_count as usize].iter().chain([&backend]) {
+        cut_both_ways(&mut site.site.cluster, gateway, host);
+    }
+    site.run_for(8 * SECOND);
+    site.exchange(gateway, 0..FLOW_COUNT) == backends
+}
+
+#[test]
+#[should_panic(expected = "a report has omitted the backend")]
+fn known_issue_sources_keep_a_missing_backend_beyond_1024_offers() {
+    assert!(keeps_sources_without_hosts(30), "the control has failed");
+    assert!(
+        keeps_sources_without_hosts(40),
+        "a report has omitted the backend"
+    );
 }
 
 #[test]

@@ -57,12 +57,34 @@ struct Report {
     offers: BTreeSet<PartialOffer>,
 }
 
+/// The peers that endpoints may still count as answering. Those drop a drained one up to a lease after its exit.
+#[derive(Default)]
+struct RecentPeers {
+    current_count: usize,
+    max_count: usize,
+    /// `max_count` holds until this time.
+    end_time: Instant,
+}
+
+impl RecentPeers {
+    fn update_count(&mut self, context: &Context<'_>, peers: &Peers) -> usize {
+        let count = peers.iter_reports().count();
+        if count < std::mem::replace(&mut self.current_count, count) {
+            self.end_time = context.now + context.leases.get_lease_duration();
+        } else if count > self.max_count || context.now >= self.end_time {
+            self.max_count = count;
+        }
+        self.max_count
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct RelayHints {
     /// By data address, with the arrival of its first page.
     reports: BTreeMap<SocketAddr, (Instant, Report)>,
     /// This gateway's last report.
     own_report: Report,
+    recent_peers: RecentPeers,
     next_rebuild_at: Instant,
     pub groups: RelayGroups,
     /// The same for the packets that name no endpoint, in as few groups as possible. One without endpoints stands
@@ -81,7 +103,8 @@ impl RelayHints {
         registry: &Registry,
         outbox: &mut Outbox,
     ) {
-        let leases = list_partially_reachable(context, peers, registry);
+        let peer_count = self.recent_peers.update_count(context, peers);
+        let leases = list_partially_reachable(context, peers, peer_count, registry);
         self.send_leases(context, peers, outbox, leases);
     }
 
@@ -154,7 +177,8 @@ impl RelayHints {
         }
         // The periodic report could reach the peers after that endpoint's lease has lapsed there.
         // A relay that lacks a hint for an endpoint that most gateways reach is likely to succeed meanwhile.
-        let leases = list_partially_reachable(context, peers, registry);
+        let peer_count = self.recent_peers.update_count(context, peers);
+        let leases = list_partially_reachable(context, peers, peer_count, registry);
         let mut rare_ids = leases.endpoint_ids.iter().take(leases.rare_count);
         if !context.leases.is_congested
             && rare_ids.any(|id| !self.own_report.endpoint_ids.contains(id))
@@ -262,10 +286,11 @@ struct PartialLeases {
     offers: BTreeSet<PartialOffer>,
 }
 
-/// The endpoints in lease that some gateway does not answer.
+/// The endpoints in lease that this gateway and `peer_count` others do not all answer.
 fn list_partially_reachable(
     context: &Context<'_>,
     peers: &Peers,
+    peer_count: usize,
     registry: &Registry,
 ) -> PartialLeases {
     let (now, seed) = (
@@ -273,7 +298,7 @@ fn list_partially_reachable(
         u64::from(hash_underlay_address(context.config.data_address)),
     );
     let max_rare_count = peers.iter().count().div_ceil(2);
-    let partial_counts = 1..=max_rare_count.max(peers.iter_reports().count());
+    let partial_counts = 1..=max_rare_count.max(peer_count);
     let mut leases = Vec::from_iter(
         (registry.entries.iter_present())
             .map(|entry| (usize::from(entry.report.answering_gateway_count), entry))

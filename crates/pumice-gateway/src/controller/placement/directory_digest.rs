@@ -132,10 +132,17 @@ impl DirectoryDigest {
         (self.holders.get_listing(service_id).iter_partial_hashes()).take_while(move |_| is_needed)
     }
 
-    /// The report for each configured service.
-    pub fn iter_service_reports(&self, now: Instant) -> impl Iterator<Item = ServiceReport> {
+    /// The report for each configured TCP service, and for the UDP services of `affine_ids`. Workers record no
+    /// draws for the latter, so their bounds cover no time.
+    pub fn iter_service_reports(
+        &self,
+        now: Instant,
+        affine_ids: impl Iterator<Item = ServiceId>,
+    ) -> impl Iterator<Item = ServiceReport> {
         // A record that workers may not have yet covers nothing.
-        let records = (self.recent_draws.iter()).filter(move |&(_, _, since)| since <= now);
+        let records = (affine_ids.map(move |id| (id, DrawBound::default(), now)))
+            .chain(self.recent_draws.iter())
+            .filter(move |&(_, _, since)| since <= now);
         records.map(move |(service_id, recent_bound, since)| ServiceReport {
             service_id,
             digest: self.holders.get_listing(Some(service_id)).digest,

@@ -1,0 +1,19 @@
+# Cut links to unrelated hosts blocked all new UDP flows
+
+**Found by** an independent model tester, as a regression of [the fix of relayed flows](relayed-udp-flow-reopens-at-another-backend.md). Each of two gateways could not reach one inside host, and neither host was a backend. From `holder_timeout` on, 0 of 30 new flows opened, and 14 to 24 of 30 with a third gateway. Version 0.4.0 opened all.
+
+**Cause.** That fix lets no relayed packet open a flow after a lasting disagreement with a peer about the service. But `ServiceDigests` had only TCP services, so a UDP service's agreement was that on all endpoints.
+
+**Fix.** `ServiceDigests` also has the UDP services with affinity. Their bound of recent draws covers no time, since workers record none. Version 0.4.0 reads these entries as it does the others.
+
+| option, not built | why not |
+|---|---|
+| Give UDP services records of recent draws, from which the reports are made | The empty bounds would count as evidence that backends have accepted no flow |
+| Block only for a backend whose offer a peer reports | A peer of version 0.4.0 reports none, and a report may be lost or truncated, so flows would move again |
+
+**Cost.** One more entry for each such service, in a frame that is sent only while a peer disagrees or heartbeats are rare.
+
+**Open.** While any endpoint has a wildcard credential, each service's digest covers all endpoints, so the bug remains. A peer of version 0.4.0 has the same effect. If the cut hosts have such credentials themselves, 0.4.0 dropped new flows too, but only for `holder_timeout`.
+A fix needs a report of offers that says that it is complete, and was not tried. Undoing the earlier fix would move answered flows, which is worse. Test: `known_issue_flows_open_while_each_gateway_lacks_a_host_with_a_wildcard_credential`.
+
+**Test.** `flows_open_while_each_gateway_lacks_a_host_of_another_service` failed before. The tester's script now opens all 600 flows, with two gateways, and with three and XDP.
