@@ -35,6 +35,9 @@ fn check_packet(bytes: &[u8]) {
     ] {
         assert!(id.is_none_or(|id| id.len() < bytes.len() && bytes.ends_with(id)));
     }
+    if let Some(id) = pumice_wire::HandshakeId::parse(bytes) {
+        assert!(pumice_wire::is_handshake_datagram(bytes), "{id:?}");
+    }
     let Ok(packet) = DatagramPacket::parse(bytes) else {
         return;
     };

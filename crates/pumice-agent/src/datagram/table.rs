@@ -611,7 +611,11 @@ impl DatagramTable {
                     id,
                     age_micros,
                 };
-                self.send_frame(uplink, &tuple.reverse(), arrival.key, &frame);
+                // Each recheck draws a gateway, since the packet's may not reach the owner or may have version 0.4.
+                let hash = hash_tuple(age_micros, &tuple) as u32;
+                if let Some(target) = self.select_target(uplink, hash, GatewayKey::NONE) {
+                    (uplink.cluster.link).push_divisible_frame(target, &mut self.parts, &frame);
+                }
             }
         }
         self.drain_end = (self.drain_end).max(now + Duration::from_secs(idle_seconds.into()));

@@ -1,5 +1,7 @@
 //! Verifies a backend's claim of a connection id, which a search has given it without every backend's denial.
 
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
 use pumice_wire::{ConnectionId, EndpointId, Frame, InnerAddress, ServiceId, Tuple};
 
 use super::Turn;
@@ -31,10 +33,13 @@ impl<'a> Turn<'a> {
             return Ok(());
         }
         // No claim has a client with port 0, so each answer has an age. Nor do the flow's packets wait for it.
-        let source = InnerAddress {
-            port: 0,
-            ..tuple.source
+        // The address derives from the id, so that the clients behind one NAT get a lookup each.
+        let hash = self.snapshot.policy.placement_hasher.hash(&id);
+        let ip = match tuple.source.ip {
+            IpAddr::V4(_) => Ipv4Addr::from_bits(hash as u32).into(),
+            IpAddr::V6(_) => Ipv6Addr::from_bits(hash.into()).into(),
         };
+        let source = InnerAddress { ip, port: 0 };
         let tuple = Tuple { source, ..tuple };
         let holder_count = (self.snapshot.plain.holders.iter_service_holders(service_id)).count();
         let rate = RECHECK_QUERY_RATE.div_ceil(holder_count.max(1)) as u32;

@@ -125,7 +125,13 @@ impl QuicSite {
         );
         self.site.cluster.run_for(SECOND / 100);
         self.site.receive_packets(None);
+        let query_count = self.count_events(Event::QuerySent);
         self.assert_delivery(0, address_index, connection);
+        assert_eq!(
+            self.count_events(Event::QuerySent),
+            query_count,
+            "the id of the server's handshake has needed a search"
+        );
         connection
     }
 
@@ -525,6 +531,67 @@ fn connection_that_keeps_its_port_returns_to_a_backend_that_was_silent() {
             site.assert_delivery(gateway_index, 0, connection);
         }
     }
+}
+
+#[test]
+fn connection_returns_to_a_backend_that_only_a_peer_reaches_after_its_silence() {
+    for gateway_index in [0, 1] {
+        let mut site = QuicSite::start(LAYOUTS[0], 4);
+        let (connection, _) = move_during_silence(&mut site);
+        let gateway = site.gateways[gateway_index];
+        let backend = site.backends[connection.backend_index];
+        site.site.cluster.cut_link(gateway, backend);
+        site.site.cluster.cut_link(backend, gateway);
+        for _ in 0..12 {
+            site.site.cluster.run_for(SECOND);
+            site.exchange(gateway_index, 0, &connection.build_payload());
+        }
+        site.assert_delivery(gateway_index, 0, connection);
+    }
+}
+
+#[test]
+fn connections_of_one_client_address_return_together_after_a_silence() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let mut connections = site.open_connections();
+    let other_index = connections[0].backend_index;
+    let owner_index = (other_index + 1) % 4;
+    connections.retain(|own| own.backend_index == owner_index);
+    assert!(connections.len() > 4);
+    let owner = site.backends[owner_index];
+    site.site.cluster.set_paused(owner, true);
+    site.site.cluster.run_for(8 * SECOND);
+    for connection in &connections {
+        let delivery = site.exchange(0, 0, &connection.build_payload());
+        assert_eq!(delivery.unwrap().0, other_index);
+    }
+    site.site.cluster.set_paused(owner, false);
+    site.site.cluster.run_for(3 * SECOND);
+    // These packets start all rechecks at the same time.
+    for connection in &connections {
+        let packet = build_datagram_packet(&create_flow(0), &connection.build_payload());
+        site.send_packet(0, &packet);
+    }
+    site.site.cluster.run_for(SECOND / 10);
+    for backend in site.backends.clone() {
+        site.site.receive_packets(Some(backend));
+    }
+    // After one search the gateway's cache has the owner, which would hide the other backend's remaining claims.
+    let last_connection = connections[connections.len() - 1];
+    site.assert_delivery(0, 0, last_connection);
+}
+
+#[test]
+#[should_panic(expected = "the other backend has got the first packet")]
+fn known_issue_first_packet_after_a_silence_reaches_the_backend_of_its_id() {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    let (connection, _) = move_during_silence(&mut site);
+    site.site.cluster.run_for(10 * SECOND);
+    let (index, _) = site.exchange(0, 0, &connection.build_payload()).unwrap();
+    assert_eq!(
+        index, connection.backend_index,
+        "the other backend has got the first packet"
+    );
 }
 
 #[test]
