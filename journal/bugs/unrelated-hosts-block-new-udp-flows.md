@@ -1,6 +1,6 @@
 # Cut links to unrelated hosts blocked all new UDP flows
 
-**Found by** an independent model tester, as a regression of [the fix of relayed flows](relayed-udp-flow-reopens-at-another-backend.md). Each of two gateways could not reach one inside host, and neither host was a backend. From `holder_timeout` on, 0 of 30 new flows opened, and 14 to 24 of 30 with a third gateway. Version 0.4.0 opened all.
+**Found by** an independent model tester, as a regression of [the fix of relayed flows](relayed-udp-flow-reopens-at-another-backend.md). Each of two gateways could not reach one inside host, and neither host was a backend. From `holder_timeout` on, 0 of 30 new flows opened, and 14 to 26 of 30 with a third gateway. Version 0.4.0 opened all.
 
 **Cause.** That fix lets no relayed packet open a flow after a lasting disagreement with a peer about the service. But `ServiceDigests` had only TCP services, so a UDP service's agreement was that on all endpoints.
 
