@@ -9,3 +9,5 @@
 **Cost.** A probe or scrape that adds a parameter of its own now gets 400.
 
 **Test.** `every_route_refuses_an_unknown_parameter`.
+
+`POST /reload` also ignored its body, such as `{"dry_run": true}`, as a second independent model tester found. It now refuses one that has parameters.

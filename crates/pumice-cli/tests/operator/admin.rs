@@ -156,6 +156,9 @@ fn every_route_refuses_an_unknown_parameter() {
             "{target}: {response}"
         );
     }
+    let request = format_request("POST /reload", r#"{"dry_run": true}"#);
+    let (code, response) = send_request(connect(address), &request);
+    assert_eq!(code, 400, "{response}");
 }
 
 #[test]

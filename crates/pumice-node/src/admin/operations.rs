@@ -14,7 +14,12 @@ use crate::runtime::Node;
 
 pub(super) async fn post_reload(
     State(node): State<Arc<Node>>,
+    body: String,
 ) -> Result<Json<ReloadOutcome>, ApiError> {
+    if !["", "null", "{}"].contains(&body.trim()) {
+        let message = "POST /reload takes no parameters, so its body must be empty";
+        return Err(ApiError::new(StatusCode::BAD_REQUEST, message));
+    }
     reload_files(node).await.map(Json).map_err(|error| {
         let status = match *error {
             ReloadError::File(_) => StatusCode::UNPROCESSABLE_ENTITY,
