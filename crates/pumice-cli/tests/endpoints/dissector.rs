@@ -193,20 +193,19 @@ fn tshark_finds_frames_inner_packets_and_checksums_valid() {
     );
 }
 
-#[test]
-fn tshark_reads_the_golden_frames_of_udp_and_ping() {
-    if !check_requirements(&["tshark", "text2pcap"]) {
-        return;
-    }
+/// Every occurrence of each field in the golden datagrams whose frame type is in `frame_types`.
+fn extract_golden_fields<const N: usize>(
+    frame_types: &[String],
+    names: [&str; N],
+) -> [Vec<String>; N] {
     let directory = tempfile::tempdir().unwrap();
     let [text_path, capture] =
         ["frames.txt", "capture.pcap"].map(|name| directory.path().join(name));
-    let expected_types = Vec::from_iter((150..=164).map(|number| number.to_string()));
     let lines = include_str!("../../../../golden/v3/frames.txt")
         .lines()
         .filter_map(|line| {
             let (number, datagram) = line.strip_prefix("type-")?.split_once(' ')?;
-            expected_types
+            frame_types
                 .contains(&number.into())
                 .then(|| format!("{datagram}\n"))
         });
@@ -216,16 +215,53 @@ fn tshark_reads_the_golden_frames_of_udp_and_ping() {
         .args(["-q", "-u", "7400,7400", "-r", "^(?<data>[0-9a-f]+)$"])
         .args([&text_path, &capture]);
     assert!(command.output().unwrap().status.success());
+    extract_fields(&capture, names)
+}
+
+#[test]
+fn tshark_reads_the_golden_frames_of_udp_and_ping() {
+    if !check_requirements(&["tshark", "text2pcap"]) {
+        return;
+    }
+    let expected_types = Vec::from_iter((150..=164).map(|number| number.to_string()));
     let fields = [
         "pumice.frame.type",
         "pumice.mapping_generation",
         "pumice.frame.extension",
         "_ws.lua.error",
     ];
-    let [types, generations, extensions, errors] = extract_fields(&capture, fields);
+    let [types, generations, extensions, errors] = extract_golden_fields(&expected_types, fields);
     assert_eq!(
         (types, generations),
         (expected_types, vec!["3".into(), "4".into()])
     );
     assert_eq!((extensions.len(), errors.len()), (0, 0));
+}
+
+#[test]
+fn tshark_reads_the_golden_tags_suffixes_and_latest_frames() {
+    if !check_requirements(&["tshark", "text2pcap"]) {
+        return;
+    }
+    let frame_types = [19, 20, 105, 190, 202, 203, 204].map(|number| number.to_string());
+    let expected_fields = [
+        ("pumice.zone_changed_at_millis", "5"),
+        ("pumice.udp_offer_mask", "0x0001"),
+        ("pumice.mapping_count", "6"),
+        ("pumice.max_period_millis", "8000"),
+        ("pumice.gateway_flags", "0x01"),
+        ("pumice.stopped_at_millis", "258"),
+        ("pumice.knows_members", "1"),
+        ("pumice.age_micros", "9"),
+        ("pumice.is_owner", "1"),
+        ("pumice.extension.value", ""),
+        ("pumice.frame.extension", ""),
+        ("pumice.malformed", ""),
+        ("pumice.unknown", ""),
+        ("_ws.lua.error", ""),
+    ];
+    let values = extract_golden_fields(&frame_types, expected_fields.map(|(name, _)| name));
+    for ((name, expected), values) in expected_fields.into_iter().zip(values) {
+        assert_eq!(values.join(","), expected, "{name}");
+    }
 }

@@ -208,6 +208,34 @@ fn every_frame_type_has_its_bytes() {
         hears_all_holders: true,
         suffix: Default::default(),
     });
+    let extended_summary = encode_body(ConfigSummary {
+        suffix: codec::Suffix(SummarySuffix {
+            awaited_ids: [3].into_iter().collect(),
+            copy_state: codec::Suffix(CopyState {
+                is_discovering: true,
+                stopped_at_millis: 0x0102,
+                is_saved: false,
+                accepted_version: ConfigVersion {
+                    generation: 1,
+                    digest: 9,
+                },
+                knows_members: true,
+                missing_address: Some(ipv6_address),
+            }),
+        }),
+        ..Field::read(&mut &summary[..]).unwrap()
+    });
+    let extended_heartbeat = encode_body(Heartbeat {
+        zone_changed_at_millis: 5,
+        udp_offer_mask: 1,
+        mapping_count: 6,
+        max_period_millis: 8000,
+        ..Field::read(&mut &heartbeat[..]).unwrap()
+    });
+    let extended_ack = encode_body(HeartbeatAck {
+        flags: HeartbeatAck::MARKS_FAIL_OPEN,
+        ..Field::read(&mut &ack[..]).unwrap()
+    });
     let flow = pumice_wire::FlowKey {
         protocol: pumice_wire::Protocol::Udp,
         tuple,
@@ -351,6 +379,9 @@ fn every_frame_type_has_its_bytes() {
         Frame::PartiallyReachableOffers { data_address: address, offers: &encode_body(((SERVICE_ID, true), (endpoint_id, 100u16))) },
         Frame::ConnectionRecheck { tuple, service_id: SERVICE_ID, id: [7; 16], age_micros: 9 },
         Frame::ConnectionVerdict { service_id: SERVICE_ID, id: [7; 16], is_owner: true },
+        Frame::Heartbeat { body: &extended_heartbeat },
+        Frame::HeartbeatAck { body: &extended_ack },
+        Frame::ConfigSummary { body: &extended_summary },
     ];
     let mut text = String::new();
     for frame in &frames {
@@ -515,7 +546,7 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         ..ConfigReport::default()
     });
     (heartbeat.cluster_time_millis, heartbeat.takeover_count) = (1, 1);
-    heartbeat.watch_period_millis = 1;
+    (heartbeat.watch_period_millis, heartbeat.max_period_millis) = (1, 1);
     heartbeat.zone_changed_at_millis = 1;
     (heartbeat.udp_offer_mask, heartbeat.mapping_count) = (1, 1);
     let ip = std::net::Ipv6Addr::LOCALHOST.into();
