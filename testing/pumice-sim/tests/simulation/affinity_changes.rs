@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use pumice_gateway::Affinity;
-use pumice_sim::{ProcessId, SECOND};
-use pumice_wire::{DatagramPacket, ServiceId, Tuple, build_datagram_packet};
+use pumice_sim::{FilterAction, ProcessId, SECOND};
+use pumice_wire::codec::Field;
+use pumice_wire::{DatagramPacket, Frame, HeartbeatAck, ServiceId, Tuple, build_datagram_packet};
 
 use crate::affinity_site::*;
 use crate::datagram_site::{DatagramSite, SERVER_PORT};
@@ -154,4 +155,49 @@ fn flow_ends_after_one_long_closure_of_its_port_and_not_after_two_brief_ones() {
             "refused_steps = {refused_steps:?}"
         );
     }
+}
+
+/// Lengthens the heartbeat period from 1 s to 8 s. Returns how many of `FLOW_COUNT` new flows open in each of the
+/// next 15 s. In the first `loss_seconds` of them, one backend gets no answer with the longer period.
+fn count_openings_while_the_period_grows(loss_seconds: u32) -> Vec<u32> {
+    let mut site = AffinitySite::new(0);
+    site.site.cluster.gateway_config.max_heartbeat_rate = 2;
+    let (mut site, [gateway]) = site.start(2);
+    // These raise the thresholds, so that later flows rarely need a heartbeat.
+    assert_eq!(site.exchange(gateway, 1000..1400).len(), 400);
+    let cluster = &mut site.site.cluster;
+    let address = cluster.get_address(site.backends[1]);
+    let rule = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.destination == address
+            && datagram.iter_frames().any(|frame| {
+                matches!(frame, Frame::HeartbeatAck { body }
+                    if HeartbeatAck::read(&mut &body[..]).unwrap().period_millis > 1000)
+            })
+    });
+    for endpoint_id in 3..=16 {
+        cluster.add_client(endpoint_id);
+    }
+    Vec::from_iter((0..15).map(|second| {
+        if second == loss_seconds {
+            site.site.cluster.network.remove_rule(rule);
+        }
+        let flow_indexes = second * FLOW_COUNT..(second + 1) * FLOW_COUNT;
+        let deliveries = site.exchange(gateway, flow_indexes.clone());
+        deliveries.range(flow_indexes).count() as u32
+    }))
+}
+
+#[test]
+fn confirmed_growth_of_the_heartbeat_period_delays_no_new_flow() {
+    assert_eq!(count_openings_while_the_period_grows(0), [FLOW_COUNT; 15]);
+}
+
+/// A backend that knows only the period of 1 s waits for the gateway for 4.5 s of its lease of 24 s, which the nonce
+/// credit starts up to 3 s late. It may then hold flows above the thresholds that the gateway has.
+#[test]
+fn no_flow_opens_while_a_backend_may_have_raised_its_threshold_within_a_longer_lease() {
+    let counts = count_openings_while_the_period_grows(12);
+    assert_eq!(counts[..3], [FLOW_COUNT; 3], "counts = {counts:?}");
+    assert_eq!(counts[9..12], [0; 3], "counts = {counts:?}");
+    assert_eq!(counts[14], FLOW_COUNT, "counts = {counts:?}");
 }
