@@ -45,4 +45,4 @@ A restart of all gateways during a shortage was not run again.
 
 Tests: the module `control_overload`.
 
-Of 41,100 fresh seeds in seven families, run before the last change of `Queued`'s estimate, one failed: 1000007208148 exceeds the simulator's 100,000 datagrams, most of them SYNs that backends without a listener reject. It sent 48,000 before. The runs first differ at 0.18 s, in what backends send, and the doubling was not traced.
+Of 41,100 fresh seeds in seven families, run before the last change of `Queued`'s estimate, one failed: 1000007208148 exceeds the simulator's 100,000 datagrams, most of them SYNs that backends without a listener reject. It sent 48,000 before. The runs first differ at 0.18 s, in what backends send, and [a lost goodbye then delays the refusals](search-for-a-listener-repeats-backends.md).

@@ -39,7 +39,7 @@ The final code and its parent commit then ran `push-storm` alternately, on 32 co
 
 The 9.23 s after a storm of 1.3 s fit the former limit of 10 s, but no packet was traced, so **the cause in `push-storm` remains an inference**. The storm without XDP, with skewed services and a second fault, was not run.
 
-Seed 810354887 has a `Queued` too, and now passes. So does 1000569020466, whose full recovery table is not fixed. One scripted case and 25,000 fresh seeds with vanished devices did not show that bug again.
+Seed 810354887 has a `Queued` too, and now passes. So does 1000569020466, whose full recovery table is not fixed. One scripted case and 25,000 fresh seeds with vanished devices did not show that bug again. `known_issue_resends_to_vanished_devices_leave_a_live_flow_a_recovery_entry` now shows its cause on one gateway: entries go to the first arrivals, so three resends in each round trip keep a live flow out of three entries for 20 s, while two do not.
 
 **Cost.** A storm beyond the gateways' capacity takes about a tenth longer in the simulator.
 

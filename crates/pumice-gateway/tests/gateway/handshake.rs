@@ -393,3 +393,33 @@ fn syn_reaches_the_only_listening_backend_of_forty_and_visits_none_twice() {
         }
     }
 }
+
+/// The eight further attempts that are meant for port conflicts are also used without any.
+#[test]
+#[should_panic(expected = "the search has offered the SYN to a backend again")]
+fn known_issue_search_for_a_listener_visits_each_backend_once() {
+    let (mut gateway, device) = (Gateway::new(10, |_| {}), Peer::create_device());
+    gateway.advance(SECOND * 3);
+    let mut backends = Vec::from_iter((1..=3).map(Peer::create_inside));
+    for backend in &mut backends {
+        gateway.register(backend);
+    }
+    gateway.advance(MILLISECOND * 100);
+    let (mut output, mut offer_counts) = (gateway.send_open(&device, 1, SERVICE), [0; 3]);
+    while let Some(index) = (backends.iter()).position(|peer| peer.address == output.0[0].0) {
+        offer_counts[index] += 1;
+        let backend = &backends[index];
+        let offer = Offer::parse(output.get_only_frame(backend));
+        let rejection = offer.encode_reject(backend, RejectReason::NotListening, 0);
+        output = gateway.send_datagram(backend, &rejection);
+    }
+    assert_eq!(
+        output.get_only_frame(&device),
+        create_refusal(RefuseReason::NotListening)
+    );
+    assert!(!offer_counts.contains(&0));
+    assert_eq!(
+        offer_counts, [1; 3],
+        "the search has offered the SYN to a backend again"
+    );
+}

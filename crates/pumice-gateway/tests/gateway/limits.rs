@@ -73,6 +73,58 @@ fn full_recovery_table_sheds_new_connections_and_resets_nothing() {
     assert!(gateway.get_drop(DropReason::RecoveryFull) > 0);
 }
 
+/// Returns whether a live device's uncached segment, which it repeats every second, reaches its backend within 20 s.
+/// In each round trip of 50 ms, the backend answers all queries, and resends to `resend_count` vanished devices.
+fn recover_live_flow_among_resends(resend_count: usize) -> bool {
+    const ROUND_TRIPS_PER_SECOND: usize = 20;
+    let (mut gateway, mut backend) = Gateway::with_backend(|config| {
+        (config.max_recovery_count, config.cache_capacity) = (3, 4);
+    });
+    let (device, vanished) = (Peer::create_device(), Peer::create_outside(501));
+    let vanished_flows =
+        Vec::from_iter((2..=271).map(|port| gateway.open_flow(&vanished, port, SERVICE, &backend)));
+    let live_flow = open_uncached_flows(&mut gateway, &backend, 1).remove(0);
+    let mut resent_flows = vanished_flows.iter().cycle();
+    for round_index in 0..20 * ROUND_TRIPS_PER_SECOND {
+        let mut output = Output::default();
+        for flow in resent_flows.by_ref().take(resend_count) {
+            (output.0).extend(gateway.send_packet(&backend, &flow.response[0]).0);
+        }
+        output.0.extend(gateway.advance(MILLISECOND * 25).0);
+        if round_index % ROUND_TRIPS_PER_SECOND == 0 {
+            gateway.send_heartbeat(&mut backend);
+            (output.0).extend(gateway.send_packet(&device, &live_flow.request[0]).0);
+        }
+        output.0.extend(gateway.advance(MILLISECOND * 25).0);
+        let frames = output.get_frames(&backend);
+        let is_queried = |flow: &Flow| {
+            let session_id = flow.session_id;
+            frames.contains(&Frame::Query { session_id })
+        };
+        for flow in vanished_flows.iter().filter(|flow| is_queried(flow)) {
+            let output = gateway.send_backup(&backend, &flow.backup);
+            assert_eq!(output.get_frames(&vanished).len(), 1);
+        }
+        if is_queried(&live_flow) {
+            let output = gateway.send_backup(&backend, &live_flow.backup);
+            let packet = &live_flow.request[1];
+            return output.get_frames(&backend) == [Frame::Packet { packet }];
+        }
+    }
+    assert_eq!(gateway.get_drop(DropReason::RecoveryFull), 20);
+    false
+}
+
+#[test]
+#[should_panic(expected = "the resends have kept the live flow out of the recovery table")]
+fn known_issue_resends_to_vanished_devices_leave_a_live_flow_a_recovery_entry() {
+    assert!(recover_live_flow_among_resends(2));
+    assert!(
+        recover_live_flow_among_resends(3),
+        "the resends have kept the live flow out of the recovery table"
+    );
+}
+
 #[test]
 fn silent_holder_leaves_room_for_other_holders_and_new_connections() {
     let (mut gateway, silent) = Gateway::with_backend(|config| config.max_recovery_count = 900);
