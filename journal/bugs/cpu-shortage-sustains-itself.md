@@ -9,9 +9,9 @@ Every reaction to lateness added work. A late answer drew retries from 50 ms on.
 ## Fix
 
 - **`HeartbeatPacer`** doubles the period for each second in which a third of the arriving heartbeats are late, repeated or lapsed, up to an eighth of the configured rate. The period then shrinks by 1/16 s a second. Dead endpoints send nothing, and so change nothing. A gateway with at most 250 endpoints never reacts.
-- **While congested,** a gateway challenges an endpoint once in a period, suspects nobody, sends only the periodic page of relay hints, repeats catch-up requests once in a period, and advertises a horizon of half the period. Repeated queries back off.
+- **While congested,** a gateway challenges an endpoint that it does not watch once in a period, sends only the periodic page of relay hints, repeats catch-up requests once in a period, and advertises a horizon of half the period. Repeated queries back off.
 - **New connections are refused** after three samples in a row in which an eighth of the heartbeats found their lease lapsed.
-- **Endpoints** retry after two round trips at the earliest. With a period above 1 s they wait a quarter, a half and a whole period, and twice the round trip of the host's latest answers. A gateway that takes 1 s to answer is no watcher.
+- **Endpoints** retry after two round trips at the earliest. With a period above 1 s they wait a quarter, a half and a whole period, and twice the round trip of the host's latest answers, [while any gateway answers](paced-heartbeats-delay-ordinary-recoveries.md). A gateway that takes 1 s to answer is no watcher.
 
 A period that differs between gateways broke two assumptions:
 

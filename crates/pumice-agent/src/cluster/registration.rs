@@ -604,7 +604,10 @@ impl Registration {
         heartbeat.shrink_to_fit();
         self.deadline = Instant::MAX;
         // A queue that two answers have just passed probably holds the others too.
-        let [(_, round_trip), (echoed_at, earlier_round_trip)] = self.last_echoes;
+        let [
+            (last_echoed_at, round_trip),
+            (echoed_at, earlier_round_trip),
+        ] = self.last_echoes;
         let shared_timeout = Some(round_trip.min(earlier_round_trip) * 2)
             .filter(|&timeout| now - echoed_at < timeout && !self.is_leaving)
             .unwrap_or_default();
@@ -666,7 +669,10 @@ impl Registration {
                 let mut min_interval = lease.get_answer_timeout(shared_timeout);
                 if lease.accepted_until.is_some() && !self.is_leaving {
                     retry_interval = retry_interval.max(horizon / 5);
-                    min_interval = min_interval.max(lease.get_paced_retry_interval());
+                    // A queue passes some answers. Without any, the gateways may be restarting, and flows wait for a retry.
+                    if last_echoed_at >= lease.last_sent {
+                        min_interval = min_interval.max(lease.get_paced_retry_interval());
+                    }
                 }
                 lease.last_sent = now;
                 lease.next_heartbeat = now + retry_interval.min(lease.period / 2).max(min_interval);

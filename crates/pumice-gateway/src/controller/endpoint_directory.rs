@@ -34,6 +34,7 @@ pub(super) use self::heartbeat::{HeartbeatSender, LeaseTerms, Verification, is_s
 use self::leases::LeaseCheck;
 pub use self::leases::compute_min_lease;
 use self::pacer::HeartbeatPacer;
+pub(super) use self::pacer::compute_max_period;
 pub(super) use self::pages::{FIRST_ID, record_revoked_host, send_directory_pages};
 pub(super) use self::registry::{Entry, Registry, Report};
 use self::service_bytes::ServiceBytes;

@@ -38,6 +38,7 @@ mod late_resets;
 mod migration;
 mod operator_reports;
 mod overload;
+mod paced_heartbeats;
 mod partial_reachability;
 mod plain_duplicate_acks;
 mod plain_failure_cases;

@@ -150,10 +150,12 @@ impl Lease {
     }
 
     /// A gateway lengthens its period to limit the rate of heartbeats. Retries then follow after a quarter of
-    /// it, a half and a whole, which fits three of them into a lease.
+    /// it, a half and a whole, which fits three of them into a lease. A watcher's period counts instead, since
+    /// its retries reveal its failure or restart.
     pub fn get_paced_retry_interval(&self) -> Duration {
+        let period = self.promised_period.unwrap_or(self.period).min(self.period);
         match self.period > DEFAULT_PERIOD {
-            true => self.period / (4 >> self.unanswered_count.min(2)),
+            true => period / (4 >> self.unanswered_count.min(2)),
             false => Duration::ZERO,
         }
     }

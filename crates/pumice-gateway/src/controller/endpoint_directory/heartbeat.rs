@@ -308,10 +308,12 @@ impl HeartbeatRules<'_> {
             let is_repeated = issued_at <= entry.report.proven_at
                 || entry.report.count_missing_heartbeats(&sender.report) > 0;
             let is_overdue = now - issued_at > period * 5 / 4 || entry.get_overdue_at() <= now;
+            // A registration repeats heartbeats within milliseconds, and after a restart all endpoints register at once.
+            let is_registering = now - entry.leased_since < self.context.config.heartbeat_period;
             self.pacer
                 .record_heartbeat(match entry.is_leased(now) && now < lease_end {
                     false => Timeliness::Lapsed,
-                    true if is_repeated || is_overdue => Timeliness::Late,
+                    true if is_repeated && !is_registering || is_overdue => Timeliness::Late,
                     true => Timeliness::OnTime,
                 });
         }

@@ -73,10 +73,7 @@ pub(super) fn check_leases(
         match entry.is_leased(now) {
             true => {
                 leased_count += 1;
-                let step = match is_congested {
-                    true => WatchStep::Wait,
-                    false => check_watch(read_at, entry),
-                };
+                let step = check_watch(read_at, entry);
                 if let WatchStep::Suspect(suspicion) = step {
                     suspicions.push(suspicion);
                 }

@@ -25,6 +25,11 @@ const MIN_LAPSED_SAMPLE_COUNT: u32 = 3;
 /// A sample lasts a configured period, and until it has this many heartbeats.
 const MIN_SAMPLE_SIZE: u32 = 16;
 
+/// The longest period under congestion, if `rate_period` gives heartbeats their configured rate.
+pub(crate) fn compute_max_period(rate_period: Duration) -> Duration {
+    (rate_period * MAX_RATE_DIVISOR).min(MAX_PERIOD)
+}
+
 /// How a registered endpoint's heartbeat has arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Timeliness {
@@ -70,8 +75,7 @@ impl HeartbeatPacer {
         if now - self.sample_start >= configured_period
             && self.counts.iter().copied().fold(0, u32::saturating_add) >= MIN_SAMPLE_SIZE
         {
-            let max_period = (rate_period * MAX_RATE_DIVISOR).min(MAX_PERIOD);
-            self.finish_sample(context, max_period);
+            self.finish_sample(context, compute_max_period(rate_period));
         }
         if !self.is_congested(now) {
             // A pause of this process is no evidence of spare capacity.

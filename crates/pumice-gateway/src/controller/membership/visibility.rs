@@ -12,7 +12,7 @@ use pumice_wire::{EndpointId, GatewayState, Instant, ServiceId, get_threshold_gr
 use super::peers::Peers;
 use crate::GatewayConfig;
 use crate::controller::context::Context;
-use crate::controller::endpoint_directory::{Entry, Registry, Report};
+use crate::controller::endpoint_directory::{Entry, Registry, Report, compute_max_period};
 use crate::controller::{CONTACT_PERIOD_COUNT, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
 
 /// The fewest lapsed leases from which a gateway may conclude that peers see more than it does. Fewer
@@ -341,6 +341,11 @@ fn compute_lapse_deadline(entry: &Entry) -> Instant {
     if entry.has_stale_heartbeat {
         return Instant::ZERO;
     }
-    let period = entry.report.period.max(entry.report.max_period);
+    let (own_period, max_period) = (entry.report.period, entry.report.max_period);
+    // A congested peer may have lengthened its period again after the endpoint's last report.
+    let period = match max_period >= own_period * 3 / 2 {
+        true => max_period.max(compute_max_period(own_period)),
+        false => max_period.max(own_period),
+    };
     entry.report.arrived_at + period * (1 + LEASE_PERIOD_COUNT) + period / LEASE_CHECKS_PER_PERIOD
 }
