@@ -31,7 +31,7 @@ In the simulator, the last offer to a crashed backend came after 7 s, and after 
 
 **Fix.** Watchers keep watching under congestion. Their peers still send no challenge then.
 
-**Cost.** A late endpoint draws up to seven challenges from each watcher. The shortage on real processes lost no flow with or without these changes, in one run each on different busy cores. Its p99.9 was 11.7 s with them and 5.5 s without, which one run cannot attribute.
+**Cost.** A late endpoint draws up to seven challenges from each watcher. The shortage on real processes lost no flow with or without these changes, in two runs each on busy cores. Its p99.9 was 11.7 and 13.2 s with them, and 5.5 and 16.3 s without. Beside the second pair, the commit before lost 4,671 flows.
 
 Test: `new_flows_leave_a_crashed_backend_within_4_s_after_a_short_outage`.
 

@@ -10,8 +10,10 @@ An independent model tester read the changes, and compared them with the commit 
 | A third of the backends are cut off for 4 to 60 s, at periods of 1 to 15 s (simulator) | Flows resumed within 0.8 s. |
 | 5% loss, or the restart of one gateway (simulator) | The period stayed, and a crash was noticed within 4 s. |
 | 10% loss (simulator) | The same, except at a period of 15 s, where a crash took 6 s. |
+| The 20,000 seeds from 73,100,000, with this review's fixes | None failed, against one before the reviewed changes. |
+| The 3,000 seeds from 7,310,000,000,000 | 444 failed, and 437 with 0.4.0. The first panic of each was the limit of datagrams. The cause is not traced. |
 
-The changes to `Queued` and to duplicate ACKs were only read. Neither they, nor UDP affinity while the period grows, nor congestion among mixed versions, nor fresh seeds were run.
+The changes to `Queued` and to duplicate ACKs were only read. Only the seeds above cover them here. UDP affinity while the period grows, and congestion among mixed versions, were not run.
 
 ## Changed tests
 
