@@ -131,11 +131,132 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 | [release-0.4.0](release-0.4.0.md) | What did each timed run of 0.4.0 measure, beside 0.3.1 and its peers? |
 | [earlier-measurements](earlier-measurements.md) | How were the figures of earlier commits measured? |
 | [closing-checks](closing-checks.md) | What did fuzzing, planted faults and the last checks find in 0.4.0? |
+| [startup-discovery](startup-discovery.md) | When does a starting gateway trust its configuration? |
+| [cost-of-data-fixes](cost-of-data-fixes.md) | What did the fixes after 0.4.0 cost in a storm? |
+
+## Reviews
+
+Second readings of fixes, of the tests that they changed, and of the proofs of limits.
+
+- [Review of the fixes for relays, source affinity, connection ids and UDP tables](reviews/udp-relays-and-connection-ids.md)
+- [Review of the TUN agent's fixes after 0.4.0](reviews/tun-agent.md)
+- [Review of the fixes for the admin API, flow listings, the flow log, limits and keys](reviews/operator-tools.md)
+- [Review of the fixes for late heartbeats, `Queued` and duplicate ACKs](reviews/late-heartbeats-and-queued-flows.md)
+- [Review of the Kubernetes fixes](reviews/kubernetes.md)
+- [Review of the fixes for first bytes, readiness, UDP port reuse and health](reviews/first-bytes-readiness-and-health.md)
+- [Review of the fixes to the cluster configuration](reviews/configuration.md)
 
 ## Bugs
 
 [Known issues](../docs/known-issues.md) lists those that are still open.
 
+- [A wider ephemeral range bypassed the egress rule](bugs/wider-port-range-bypasses-egress.md)
+- [The peer of a container's vanished socket got no reset](bugs/vanished-container-socket-resets-no-peer.md)
+- [Cut links to unrelated hosts blocked all new UDP flows](bugs/unrelated-hosts-block-new-udp-flows.md)
+- [UDP tables evicted live flows below their limits](bugs/udp-tables-evict-live-flows.md)
+- [UDP `serve` delivers a reply to another client](bugs/udp-serve-delivers-to-another-client.md)
+- [A kernel tunnel's packets left with unfinished checksums](bugs/tunnel-packets-have-unfinished-checksums.md)
+- [`trace` printed nothing for the flows of an egress rule](bugs/trace-omits-egress-flows.md)
+- [A stopping endpoint never sent a withheld RST](bugs/stopping-endpoint-drops-a-withheld-reset.md)
+- [A start forked the configuration, or a late copy undid it](bugs/start-forks-the-configuration.md)
+- [A stale gateway gave out a live tuple, and served a revoked backend](bugs/stale-start-shares-tuples-and-serves-revoked-backends.md)
+- [A stale gateway ended a backend whose revocation was lifted](bugs/stale-gateway-enforces-a-lifted-revocation.md)
+- [A backend that carried UDP lost closed sockets' responses in an outage](bugs/split-segments-lose-responses.md)
+- [`source-affinity` ignored a backend that only peers heard](bugs/source-affinity-ignores-an-unheard-backend.md)
+- [A slow link loses every long fragmented datagram](bugs/slow-link-loses-fragmented-datagrams.md)
+- [`flows --service green --close` reset the connections of `blue`](bugs/service-filter-closes-another-service.md)
+- [`serve` stayed healthy without its name server, and took no connection](bugs/serve-stays-healthy-without-its-name-server.md)
+- [A second upgrade restored the configuration from before the rollback](bugs/second-upgrade-restores-a-stale-configuration.md)
+- [The search for a listener repeats its backends](bugs/search-for-a-listener-repeats-backends.md)
+- [A routed prefix dropped ESP, GRE, SCTP and UDP to port 65535](bugs/routed-prefix-drops-other-protocols.md)
+- [After a rolling restart with a silent endpoint, no retired entry is released](bugs/rolling-restart-stops-releases.md)
+- [A revoked backend got datagrams during a gateway's discovery](bugs/revoked-backend-gets-datagrams-during-the-discovery.md)
+- [Retired entries ignored protocols](bugs/retired-entries-ignore-protocols.md)
+- [Retired entries filled the size limit, and blocked a resolution](bugs/retired-entries-block-a-resolution.md)
+- [A gateway that restarted behind a partition shared public tuples](bugs/restarted-seed-shares-a-tuple.md)
+- [A restarted agent misattributes UDP flows](bugs/restart-misattributes-udp-flows.md)
+- [After a restart of all gateways, an older process fenced its successor](bugs/restart-loses-the-cluster-time.md)
+- [A restart kept a route that the arguments had lost](bugs/restart-keeps-a-removed-route.md)
+- [A TUN agent's restart during a gateway's pause repeated requests](bugs/restart-forgets-the-deadline-of-first-bytes.md)
+- [A restart gave `ENETUNREACH` to sockets with an error queue](bugs/restart-fails-sockets-with-recverr.md)
+- [A reset order also reset the flows of a later route](bugs/reset-order-ends-a-later-routes-flows.md)
+- [`credential renew` rewrote only some files](bugs/renewal-rewrites-some-credentials.md)
+- [The flow of a removed container resent for ever](bugs/removed-container-resends-for-ever.md)
+- [A removed container's flows held their egress ports for two hours](bugs/removed-container-holds-egress-ports.md)
+- [A reload made a retired cluster secret the active one again](bugs/reload-reactivates-a-retired-secret.md)
+- [A reload merged part of a file, and recorded all of it](bugs/reload-merges-part-of-a-file.md)
+- [A relayed UDP flow reopened at another backend](bugs/relayed-udp-flow-reopens-at-another-backend.md)
+- [Rechecks left clients at the wrong backend](bugs/rechecks-leave-clients-at-the-wrong-backend.md)
+- [A new gateway became ready without a backend that was only slow](bugs/ready-gateway-lacks-a-slow-backend.md)
+- [A queued flow slept through a lost ACK](bugs/queued-flow-sleeps-through-a-lost-ack.md)
+- [`PUT /config` without `If-Match` removed revocations](bugs/put-config-removes-revocations.md)
+- [After a power loss, `flow-log` could name an earlier flow as `held`](bugs/power-loss-names-an-earlier-flow.md)
+- [A dry run of a 56 kB file stalled every flow](bugs/ports-multiply-allowed-sources.md)
+- [New connections stall a `serve` with over 14,000 flows](bugs/port-scans-stall-serve.md)
+- [A payload can reach the former holder of its tuple](bugs/payload-reaches-a-tuples-former-holder.md)
+- [Both sides of a partition gave out one public tuple](bugs/partition-shares-a-tuple.md)
+- [Paced heartbeats delayed ordinary recoveries](bugs/paced-heartbeats-delay-ordinary-recoveries.md)
+- [An outage stranded the end of a response](bugs/outage-strands-the-end-of-a-response.md)
+- [A new `DatagramSocket` receives the datagrams of a dropped one](bugs/new-datagram-socket-inherits-mappings.md)
+- [The host's NAT forgot a half-closed flow, and its response was lost](bugs/nat-forgets-a-half-closed-flow.md)
+- [`config show` merged entries beyond the limits of a file](bugs/merged-table-exceeds-the-limit.md)
+- [An egress rule with IPv4-mapped prefixes never matched](bugs/mapped-egress-rule-never-matches.md)
+- [Any local user could change the cluster](bugs/local-user-changes-the-cluster.md)
+- [Limits were kept for each address and port](bugs/limits-count-for-each-address.md)
+- [A late `ended` line closed the next connection on its tuple](bugs/late-report-closes-the-next-flow.md)
+- [A host that returned after a reset order kept its flows](bugs/late-host-misses-a-reset-order.md)
+- [One short pause of a gateway made a busy server execute requests twice](bugs/late-copy-of-first-bytes-repeats-a-request.md)
+- [Watches outlived the API server's host, and a new leader undid changes](bugs/kubernetes-watches-outlive-the-api-server.md)
+- [Connections on a retired egress address lost the server's FIN](bugs/kubernetes-retired-address-loses-the-servers-fin.md)
+- [A pod's closed socket lost its data in an agent's outage of 110 s](bugs/kubernetes-pods-closed-socket-loses-its-data.md)
+- [A pod behind a shared device inherited a deleted pod's egress rule](bugs/kubernetes-pod-behind-a-shared-device-inherits-a-rule.md)
+- [A Service's edit that the gateways could not take showed no cause](bugs/kubernetes-pending-edit-shows-no-cause.md)
+- [A full egress rule never gave a new node ports](bugs/kubernetes-full-egress-rule-never-recovers.md)
+- [A firewall's reload resets egress connections (open)](bugs/kubernetes-firewall-reload-resets-egress.md)
+- [A pod with an egress rule no longer reached a Service's external address](bugs/kubernetes-egress-rule-takes-the-pool.md)
+- [An egress rule ignored every destination in `nodeSubnet`](bugs/kubernetes-egress-rule-ignores-the-node-subnet.md)
+- [An egress rule dropped an unanswered flow that began before it](bugs/kubernetes-egress-rule-drops-an-earlier-flow.md)
+- [The controller adopted an edited address](bugs/kubernetes-controller-adopts-an-edited-address.md)
+- [Connections of a deleted pod, a removed rule or a dead node got no reset](bugs/kubernetes-connections-end-without-a-reset.md)
+- [A killed `connect` ends new connections with a clean EOF](bugs/killed-connect-sends-a-clean-eof.md)
+- [A key change discarded the saved configuration](bugs/key-change-discards-the-saved-configuration.md)
+- [`?dry_run=true` was ignored by routes that have no dry run](bugs/ignored-dry-run-parameter.md)
+- [A host's socket was taken for that of a container's flow](bugs/host-socket-ends-a-containers-flow.md)
+- [Faults of the backend's host reset a healthy server's connections](bugs/host-faults-fail-a-health-check.md)
+- [`--if-match` refused the version that `config history` printed](bugs/history-prints-a-refused-version.md)
+- [A flow's handle disclosed its session id](bugs/handle-discloses-session-id.md)
+- [A full accept queue leaks no flow](bugs/full-accept-queue-leaks-no-flow.md)
+- [After a fork, a reload that took an edit back changed nothing](bugs/fork-forgets-a-files-edit.md)
+- [The flow log named the wrong backend after a handover](bugs/flow-log-misses-a-handover.md)
+- [`flow-log` answered `held` for ended plain connections and UDP flows](bugs/flow-log-holds-ended-flows.md)
+- [`explain` contradicted the gateway](bugs/explain-contradicts-the-gateway.md)
+- [An eviction did not end the wait for a gateway that was never heard](bugs/eviction-ends-no-wait-for-an-unheard-gateway.md)
+- [Duplicate ACKs postponed the resend of a lost push](bugs/duplicate-acks-postpone-a-lost-push.md)
+- [Dry runs omitted flows](bugs/dry-runs-omit-flows.md)
+- [A gateway's drain moved the sources of a backend that another gateway could not reach](bugs/drain-moves-sources-of-a-missing-backend.md)
+- [The documented firewall holds spread fragments](bugs/documented-firewall-holds-fragments.md)
+- [A DNS answer reaches another socket](bugs/dns-answer-reaches-another-socket.md)
+- [A flap of the device resets a container's idle flow at the server's next push](bugs/device-flap-resets-container-flows.md)
+- [A default route sent containers around their egress rule](bugs/default-route-skips-containers.md)
+- [A cut-off gateway answered `/ready` with 200, and a connected one could miss `READY=1`](bugs/cut-off-gateway-answers-ready.md)
+- [A shortage of CPU sustained itself through heartbeats](bugs/cpu-shortage-sustains-itself.md)
+- [The table for containers takes established connections that were not tracked](bugs/container-table-takes-untracked-connections.md)
+- [The table for containers broke hosts that 0.4.0 had left alone](bugs/container-table-takes-other-traffic.md)
+- [Connections stay on an unhealthy backend despite `--on-unhealthy reset`](bugs/connections-stay-on-an-unhealthy-backend.md)
+- [A connection reached the service that had taken its port](bugs/connection-reaches-the-service-that-took-its-port.md)
+- [A connection id on a reused port stayed at the wrong backend](bugs/connection-id-stays-at-the-wrong-backend.md)
+- [A conflict ended the losing side's UDP flows](bugs/conflict-ends-udp-flows.md)
+- [`config apply` refused the output of `config show`](bugs/config-show-exceeds-the-file-limit.md)
+- [`flows --close` succeeded although a backend's flows survived](bugs/close-misses-an-unheard-backend.md)
+- [`gateway cleanup` did nothing if the plain device was gone](bugs/cleanup-needs-the-plain-device.md)
+- [FRR kept announcing a gateway that had stopped cleanly](bugs/clean-stop-kills-the-watchdog.md)
+- [A changed MAC address is announced up to 5 s late](bugs/changed-mac-address-is-announced-late.md)
+- [A change blocked the control thread for a time quadratic in the egress rules](bugs/change-blocks-the-control-thread.md)
+- [A sender with a captured segment can give a device its gateway list (open)](bugs/captured-segment-gives-a-device-a-gateway-list.md)
+- [A gateway with a full disk forwarded UDP flows without a record](bugs/blocked-log-omits-udp-flows.md)
+- [`PUT /config` took the body `[[]]` for a configuration without services](bugs/array-removes-every-service.md)
+- [A service that a restart adds serves before its first check](bugs/added-service-serves-before-its-first-check.md)
+- [Abandoned connects filled a block of ports](bugs/abandoned-connects-hold-egress-ports.md)
 - [The audit misses some resets of a restarted device](bugs/audit-misses-resets-of-a-restarted-device.md)
 - [The TUN agent assumed that it had the host to itself](bugs/tun-host-assumptions.md)
 - [After a pause of a month, a cache entry looked new](bugs/cache-entry-from-the-future.md)

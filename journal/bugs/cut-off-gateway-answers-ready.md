@@ -14,3 +14,6 @@ In the test, two gateways heard each other while a third was down and no endpoin
 **Cost.** A script that starts the first gateway alone and waits for `/ready` before it starts the others no longer succeeds by catching that second.
 
 **Test.** `gateway_reports_readiness_only_when_the_link_is_up` polls `/ready` until the gateway is isolated, and only then restores the link, so neither half depends on that second.
+
+**Seven testers' scripts relied on that second.** Their set-up starts one gateway of several and waits for its `/ready`, so it now fails. A lone first gateway cannot be told from a cut-off one on a new host image, which is this bug's trigger.
+With a set-up that also accepts "hears no peer" for the start, and no other change, all seven pass.
