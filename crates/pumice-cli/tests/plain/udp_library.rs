@@ -215,6 +215,28 @@ fn restarted_serve_gives_no_client_the_address_of_a_former_one() {
     assert_eq!(first_sources.intersection(&second_sources).next(), None);
 }
 
+/// Two instances can have one server, and then must see each other's source ports.
+#[test]
+fn instances_of_the_serve_unit_share_their_runtime_directory() {
+    let unit = include_str!("../../../../packaging/systemd/pumice-serve@.service");
+    let directory = (unit.lines()).find_map(|line| line.strip_prefix("RuntimeDirectory="));
+    assert!(!directory.unwrap().contains('%'), "{directory:?}");
+    assert!(unit.contains("\nRuntimeDirectoryPreserve=yes\n"));
+}
+
+/// The slot of every ephemeral port is beyond the limit, so a write would end the process with SIGXFSZ.
+#[test]
+fn serve_runs_with_a_small_limit_of_file_size() {
+    let Some(site) = start_site(&["prlimit"]) else {
+        return;
+    };
+    let (mut host, _server) = add_echo_proxy(&site, 1);
+    host.arguments = format!("prlimit --core=0 --fsize=200000 {}", host.arguments);
+    site.restart_endpoint(&mut host);
+    assert_echo(&connect_socket(&site.peer, UDP_SERVICES[0]), 10);
+    host.process.wait_for_output("RLIMIT_FSIZE");
+}
+
 #[test]
 fn library_serves_and_keeps_its_public_port_through_new_gateways() {
     let Some(mut site) = Site::start_edited(&[], "", |config| set_affinity(config, "")) else {

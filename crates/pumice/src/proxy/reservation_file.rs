@@ -11,8 +11,10 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use rustix::process::{Resource, geteuid, getrlimit};
 use tokio::time::Instant;
 
+use super::source_addresses::MAX_LOOPBACK_IP_COUNT;
 use crate::underlay::compute_socket_identity;
 
 /// It outlasts a process, and also a container of a Kubernetes pod.
@@ -38,13 +40,14 @@ pub(super) struct ReservationFile {
 }
 
 impl ReservationFile {
-    /// The name identifies `server` in this boot and this thread's network namespace.
+    /// The name identifies the user, and `server` in this boot and this thread's network namespace.
     pub fn compute_path(server: SocketAddr) -> PathBuf {
         // systemd passes a list.
         let directories = std::env::var_os("RUNTIME_DIRECTORY").filter(|value| !value.is_empty());
         let directory = directories.and_then(|value| std::env::split_paths(&value).next());
         let name = format!(
-            "pumice-serve-{:016x}.ports",
+            "pumice-serve-{}-{:016x}.ports",
+            geteuid().as_raw(),
             compute_socket_identity(server, None)
         );
         directory.unwrap_or(DEFAULT_DIRECTORY.into()).join(name)
@@ -53,13 +56,19 @@ impl ReservationFile {
     /// Opens or creates the file. It refuses a symbolic link and another user's file, since `path` may be in a
     /// directory of all users.
     pub fn open(path: &Path) -> io::Result<Self> {
+        // A write beyond the limit would end the process with SIGXFSZ.
+        let max_length = compute_offset((MAX_LOOPBACK_IP_COUNT.into(), 0));
+        if (getrlimit(Resource::Fsize).current).is_some_and(|limit| limit < max_length) {
+            let cause = format!("RLIMIT_FSIZE is below {max_length} bytes");
+            return Err(io::Error::other(cause));
+        }
         let file = (File::options().read(true).write(true).create(true))
             .truncate(false)
             .mode(0o600)
             .custom_flags(libc::O_NOFOLLOW)
             .open(path)?;
         let owner_id = file.metadata()?.uid();
-        if owner_id != rustix::process::geteuid().as_raw() {
+        if owner_id != geteuid().as_raw() {
             return Err(io::Error::other(format!("it belongs to user {owner_id}")));
         }
         LazyLock::force(&CLOCK_ANCHOR);
@@ -120,6 +129,15 @@ mod tests {
             time + 1 >= min_time && time < min_time + 600_000_000,
             "{time}"
         );
+    }
+
+    /// Otherwise the file of one run as root would leave the service's user without one until the next boot.
+    #[test]
+    fn path_names_the_user() {
+        let path = ReservationFile::compute_path(([127, 0, 0, 1], 53).into());
+        let prefix = format!("pumice-serve-{}-", geteuid().as_raw());
+        let name = path.file_name().unwrap().to_str().unwrap();
+        assert!(name.starts_with(&prefix), "{name}");
     }
 
     #[test]

@@ -304,6 +304,15 @@ impl Sessions {
     }
 }
 
+impl Drop for Sessions {
+    /// Starts each address's reuse delay, which a successor would otherwise start whenever it first tries the address.
+    fn drop(&mut self) {
+        for client in Vec::from_iter(self.sessions.keys().copied()) {
+            self.close_session(client);
+        }
+    }
+}
+
 fn connect_socket(source: SocketAddr, server: SocketAddr) -> io::Result<UdpSocket> {
     let socket = std::net::UdpSocket::bind(source)?;
     socket.connect(server)?;
@@ -432,6 +441,20 @@ mod tests {
         }
         sessions.forward_datagram(now, create_client(200), b"request");
         assert_eq!(list_ports(&sessions), [105, 106, 107, 108, 109]);
+    }
+
+    #[tokio::test]
+    async fn stopped_proxy_reserves_its_ports_only_for_the_reuse_delay() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file = || ReservationFile::open(&directory.path().join("ports")).unwrap();
+        let (mut sessions, _server) = create_sessions(1).await;
+        sessions.sources.set_file(open_file());
+        let now = Instant::now();
+        sessions.forward_datagram(now, create_client(1), b"request");
+        let slot = (0, sessions.sessions[&create_client(1)].source.port());
+        drop(sessions);
+        let end = open_file().read_end(slot, now + 2 * REUSE_DELAY).unwrap();
+        assert!(end > now + REUSE_DELAY / 2 && end <= now + REUSE_DELAY);
     }
 
     /// A socket of an endpoint without a driver.

@@ -17,7 +17,7 @@ use super::reservation_file::{ReservationFile, Slot};
 /// flow with affinity waits for its first reply.
 pub(super) const REUSE_DELAY: Duration = Duration::from_secs(30);
 /// With Linux's 28,232 ephemeral ports, they carry 7,500 new clients a second, which is more than the sessions do.
-const MAX_LOOPBACK_IP_COUNT: u8 = 8;
+pub(super) const MAX_LOOPBACK_IP_COUNT: u8 = 8;
 /// Bounds the cost of a datagram while other programs have most ports.
 const MAX_BIND_COUNT: usize = 64;
 
@@ -183,6 +183,20 @@ mod tests {
         let mut addresses = SourceAddresses::new(server.parse().unwrap(), PORTS);
         addresses.set_file(ReservationFile::open(&directory.path().join("ports")).unwrap());
         addresses
+    }
+
+    #[test]
+    #[should_panic(expected = "the killed process still reserves every port")]
+    fn known_issue_ports_of_a_killed_serve_are_free_after_the_reuse_delay() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut addresses = start_process("[::1]:53", &directory);
+        let now = Instant::now();
+        for port in PORTS {
+            (addresses.bind_address(now, create_client(port), |_| Ok(()))).unwrap();
+        }
+        (start_process("[::1]:53", &directory))
+            .bind_address(now + 100 * REUSE_DELAY, create_client(1), |_| Ok(()))
+            .expect("the killed process still reserves every port");
     }
 
     #[test]
