@@ -133,21 +133,17 @@ impl Listeners {
             .find_map(|entry| entry.listener.service)
     }
 
-    /// Whether `port` belongs to another service than `service_id`, as after a restart that has swapped their ports.
+    /// Whether the listener of `port` has another service than `service_id`, or none, as after a restart that has
+    /// swapped two ports. A `service_id` of 0 names no service.
     pub fn has_other_service(&self, port: u16, service_id: ServiceId) -> bool {
-        self.find_port(service_id) != Some(port) && self.find_service(port).is_some()
+        service_id.0 != 0 && self.find_port(service_id) != Some(port) && self.has_port(port)
     }
 
     /// Like [`Self::has_other_service`], for the service with the [`ServiceId::compute_syn_tag`] of `tag`. A `tag`
     /// of 0, as from a gateway of version 0.4.0, names no service.
     pub fn has_other_tag(&self, port: u16, tag: SequenceNumber) -> bool {
-        let mut service_ids = self
-            .iter_entries(port)
-            .filter_map(|entry| entry.listener.service)
-            .peekable();
-        tag.0 != 0
-            && service_ids.peek().is_some()
-            && service_ids.all(|id| id.compute_syn_tag() != tag)
+        let mut service_ids = (self.iter_entries(port)).filter_map(|entry| entry.listener.service);
+        tag.0 != 0 && self.has_port(port) && service_ids.all(|id| id.compute_syn_tag() != tag)
     }
 
     pub fn set_weight(&mut self, address: InnerAddress, weight: u16) {

@@ -294,3 +294,31 @@ fn plain_client_does_not_reach_the_service_that_has_taken_its_port() {
 fn agent_does_not_reach_the_service_that_has_taken_its_port() {
     assert_connection_follows_swapped_ports(|site| site.cluster.add_device());
 }
+
+#[test]
+fn client_does_not_reach_a_listener_without_a_service_that_has_taken_its_port() {
+    for has_agent in [false, true] {
+        let (mut site, backend) = create_site(3, "*");
+        let opener = match has_agent {
+            true => site.cluster.add_device(),
+            false => site.peer,
+        };
+        site.cluster.run_for(6 * SECOND);
+        let address = site.cluster.get_address(backend);
+        (site.cluster.network).add_filter(FilterAction::Drop, move |sent| {
+            sent.source == address && sent.is_lease_traffic()
+        });
+        site.cluster.update_stack(backend, |stack, now| {
+            let listener = Listener {
+                service: None,
+                ..create_listener(0)
+            };
+            stack.stop_listening(now, listener.address);
+            stack.listen(now, listener).unwrap();
+        });
+        (site.cluster).start_connect(opener, 0, get_service_address(0));
+        site.cluster.run_for(SECOND);
+        let flows = &site.cluster.get_endpoint(backend).unwrap().flows;
+        assert_eq!(flows.len(), 0, "has_agent = {has_agent}");
+    }
+}
