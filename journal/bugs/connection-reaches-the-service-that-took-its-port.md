@@ -24,6 +24,9 @@
 The backend rejects such a SYN as it does a plain one. A gateway of 0.4.0 passes on the opener's 0, so the bug lasts until the gateways are upgraded.
 With 0.4.0 as the gateways or as the backends, 150 of 150 connections from clients of 0.4.0 succeeded, to a TUN agent and to `serve`.
 
+Both checks at first passed a port whose listener has no service. Another independent model tester restarted an agent from `--service web=8000` to `--accept 8000`: 4 of 600 plain clients of `web` reached that listener, and 19 of 600 with an agent.
+Such a listener now counts as another service, which `client_does_not_reach_a_listener_without_a_service_that_has_taken_its_port` tests. None reached it in three runs of each kind.
+
 **Cost.** Up to two lookups for each SYN at the backend, and one at the gateway, not timed. Two services have the same tag with a probability of 2^-32.
 
 **What remains.** `DatagramDirect` names no service, and has no unused field. A new frame type needs that capability, and a change of the XDP program, which writes the frame too. It was not built.

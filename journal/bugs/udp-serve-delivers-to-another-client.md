@@ -40,4 +40,17 @@ Eviction takes only sessions that have been silent for 5 s in both directions: f
 It costs one read and two writes of 8 bytes for each session, not timed, and a sparse file of about 230 KB for each source IP address, which stays until the next boot.
 A process with a new directory or network namespace, as in a replaced container, has no record of its predecessor. That matters only if its server is elsewhere and it keeps the IP address.
 
+**Gaps of that file.** Another independent model tester found these on real processes. Each fix's figure is of three runs.
+
+| trigger | before | fix | after |
+|---|---|---|---|
+| Two instances of the unit have one server, which answers after 20 s. Each had its own runtime directory. | 185 of 12,000 replies reached another client (0.4.0: 341) | One directory for all instances. The runs set the variable as the unit does, without systemd. | 0 |
+| Root has run `serve` once, and the service's user cannot open its file in `/dev/shm`. | A warning, and 23 of 3,007 replies misdelivered after a restart | The name has the user id. | 0 of about 2,980 |
+| A successor starts 35 s after a clean stop, with 1,000 ports, 700 clients and a server on `::1`. The marks were still there. | 400 clients had no reply for about 30 s (0.4.0: none) | A stopping process saves each port's real delay. | none |
+| `RLIMIT_FSIZE` is 100 kB. | SIGXFSZ at the first datagram (0.4.0 runs) | Below 4 MiB, it warns and uses no file. | 100 of 100 replies |
+
+After SIGKILL the marks remain, so the third case is open then: 401 of 700 clients waited. A time of the last sign of life in the file would fix it, and was not built.
+An immediate restart costs the same 400 clients about 20 s, since the file does not say which client had a port. Processes of different users share no reservations.
+Their tests are `instances_of_the_serve_unit_share_their_runtime_directory`, `path_names_the_user`, `stopped_proxy_reserves_its_ports_only_for_the_reuse_delay`, `serve_runs_with_a_small_limit_of_file_size` and `known_issue_ports_of_a_killed_serve_are_free_after_the_reuse_delay`.
+
 **Tests.** `restarted_serve_gives_no_client_the_address_of_a_former_one`, the property `no_address_changes_its_client_within_the_reuse_delay_across_restarts`, `serve_gives_no_client_the_address_of_a_recently_ended_flow` (16 ports, real processes), the property `no_address_changes_its_client_within_the_reuse_delay_and_none_is_withheld_after_it`, and `eviction_takes_idle_sessions_by_their_reply_count_and_then_by_their_latest_datagram`. `flood_evicts_only_new_clients` now advances its clock by 5 s for each datagram.
