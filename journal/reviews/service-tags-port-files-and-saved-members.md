@@ -27,3 +27,8 @@ Seeds 2 and 3 ran on a build with these fixes, but without this review's. Seed 1
 - The nine of seed 1 were opened through `connect` just after a backend's pause, and reached another backend within 5.9 s. One download stalled for 9.5 s around a cut between zones, and one half-closed flow for 3.5 s after its backend's 12 s of isolation. Neither is traced.
 - One "shared tuple" is the checker's: the first flow's backend had been evicted, and its idle server noticed only later.
 - One UDP reply reached another socket. Its backend had been paused for 12 s, and the client's kernel had given the closed socket's port to a new, unconnected one. The agent sees only that port.
+
+## The adapted set-up of the XDP scripts
+
+The [fix of a cut-off gateway's readiness](../bugs/cut-off-gateway-answers-ready.md) broke seven scripts' set-up. The adapted fixture was read, not run. Its only change is that a starting gateway may also answer that it hears no peer and no inside endpoint.
+No script's assertion changes, and a gateway that exits or is still starting for another cause fails the set-up as before. The fixture no longer shows that the gateways become ready, but each script's traffic needs that. It is accepted.
