@@ -32,3 +32,8 @@ Seeds 2 and 3 ran on a build with these fixes, but without this review's. Seed 1
 
 The [fix of a cut-off gateway's readiness](../bugs/cut-off-gateway-answers-ready.md) broke seven scripts' set-up. The adapted fixture was read, not run. Its only change is that a starting gateway may also answer that it hears no peer and no inside endpoint.
 No script's assertion changes, and a gateway that exits or is still starting for another cause fails the set-up as before. The fixture no longer shows that the gateways become ready, but each script's traffic needs that. It is accepted.
+
+## An open bug of the containers' sets
+
+In 7 of 95 runs on a busy machine, `containers_connections_keep_their_paths_after_their_tracking_entries_are_deleted` stayed in its last wait. In the four inspected, the connections were in TIME_WAIT, but an element still had its 5 days.
+The cause is not traced. A repeated segment with PSH after the FINs would explain it.
