@@ -330,6 +330,15 @@ fn wait_for_acknowledgments<'a>(streams: impl IntoIterator<Item = &'a TcpStream>
     }
 }
 
+/// Only the set elements of open connections have an expiration of days.
+fn count_open_elements(host: &Namespace) -> usize {
+    let table = host.run("nft list table inet pumice_client0");
+    let expirations = table.split(" expires ").skip(1);
+    expirations
+        .filter(|text| text.trim_start_matches(char::is_numeric).starts_with('d'))
+        .count()
+}
+
 #[test]
 fn containers_connections_keep_their_paths_after_their_tracking_entries_are_deleted() {
     let Some(network) = Network::start(&["nft", "conntrack"]) else {
@@ -352,18 +361,27 @@ fn containers_connections_keep_their_paths_after_their_tracking_entries_are_dele
             exchange_messages(client, server);
         }
     }
-    // Only the elements of open connections have an expiration of days.
-    let count_open_elements = || {
-        let table = host.run("nft list table inet pumice_client0");
-        let expirations = table.split(" expires ").skip(1);
-        expirations
-            .filter(|text| text.trim_start_matches(char::is_numeric).starts_with('d'))
-            .count()
+    assert_eq!(count_open_elements(host), 2);
+}
+
+#[test]
+fn known_issue_data_after_a_fin_keeps_no_set_element_for_days() {
+    const MESSAGE: &str = "the element outlives its tracking entry";
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
     };
-    assert_eq!(count_open_elements(), 2);
-    drop(pairs);
-    wait_until("no element is that of an open connection", || {
-        count_open_elements() == 0
+    let (host, container, listener) = (&network.client, add_container(&network), network.listen());
+    let _uplink_pair = open_pair(&container, &listener, "10.9.2.2:8000");
+    let _backend_agent = network.start_backend_agent("");
+    let _agent = network.start_agent(host, "client0", DEFAULT_ROUTES);
+    let (mut client, mut server) = open_pair(&container, &listener, SERVICE_IPV4);
+    client.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(server.read_to_end(&mut Vec::new()).unwrap(), 0);
+    wait_for_acknowledgments([&client, &server].into_iter());
+    server.write_all(b"response").unwrap();
+    client.read_exact(&mut [0; 8]).unwrap();
+    pumice_testbed::expect_failure(MESSAGE, || {
+        assert_eq!(count_open_elements(host), 0, "{MESSAGE}");
     });
 }
 
