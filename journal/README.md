@@ -138,6 +138,7 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 
 Second readings of fixes, of the tests that they changed, and of the proofs of limits.
 
+- [Review: service tags, the port file of `serve`, the containers' sets and saved members](reviews/service-tags-port-files-and-saved-members.md)
 - [Review of the fixes for relays, source affinity, connection ids and UDP tables](reviews/udp-relays-and-connection-ids.md)
 - [Review of the TUN agent's fixes after 0.4.0](reviews/tun-agent.md)
 - [Review of the fixes for the admin API, flow listings, the flow log, limits and keys](reviews/operator-tools.md)
@@ -150,6 +151,7 @@ Second readings of fixes, of the tests that they changed, and of the proofs of l
 
 [Known issues](../docs/known-issues.md) lists those that are still open.
 
+- [A closed connection can keep its set element for days (open)](bugs/data-after-a-fin-keeps-a-set-element.md)
 - [A wider ephemeral range bypassed the egress rule](bugs/wider-port-range-bypasses-egress.md)
 - [The peer of a container's vanished socket got no reset](bugs/vanished-container-socket-resets-no-peer.md)
 - [Cut links to unrelated hosts blocked all new UDP flows](bugs/unrelated-hosts-block-new-udp-flows.md)
