@@ -377,7 +377,7 @@ fn known_issue_data_after_a_fin_keeps_no_set_element_for_days() {
     let (mut client, mut server) = open_pair(&container, &listener, SERVICE_IPV4);
     client.shutdown(std::net::Shutdown::Write).unwrap();
     assert_eq!(server.read_to_end(&mut Vec::new()).unwrap(), 0);
-    wait_for_acknowledgments([&client, &server].into_iter());
+    wait_for_acknowledgments([&client, &server]);
     server.write_all(b"response").unwrap();
     client.read_exact(&mut [0; 8]).unwrap();
     pumice_testbed::expect_failure(MESSAGE, || {
