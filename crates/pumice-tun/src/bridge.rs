@@ -19,6 +19,7 @@ use std::net::IpAddr;
 use pumice_agent::{Agent, FlowId};
 use pumice_io::tun::SocketDiagnostics;
 use pumice_memory::prefetch::prefetch_value;
+use pumice_wire::codec::Suffix;
 use pumice_wire::{Backup, Instant, Origin, Tuple, get_max_segment_size};
 use serde::{Deserialize, Serialize};
 
@@ -249,7 +250,10 @@ impl Bridge {
             ),
             origin: connection.origin.as_deref().copied(),
         };
+        // A successor ignores a deadline that has passed.
+        let replay_deadline = self.agent.get_replay_deadline(Instant::ZERO, id);
         let trailer = FlowTrailer {
+            replay_deadline_micros: Suffix(replay_deadline.map_or(0, |own| own.as_micros())),
             migration_key: self.agent.get_migration_key(id),
             device_seed: self.agent.get_device_seed(id),
             device_binding: self.agent.get_device_binding(id),

@@ -467,6 +467,7 @@ mod tests {
             may_have_deferral_ack: true,
             device_seed: Some([16; 32]),
             device_binding: Field::read(&mut &[1; 25][..]).unwrap(),
+            replay_deadline_micros: pumice_wire::codec::Suffix(17),
         }
     }
 
@@ -556,6 +557,17 @@ mod tests {
         let file = StateFile::open(&path).unwrap();
         assert_eq!(file.read_identity(), new_file.read_identity());
         assert_eq!(file.read_cluster(), Some(cluster));
+    }
+
+    #[test]
+    fn flow_slot_with_a_replay_deadline_is_restored() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state");
+        let slot_bytes = include_bytes!("../../../golden/v3/flow-slot.bin");
+        (create_file(&path, 0).file)
+            .write_all_at(slot_bytes, get_offset(FIRST_FLOW_SLOT))
+            .unwrap();
+        assert_eq!(read_session_numbers(&path, build_trailer()), [0]);
     }
 
     fn assert_golden_slot(slot_bytes: &SlotBytes, entry: SavedEntry) {

@@ -14,7 +14,7 @@ use crate::flow::{Flow, Phase};
 use crate::plain::{
     CookieMatch, Direction, Match, PlainFlow, start_expiring_copy, try_withhold_ending,
 };
-use crate::{Ending, FlowError, FlowId};
+use crate::{Ending, FlowError, FlowId, NoticeKind};
 
 /// ICMP errors cannot lower the path MTU below this (RFC 5927, 7.2). IPv6 packets never exceed
 /// its minimum of 1,280 unless `path_mtu` is raised.
@@ -398,12 +398,15 @@ impl Agent {
             None => segment.split_segment(max_length, |part| {
                 link.push_plain_packet(target, token, flow.take_ip_fields(), part);
             }),
-            Some(millis) => segment.split_segment(
-                max_length.min(link.get_max_expiring_length(target)),
-                |part| {
+            Some(millis) => {
+                let max_length = max_length.min(link.get_max_expiring_length(target));
+                segment.split_segment(max_length, |part| {
                     link.push_expiring_packet(target, (token, millis), flow.take_ip_fields(), part);
-                },
-            ),
+                });
+                if flow.first_bytes.find_replay_deadline(now).is_some() {
+                    self.notify(index, NoticeKind::BackupReplaced);
+                }
+            }
         }
     }
 

@@ -216,6 +216,22 @@ impl Agent {
         Some(id)
     }
 
+    /// The time until which a gateway may deliver a repeated copy of the first bytes of the flow `id`. A
+    /// [`NoticeKind::BackupReplaced`](crate::NoticeKind::BackupReplaced) precedes each copy that extends it.
+    pub fn get_replay_deadline(&self, now: Instant, id: FlowId) -> Option<Instant> {
+        self.flows.get_by_id(id)?;
+        self.find_replay_deadline(now, id.index)
+    }
+
+    /// Gives a restored flow its predecessor's result of [`Self::get_replay_deadline`].
+    pub fn restore_replay_deadline(&mut self, now: Instant, id: FlowId, deadline: Instant) {
+        if self.flows.get_by_id(id).is_some()
+            && let Some(flow) = self.plain.get_mut(id.index)
+        {
+            flow.first_bytes.restore_replay_deadline(now, deadline);
+        }
+    }
+
     /// Lets another flow have the inner tuple of the ended flow `id`, as [`Self::open_flow`] does.
     pub fn free_tuple(&mut self, id: FlowId) {
         if (self.flows.get_by_id(id)).is_some_and(|flow| flow.is_opener && !flow.is_active()) {
@@ -251,10 +267,11 @@ impl Agent {
         } else {
             flow.window.is_restored = true;
         }
+        let has_answered = !matches!(saved.phase, SavedPhase::Unconfirmed(_));
+        flow.first_bytes = FirstBytes::restore(now, self.config.user_timeout, has_answered);
         // A server that uses SYN cookies may lack the connection, and would reset the flow for a probe.
         if let SavedPhase::Unconfirmed(final_ack) = saved.phase {
             self.flows[id.index].sequences.cancel_confirmation();
-            flow.first_bytes = FirstBytes::restore(now, self.config.user_timeout);
             flow.final_ack_sequence = Some(flow.translate_sent(final_ack, 0).sequence);
             self.plain.schedule_resend(now + FIRST_RESEND_INTERVAL, id);
         }

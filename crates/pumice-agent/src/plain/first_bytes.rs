@@ -27,14 +27,20 @@ const WAIT_DIVISOR: u32 = 3;
 const MIN_COPY_COUNT: u32 = 12;
 /// It is also at most this, as with the default `user_timeout`, since an RST and a stopping process wait for it.
 const MAX_LIFETIME: Duration = Duration::from_secs(10);
+/// A longer handshake has more likely lost SYNs than a longer round trip. RFC 6298, 5.7 has the same timeout.
+const MAX_HANDSHAKE_DURATION: Duration = Duration::from_secs(3);
 
 /// The latest copy of an opener's first bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct FirstBytes {
     /// Until then a gateway may deliver it.
     deadline: Instant,
-    /// The same for any copy that a previous process has sent.
+    /// The same for a copy that a previous process may have sent without saving its deadline.
     restored_deadline: Instant,
+    /// Whether the server may also get another copy than that one.
+    has_restored_copy: bool,
+    /// An upper bound of the round trip to the server, up to [`MAX_HANDSHAKE_DURATION`].
+    handshake_millis: u16,
     /// Whether another copy has preceded it, which the server may have read.
     is_repeated: bool,
     /// Whether the ACK of the server's FIN is due at `deadline`.
@@ -47,20 +53,38 @@ impl FirstBytes {
     /// The time until which the server must keep its connection, if that is after `now`.
     #[inline]
     pub fn find_replay_deadline(&self, now: Instant) -> Option<Instant> {
-        let deadline = match self.is_repeated {
-            true => self.deadline.max(self.restored_deadline),
-            false => self.restored_deadline,
+        if !(self.is_repeated || self.has_restored_copy) {
+            return None;
+        }
+        let deadline = match (self.is_repeated, self.has_restored_copy) {
+            (true, true) => self.deadline.max(self.restored_deadline),
+            (true, false) => self.deadline,
+            (false, _) => self.restored_deadline,
         };
         (now < deadline).then_some(deadline)
     }
 
-    /// The state of a flow that is restored at `now`, and whose server has not answered the previous process. That
-    /// process has saved no deadline, so its last copy is taken to have the longest lifetime.
-    pub fn restore(now: Instant, user_timeout: Duration) -> Self {
+    /// The state of a flow that is restored at `now`. The previous process has saved no deadline for a copy that
+    /// was not repeated, so that is taken to have the longest lifetime. If the server `has_answered`, it counts only
+    /// once this process sends those bytes too.
+    pub fn restore(now: Instant, user_timeout: Duration, has_answered: bool) -> Self {
         Self {
             restored_deadline: now + get_max_lifetime(user_timeout).max(MAX_QUEUE_TIME),
+            has_restored_copy: !has_answered,
             ..Self::default()
         }
+    }
+
+    /// Takes the result of [`Self::find_replay_deadline`] in a previous process, whose clock may have had an offset.
+    pub fn restore_replay_deadline(&mut self, now: Instant, deadline: Instant) {
+        if now < deadline {
+            (self.deadline, self.is_repeated) = (deadline.min(now + MAX_LIFETIME), true);
+        }
+    }
+
+    /// Takes the time from the first SYN to the SYN-ACK.
+    pub fn record_handshake(&mut self, duration: Duration) {
+        self.handshake_millis = duration.min(MAX_HANDSHAKE_DURATION).as_millis() as u16;
     }
 
     /// Takes a router's report that it has dropped the copy.
@@ -122,9 +146,13 @@ pub(crate) fn start_expiring_copy(
     };
     let queue_time = ((now - timer.wait_start) / WAIT_DIVISOR).min(get_max_lifetime(user_timeout));
     // This host's cluster time lags by the delay from the gateway, and the copy takes the delay to it.
-    let min_lifetime = registration.estimate_round_trip(target.address) + MIN_RESEND_INTERVAL;
+    let gateway_round_trip = registration.estimate_round_trip(target.address);
+    // A server that aborts would read a copy that was sent before its RST could arrive.
+    let server_round_trip = Duration::from_millis(plain.first_bytes.handshake_millis.into());
+    let min_lifetime = gateway_round_trip.max(server_round_trip) + MIN_RESEND_INTERVAL;
     let deadline = now + lifetime.max(min_lifetime).max(queue_time);
     plain.first_bytes.is_repeated |= is_repetition(plain, sequence);
+    plain.first_bytes.has_restored_copy |= now < plain.first_bytes.restored_deadline;
     plain.first_bytes.deadline = deadline.max(plain.first_bytes.deadline);
     Some(registration.get_cluster_time_millis(deadline))
 }

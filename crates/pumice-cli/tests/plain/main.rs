@@ -23,6 +23,7 @@ mod held_flows;
 mod host_datagrams;
 mod inbound;
 mod ip_fields;
+mod linux_controls;
 mod many_services;
 mod offer_protocols;
 mod outbound;

@@ -220,6 +220,8 @@ fn assert_restored_flow_withholds_its_reset(is_ack_lost: bool) {
             agent.get_flow_info(id).unwrap(),
             agent.get_backup(id).to_vec(),
         );
+        // Version 0.4.0 saves none, which the flow without an answer must not need.
+        let replay_deadline = agent.get_replay_deadline(now, id).filter(|_| !is_ack_lost);
         agent.remove_flow(id);
         let saved = SavedFlow {
             tuple: info.tuple,
@@ -238,6 +240,7 @@ fn assert_restored_flow_withholds_its_reset(is_ack_lost: bool) {
             device_binding: None,
         };
         let id = agent.restore_flow(now, saved).unwrap();
+        agent.restore_replay_deadline(now, id, replay_deadline.unwrap_or_default());
         let reset = SegmentHeader {
             sequence: request.get_end_sequence(b"request".len()),
             flags: TcpFlags::RST | TcpFlags::ACK,
@@ -256,8 +259,7 @@ fn restarted_agent_withholds_the_reset_of_an_unanswered_flow() {
 }
 
 #[test]
-#[should_panic(expected = "the reset precedes the copy's deadline")]
-fn known_issue_restarted_agent_withholds_the_reset_of_a_flow_that_was_just_answered() {
+fn restarted_agent_withholds_the_reset_of_a_flow_that_was_just_answered() {
     assert_restored_flow_withholds_its_reset(false);
 }
 
@@ -367,6 +369,27 @@ fn first_copy_is_delivered_on_a_long_round_trip_to_the_gateway() {
         cluster.run_for(delay + SECOND / 100);
         let received = &cluster.get_flow(acceptor).received;
         assert_eq!(received, b"request", "a delay of {delay} us each way");
+    }
+}
+
+/// A server that aborts on the request would read a second copy on a new connection.
+#[test]
+fn first_bytes_are_not_repeated_before_a_distant_server_can_answer() {
+    for round_trip in [100, 300, 450, 700, 1200, 2500].map(|millis| millis * SECOND / 1000) {
+        let mut site = Site::new();
+        let (host, server) = (site.cluster.add_backend(1), site.get_server_address());
+        let mut cluster = site.cluster;
+        let address = cluster.get_address(site.peer);
+        (cluster.network).add_filter(FilterAction::Delay(round_trip / 2), move |datagram| {
+            [datagram.source, datagram.destination].contains(&address)
+        });
+        cluster.run_for(5 * SECOND);
+        let opener = cluster.start_connect(host, 0, server);
+        cluster.run_for(round_trip + SECOND / 50);
+        cluster.send(opener, b"request");
+        cluster.run_for(2 * round_trip + SECOND);
+        let sequences = list_delivered_sequences(&cluster, site.peer);
+        assert_eq!(sequences.len(), 1, "a round trip of {round_trip} us");
     }
 }
 

@@ -127,6 +127,8 @@ impl Agent {
             self.flows[index].has_session = true;
             self.store_plain_record(index);
             if let Some(plain) = self.plain.get_mut(index) {
+                let wait_start = self.flows[index].resend_timer.wait_start;
+                plain.first_bytes.record_handshake(arrival.now - wait_start);
                 (plain.final_ack_sequence, plain.syn_numbers) = (Some(window.send_next), None);
             }
             let id = self.flows[index].get_id(index);
