@@ -451,9 +451,6 @@ impl ConfigCoordinator {
             // It may be revoked, and the cluster time that would fix its epoch may be behind.
             &mut self.deferred_newcomers
         } else {
-            if has_copy && !is_registered && version == self.store.get_version() {
-                self.discovery.record_current_holder();
-            }
             return true;
         };
         if deferred_senders.len() < view.context.config.max_endpoint_count {

@@ -126,7 +126,7 @@ impl<'a> Inspector<'a> {
     }
 
     /// The data addresses of the gateways that may have changed the configuration since this one stopped. It opens no
-    /// flow until they are heard or evicted, or an endpoint shows a current copy.
+    /// flow until they are heard or evicted, or a peer whose own discovery has ended is heard.
     pub fn get_awaited_gateways(self) -> &'a [SocketAddr] {
         self.0.configuration.discovery.get_awaited_addresses()
     }

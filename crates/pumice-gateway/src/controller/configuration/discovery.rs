@@ -40,8 +40,6 @@ pub(crate) struct Discovery {
     last_run: LastRun,
     is_last_run_unsaved: bool,
     has_restored_config: bool,
-    /// Whether an endpoint has arrived with the latest generation that this gateway knows.
-    has_current_holder: bool,
     /// The data addresses of the gateways that [`Phase::AwaitingMembers`] waits for.
     awaited_addresses: Vec<SocketAddr>,
 }
@@ -53,7 +51,6 @@ impl Discovery {
             last_run: LastRun::default(),
             is_last_run_unsaved: false,
             has_restored_config: false,
-            has_current_holder: false,
             awaited_addresses: Vec::new(),
         }
     }
@@ -94,10 +91,6 @@ impl Discovery {
         self.has_restored_config = true;
     }
 
-    pub fn record_current_holder(&mut self) {
-        self.has_current_holder = true;
-    }
-
     /// Returns the former process's clocks if the discovery has just ended without an informed peer.
     pub(super) fn advance(
         &mut self,
@@ -129,11 +122,10 @@ impl Discovery {
 
     /// The gateway that has stopped last knows most, so a gateway also waits for each waiting peer that has stopped
     /// later. That order has no cycle. A gateway without saved state counts as the first, and one that has crashed, or
-    /// has stopped alone, as the last.
+    /// has stopped alone, as the last. No endpoint ends the wait, since it may have missed the same change.
     fn list_awaited_addresses(&self, evidence: &PeerEvidence<'_>) -> Vec<SocketAddr> {
         let (last_run, stop_times) = (&self.last_run, &evidence.stop_times);
-        if self.has_current_holder || self.has_restored_config && last_run.former_members.is_empty()
-        {
+        if self.has_restored_config && last_run.former_members.is_empty() {
             return Vec::new();
         }
         let silent_members = (last_run.former_members.iter())

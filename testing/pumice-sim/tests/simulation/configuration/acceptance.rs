@@ -122,7 +122,6 @@ fn restart_behind_partition(is_drained: bool, has_disk: bool) -> (Site, ProcessI
     site.start_gateway(0, &disk);
     site.route_through(0);
     site.cluster.run_for(5 * SECOND);
-    (site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)))).unwrap();
     (site, host, disk)
 }
 
@@ -131,14 +130,27 @@ fn restarted_gateway_waits_for_its_saved_members_until_their_eviction() {
     for is_drained in [true, false] {
         let (mut site, host, disk) = restart_behind_partition(is_drained, true);
         let (server, peer_address) = (site.get_server_address(), site.get_gateway_address(1));
-        site.assert_awaited(0, (host, server), peer_address);
+        let add_rule =
+            |site: &mut Site| site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)));
+        // After a drain, the gateway makes no generation at all.
+        let assert_waiting = |site: &mut Site| match is_drained {
+            true => assert_eq!(add_rule(site), Err(SettingsError::CatchingUp)),
+            false => site.assert_awaited(0, (host, server), peer_address),
+        };
+        if !is_drained {
+            add_rule(&mut site).unwrap();
+        }
+        assert_waiting(&mut site);
         // The second process has never heard the peer.
         let disk = disk.apply_changes(site.stop_gateway(0, false));
         site.start_gateway(0, &disk);
         site.cluster.run_for(5 * SECOND);
-        site.assert_awaited(0, (host, server), peer_address);
+        assert_waiting(&mut site);
         (site.cluster).evict(site.gateways[0], EvictionTarget::Gateway(peer_address));
         site.cluster.run_for(2 * SECOND);
+        if is_drained {
+            add_rule(&mut site).unwrap();
+        }
         site.connect_ends([host, site.peer], server);
     }
 }
@@ -148,6 +160,7 @@ fn restarted_gateway_waits_for_its_saved_members_until_their_eviction() {
 #[should_panic(expected = "the new reservation is accepted")]
 fn known_issue_gateway_without_disk_or_peers_accepts_no_reservation_behind_a_partition() {
     let (mut site, ..) = restart_behind_partition(true, false);
+    (site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)))).unwrap();
     site.cluster.run_for(5 * SECOND);
     let awaited_peers = site.get_status(0).awaited_peers;
     assert!(!awaited_peers.is_empty(), "the new reservation is accepted");

@@ -75,8 +75,8 @@ fn stop_gateways_around_a_change(is_drained: bool) -> (Site, ProcessId, [Disk; 2
 }
 
 #[test]
-fn drained_gateway_opens_no_flow_until_it_hears_a_former_member_or_a_copy() {
-    for is_member_heard in [true, false] {
+fn drained_gateway_opens_no_flow_until_it_hears_a_former_member() {
+    for is_copy_heard in [false, true] {
         let (mut site, holder, disks) = stop_gateways_around_a_change(true);
         site.start_gateway(1, &disks[1]);
         assert!(!site.is_new_backend_served(1, REVOKED_ID));
@@ -86,13 +86,32 @@ fn drained_gateway_opens_no_flow_until_it_hears_a_former_member_or_a_copy() {
             site.apply_edit(1, rename_service),
             Err(SettingsError::CatchingUp)
         );
-        match is_member_heard {
-            true => site.start_gateway(0, &disks[0]),
-            false => site.cluster.set_paused(holder, false),
+        if is_copy_heard {
+            // The copy is later than the gateway's, but need not be the latest.
+            site.cluster.set_paused(holder, false);
+            assert!(!site.is_new_backend_served(1, REVOKED_ID));
+            assert!(!site.is_new_backend_served(1, 3));
         }
+        site.start_gateway(0, &disks[0]);
         assert!(!site.is_new_backend_served(1, REVOKED_ID));
         assert!(site.is_new_backend_served(1, 2));
     }
+}
+
+#[test]
+fn drained_gateway_carries_established_flows_while_it_waits() {
+    let mut site = Site::new();
+    let backend = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    let connection = site.connect_ends([site.peer, backend], SERVICE);
+    let disk = site.stop_gateway(1, true);
+    site.stop_gateway(0, false);
+    site.start_gateway(1, &disk);
+    site.route_through(1);
+    site.cluster.run_for(30 * SECOND);
+    let awaited = site.call_gateway(1, |own, _| own.inspect().get_awaited_gateways().len());
+    assert_eq!(awaited, 1);
+    site.assert_request_arrives(connection);
 }
 
 #[test]
@@ -118,8 +137,7 @@ fn known_issue_crashed_gateway_that_starts_alone_keeps_a_revocation_that_it_has_
 
 /// The only running host has been paused since before the change, so its copy is as old as the gateway's.
 #[test]
-#[should_panic(expected = "the revoked backend is served")]
-fn known_issue_drained_gateway_keeps_a_revocation_that_its_first_endpoint_has_missed_too() {
+fn drained_gateway_keeps_a_revocation_that_its_first_endpoint_has_missed_too() {
     let mut site = Site::new();
     let holder = site.cluster.add_client(40);
     site.cluster.run_for(5 * SECOND);
