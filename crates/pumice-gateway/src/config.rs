@@ -5,6 +5,7 @@
 mod accepted;
 mod cluster_config;
 mod coverage;
+mod ended_flows;
 mod entries;
 mod generation;
 mod holders;

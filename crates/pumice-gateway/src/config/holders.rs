@@ -1,15 +1,13 @@
 //! What the endpoints' reports show of the flows on retired entries.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 
 use hashbrown::HashMap;
-use pumice_wire::{Claims, ConfigReport, ConfigVersion, ServiceId, ServiceOffer};
+use pumice_wire::{Claims, ConfigReport, ConfigVersion, EndpointId, ServiceId, ServiceOffer};
 
 use super::cluster_config::ClusterConfig;
 use super::retired::{Resource, RetiredEntry};
 use super::{PartialReports, RetiredStatus};
-use crate::Service;
 
 const MAX_AWAITED_COUNT: usize = 16;
 
@@ -17,6 +15,8 @@ const MAX_AWAITED_COUNT: usize = 16;
 #[derive(Clone, Copy)]
 pub(crate) struct Holder<'a> {
     pub claims: &'a Claims,
+    /// The identifier of its group credential, if it has one.
+    pub group_id: Option<EndpointId>,
     pub is_leased: bool,
     /// Its TCP flows.
     pub flow_count: u32,
@@ -37,6 +37,16 @@ impl Holder<'_> {
     pub fn has_flows_before(&self, generation: u64) -> bool {
         self.flow_count > 0
             && (self.report).is_some_and(|own| (1..generation).contains(&own.version.generation))
+    }
+
+    /// Its flows of all protocols.
+    pub fn count_all_flows(&self) -> u64 {
+        let udp_offers =
+            (self.offers.iter()).filter(|offer| self.udp_service_ids.contains(&offer.service_id));
+        let counts = udp_offers.map(|offer| offer.flow_count);
+        (counts.chain([self.flow_count, self.mapping_count]))
+            .map(u64::from)
+            .sum()
     }
 
     fn find_offer(&self, service_id: ServiceId, is_udp: bool) -> Option<&ServiceOffer> {
@@ -158,21 +168,18 @@ impl<'a> HolderSet<'a> {
             })
     }
 
-    /// The flows that end at once when `generation` removes the address of the UDP service `service`. The count is
-    /// that of all its addresses.
-    pub fn describe_udp_removal(&self, service: &Service, generation: u64) -> RetiredStatus {
-        let claims = [service.service_id, ServiceId::ANY];
+    pub fn iter(&self) -> impl Iterator<Item = &Holder<'a>> {
+        self.holders.iter()
+    }
+
+    /// The flows on all addresses of the UDP service `service_id`.
+    pub fn count_udp_flows(&self, service_id: ServiceId) -> u64 {
+        let claims = [service_id, ServiceId::ANY];
         let indexes = claims.map(|claim| self.backend_indexes.get(&claim.get_family()));
-        let offers = (BTreeSet::from_iter(indexes.into_iter().flatten().flatten()).into_iter())
-            .filter_map(|&index| self.holders[index].find_offer(service.service_id, true));
-        RetiredStatus {
-            description: format!("UDP service address {}", SocketAddr::from(service.address)),
-            generation,
-            flow_count: offers.map(|offer| u64::from(offer.flow_count)).sum(),
-            awaited_endpoints: Vec::new(),
-            is_reset: true,
-            is_reserved: false,
-        }
+        (BTreeSet::from_iter(indexes.into_iter().flatten().flatten()).into_iter())
+            .filter_map(|&index| self.holders[index].find_offer(service_id, true))
+            .map(|offer| u64::from(offer.flow_count))
+            .sum()
     }
 
     /// With `is_estimate`, a holder without a count contributes the most flows that it can have, and a reset entry

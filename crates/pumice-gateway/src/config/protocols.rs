@@ -125,6 +125,12 @@ impl ProtocolLosses {
         Self { public, rules }
     }
 
+    /// The inner addresses of the rules that lose a protocol, if any does.
+    pub fn collect_hosts(&self) -> Option<AddressSet> {
+        let ranges = self.rules.iter().flat_map(|own| own.inner.iter().cloned());
+        (!self.rules.is_empty()).then(|| ranges.collect())
+    }
+
     /// Takes from the retired `reservation` what its rule loses. If no rule had its public address any longer, every
     /// rule of its hosts may be its successor.
     pub fn remove_protocols(&self, reservation: &mut Reservation) {

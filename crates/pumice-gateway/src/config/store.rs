@@ -16,6 +16,7 @@ pub(crate) use self::acceptance::AcceptanceEvidence;
 pub(crate) use self::late_copies::Arrival;
 use self::late_copies::StartRecord;
 use super::cluster_config::{ClusterConfig, Transition};
+use super::ended_flows::list_ended_flows;
 use super::entries::Entries;
 use super::generation::Revision;
 use super::holders::{Holder, HolderSet};
@@ -421,13 +422,8 @@ impl ConfigStore {
         let holders = HolderSet::new(&self.config, holders);
         let entries = (transition.config.retired.iter())
             .filter(|entry| entry.is_reserved && (is_reset || entry.generation == generation));
-        let get_key = |own: &crate::DatagramService| (own.service.address, own.service.service_id);
-        let kept_keys =
-            HashSet::<_>::from_iter(transition.shared.datagram_services.iter().map(get_key));
-        // A service without affinity has no flows to end.
-        let udp_removals = (self.settings.datagram_services.iter())
-            .filter(|own| own.affinity != Affinity::None && !kept_keys.contains(&get_key(own)))
-            .map(|own| holders.describe_udp_removal(&own.service, generation));
+        let configs = (&self.settings.shared, &transition.shared);
+        let ended_flows = list_ended_flows(configs, &holders, generation);
         Ok(UpdatePreview {
             changes,
             refusals: transition
@@ -437,7 +433,7 @@ impl ConfigStore {
                 .collect(),
             retired: entries
                 .map(|entry| holders.describe_entry(entry, true))
-                .chain(udp_removals)
+                .chain(ended_flows)
                 .collect(),
         })
     }

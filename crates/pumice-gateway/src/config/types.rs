@@ -60,7 +60,7 @@ pub struct UpdatePreview {
     /// Why it would be refused.
     pub refusals: Vec<String>,
     /// The entries that it would retire or reset. The count of a newly retired one is an upper bound.
-    /// A removed UDP address with affinity is listed as reset, since its flows end at once.
+    /// What ends flows at once, such as a revocation or a removed UDP address, is listed as reset.
     pub retired: Vec<RetiredStatus>,
 }
 

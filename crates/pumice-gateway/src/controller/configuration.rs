@@ -595,6 +595,7 @@ fn list_holders<'a>(view: &ClusterView<'a>) -> Vec<Holder<'a>> {
              endpoint, report, ..
          }| Holder {
             claims: &endpoint.credential.claims,
+            group_id: endpoint.credential.member.map(|own| own.group_id),
             is_leased: endpoint.is_leased(*now),
             flow_count: report.flow_count,
             mapping_count: report.mapping_count,

@@ -51,8 +51,7 @@ fn create_outbound_flows() -> (TestCluster, ProcessId) {
 }
 
 #[test]
-#[should_panic(expected = "the dry run omits the flows of the removed protocol")]
-fn known_issue_dry_run_counts_the_udp_flows_of_a_removed_protocol() {
+fn dry_run_counts_the_udp_flows_of_a_removed_protocol() {
     let (cluster, gateway) = create_outbound_flows();
     let remove_rule = |shared: &mut SharedConfig| _ = shared.egress_rules.remove(0);
     assert!(preview_flow_count(&cluster, gateway, remove_rule) >= u64::from(FLOW_COUNT));
@@ -65,8 +64,7 @@ fn known_issue_dry_run_counts_the_udp_flows_of_a_removed_protocol() {
 }
 
 #[test]
-#[should_panic(expected = "the dry run omits the flows of the excluded sources")]
-fn known_issue_dry_run_counts_the_udp_flows_of_excluded_sources() {
+fn dry_run_counts_the_udp_flows_of_excluded_sources() {
     let (mut site, [gateway]) = AffinitySite::new(0).start(1);
     let deliveries = site.exchange(gateway, 0..FLOW_COUNT.into());
     assert_eq!(deliveries.len(), usize::from(FLOW_COUNT));
@@ -86,8 +84,7 @@ fn known_issue_dry_run_counts_the_udp_flows_of_excluded_sources() {
 }
 
 #[test]
-#[should_panic(expected = "the dry run omits the flows of the revoked endpoint")]
-fn known_issue_dry_run_counts_the_flows_of_a_revoked_endpoint() {
+fn dry_run_counts_the_flows_of_a_revoked_endpoint() {
     let mut site = Site::new();
     let cluster = &mut site.cluster;
     cluster.add_backend(1);

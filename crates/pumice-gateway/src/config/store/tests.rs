@@ -413,6 +413,7 @@ fn entry_is_released_only_on_the_counts_of_all_possible_holders() {
         store.add_copy(&copy).unwrap();
         let holder = Holder {
             claims: &claims,
+            group_id: None,
             is_leased,
             flow_count,
             mapping_count: 0,
