@@ -144,6 +144,18 @@ impl ClusterKeys {
         }
     }
 
+    /// Names each cluster secret that a retirement has removed, as [`Self::compute_retirement_id`] did before.
+    pub fn iter_retirement_ids(&self) -> impl Iterator<Item = u64> {
+        (self.reset_only_keys.iter())
+            .filter(|(id, _)| *id == DERIVED_KEY_ID)
+            .map(|(_, key)| key.get_fingerprint())
+    }
+
+    /// The value that [`Self::iter_retirement_ids`] will have for `cluster_secret`. It reveals no key.
+    pub fn compute_retirement_id(&self) -> u64 {
+        self.cluster_secret.derive_backup_secret().get_fingerprint()
+    }
+
     /// A MAC of `token` that tells a gateway with the latest retired secret that this secret is retired.
     pub(crate) fn sign_retirement(&self, token: u64) -> Option<u64> {
         let (_, key) = (self.reset_only_keys.iter()).rfind(|(id, _)| *id == DERIVED_KEY_ID)?;

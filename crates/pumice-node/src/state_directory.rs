@@ -1,6 +1,6 @@
-//! Saves the cluster configuration, the evictions and the record of the last run in `state_directory`. No failure here affects traffic.
+//! Saves the cluster configuration, the evictions, the retired secrets and the record of the last run in `state_directory`. No failure here affects traffic.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pumice_gateway::{Controller, SettingsError};
+use pumice_gateway::{ClusterKeys, Controller, KeyInUse, SettingsError};
 use pumice_io::read_clock;
 use pumice_wire::Instant;
 use tokio::sync::{Notify, watch};
@@ -118,11 +118,17 @@ impl StateDirectory {
     async fn run_saver(&self, node: &Node) -> Result<(), RequestError> {
         let (mut unsaved_files, mut polled_revision) = (BTreeMap::new(), 0);
         let mut reopened_paths = self.reopened_paths.clone();
+        let mut retirement_ids = BTreeSet::new();
         loop {
             (self.progress).send_modify(|progress| progress.started_count += 1);
-            let poll_files = (node.control)
-                .call(move |control| poll_files_to_save(&mut control.controller, polled_revision));
-            let (new_files, revision) = poll_files.await?;
+            let poll_files = (node.control).call(move |control| {
+                let controller = &mut control.controller;
+                let ids = Vec::from_iter(controller.get_settings().keys.iter_retirement_ids());
+                (poll_files_to_save(controller, polled_revision), ids)
+            });
+            let ((mut new_files, revision), ids) = poll_files.await?;
+            let new_ids = ids.into_iter().filter(|&id| retirement_ids.insert(id));
+            new_files.extend(new_ids.map(|id| (format_retirement_name(id), Vec::new())));
             polled_revision = revision;
             unsaved_files.extend(
                 new_files
@@ -189,6 +195,24 @@ pub(crate) async fn save_stop(node: &Node) -> Result<(), RequestError> {
         let _ = directory.wait_until_saved().await;
     }
     Ok(())
+}
+
+/// Refuses `keys` if a gateway with the state directory at `path` has had a key file that retires their cluster secret.
+pub(crate) fn check_retired_secret(path: &Path, keys: &ClusterKeys) -> Result<(), String> {
+    let marker_path = path.join(format_retirement_name(keys.compute_retirement_id()));
+    match marker_path.exists() {
+        true => Err(format!(
+            "{}; use the current key file or, if that is lost, delete {}",
+            KeyInUse::RetiredSecret,
+            marker_path.display()
+        )),
+        false => Ok(()),
+    }
+}
+
+/// The empty file that marks a cluster secret as retired.
+fn format_retirement_name(retirement_id: u64) -> String {
+    format!("retired-secret-{retirement_id:016x}")
 }
 
 /// The file that has the configuration in the form that outlasts rotations. Its name is the cluster's own, so a start

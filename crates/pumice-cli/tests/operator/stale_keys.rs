@@ -25,8 +25,7 @@ fn start_gateway(directory: &Path) -> Option<Process> {
 }
 
 #[test]
-#[should_panic(expected = "the gateway runs with the retired secret")]
-fn known_issue_restart_refuses_a_key_file_whose_secret_is_retired() {
+fn restart_refuses_a_key_file_whose_secret_is_retired() {
     let directory = create_cluster_directory();
     let (path, key_path) = (directory.path(), directory.path().join("keys.toml"));
     let config = "listen = '127.0.0.1:0'\nadmin = 'unix:admin.sock'\n";
@@ -47,4 +46,10 @@ fn known_issue_restart_refuses_a_key_file_whose_secret_is_retired() {
         start_gateway(path).is_none(),
         "the gateway runs with the retired secret"
     );
+
+    // The remedy for a lost key file.
+    let name = format!("retired-secret-{:016x}", stale_keys.compute_retirement_id());
+    expect_exit(path, "gateway --config gateway.toml", 2, &name);
+    std::fs::remove_file(path.join("gateway.toml.state").join(name)).unwrap();
+    assert!(start_gateway(path).is_some());
 }

@@ -40,7 +40,7 @@ use crate::failover::Failover;
 use crate::flow_log::{FlowLogWriter, Retention};
 use crate::reload::ReloadQueue;
 use crate::reports::TrafficTotals;
-use crate::state_directory::StateDirectory;
+use crate::state_directory::{StateDirectory, check_retired_secret};
 
 /// For each data socket. It queues about 160,000 small datagrams: a worker's share of a storm.
 const DATA_BUFFER_BYTES: usize = 64 << 20;
@@ -95,6 +95,11 @@ impl Node {
         exit_sender: &ExitSender,
     ) -> Result<Self, NodeError> {
         let settings = config.load_settings(config_path)?;
+        let state_path = (config.state_directory.as_deref()).or(default_state_directory);
+        if let Some(path) = state_path {
+            check_retired_secret(path, &settings.keys)
+                .map_err(|cause| ConfigError::for_key(config_path, "key_file", cause))?;
+        }
         let bind_group = |key, address: SocketAddr| {
             bind_socket_group(address, config.workers, DATA_BUFFER_BYTES)
                 .map_err(NodeError::for_bind(key, address))
@@ -128,11 +133,7 @@ impl Node {
         let mut controller = Controller::new(gateway_config, settings, rand::random(), now)
             .map_err(|error| convert_settings_error(config_path, error))?;
         tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");
-        let state_directory = (config
-            .state_directory
-            .as_deref()
-            .or(default_state_directory))
-        .map(|path| StateDirectory::open(path, &mut controller));
+        let state_directory = state_path.map(|path| StateDirectory::open(path, &mut controller));
         let mut running_config = config.clone();
         running_config.set_shared_keys(SharedKeys::from(&controller.get_settings().shared));
 
