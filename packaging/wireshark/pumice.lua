@@ -170,6 +170,21 @@ local read_gateway = define_group("gateway", {
     read_lane_count,
     define_enum("state", { "starting", "ready", "draining" }),
 })
+local read_total_count = define_integer("total_count", 2)
+local read_list_signature = define_suffix(96, {
+    define_fixed("list.public_key", 32, "bytes"), define_fixed("list.signature", 64, "bytes"),
+})
+
+-- A signature may follow the last gateway of the list.
+local function read_list_page(cursor, tree)
+    local total_count = read_total_count(cursor, tree):uint()
+    local index = read_offset(cursor, tree):uint()
+    while index < total_count and count_remaining(cursor) > 0 do
+        read_gateway(cursor, tree)
+        index = index + 1
+    end
+    read_list_signature(cursor, tree)
+end
 local read_claims = define_group("claims", {
     read_endpoint_id, define_list(read_ipv4), define_list(read_ipv6), define_list(read_service_id),
 })
@@ -336,7 +351,7 @@ local frames = {
     [16] = { "ProbeReply", { read_token, read_list_version } },
     [17] = { "ListRequest", { read_token, read_offset, read_padding } },
     [18] = { "List", {
-        read_token, read_list_version, define_integer("total_count", 2), read_offset, define_repetition(read_gateway),
+        read_token, read_list_version, read_list_page,
     } },
     [19] = { "Heartbeat", {
         read_claims, read_member, define_integer("epoch", 8), define_integer("uptime_millis", 8),

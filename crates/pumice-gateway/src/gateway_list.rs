@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::GatewayInfo;
 use pumice_wire::codec::{Field, encode};
+use pumice_wire::{GatewayInfo, ListSignature};
 use siphasher::sip::SipHasher24;
+
+use crate::Secret;
 
 /// The live gateways, this one included, sorted by data address.
 #[derive(Default)]
@@ -13,7 +15,7 @@ pub(crate) struct GatewayList {
     /// The cluster's identifier in the upper 32 bits, then a hash of the encoded list, so gateways
     /// that agree on the list have the same version.
     pub version: u64,
-    /// The list for outside endpoints, if any gateway advertises another address to them.
+    /// The list for outside endpoints, once it is signed or if any gateway advertises another address to them.
     pub advertised: Option<Box<Self>>,
     /// The data addresses of the ready gateways that report to this one, but are not members.
     pub unlisted_addresses: Vec<SocketAddr>,
@@ -46,6 +48,19 @@ impl GatewayList {
             encoding,
             offsets,
         }
+    }
+
+    /// Appends a signature to the last gateway of the outside list. Call it once.
+    pub fn sign_outside_list(&mut self, hash_secret: &Secret) {
+        let cluster_id = (self.version >> 32) as u32;
+        let create_copy = || Box::new(Self::new(cluster_id, self.gateways.clone()));
+        let list = self.advertised.get_or_insert_with(create_copy);
+        // Version 0.4.0 has the same gateways without a signature. An endpoint must notice an upgrade and a rollback.
+        list.version ^= 1;
+        let seed = hash_secret.derive_list_seed();
+        let signature = ListSignature::sign_list(&seed, list.version, &list.encoding);
+        list.encoding.extend(encode(&signature));
+        list.offsets[list.gateways.len()] = list.encoding.len();
     }
 
     /// The list with the addresses at which outside endpoints reach the gateways.

@@ -24,7 +24,7 @@ pub struct ClusterKeys {
     /// During a rotation, the other secret whose credentials and peers are accepted.
     pub standby_secret: Option<StandbySecret>,
     /// The root of the hashes that outlast a rotation: session ids, placement and the cluster's
-    /// identifier. It is the first cluster secret, and authenticates nothing.
+    /// identifier. It is the first cluster secret, and authenticates only the gateway list to outside endpoints.
     pub hash_secret: Secret,
     /// The keys with which version 0.3 seals. Here they only open backups.
     pub numbered_keys: BTreeMap<KeyId, Secret>,
@@ -266,6 +266,11 @@ impl Secret {
     /// A keyed hash function for the purpose that `context` names.
     pub(crate) fn derive_hasher(&self, context: &str) -> KeyedHasher {
         KeyedHasher(SipHasher24::new_with_key(&self.derive_key(context)))
+    }
+
+    /// The private key that signs the gateway list, if this is the hash secret.
+    pub fn derive_list_seed(&self) -> [u8; 32] {
+        self.derive_secret("pumice v3 list key").0
     }
 
     /// The key of the hashes that place flows, if this is the hash secret.

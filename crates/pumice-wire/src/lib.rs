@@ -39,6 +39,8 @@ mod identifiers;
 mod ip;
 mod key_report;
 #[cfg(feature = "std")]
+mod list_signature;
+#[cfg(feature = "std")]
 mod outbox;
 mod packet;
 mod plain;
@@ -138,6 +140,8 @@ pub use key_report::{
     BackupKey, DERIVED_KEY_ID, KeyFingerprint, KeyReport, KeySummary, MAX_REPORTED_KEYS,
     MAX_UNREPORTED_IDS,
 };
+#[cfg(feature = "std")]
+pub use list_signature::{ListKeyId, ListSignature};
 #[cfg(feature = "std")]
 pub use outbox::{Outbox, Route, Transmit};
 pub use packet::{

@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::Instant;
+use pumice_wire::{Instant, ListKeyId};
 
 use super::{Agent, Arrival};
 use crate::cluster::discovery::ListPage;
+use crate::cluster::host::LOCAL_HOST;
 use crate::cluster::{DropReason, FlowSummary};
 use crate::failover::Evidence;
 
@@ -29,6 +30,16 @@ impl Agent {
     /// learns of every change from their list.
     pub fn may_need_new_seeds(&self) -> bool {
         self.cluster.may_need_new_seeds()
+    }
+
+    /// The key that must have signed the gateway list of an unknown sender, or the default if there is none.
+    pub fn get_list_key_id(&self) -> ListKeyId {
+        self.cluster.hosts[LOCAL_HOST as usize].list_fetch.key_id
+    }
+
+    /// Continues with an earlier process's [`Self::get_list_key_id`].
+    pub fn restore_list_key_id(&mut self, key_id: ListKeyId) {
+        self.cluster.hosts[LOCAL_HOST as usize].list_fetch.key_id = key_id;
     }
 
     /// Asks a seed for the gateway list at once.

@@ -578,8 +578,13 @@ impl ClusterClient {
         if self.registration.is_none() && !host.is_list_source(&prober, arrival.key) {
             return Ok(());
         }
+        // Anyone who has captured a segment can make an outside host ask for its list.
+        let is_sender_known = self.registration.is_some()
+            || prober.is_seed(arrival.key)
+            || host.gateways.get_list().find(arrival.key).is_some();
+        let address = arrival.sender.address;
         let Some(gateways) =
-            (host.list_fetch).handle_page(&mut prober, arrival.sender.address, page)
+            (host.list_fetch).handle_page(&mut prober, address, is_sender_known, page)?
         else {
             return Ok(());
         };

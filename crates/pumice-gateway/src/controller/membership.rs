@@ -200,7 +200,7 @@ impl Membership {
     }
 
     pub fn rebuild_gateway_list(&mut self, context: &Context<'_>) {
-        let (list, old) = (
+        let (mut list, old) = (
             self.peers.build_gateway_list(context, self.own_entry),
             &self.gateway_list,
         );
@@ -209,6 +209,7 @@ impl Membership {
             || list.heard_addresses != old.heard_addresses
             || list.former_addresses != old.former_addresses
         {
+            list.sign_outside_list(&context.policy.settings.keys.hash_secret);
             self.gateway_list = Arc::new(list);
             self.is_snapshot_stale = true;
         }

@@ -247,15 +247,22 @@ fn list_of_400_gateways_is_fetched_in_pages() {
         let Frame::List {
             token: 7,
             total_count: 400,
+            list_version,
             entries: mut entries @ [_, ..],
             ..
         } = output.get_only_frame(&device)
         else {
             panic!("{output:?}");
         };
-        while !entries.is_empty() {
+        while !entries.is_empty() && fetched.len() < 400 {
             fetched.push(GatewayInfo::read(&mut entries).unwrap());
         }
+        if fetched.len() == 400 {
+            let signature = pumice_wire::ListSignature::read(&mut entries).unwrap();
+            let encoding = Vec::from_iter(fetched.iter().flat_map(pumice_wire::codec::encode));
+            assert!(signature.verify_list(signature.compute_key_id(), list_version, &encoding));
+        }
+        assert!(entries.is_empty());
     }
     assert_eq!(fetched, gateway.controller.get_gateways());
 }

@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::codec::Field;
-use pumice_wire::{GatewayInfo, Instant};
+use pumice_wire::{GatewayInfo, Instant, ListKeyId, ListSignature};
 
 use super::cluster_identity::ClusterIdentity;
 use super::{Gateway, GatewayKey, GatewayList, Prober};
+use crate::cluster::DropReason;
 use crate::cluster::host::Host;
 
 /// The minimum time between two list fetches. Versions differ while gossip spreads, and each mismatch would
@@ -32,6 +33,8 @@ const MAX_GATEWAY_COUNT: u16 = 4096;
 #[derive(Debug, Default)]
 pub(crate) struct ListFetch {
     pub cluster: ClusterIdentity,
+    /// The key that has signed the last list of a known sender. It is the default if that had no signature.
+    pub key_id: ListKeyId,
     /// The version of the last complete list.
     known_version: Option<u64>,
     last_request: Option<Instant>,
@@ -49,6 +52,8 @@ struct PartialList {
     sender: GatewayKey,
     version: u64,
     entries: Vec<GatewayInfo>,
+    /// `entries` as they arrived, which the signature covers.
+    encoding: Vec<u8>,
 }
 
 fn is_recent(time: Option<Instant>, now: Instant, duration: Duration) -> bool {
@@ -85,13 +90,37 @@ impl ListFetch {
         self.is_source_alone && !was_alone
     }
 
-    /// Takes a page from the gateway at `address`, and returns the list if it is now complete.
+    /// Takes a page from the gateway at `address`, and returns the list if it is now complete. Unless
+    /// `is_sender_known`, that list needs the signature of `key_id`.
     pub fn handle_page(
         &mut self,
         prober: &mut Prober<'_>,
         address: SocketAddr,
+        is_sender_known: bool,
         mut page: ListPage<'_>,
-    ) -> Option<Vec<GatewayInfo>> {
+    ) -> Result<Option<Vec<GatewayInfo>>, DropReason> {
+        let Some(list) = self.append_page(prober, address, &mut page) else {
+            return Ok(None);
+        };
+        let signature = ListSignature::read(&mut page.entries).ok();
+        let is_signed =
+            |own: ListSignature| own.verify_list(self.key_id, list.version, &list.encoding);
+        if is_sender_known {
+            self.key_id = signature.map_or_else(ListKeyId::default, |own| own.compute_key_id());
+        } else if self.key_id != ListKeyId::default() && !signature.is_some_and(is_signed) {
+            return Err(DropReason::Unauthenticated);
+        }
+        self.known_version = Some(list.version);
+        Ok(Some(list.entries))
+    }
+
+    /// Consumes the gateways of `page`, and returns the list if it is now complete.
+    fn append_page(
+        &mut self,
+        prober: &mut Prober<'_>,
+        address: SocketAddr,
+        page: &mut ListPage<'_>,
+    ) -> Option<Box<PartialList>> {
         let (sender, version) = (GatewayKey::from_address(address), page.version);
         let is_seed_sending = (self.partial_list.as_ref())
             .is_some_and(|list| prober.is_seed(list.sender))
@@ -101,6 +130,7 @@ impl ListFetch {
                 sender,
                 version,
                 entries: Vec::new(),
+                encoding: Vec::new(),
             }));
         }
         let start = usize::from(page.offset);
@@ -110,7 +140,13 @@ impl ListFetch {
         {
             return None;
         }
-        let entries = std::iter::from_fn(|| GatewayInfo::read(&mut page.entries).ok());
+        let entries = std::iter::from_fn(|| {
+            let mut remainder = page.entries;
+            let entry = GatewayInfo::read(&mut remainder).ok()?;
+            (list.encoding).extend(&page.entries[..page.entries.len() - remainder.len()]);
+            page.entries = remainder;
+            Some(entry)
+        });
         let missing_count = usize::from(page.total_count).saturating_sub(start);
         list.entries.extend(entries.take(missing_count));
         let entry_count = list.entries.len();
@@ -121,8 +157,7 @@ impl ListFetch {
             prober.request_list_page(address, entry_count as u16);
             return None;
         }
-        self.known_version = Some(version);
-        self.partial_list.take().map(|list| list.entries)
+        self.partial_list.take()
     }
 }
 

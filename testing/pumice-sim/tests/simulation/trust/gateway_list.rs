@@ -44,6 +44,15 @@ fn forge_version(cluster: &TestCluster, hash: u64) -> u64 {
     u64::from(cluster.settings.keys.get_cluster_id()) << 32 | hash & u64::from(u32::MAX)
 }
 
+fn encode_forged_entry() -> Vec<u8> {
+    encode(&GatewayInfo {
+        data_address: UNKNOWN_ADDRESS,
+        control_address: UNKNOWN_ADDRESS,
+        lane_count: 1,
+        state: GatewayState::Ready,
+    })
+}
+
 /// Injects a list that names only [`UNKNOWN_ADDRESS`].
 fn inject_list(
     cluster: &mut TestCluster,
@@ -51,12 +60,7 @@ fn inject_list(
     token: u64,
     list_version: u64,
 ) {
-    let entries = &encode(&GatewayInfo {
-        data_address: UNKNOWN_ADDRESS,
-        control_address: UNKNOWN_ADDRESS,
-        lane_count: 1,
-        state: GatewayState::Ready,
-    });
+    let entries = &encode_forged_entry();
     let frame = Frame::List {
         token,
         list_version: forge_version(cluster, list_version),
@@ -177,8 +181,7 @@ fn seed_replaces_a_forged_list_that_has_the_true_version() {
 }
 
 #[test]
-#[should_panic(expected = "the sender gets the device's data")]
-fn known_issue_sender_of_a_captured_segment_supplies_no_list_in_an_outage() {
+fn sender_of_a_captured_segment_supplies_no_list_in_an_outage() {
     let (mut cluster, _, device) = create_device();
     let connection = cluster.connect(device, SERVICE);
     cluster.exchange(connection.opener, connection.acceptor);
@@ -201,4 +204,75 @@ fn known_issue_sender_of_a_captured_segment_supplies_no_list_in_an_outage() {
         cluster.network.held.is_empty(),
         "the sender gets the device's data"
     );
+}
+
+/// The sender of a captured segment answers with a list of its own address, and each kind of signature.
+#[test]
+fn unknown_sender_needs_the_signature_of_the_cluster_over_its_list() {
+    let sign_list = |seed: &[u8; 32], version, entries: &[u8]| {
+        encode(&pumice_wire::ListSignature::sign_list(
+            seed, version, entries,
+        ))
+    };
+    let entry = encode_forged_entry();
+    // Whether the key is the cluster's, and the entries that it has signed.
+    for (has_cluster_key, signed_entries, is_accepted) in [
+        (true, &entry[..], true),
+        (true, &entry[1..], false),
+        (false, &entry[..], false),
+    ] {
+        let (mut cluster, _, device) = create_device();
+        let connection = cluster.connect(device, SERVICE);
+        cluster.exchange(connection.opener, connection.acceptor);
+        let mut segment = cluster.craft_next_delivered(connection.opener);
+        segment.source = UNKNOWN_ADDRESS;
+        let gateway = cluster.list_gateways()[0];
+        cluster.kill(gateway);
+        let seed = match has_cluster_key {
+            true => cluster.settings.keys.hash_secret.derive_list_seed(),
+            false => [7; 32],
+        };
+        let list_version = forge_version(&cluster, 1);
+        let entries = &[&entry[..], &sign_list(&seed, list_version, signed_entries)].concat();
+        let (address, mut list_count) = (cluster.get_address(device), 0);
+        cluster.send(connection.opener, b"request");
+        for step in 0..1000 {
+            if step % 200 == 0 {
+                cluster.inject(0, segment.build_datagram(b"push"));
+            }
+            cluster.run_for(SECOND / 200);
+            let requests = std::mem::take(&mut cluster.network.sent);
+            let requests = (requests.iter()).filter(|(_, own)| own.destination == UNKNOWN_ADDRESS);
+            for frame in requests.flat_map(|(_, own)| own.iter_frames()) {
+                list_count += u32::from(matches!(frame, Frame::ListRequest { .. }));
+                let answer = match frame {
+                    Frame::Probe { token, .. } => Frame::ProbeReply {
+                        token,
+                        list_version,
+                    },
+                    Frame::ListRequest { token, .. } => Frame::List {
+                        token,
+                        list_version,
+                        total_count: 1,
+                        offset: 0,
+                        entries,
+                    },
+                    _ => continue,
+                };
+                cluster.inject(0, Datagram::from_frame(UNKNOWN_ADDRESS, address, answer));
+            }
+        }
+        assert!(list_count > 0);
+        let is_carrier = cluster
+            .get_endpoint(device)
+            .unwrap()
+            .stack
+            .get_agent()
+            .iter_gateways()
+            .any(|own| own == UNKNOWN_ADDRESS);
+        assert_eq!(
+            is_carrier, is_accepted,
+            "{has_cluster_key} {signed_entries:?}"
+        );
+    }
 }
