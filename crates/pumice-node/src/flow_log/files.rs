@@ -2,7 +2,8 @@
 //!
 //! `TIME-RANDOM.jsonl` holds records. The empty marker `deleted-until-TIME` says that files with
 //! records up to that time were deleted. `lost-TIME-TIME` says that a power loss may have dropped records of that
-//! period, and `synced-until-TIME` that a clean exit has synced the earlier ones.
+//! period, and `synced-until-TIME` that a clean exit has synced the earlier ones. `writer-BOOT-sync` and
+//! `writer-BOOT-nosync` have the boot id of the host at the gateway's latest start, and its `sync`.
 
 use std::fs::DirBuilder;
 use std::io;
@@ -16,6 +17,7 @@ const LOG_EXTENSION: &str = "jsonl";
 const MARKER_PREFIX: &str = "deleted-until-";
 const LOSS_MARKER_PREFIX: &str = "lost-";
 const SYNC_MARKER_PREFIX: &str = "synced-until-";
+const WRITER_MARKER_PREFIX: &str = "writer-";
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 
 /// Creates `directory` if it is missing.
@@ -78,4 +80,19 @@ pub(super) fn build_sync_marker_name(time: Timestamp) -> String {
 pub(super) fn parse_sync_marker_name(path: &Path) -> Option<Timestamp> {
     let name = path.file_name()?.to_str()?;
     name.strip_prefix(SYNC_MARKER_PREFIX)?.parse().ok()
+}
+
+pub(super) fn build_writer_marker_name(boot_id: &str, sync: bool) -> String {
+    let mode = if sync { "sync" } else { "nosync" };
+    format!("{WRITER_MARKER_PREFIX}{boot_id}-{mode}")
+}
+
+/// The arguments of [`build_writer_marker_name`].
+pub(super) fn parse_writer_marker_name(path: &Path) -> Option<(&str, bool)> {
+    let name = path.file_name()?.to_str()?;
+    match name.strip_prefix(WRITER_MARKER_PREFIX)?.rsplit_once('-')? {
+        (boot_id, "sync") => Some((boot_id, true)),
+        (boot_id, "nosync") => Some((boot_id, false)),
+        _ => None,
+    }
 }

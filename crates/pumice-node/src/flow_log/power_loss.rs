@@ -6,27 +6,117 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
 
 use super::files::{
-    build_loss_marker_name, build_sync_marker_name, parse_loss_marker_name, parse_sync_marker_name,
+    build_loss_marker_name, build_sync_marker_name, build_writer_marker_name,
+    parse_loss_marker_name, parse_sync_marker_name, parse_writer_marker_name,
 };
 use super::retention::{ignore_missing, list_directory};
+use super::writer::FILE_DURATION;
 
 /// Ten times the default of `vm.dirty_expire_centisecs`, after which Linux writes a page to the disk.
 const MAX_WRITEBACK_DELAY: SignedDuration = SignedDuration::from_mins(5);
 
-pub(super) fn read_boot_time() -> io::Result<Timestamp> {
+fn read_boot_time() -> io::Result<Timestamp> {
     let text = fs::read_to_string("/proc/stat")?;
     let seconds = (text.lines()).find_map(|line| line.strip_prefix("btime ")?.parse().ok());
     (seconds.and_then(|seconds| Timestamp::from_second(seconds).ok()))
         .ok_or_else(|| io::Error::other("/proc/stat has no btime"))
 }
 
-/// Call it before the first record. Returns the period that it has marked.
-pub(super) fn mark_lost_records(
+fn read_boot_id() -> io::Result<String> {
+    let text = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    Ok(text.trim().to_owned())
+}
+
+/// Call it before the first record of a process with the setting `sync`. Returns the period that it has marked as lost.
+pub(super) fn record_start(
+    directory: &Path,
+    sync: bool,
+) -> io::Result<Option<RangeInclusive<Timestamp>>> {
+    let markers = list_writer_markers(directory)?;
+    let has_sync = |path: &PathBuf| parse_writer_marker_name(path).is_some_and(|(_, sync)| sync);
+    // Version 0.4.0 leaves no marker.
+    let was_synced = !markers.is_empty() && markers.iter().all(has_sync);
+    let mut period = None;
+    if !was_synced {
+        period = mark_lost_records(directory, read_boot_time()?)?;
+        if sync {
+            mark_clean_exit(directory, Timestamp::now())?;
+        }
+    }
+    let own_path = directory.join(build_writer_marker_name(&read_boot_id()?, sync));
+    // On a full disk, a former marker must not outlast a failure to create this one.
+    for path in markers.iter().filter(|&path| *path != own_path) {
+        ignore_missing(fs::remove_file(path))?;
+    }
+    File::create(own_path)?;
+    File::open(directory)?.sync_all()?;
+    Ok(period)
+}
+
+/// The period that no gateway has marked yet, if a writer without `sync` has left `directory` during another boot than
+/// the caller's. A copy of a running gateway's directory looks the same.
+pub(super) fn find_unmarked_loss(
+    directory: &Path,
+) -> io::Result<Option<RangeInclusive<Timestamp>>> {
+    let mut markers = list_writer_markers(directory)?;
+    if !markers.is_empty() {
+        let own_id = read_boot_id()?;
+        let is_foreign = |(boot_id, sync): (&str, bool)| !sync && boot_id != own_id;
+        markers.retain(|path| parse_writer_marker_name(path).is_some_and(is_foreign));
+    }
+    let Some(marker) = markers.first() else {
+        return Ok(None);
+    };
+    let (files, _) = list_directory(directory)?;
+    // A copy may have later modification times.
+    let write_times = files.iter().map(|file| {
+        let closing_time = file.creation_time.checked_add(FILE_DURATION);
+        (file.modification_time).min(closing_time.unwrap_or(Timestamp::MAX))
+    });
+    let Some(last_write_time) = write_times.max() else {
+        return Ok(None);
+    };
+    if is_time_covered(directory, last_write_time)? {
+        return Ok(None);
+    }
+    // The loss precedes this host's boot, or the copy.
+    let copy_time = Timestamp::from_second(marker.metadata()?.ctime()).map_err(io::Error::other)?;
+    let end = read_boot_time()?.max(copy_time).max(last_write_time);
+    Ok(Some(subtract_writeback_delay(last_write_time)..=end))
+}
+
+fn list_writer_markers(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if parse_writer_marker_name(&path).is_some() {
+            paths.push(path);
+        }
+    }
+    Ok(paths)
+}
+
+/// Whether a clean exit or a marked loss follows `write_time`.
+fn is_time_covered(directory: &Path, write_time: Timestamp) -> io::Result<bool> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let covered_until = (parse_sync_marker_name(&path))
+            .or_else(|| parse_loss_marker_name(&path).map(|period| *period.end()));
+        if covered_until >= Some(write_time) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the period that it has marked.
+fn mark_lost_records(
     directory: &Path,
     boot_time: Timestamp,
 ) -> io::Result<Option<RangeInclusive<Timestamp>>> {
@@ -36,13 +126,8 @@ pub(super) fn mark_lost_records(
     else {
         return Ok(None);
     };
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        let covered_until = (parse_sync_marker_name(&path))
-            .or_else(|| parse_loss_marker_name(&path).map(|period| *period.end()));
-        if covered_until >= Some(last_write_time) {
-            return Ok(None);
-        }
+    if is_time_covered(directory, last_write_time)? {
+        return Ok(None);
     }
     let period = subtract_writeback_delay(last_write_time)..=boot_time;
     File::create(directory.join(build_loss_marker_name(&period)))?;
@@ -122,22 +207,59 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the earlier flow is held")]
-    fn known_issue_flow_is_only_possibly_held_before_the_gateway_that_lost_power_starts() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join(build_log_name(Timestamp::UNIX_EPOCH));
-        // The record of the next flow, at 2,000 s, has not reached the disk.
-        fs::write(path, format!("{RECORD}\n")).unwrap();
-        let address = "203.0.113.1:1024".parse().unwrap();
-        let history = TupleHistory::load(&[directory.path().into()], address).unwrap();
-        let time = Timestamp::from_second(2001).unwrap();
-        let relation = history.find_holders(time, None, Duration::ZERO)[0].relation;
-        assert_ne!(relation, Relation::Held, "the earlier flow is held");
+    fn flow_is_only_possibly_held_before_the_gateway_that_lost_power_starts() {
+        use Relation::{Held, PossiblyHeld};
+        let convert_time = |second| Timestamp::from_second(second).unwrap();
+        let own_id = read_boot_id().unwrap();
+        for (boot_id, sync, has_exited, expected) in [
+            ("former", false, false, [Held, PossiblyHeld]),
+            ("former", false, true, [Held; 2]),
+            ("former", true, false, [Held; 2]),
+            (&own_id, false, false, [Held; 2]),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join(build_log_name(convert_time(1000)));
+            // The record of the next flow, at 2,000 s, has not reached the disk.
+            fs::write(&path, format!("{RECORD}\n")).unwrap();
+            let file = File::open(&path).unwrap();
+            file.set_modified(convert_time(1900).into()).unwrap();
+            File::create(
+                directory
+                    .path()
+                    .join(build_writer_marker_name(boot_id, sync)),
+            )
+            .unwrap();
+            if has_exited {
+                mark_clean_exit(directory.path(), convert_time(1950)).unwrap();
+            }
+            let address = "203.0.113.1:1024".parse().unwrap();
+            let history = TupleHistory::load(&[directory.path().into()], address).unwrap();
+            let relations = [1500, 2001].map(|second| {
+                history.find_holders(convert_time(second), None, Duration::ZERO)[0].relation
+            });
+            assert_eq!(relations, expected, "{boot_id} {sync} {has_exited}");
+        }
     }
 
     #[test]
-    #[should_panic(expected = "the start with `sync` marks no loss")]
-    fn known_issue_power_loss_is_marked_although_sync_is_set_after_it() {
+    fn start_marks_a_loss_by_the_former_writers_setting() {
+        for (was_synced, sync) in [(false, false), (false, true), (true, false), (true, true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let directory = directory.path();
+            let file = File::create(directory.join(build_log_name(Timestamp::UNIX_EPOCH)));
+            file.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+            File::create(directory.join(build_writer_marker_name("former", was_synced))).unwrap();
+            assert_eq!(record_start(directory, sync).unwrap().is_none(), was_synced);
+            let own_name = build_writer_marker_name(&read_boot_id().unwrap(), sync);
+            assert_eq!(
+                list_writer_markers(directory).unwrap(),
+                [directory.join(own_name)]
+            );
+        }
+    }
+
+    #[test]
+    fn power_loss_is_marked_although_sync_is_set_after_it() {
         for sync in [false, true] {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path().join(build_log_name(Timestamp::UNIX_EPOCH));
@@ -152,7 +274,6 @@ mod tests {
             let _retention = super::super::Retention::start(&config, 1).unwrap();
             let is_marked = (directory.path().read_dir().unwrap())
                 .any(|entry| parse_loss_marker_name(&entry.unwrap().path()).is_some());
-            assert!(is_marked || sync);
             assert!(is_marked, "the start with `sync` marks no loss");
         }
     }
@@ -165,5 +286,9 @@ mod tests {
             [4700, 6000, 5001].map(|own| Timestamp::from_second(own).unwrap());
         assert_eq!(parse_loss_marker_name(paths[0]), Some(start..=end));
         assert_eq!(parse_sync_marker_name(paths[1]), Some(exit_time));
+        let boot_id = "00000000-0000-0000-0000-000000000001";
+        for (path, sync) in [(paths[2], false), (paths[3], true)] {
+            assert_eq!(parse_writer_marker_name(path), Some((boot_id, sync)));
+        }
     }
 }

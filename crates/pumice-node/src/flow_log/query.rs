@@ -12,9 +12,12 @@ use jiff::Timestamp;
 use pumice_config::ConfigError;
 
 use super::Record;
-use super::files::{has_log_extension, parse_loss_marker_name, parse_marker_name};
+use super::files::{
+    has_log_extension, parse_loss_marker_name, parse_marker_name, parse_writer_marker_name,
+};
 use super::holders::{Holder, Query};
 use super::outcomes::{OutcomeRecord, find_ending};
+use super::power_loss::find_unmarked_loss;
 
 /// Five times the longest record. A longer line is read in parts, which do not parse.
 const MAX_LINE_BYTES: u64 = 4096;
@@ -51,6 +54,13 @@ impl TupleHistory {
                 history.deleted_until = history.deleted_until.max(Some(time));
             } else if let Some(period) = parse_loss_marker_name(path) {
                 history.loss_periods.push(period);
+            } else if let (Some(_), Some(directory)) =
+                (parse_writer_marker_name(path), path.parent())
+            {
+                // A shell has expanded `DIRECTORY/*`, or `*`.
+                let period = find_unmarked_loss(&Path::new(".").join(directory));
+                (history.loss_periods)
+                    .extend(period.map_err(|error| ConfigError::for_file(path, error))?);
             } else if path.is_dir() {
                 history.read_directory(path, public_source)?;
             } else {
@@ -103,6 +113,7 @@ impl TupleHistory {
             .max();
         self.deleted_until = self.deleted_until.max(marker_time);
         (self.loss_periods).extend(paths.iter().filter_map(|path| parse_loss_marker_name(path)));
+        (self.loss_periods).extend(find_unmarked_loss(path).map_err(to_error)?);
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::files::{
     build_marker_name, create_directory, is_disk_full, parse_log_name, parse_marker_name,
 };
-use super::power_loss::{mark_lost_records, read_boot_time};
+use super::power_loss::record_start;
 use super::writer::FILE_DURATION;
 use crate::config::FlowLogConfig;
 
@@ -49,7 +49,7 @@ pub(crate) struct RetentionStatus {
 pub(super) struct LogFile {
     pub path: PathBuf,
     length: u64,
-    creation_time: Timestamp,
+    pub(super) creation_time: Timestamp,
     pub modification_time: Timestamp,
 }
 
@@ -62,17 +62,13 @@ impl Retention {
             Err(error) if is_disk_full(&error) => {}
             result => drop(result?),
         }
-        if !config.sync {
-            let result = read_boot_time().and_then(|time| mark_lost_records(directory, time));
-            let directory = directory.display();
-            match result {
-                Ok(None) => {}
-                Ok(Some(period)) => {
-                    tracing::warn!(%directory, ?period, "the host has restarted without a clean exit of the gateway; flow log records may be lost")
-                }
-                Err(error) => {
-                    tracing::warn!(%directory, %error, "cannot check the flow log for a power loss")
-                }
+        match record_start(directory, config.sync) {
+            Ok(None) => {}
+            Ok(Some(period)) => {
+                tracing::warn!(directory = %directory.display(), ?period, "the host has restarted without a clean exit of the gateway; flow log records may be lost")
+            }
+            Err(error) => {
+                tracing::warn!(directory = %directory.display(), %error, "cannot check the flow log for a power loss")
             }
         }
         let (pass_requests, receiver) = mpsc::sync_channel(1);
