@@ -10,6 +10,7 @@ use pumice_node::admin::{AdminClient, ClusterStatus, EndpointEntry, GatewayEntry
 
 use super::admin_arguments::AdminArguments;
 use super::config::write_retired_entries;
+use super::flows::PARTIAL_DIRECTORY_WARNING;
 use crate::table::{escape_controls, format_list, write_table};
 
 const MIN_WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -132,6 +133,10 @@ fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::R
              If one will stay down, run `pumice evict --gateway ADDRESS`.",
             format_list(&cluster.lost_gateways)
         )?;
+    }
+    // A gateway without peers has nobody else to ask.
+    if cluster.may_lack_endpoints && cluster.gateways.len() + cluster.lost_gateways.len() > 1 {
+        writeln!(output, "warning: {PARTIAL_DIRECTORY_WARNING}")?;
     }
     for problem in &cluster.problems {
         writeln!(output, "problem: {}", escape_controls(&problem.to_string()))?;

@@ -112,8 +112,7 @@ fn dry_run_of_an_eviction_warns_at_a_gateway_that_lacks_a_backend() {
 }
 
 #[test]
-fn known_issue_status_reports_a_backend_that_only_a_peer_hears() {
-    const MESSAGE: &str = "`status` neither lists the backend nor warns";
+fn status_reports_a_backend_that_only_a_peer_hears() {
     let Some((_backends, site)) = start_site_with_an_unheard_backend() else {
         return;
     };
@@ -121,12 +120,11 @@ fn known_issue_status_reports_a_backend_that_only_a_peer_hears() {
     assert!(run_command(&site, "flows").1.contains(warning));
     let (_, output) = run_command(&site, "status");
     assert!(output.contains("10.9.21.2"), "{output}");
-    expect_failure(MESSAGE, || {
-        assert!(
-            output.contains("10.9.22.2") || output.contains(warning),
-            "{MESSAGE}: {output}"
-        );
-    });
+    let has_warning = || run_command(&site, "status").1.contains(warning);
+    wait_until("`status` warns", has_warning);
+    (site.router).run("ip rule del from 10.9.22.2 to 10.9.10.2 blackhole");
+    wait_until("the warning ends", || !has_warning());
+    assert!(run_command(&site, "status").1.contains("10.9.22.2"));
 }
 
 #[test]
@@ -151,8 +149,7 @@ fn known_issue_close_succeeds_at_the_gateway_that_hears_every_backend() {
 }
 
 #[test]
-fn known_issue_rule_with_the_broadcast_address_of_a_gateway_is_refused() {
-    const MESSAGE: &str = "the rule with the broadcast address is accepted";
+fn rule_with_the_broadcast_address_of_a_gateway_is_refused() {
     let Some(site) = Site::start(&[]) else {
         return;
     };
@@ -165,7 +162,5 @@ fn known_issue_rule_with_the_broadcast_address_of_a_gateway_is_refused() {
     };
     // The gateway has the address 10.9.10.2/24.
     assert!(is_accepted("10.9.10.224/28") && !is_accepted("10.9.10.0/28"));
-    expect_failure(MESSAGE, || {
-        assert!(!is_accepted("10.9.10.240/28"), "{MESSAGE}");
-    });
+    assert!(!is_accepted("10.9.10.240/28"));
 }

@@ -37,6 +37,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
             Vec::from_iter(controller.inspect().iter_endpoints(read_clock())),
             controller.inspect().get_config_status(read_clock()),
             controller.inspect().list_egress_statuses(read_clock()),
+            controller.inspect().may_lack_endpoints(read_clock()),
         )
     });
     let (
@@ -49,6 +50,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         endpoints,
         config_status,
         egress_rules,
+        may_lack_endpoints,
     ) = copies.await?;
     // After a reload, this gateway's latest summary still has the old keys.
     let config = node.get_config();
@@ -98,6 +100,7 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         services,
         egress_rules,
         endpoints,
+        may_lack_endpoints,
         retired_entries: config_status.retired.clone(),
         problems: Vec::new(),
     };

@@ -31,6 +31,9 @@ pub struct ClusterStatus {
     pub egress_rules: Vec<EgressStatus>,
     /// The directory, by identifier.
     pub endpoints: Vec<EndpointEntry>,
+    /// Whether `endpoints` may lack one that only another gateway hears.
+    #[serde(default)]
+    pub may_lack_endpoints: bool,
     /// The entries of former generations that still serve established flows.
     #[serde(default)]
     pub retired_entries: Vec<RetiredStatus>,

@@ -73,9 +73,29 @@ pub(crate) fn check_plain_prefixes(
     config: Option<&PlainConfig>,
     prefixes: impl Iterator<Item = IpNet> + Clone,
 ) -> io::Result<()> {
-    let Some(PlainConfig { device, .. }) = config else {
+    let Some(config) = config else {
         return Ok(());
     };
+    check_host_settings(config, prefixes.clone())?;
+    // Only the flows of that one address fail, so this does not demote a gateway that already runs.
+    for subnet in list_host_addresses()?.iter().map(|own| own.prefix) {
+        let ip = subnet.broadcast();
+        let has_broadcast = ip.is_ipv4() && subnet.prefix_len() < 31;
+        if has_broadcast && prefixes.clone().any(|prefix| prefix.contains(&ip)) {
+            return Err(io::Error::other(format!(
+                "{ip} is the broadcast address of this host's subnet {}, so the kernel would not forward its packets",
+                subnet.trunc()
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Checks that no address of this host is in `prefixes`, and that the host forwards their IP versions.
+fn check_host_settings(
+    PlainConfig { device, .. }: &PlainConfig,
+    prefixes: impl Iterator<Item = IpNet> + Clone,
+) -> io::Result<()> {
     for address in list_host_addresses()? {
         let ip = address.prefix.addr();
         if prefixes.clone().any(|prefix| prefix.contains(&ip)) {
@@ -152,8 +172,7 @@ impl EventLoop for RouteLoop {
         let start = read_clock();
         // A host setting that fails one prefix must not stop the repair of the others' routes.
         let result = self.repair_routes();
-        let host_result =
-            check_plain_prefixes(Some(&self.config), self.prefixes.all.iter().copied());
+        let host_result = check_host_settings(&self.config, self.prefixes.all.iter().copied());
         self.record_result(host_result.and(result));
         let interval = ((read_clock() - start) * CHECK_TIME_DIVISOR).max(MIN_CHECK_INTERVAL);
         wait_readable([waker.as_fd()], Some(interval))?;
