@@ -473,9 +473,10 @@ fn retries_on_a_full_disk_leave_no_empty_files() {
         let status = setup.fixture.cluster.gateways()[0].fetch_status().unwrap();
         (status.counters["flow_log.write_failures"] >= 3).then_some(())
     });
-    wait_for_value("a directory with only the filler", || {
-        (disk.path.read_dir().unwrap().count() == 1).then_some(())
-    });
+    wait_for_value(
+        "a directory with only the filler and the writer's marker",
+        || (disk.path.read_dir().unwrap().count() == 2).then_some(()),
+    );
     std::fs::remove_file(filler_path).unwrap();
     run(&setup.runtime, task).unwrap();
 }

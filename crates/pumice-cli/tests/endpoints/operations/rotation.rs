@@ -173,6 +173,12 @@ fn gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key() {
 
     let config_path = site.fixture.cluster.get_config_path(2);
     site.fixture.cluster.kill_gateway(2).unwrap();
+    // A gateway that has missed the retirement has no marker of it.
+    let id = pumice_node::keys::load_keys(&stale_path)
+        .unwrap()
+        .compute_retirement_id();
+    let state_path = config_path.with_added_extension("state");
+    let _ = fs::remove_file(state_path.join(format!("retired-secret-{id:016x}")));
     let text = fs::read_to_string(&config_path).unwrap();
     fs::write(&config_path, text.replace("keys.toml", "stale-keys.toml")).unwrap();
     let mut command = std::process::Command::new(crate::fixture::PROGRAM);
