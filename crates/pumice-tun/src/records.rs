@@ -80,6 +80,8 @@ wire_struct! {
         /// Version 0.3 omits both, so they read as 0.
         pub zone: pumice_wire::ZoneId,
         pub zone_changed_at_millis: u64,
+        /// Only an outside endpoint has one. It fits the slot in place of `epoch` and `takeover_count`.
+        pub list_key_id: pumice_wire::codec::Suffix<pumice_wire::ListKeyId>,
     }
 }
 

@@ -173,7 +173,9 @@ pub(super) fn create_agent(
     agent_config.seeds.extend(cluster.gateways);
     agent_config.seeds.sort_unstable();
     agent_config.seeds.dedup();
-    Agent::resume(agent_config, random_seed, identity, now)
+    let mut agent = Agent::resume(agent_config, random_seed, identity, now);
+    agent.restore_list_key_id(cluster.list_key_id.0);
+    agent
 }
 
 /// The device `name`, if it exists and no process has it open.

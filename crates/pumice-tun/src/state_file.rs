@@ -747,9 +747,18 @@ mod tests {
             zone: pumice_wire::ZoneId(3),
             zone_changed_at_millis: 4,
             gateways: (1..MAX_SAVED_GATEWAYS).map(|_| longest_address).collect(),
+            list_key_id: Default::default(),
         };
-        file.write_cluster(&cluster).unwrap();
-        assert_eq!(file.read_cluster(), Some(cluster));
+        let outside_cluster = ClusterRecord {
+            epoch: None,
+            takeover_count: None,
+            list_key_id: pumice_wire::codec::Suffix(pumice_wire::ListKeyId { digest: [5; 16] }),
+            ..cluster.clone()
+        };
+        for cluster in [cluster, outside_cluster] {
+            file.write_cluster(&cluster).unwrap();
+            assert_eq!(file.read_cluster(), Some(cluster));
+        }
         drop(file);
         assert_eq!(fs::metadata(&path).unwrap().len(), 4 * SLOT_LENGTH as u64);
         assert_eq!(read_session_numbers(&path, build_trailer()), [0]);

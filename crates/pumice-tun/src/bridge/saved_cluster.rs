@@ -20,12 +20,17 @@ impl SavedCluster {
 }
 
 impl Bridge {
-    /// Saves the gateways if they have changed. It precedes each flush, so a successor knows those in use.
+    /// Saves the gateways and their key if they have changed. It precedes each flush, so a successor knows those in use.
     pub(super) fn save_gateways(&mut self) {
         let gateways = self.agent.iter_gateways().take(MAX_SAVED_GATEWAYS - 1);
         let mut gateways = gateways.peekable();
         let saved_gateways = self.saved_cluster.record.gateways.iter().copied();
-        if gateways.peek().is_some() && !gateways.eq(saved_gateways) {
+        let key_id = self.agent.get_list_key_id();
+        let has_gateways = gateways.peek().is_some();
+        let is_saved =
+            gateways.eq(saved_gateways) && self.saved_cluster.record.list_key_id.0 == key_id;
+        if has_gateways && !is_saved {
+            self.saved_cluster.record.list_key_id.0 = key_id;
             let gateways = self.agent.iter_gateways().take(MAX_SAVED_GATEWAYS - 1);
             self.saved_cluster.record.gateways = gateways.collect();
             self.write_cluster();
@@ -36,6 +41,7 @@ impl Bridge {
     pub fn save_cluster(&mut self, mut record: ClusterRecord) -> bool {
         let saved = &mut self.saved_cluster;
         record.gateways.clone_from(&saved.record.gateways);
+        record.list_key_id = saved.record.list_key_id;
         if std::mem::replace(&mut saved.record, record) != saved.record || saved.has_write_failed {
             self.write_cluster();
         }
@@ -78,6 +84,8 @@ mod tests {
             lane_count: 1,
             state: GatewayState::Ready,
         });
+        let signature = pumice_wire::ListSignature::sign_list(&[1; 32], 1, &entries);
+        let entries = [entries, encode(&signature)].concat();
         let route = Route {
             address: seed,
             is_bundled: false,
@@ -120,5 +128,20 @@ mod tests {
             );
         }
         assert!(StateFile::read_gateways(&path).contains(&address));
+
+        // A successor that starts in an outage still requires the signature.
+        let saved = crate::records::IdentityRecord {
+            kernel_id: crate::records::KernelId {
+                boot_id: [0; 36],
+                namespace_cookie: 0,
+            },
+            endpoint_id: pumice_wire::EndpointId::OUTSIDE,
+            incarnation: pumice_wire::Incarnation(1),
+            start_micros: 0,
+            underlay_address: address,
+        };
+        let (config, state_file) = (AgentConfig::default(), &bridge.state_file);
+        let successor = crate::setup::create_agent(config, state_file, Some(saved), [0; 32], now);
+        assert_eq!(successor.get_list_key_id(), signature.compute_key_id());
     }
 }
