@@ -23,7 +23,7 @@ Meanwhile the gateway forwards and recovers established flows. It opens no flow,
 | A new process waits for the whole discovery | Until the first survivor | That survivor may have missed a jump of the cluster time. The older process won in four seeds, which now pass. |
 | Late copies are rebased | A conflict | The result then depended on a delay of 2 s. |
 
-**A gateway that has drained** saves the peers that were still running in `last-run.bin`. At its next start the discovery lasts until each of them is heard or evicted, an informed peer is heard, or an endpoint arrives with the latest generation that the gateway knows.
+**A gateway that has drained** saves the peers that were still running in `last-run.bin`. At its next start the discovery lasts until each of them is heard or evicted, or an informed peer is heard. An endpoint's copy [used to end it too](bugs/stale-endpoint-ends-a-drained-gateways-wait.md).
 The first design ended the wait at any former member. Two stale gateways then confirm each other, and so does an empty gateway that has fetched the stale copy. So a summary has the time of its sender's stop, and a gateway also waits for every waiting peer that has stopped later.
 That order has no cycle, so two gateways that have each missed the other's drain both start. Peers that are draining too are not recorded: otherwise an orderly shutdown of a site would need its very last gateway back.
 
@@ -34,14 +34,14 @@ An update is confirmed only once some gateway's disk has it, which a peer report
 
 - After a start of all gateways, new connections wait 2 s, and a plain client's second retransmission follows at 3 s. Before, they waited only for the first heartbeat with a copy.
 - A backend that restarts together with all gateways resets its predecessor's flows after those 2 s.
-- A gateway that drains, and returns when all its peers and all inside endpoints are gone, needs `pumice evict`.
+- A gateway that drains, and returns when all its peers are gone, needs `pumice evict`.
 - A summary has up to 11 more bytes.
 
 ## What remains, and why
 
 Both cases need every holder of the latest generation to be silent for the whole discovery. They last until one is heard.
 
-**Every disk is lost.** In execution A, a new cluster starts with empty directories, and a new host connects. In execution B, a cluster has applied a change, every gateway has lost its disk, every endpoint with a copy is cut off, and the same host connects.
+**Every disk is lost** ([the full proof](lost-state-proofs.md))**.** In execution A, a new cluster starts with empty directories, and a new host connects. In execution B, a cluster has applied a change, every gateway has lost its disk, every endpoint with a copy is cut off, and the same host connects.
 The gateways' files, keys, disks and received datagrams are equal, and so are the host's. A must open the flow at some time, without any step that its guides lack, and B can stay silent for longer than that. So no wait is right for both, and a refusal stops every new cluster.
 
 | attempt | why it fails |
@@ -59,6 +59,3 @@ Gateway 2's disk and inputs are equal. A must serve without an operator, and B c
 | Save the members continuously, and always wait for one | A then needs an operator whenever its other gateways do not survive the power loss. |
 | Confirm at a majority, and wait for a majority | The same for two gateways, and a revocation would have to wait for a partition's end. |
 | The kernel's boot id tells a crash of the process from a power loss | B's power loss changes it too. After `kill` of all gateways, the first to return would wait although nothing has changed. |
-
-The same holds for a drained gateway whose first endpoint has been cut off since before the change, and so has a copy as old as the gateway's. That looks like a cluster without a change whose other gateways have died.
-That is [a choice, not a proof](reviews/configuration.md#proofs-and-limits): such a gateway could wait for an eviction, as it does without any endpoint.

@@ -11,6 +11,6 @@ supplies no list while another is usable, and is dropped after 30 s.
 
 **Rejected:** dropping it at once. A seed that is partitioned from its peers lists only itself, and the endpoint would lose the gateways that work.
 
-**What remains.** Lists are not signed. Whoever sees a `ListRequest` and forges the gateway's address within 4.2 s, or is asked as a last resort, sets the list until a seed answers.
+**What remains.** Whoever sees a `ListRequest` and forges the gateway's address within 4.2 s sets the list until a seed answers. A sender that is asked as a last resort [needs a signature](captured-segment-gives-a-device-a-gateway-list.md).
 
 Tests: the module `trust::gateway_list`.

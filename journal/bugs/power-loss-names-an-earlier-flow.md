@@ -17,6 +17,11 @@ A UDP record does not wait for `sync`, but a UDP flow is now `held` only [at and
 
 **Cost.** The exit waits for the sync, within the 10 s that a slow log already has. After one power loss, every idle flow that is older stays `possibly held`. A reboot after a kill, or after an exit of 0.4.0, counts as a power loss.
 
-**What remains.** Until that gateway starts again, its directory equals a copy of a running one. The same holds if its only unsynced file is lost entirely. `sync = true` prevents both.
+**The two cases that this left.** A start with `sync` marked no loss, because it went by its own setting. And a query before the next start saw no marker.
+Each start now leaves `writer-BOOT-sync` or `writer-BOOT-nosync`, with the host's boot id. The next start goes by that setting. A query that finds `nosync` with another boot id than its own, and no later clean exit, assumes a loss from 5 minutes before the last write.
+The objection to a marker was that every copy looks like a power loss. With the boot id, a running or killed gateway's own directory does not, and a copy is uncertain only from those 5 minutes on.
+A directory of 0.4.0 has no such marker. If its host has booted since the last write, the first start marks a loss even if 0.4.0 had `sync`.
 
-**Test.** `flow_is_only_possibly_held_after_a_boot_that_follows_no_clean_exit`.
+**What remains.** A directory whose only unsynced file is lost entirely shows nothing, and neither does a directory of 0.4.0 before that first start. `sync = true` prevents both.
+
+**Tests.** `flow_is_only_possibly_held_after_a_boot_that_follows_no_clean_exit`, `flow_is_only_possibly_held_before_the_gateway_that_lost_power_starts`, `power_loss_is_marked_although_sync_is_set_after_it` and `start_marks_a_loss_by_the_former_writers_setting`.
