@@ -362,11 +362,12 @@ fn containers_connections_keep_their_paths_after_their_tracking_entries_are_dele
         }
     }
     assert_eq!(count_open_elements(host), 2);
+    drop(pairs);
+    wait_until("no element is open", || count_open_elements(host) == 0);
 }
 
 #[test]
-fn known_issue_data_after_a_fin_keeps_no_set_element_for_days() {
-    const MESSAGE: &str = "the element outlives its tracking entry";
+fn data_after_a_fin_keeps_no_set_element_for_days() {
     let Some(network) = Network::start(&["nft"]) else {
         return;
     };
@@ -380,9 +381,22 @@ fn known_issue_data_after_a_fin_keeps_no_set_element_for_days() {
     wait_for_acknowledgments([&client, &server]);
     server.write_all(b"response").unwrap();
     client.read_exact(&mut [0; 8]).unwrap();
-    pumice_testbed::expect_failure(MESSAGE, || {
-        assert_eq!(count_open_elements(host), 0, "{MESSAGE}");
+    assert_eq!(count_open_elements(host), 0);
+    // The next connection on the tuple is open again.
+    let client_address = client.local_addr().unwrap();
+    (socket2::SockRef::from(&client).set_linger(Some(std::time::Duration::ZERO))).unwrap();
+    drop(client);
+    wait_until("the server is reset", || server.peer_addr().is_err());
+    let create_socket = || socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None);
+    let socket = container.call(create_socket).unwrap();
+    wait_until("the port is free", || {
+        socket.bind(&client_address.into()).is_ok()
     });
+    let service_address: std::net::SocketAddr = SERVICE_IPV4.parse().unwrap();
+    socket.connect(&service_address.into()).unwrap();
+    let (client, server) = (TcpStream::from(socket), listener.accept().unwrap().0);
+    exchange_messages(&client, &server);
+    assert_eq!(count_open_elements(host), 1);
 }
 
 #[test]

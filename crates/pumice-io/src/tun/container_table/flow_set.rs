@@ -1,7 +1,8 @@
 //! The nftables sets with the tuples of the containers' TCP connections that use the device.
 //!
 //! The kernel fills them from the forwarded segments. Unlike tracking entries, their elements outlive
-//! `conntrack -F` and a flap of the device.
+//! `conntrack -F` and a flap of the device. A second set has the connections that have had a FIN or an RST lately,
+//! so that data after it does not restore the timeout of an open one.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -26,6 +27,7 @@ const NFTA_DYNSET_SET_NAME: u16 = 1;
 const NFTA_DYNSET_OP: u16 = 3;
 const NFTA_DYNSET_SREG_KEY: u16 = 4;
 const NFTA_DYNSET_TIMEOUT: u16 = 6;
+const NFT_DYNSET_OP_DELETE: libc::c_int = 2;
 const REGISTER_LENGTH: u32 = 4;
 /// From `datatype.h` of `nft`, which needs the types to list the elements.
 const TYPE_BITS: u32 = 6;
@@ -36,15 +38,17 @@ const TYPE_INET_SERVICE: u32 = 13;
 /// A part of a set's key: the tracking field, the type for `nft`, and the number of 32-bit registers.
 type KeyField = (libc::c_int, u32, u32);
 
-/// The set of one IP version. Its keys are the tuples before translation.
+/// A set of one IP version. Its keys are the tuples before translation.
 #[derive(Clone, Copy)]
 pub(super) enum FlowSet {
     Ipv4,
     Ipv6,
+    ClosingIpv4,
+    ClosingIpv6,
 }
 
 impl FlowSet {
-    pub const ALL: [Self; 2] = [Self::Ipv4, Self::Ipv6];
+    pub const ALL: [Self; 4] = [Self::Ipv4, Self::Ipv6, Self::ClosingIpv4, Self::ClosingIpv6];
 
     pub fn from_ip(ip: IpAddr) -> Self {
         match ip {
@@ -57,15 +61,24 @@ impl FlowSet {
         match self {
             Self::Ipv4 => "ipv4_flows",
             Self::Ipv6 => "ipv6_flows",
+            Self::ClosingIpv4 => "ipv4_closing_flows",
+            Self::ClosingIpv6 => "ipv6_closing_flows",
+        }
+    }
+
+    fn get_closing_set(self) -> Self {
+        match self {
+            Self::Ipv4 | Self::ClosingIpv4 => Self::ClosingIpv4,
+            Self::Ipv6 | Self::ClosingIpv6 => Self::ClosingIpv6,
         }
     }
 
     fn get_key_fields(self) -> [KeyField; 4] {
         let [source, destination] = match self {
-            Self::Ipv4 => {
+            Self::Ipv4 | Self::ClosingIpv4 => {
                 [libc::NFT_CT_SRC_IP, libc::NFT_CT_DST_IP].map(|key| (key, TYPE_IPADDR, 1))
             }
-            Self::Ipv6 => {
+            Self::Ipv6 | Self::ClosingIpv6 => {
                 [libc::NFT_CT_SRC_IP6, libc::NFT_CT_DST_IP6].map(|key| (key, TYPE_IP6ADDR, 4))
             }
         };
@@ -117,46 +130,54 @@ impl FlowSet {
 
     /// Adds the packet's connection, or restarts its element's timer, with `timeout`.
     fn update_element(self, timeout: Duration) -> Rule {
-        let timeout_millis = timeout.as_millis() as u64;
-        let update = Expressions::Other {
+        self.change_element(libc::NFT_DYNSET_OP_UPDATE, Some(timeout))
+    }
+
+    fn change_element(self, operation: libc::c_int, timeout: Option<Duration>) -> Rule {
+        let name = format!("{}\0", self.get_name());
+        let mut attributes = vec![
+            DefaultNla::new(NFTA_DYNSET_SET_NAME, name.into()),
+            DefaultNla::new(NFTA_DYNSET_OP, operation.to_be_bytes().into()),
+            DefaultNla::new(NFTA_DYNSET_SREG_KEY, libc::NFT_REG_1.to_be_bytes().into()),
+        ];
+        attributes.extend(timeout.map(|timeout| {
+            let timeout_millis = timeout.as_millis() as u64;
+            DefaultNla::new(NFTA_DYNSET_TIMEOUT, timeout_millis.to_be_bytes().into())
+        }));
+        let change = Expressions::Other {
             expression_type: "dynset".into(),
-            attributes: vec![
-                DefaultNla::new(
-                    NFTA_DYNSET_SET_NAME,
-                    format!("{}\0", self.get_name()).into(),
-                ),
-                DefaultNla::new(
-                    NFTA_DYNSET_OP,
-                    libc::NFT_DYNSET_OP_UPDATE.to_be_bytes().into(),
-                ),
-                DefaultNla::new(NFTA_DYNSET_SREG_KEY, libc::NFT_REG_1.to_be_bytes().into()),
-                DefaultNla::new(NFTA_DYNSET_TIMEOUT, timeout_millis.to_be_bytes().into()),
-            ],
+            attributes,
         };
-        [self.load_key(), vec![update]].concat()
+        [self.load_key(), vec![change]].concat()
     }
 
     /// The rules that keep the connections of `selector` in the set. An unanswered SYN adds no element, and the
-    /// ACK of a FIN extends none.
-    pub fn build_update_rules(self, selector: &Rule) -> [Rule; 3] {
+    /// ACK of a FIN extends none. Their order also suits a FIN and data that two CPUs forward at once.
+    pub fn build_update_rules(self, selector: &Rule) -> [Rule; 4] {
         let (ending_flags, syn_ack) =
             (TcpFlags::FIN | TcpFlags::RST, TcpFlags::SYN | TcpFlags::ACK);
-        let updates = [
-            (
-                match_tcp_flags(syn_ack, Operator::Equal, syn_ack),
-                OPEN_TIMEOUT,
-            ),
-            (
-                match_tcp_flags(ending_flags | TcpFlags::PSH, Operator::Equal, TcpFlags::PSH),
-                OPEN_TIMEOUT,
-            ),
-            (
-                match_tcp_flags(ending_flags, Operator::NotEqual, TcpFlags::empty()),
-                CLOSING_TIMEOUT,
-            ),
+        let is_opening = match_tcp_flags(syn_ack, Operator::Equal, syn_ack);
+        let is_data = match_tcp_flags(ending_flags | TcpFlags::PSH, Operator::Equal, TcpFlags::PSH);
+        let is_ending = match_tcp_flags(ending_flags, Operator::NotEqual, TcpFlags::empty());
+        let closing_set = self.get_closing_set();
+        let rules = [
+            vec![
+                is_opening,
+                self.update_element(OPEN_TIMEOUT),
+                closing_set.change_element(NFT_DYNSET_OP_DELETE, None),
+            ],
+            vec![
+                is_data,
+                self.update_element(OPEN_TIMEOUT),
+                closing_set.match_members(),
+                self.update_element(CLOSING_TIMEOUT),
+            ],
+            vec![
+                is_ending.clone(),
+                closing_set.update_element(CLOSING_TIMEOUT),
+            ],
+            vec![is_ending, self.update_element(CLOSING_TIMEOUT)],
         ];
-        updates.map(|(flags, timeout)| {
-            [selector.clone(), flags, self.update_element(timeout)].concat()
-        })
+        rules.map(|parts| [selector.clone(), parts.concat()].concat())
     }
 }
