@@ -24,6 +24,9 @@ const MAX_IDLE_IDS_PER_TUPLE: usize = 16;
 const ACTIVE_DURATION: Duration = Duration::from_secs(60);
 /// The packets of a provisional claim ask a gateway to verify it at most once in this time.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// If no packet has started a recheck for this long after it was due, the next one waits for a search instead.
+/// A bulk flow never does, since a search holds only a few datagrams.
+const MAX_RECHECK_DELAY: Duration = Duration::from_millis(250);
 
 type Key = (ServiceId, ConnectionId);
 
@@ -73,6 +76,10 @@ struct Claim {
 }
 
 impl Claim {
+    fn needs_search(&self, now: Instant) -> bool {
+        self.saved.is_provisional.0 && now >= self.recheck_time + MAX_RECHECK_DELAY
+    }
+
     /// It is above 0.
     fn get_age_micros(&self, now: Instant) -> u64 {
         (now.as_micros().saturating_sub(self.saved.claim_micros.0)).max(1)
@@ -101,13 +108,21 @@ impl ConnectionIds {
         self.claims.contains_key(&(service_id, id))
     }
 
-    /// How many microseconds ago the backend first saw the id of `key`, or 0 if its latest packet had `tuple`.
+    /// Whether `key` has a claim that is confirmed, or that has been rechecked lately.
+    pub fn has_current_claim(&self, now: Instant, key: Key) -> bool {
+        (self.claims.get(&key)).is_some_and(|claim| !claim.needs_search(now))
+    }
+
+    /// How many microseconds ago the backend first saw the id of `key`. It is 0, which ends a search, if its latest
+    /// packet had `tuple` and the claim needs no search.
     pub fn find_claim_age(&self, now: Instant, key: Key, tuple: &Tuple) -> Option<u64> {
         let claim = self.claims.get(&key)?;
-        Some(match claim.latest_tuple == *tuple {
-            true => 0,
-            false => claim.get_age_micros(now),
-        })
+        Some(
+            match claim.latest_tuple == *tuple && !claim.needs_search(now) {
+                true => 0,
+                false => claim.get_age_micros(now),
+            },
+        )
     }
 
     /// The age of the claim of `key` in microseconds, if it is provisional and its next recheck is due.

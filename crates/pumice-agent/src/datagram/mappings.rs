@@ -25,7 +25,8 @@ const MAX_RECEIVE_ONLY_DURATION: Duration = Duration::from_secs(300);
 /// The least that RFC 5508 allows.
 const ECHO_TIMEOUT: Duration = Duration::from_secs(60);
 /// With [`IDLE_TIMEOUT`], 4,032 ports would carry only 33 queries a second.
-const QUERY_PORTS: [u16; 2] = [53, 123];
+const QUERY_PORTS: [u16; 2] = [DNS_PORT, 123];
+const DNS_PORT: u16 = 53;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A query that has had all its answers for this long gives way to a new one that finds no room.
 const ANSWERED_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -65,9 +66,11 @@ struct Entry {
     mapping: SavedMapping,
     sent_time: Instant,
     received_time: Instant,
-    /// The queries sent, less the answers received. A duplicated answer makes it too low. It is unknown for a
-    /// restored mapping.
+    /// The queries sent, less the answers that have added a bit to `answer_mask`. It is unknown for a restored
+    /// mapping.
     unanswered_count: Option<u32>,
+    /// The results of [`compute_answer_bit`] so far. A collision only keeps the port for [`QUERY_TIMEOUT`].
+    answer_mask: u64,
     /// Whether only its open socket keeps it. It then counts in `Mappings::kept_counts`.
     is_kept: bool,
     /// Its time in `Mappings::timers`, which is not after its deadline.
@@ -172,12 +175,16 @@ impl Mappings {
         sockets.next().map(|(_, &socket)| socket)
     }
 
-    /// Records a packet in reverse of the inner `flow`.
-    pub fn record_received(&mut self, now: Instant, flow: &FlowKey) {
+    /// Records a packet with `payload` in reverse of the inner `flow`.
+    pub fn record_received(&mut self, now: Instant, flow: &FlowKey, payload: &[u8]) {
         if let Some(entry) = self.entries.get_mut(&get_key(*flow)) {
             entry.stop_keeping(&mut self.kept_counts);
             entry.received_time = now;
-            entry.unanswered_count = entry.unanswered_count.map(|count| count.saturating_sub(1));
+            if let Some(count) = entry.unanswered_count.as_mut().filter(|_| is_query(flow)) {
+                let bit = compute_answer_bit(flow, payload);
+                *count = count.saturating_sub((entry.answer_mask & bit == 0).into());
+                entry.answer_mask |= bit;
+            }
         }
     }
 
@@ -305,6 +312,7 @@ impl Mappings {
             sent_time: now,
             received_time: now,
             unanswered_count,
+            answer_mask: 0,
             is_kept: false,
             timer: Instant::ZERO,
         };
@@ -390,6 +398,17 @@ impl Mappings {
 
 fn is_query(flow: &FlowKey) -> bool {
     flow.protocol == Protocol::Udp && QUERY_PORTS.contains(&flow.tuple.destination.port)
+}
+
+/// One of 64 bits, which is the same for all answers to one query of `flow`. It depends on the id of DNS (RFC 1035,
+/// 4.1.1), or on the origin timestamp of NTP (RFC 5905, 7.3), if `payload` has that.
+fn compute_answer_bit(flow: &FlowKey, payload: &[u8]) -> u64 {
+    let id_range = match flow.tuple.destination.port {
+        DNS_PORT => 0..2,
+        _ => 24..32,
+    };
+    let id_bytes = payload.get(id_range).unwrap_or_default();
+    1 << (id_bytes.iter().copied().map(u32::from).sum::<u32>() % u64::BITS)
 }
 
 fn get_key(flow: FlowKey) -> Key {

@@ -576,7 +576,7 @@ impl DatagramTable {
             return Ok(false);
         };
         let is_known = offer.id.is_none_or(|id| {
-            self.connection_ids.has_id(service_id, id)
+            self.connection_ids.has_current_claim(now, (service_id, id))
                 || self.expects_id(&tuple, (service_id, id), packet.get_payload())
         });
         if !is_known && !offer.is_unclaimed {
@@ -584,7 +584,9 @@ impl DatagramTable {
         }
         // Anybody can forge an id that names this backend, so a new one needs a flow that the server has answered.
         if let Some(id) = offer.id
-            && (is_known || self.is_answered(uplink, &tuple, service_id))
+            && (is_known
+                || self.connection_ids.has_id(service_id, id)
+                || self.is_answered(uplink, &tuple, service_id))
         {
             let saved = SavedConnectionId {
                 service_id,
@@ -907,7 +909,8 @@ impl DatagramTable {
             ..packet.flow.tuple
         };
         if matches!(packet.kind, PacketKind::Udp | PacketKind::EchoReply) {
-            (self.mappings).record_received(now, &packet.flow.with_tuple(tuple.reverse()));
+            let flow = packet.flow.with_tuple(tuple.reverse());
+            (self.mappings).record_received(now, &flow, packet.get_payload());
         }
         (packet.kind != PacketKind::EchoRequest).then_some(tuple)
     }

@@ -11,7 +11,11 @@ use pumice_wire::{EndpointId, Instant, ServiceId, Threshold, get_threshold_grace
 pub(crate) struct ServiceGaps {
     /// The earliest end of a lease among those that are silent here.
     pub silent_since: Option<Instant>,
-    /// Those of them that some peer may still hear.
+    /// When the gateway gives that one up, unless it returns.
+    pub give_up_at: Option<Instant>,
+    /// When it last gave one up. [`DatagramHolders::build_next`] sets it.
+    pub given_up_at: Option<Instant>,
+    /// Those silent ones that some peer may still hear.
     pub disputed_ids: BTreeSet<EndpointId>,
     /// The earliest end of a lease among `disputed_ids`.
     pub disputed_since: Option<Instant>,
@@ -44,8 +48,12 @@ impl DatagramHolders {
         &self,
         (now, period): (Instant, Duration),
         has_leases: bool,
-        gaps: BTreeMap<ServiceId, ServiceGaps>,
+        mut gaps: BTreeMap<ServiceId, ServiceGaps>,
     ) -> Self {
+        for (service_id, next) in &mut gaps {
+            next.given_up_at = (self.gaps.get(service_id))
+                .and_then(|own| (own.give_up_at.filter(|&time| time <= now)).or(own.given_up_at));
+        }
         Self {
             built_at: now,
             period,
@@ -85,6 +93,18 @@ impl DatagramHolders {
             && now >= lease_end + get_threshold_grace(self.period)
             && (self.gaps.get(&service_id))
                 .is_some_and(|own| !own.disputed_ids.contains(&endpoint_id))
+    }
+
+    /// Whether a backend that has been given up, or that has been silent since before this gateway listened, may
+    /// return with a connection id of `service_id`. Its claims end after `idle_timeout`.
+    pub fn may_lack_claims(
+        &self,
+        now: Instant,
+        service_id: ServiceId,
+        idle_timeout: Duration,
+    ) -> bool {
+        let given_up_at = self.gaps.get(&service_id).and_then(|own| own.given_up_at);
+        now < given_up_at.unwrap_or_default().max(self.listening_since) + idle_timeout
     }
 
     /// Whether a backend that cannot be skipped may have raised its threshold unheard, and so may hold any flow.

@@ -379,10 +379,10 @@ impl<'a> Turn<'a> {
 
     /// Lists and asks the candidates, except the target.
     fn start_flow_round(&mut self, tuple: &Tuple) {
-        let Some(service_id) = (self.find_affine_service(tuple)).map(|own| own.common.service_id)
-        else {
+        let Some(service) = self.find_affine_service(tuple) else {
             return self.drop_flow_lookup(tuple, DropReason::UnknownDestination);
         };
+        let service_id = service.common.service_id;
         let (now, snapshot, hashes) = (self.now, self.snapshot, self.compute_flow_hashes(tuple));
         let holders = &snapshot.datagram_holders;
         let mut candidates = Vec::from_iter(self.iter_tuple_candidates(service_id, tuple));
@@ -411,7 +411,9 @@ impl<'a> Turn<'a> {
         }
         let unlikely_count = ids.len() - likely_count;
         let mut candidate_ids = Vec::from_iter(ids.into_iter().rev());
-        let mut is_complete = self.has_evidence(service_id);
+        let idle_timeout = Duration::from_secs(service.idle_seconds.into());
+        let mut is_complete = self.has_evidence(service_id)
+            && !(is_search && holders.may_lack_claims(now, service_id, idle_timeout));
         let mut is_blocked = !self.is_warm() || holders.lacks_threshold(now, service_id);
         candidate_ids.retain(|&id| {
             let backend = snapshot.directory.get(id).filter(|own| !own.is_departed);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pumice_gateway::{Affinity, DropReason, Event, IdLayout, ServerIdField};
-use pumice_sim::{FilterAction, ProcessId, SECOND, SERVICE};
+use pumice_sim::{FilterAction, Micros, ProcessId, SECOND, SERVICE};
 use pumice_wire::{DatagramPacket, FlowKey, InnerAddress, Unreachable, build_datagram_packet};
 
 use rand::{Rng, SeedableRng};
@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::affinity_site::{AffinitySite, HOLDER_TIMEOUT, create_flow};
 use crate::datagram_site::{DatagramSite, get_seed_range};
 
+const IDLE_TIMEOUT: Micros = 200 * SECOND;
 const LONG_HEADER: &[u8] = b"\xc0handshake";
 const CLIENT_COUNT: u32 = 40;
 const LAYOUTS: [IdLayout; 2] = [
@@ -59,7 +60,7 @@ impl QuicSite {
         let mut site = AffinitySite::new(0);
         for service in &mut site.site.cluster.settings.datagram_services {
             (service.affinity, service.id_layout) = (Affinity::Quic, Some(layout));
-            service.idle_timeout = Duration::from_secs(200);
+            service.idle_timeout = Duration::from_micros(IDLE_TIMEOUT);
         }
         let (AffinitySite { site, backends, .. }, gateways) = site.start(backend_count);
         Self {
@@ -426,6 +427,8 @@ fn id_reaches_its_backend_from_the_tuple_of_another_backends_handshake() {
 #[test]
 fn first_id_that_the_handshake_has_not_shown_stays_with_its_backend() {
     let mut site = QuicSite::start(LAYOUTS[0], 4);
+    // Younger gateways cannot rule out a claim of a backend that they have never heard.
+    site.site.cluster.run_for(IDLE_TIMEOUT);
     for number in 0..CLIENT_COUNT {
         let (backend_index, _) = site.exchange(0, number, LONG_HEADER).unwrap();
         let connection = Connection {
@@ -582,11 +585,30 @@ fn connections_of_one_client_address_return_together_after_a_silence() {
 }
 
 #[test]
+fn first_packet_after_a_silence_reaches_the_backend_of_its_id() {
+    for delay in [SECOND / 2, 2 * SECOND, 10 * SECOND] {
+        check_first_packet_after_a_silence(false, delay);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the other backend has got the first packet")]
-fn known_issue_first_packet_after_a_silence_reaches_the_backend_of_its_id() {
+fn known_issue_packet_just_after_a_silence_reaches_the_backend_of_its_id() {
+    check_first_packet_after_a_silence(true, SECOND / 2);
+}
+
+/// The client sends `delay` after its backend's return. With `is_rechecked`, it has sent just before that return too.
+fn check_first_packet_after_a_silence(is_rechecked: bool, delay: Micros) {
     let mut site = QuicSite::start(LAYOUTS[0], 4);
     let (connection, _) = move_during_silence(&mut site);
-    site.site.cluster.run_for(10 * SECOND);
+    if is_rechecked {
+        let backend = site.backends[connection.backend_index];
+        site.site.cluster.set_paused(backend, true);
+        site.site.cluster.run_for(8 * SECOND);
+        site.exchange(0, 0, &connection.build_payload());
+        site.site.cluster.set_paused(backend, false);
+    }
+    site.site.cluster.run_for(delay);
     let (index, _) = site.exchange(0, 0, &connection.build_payload()).unwrap();
     assert_eq!(
         index, connection.backend_index,
@@ -595,10 +617,22 @@ fn known_issue_first_packet_after_a_silence_reaches_the_backend_of_its_id() {
 }
 
 #[test]
-#[should_panic(expected = "the other backend has kept the id")]
-fn known_issue_connection_returns_to_a_backend_that_was_silent_beyond_holder_timeout() {
+fn connection_returns_to_a_backend_that_was_silent_beyond_holder_timeout() {
+    check_return_beyond_holder_timeout(false);
+}
+
+#[test]
+fn connection_returns_to_a_backend_that_restarted_gateways_have_not_heard() {
+    check_return_beyond_holder_timeout(true);
+}
+
+fn check_return_beyond_holder_timeout(should_restart: bool) {
     let mut site = QuicSite::start(LAYOUTS[0], 4);
+    site.site.cluster.run_for(IDLE_TIMEOUT);
     let (connection, _) = move_during_silence(&mut site);
+    if should_restart {
+        site.gateways = (site.gateways).map(|id| site.site.cluster.restart_gateway(id));
+    }
     let backend = site.backends[connection.backend_index];
     let mut receiver_index = None;
     for (is_paused, duration) in [(true, HOLDER_TIMEOUT + 10 * SECOND), (false, 10 * SECOND)] {
@@ -623,11 +657,12 @@ fn id_that_changes_beside_a_dead_backend_stays_and_its_rechecks_end() {
     site.backends[(connection.backend_index + 1) % 4] = site.site.add_host(5);
     site.site.cluster.run_for(8 * SECOND);
     connection.number += 1000;
-    let query_counts = Vec::from_iter((0..HOLDER_TIMEOUT / SECOND + 5).map(|_| {
-        site.assert_delivery(0, 0, connection);
-        site.site.cluster.run_for(SECOND);
-        site.count_events(Event::QuerySent)
-    }));
+    let query_counts =
+        Vec::from_iter((0..(HOLDER_TIMEOUT + IDLE_TIMEOUT) / SECOND + 5).map(|_| {
+            site.assert_delivery(0, 0, connection);
+            site.site.cluster.run_for(SECOND);
+            site.count_events(Event::QuerySent)
+        }));
     let [first, second, .., earlier, _, last] = query_counts[..] else {
         unreachable!();
     };

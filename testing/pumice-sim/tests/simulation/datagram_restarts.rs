@@ -226,8 +226,7 @@ fn flow_does_not_reach_the_service_that_has_taken_its_port() {
 
 /// The same queries without a restart. The network duplicates each first answer, and the second is 1.5 s late.
 #[test]
-#[should_panic(expected = "another socket has the answer")]
-fn known_issue_duplicated_answer_frees_no_port_of_a_full_block() {
+fn duplicated_answer_frees_no_port_of_a_full_block() {
     let (mut site, [gateway, _], host) = DatagramSite::new(0).start_default();
     let (server, gateway) = (get_peer_address(0, 53), site.cluster.get_address(gateway));
     let send_queries = |site: &mut DatagramSite, ports: std::ops::Range<u16>| {
@@ -247,7 +246,9 @@ fn known_issue_duplicated_answer_frees_no_port_of_a_full_block() {
     site.receive_packets(Some(host));
     build_echoes(second).for_each(|answer| site.send_from_peer(gateway, &answer));
     site.cluster.run_for(SECOND / 10);
-    for bytes in site.receive_packets(Some(host)) {
+    let answers = site.receive_packets(Some(host));
+    assert_eq!(answers.len(), 16);
+    for bytes in answers {
         let packet = DatagramPacket::parse(&bytes).unwrap();
         let expected = packet.flow.tuple.destination.port.to_be_bytes();
         assert_eq!(

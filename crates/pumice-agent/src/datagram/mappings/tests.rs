@@ -78,7 +78,7 @@ fn query_ends_five_seconds_after_its_last_datagram_however_many_answers_it_has()
     for answer_count in 0..3 {
         let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, 53));
         let mapping = open_flow(&mut mappings, flow);
-        (0..answer_count).for_each(|_| mappings.record_received(get_time(0), &flow));
+        (0..answer_count).for_each(|id| mappings.record_received(get_time(0), &flow, &[0, id]));
         assert_eq!(mappings.poll_expired(get_time(4)), None);
         assert_eq!(mappings.poll_expired(get_time(5)), mapping);
     }
@@ -94,7 +94,9 @@ fn exhausted_block_reclaims_a_query_only_one_second_after_its_last_answer() {
     (0..300).for_each(|_| _ = mappings.record_sent(get_time(0), &flows[1]));
     mappings.record_sent(get_time(0), &flows[2]);
     for (index, answer_count) in [(0, 2), (1, 300), (2, 2)] {
-        (0..answer_count).for_each(|_| mappings.record_received(get_time(1), &flows[index]));
+        for id in (0..answer_count).map(u16::to_be_bytes) {
+            mappings.record_received(get_time(1), &flows[index], &id);
+        }
     }
     let mut ended_mappings = Vec::new();
     let publics = [(1, 100), (2, 101), (4, 102)].map(|(seconds, port)| {
@@ -105,11 +107,28 @@ fn exhausted_block_reclaims_a_query_only_one_second_after_its_last_answer() {
     assert_eq!(ended_mappings, [saved[2]]);
 }
 
+/// A duplicated query draws two answers, which differ except in its id.
+#[test]
+fn answers_with_one_id_count_once() {
+    for (peer_port, id_offset) in [(53, 1), (123, 31)] {
+        let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, peer_port));
+        open_flow(&mut mappings, flow);
+        mappings.record_sent(get_time(0), &flow);
+        let results = [(7, 1), (7, 1), (7, 2), (8, 2)].map(|(id, filler)| {
+            let mut answer = [0; 48];
+            (answer[id_offset], answer[47]) = (id, filler);
+            mappings.record_received(get_time(0), &flow, &answer);
+            mappings.entries[&get_key(flow)].is_reclaimable(get_time(1))
+        });
+        assert_eq!(results, [false, false, false, true], "port {peer_port}");
+    }
+}
+
 #[test]
 fn full_table_reclaims_an_answered_query() {
     let mut mappings = Mappings::default();
     let query = open_flow(&mut mappings, create_flow(5000, 1, 53)).unwrap();
-    mappings.record_received(get_time(0), &query.flow);
+    mappings.record_received(get_time(0), &query.flow, &[0, 1]);
     let flows =
         (1..=3).flat_map(|peer| (1000..=u16::MAX).map(move |port| create_flow(1, peer, port)));
     for flow in flows.take(MAX_FLOW_COUNT - 1) {
@@ -145,7 +164,7 @@ fn peer_prolongs_a_flow_without_a_socket_for_five_minutes() {
     let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, 9));
     open_flow(&mut mappings, flow);
     let end_seconds = (1..1000).find(|&seconds| {
-        mappings.record_received(get_time(seconds), &flow);
+        mappings.record_received(get_time(seconds), &flow, &[]);
         mappings.poll_expired(get_time(seconds));
         !(mappings.end_idle_flows(get_time(seconds), |_| false)).is_empty()
     });

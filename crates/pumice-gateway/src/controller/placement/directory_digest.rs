@@ -484,8 +484,10 @@ impl DirectoryDigest {
             (member.lease_end..member.lease_end + timeout).contains(&now)
                 && member.may_offer(service_id)
         }));
+        let silent_since = silent_members.iter().map(|member| member.lease_end).min();
         let mut gaps = ServiceGaps {
-            silent_since: silent_members.iter().map(|member| member.lease_end).min(),
+            silent_since,
+            give_up_at: silent_since.map(|time| time + timeout),
             ..ServiceGaps::default()
         };
         let contact_timeout = context.config.heartbeat_period * CONTACT_PERIOD_COUNT;
