@@ -388,7 +388,10 @@ impl Controller {
         self.is_snapshot_stale |= self.placement.update_plain_snapshot(
             context,
             &self.directory.registry,
-            self.membership.get_peers(),
+            (
+                self.membership.get_peers(),
+                &self.membership.get_relay_hints().surpluses,
+            ),
             self.membership.get_visibility(),
         );
         self.membership

@@ -10,7 +10,7 @@ mod offload;
 mod policy;
 
 pub(crate) use fragments::Fragments;
-pub(crate) use holders::{DatagramHolders, ServiceGaps};
+pub(crate) use holders::{DatagramHolders, PeerSurplus, ServiceGaps};
 pub(crate) use lookups::{FlowLookup, FlowLookups, HeldPacket, PacketOrigin, Step};
 pub use offload::DatagramOffload;
 pub use policy::{Affinity, DatagramService, IdLayout, ServerIdField};

@@ -9,6 +9,7 @@ mod recent_draws;
 mod underload;
 mod zone_weights;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,7 +29,7 @@ use super::endpoint_directory::{Entry, Registry};
 use super::membership::{Peers, Visibility};
 use super::{LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
 use crate::balancer::Balancer;
-use crate::datagram::DatagramHolders;
+use crate::datagram::{DatagramHolders, PeerSurplus};
 use crate::plain::PlainSnapshot;
 use crate::snapshot::BalancerKey;
 
@@ -142,7 +143,7 @@ impl Placement {
         &mut self,
         context: &Context<'_>,
         registry: &Registry,
-        peers: &Peers,
+        (peers, surpluses): (&Peers, &BTreeMap<SocketAddr, PeerSurplus>),
         visibility: &Visibility,
     ) -> bool {
         self.apply_entry_changes(context, registry);
@@ -175,7 +176,7 @@ impl Placement {
         });
         let affine_ids = context.policy.datagrams.affine_service_ids.iter();
         let gaps = affine_ids.map(|&id| {
-            let mut gaps = digest.find_gaps(context, peers, id);
+            let mut gaps = digest.find_gaps(context, (peers, surpluses), id);
             gaps.thresholds_expire_at = Some(context.leases.thresholds_expire_at);
             (id, gaps)
         });
@@ -467,7 +468,7 @@ mod tests {
         assert!(placement.update_plain_snapshot(
             &context,
             &registry,
-            &create_peers(fixture, 2),
+            (&create_peers(fixture, 2), &BTreeMap::new()),
             &Visibility::default()
         ));
         Some(placement.plain_snapshot.holders.history_length) >= fixture.config.holder_timeout

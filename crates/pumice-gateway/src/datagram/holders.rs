@@ -6,6 +6,13 @@ use std::time::Duration;
 
 use pumice_wire::{EndpointId, Instant, ServiceId, Threshold, get_threshold_grace};
 
+/// What a peer reaches and this gateway does not, by a report that omits no offer.
+pub(crate) struct PeerSurplus {
+    pub endpoint_ids: BTreeSet<EndpointId>,
+    /// The services with affinity that any such endpoint offers.
+    pub service_ids: BTreeSet<ServiceId>,
+}
+
 /// The backends of one service that may hold flows, and that this gateway cannot ask.
 #[derive(Clone, Default)]
 pub(crate) struct ServiceGaps {

@@ -210,8 +210,7 @@ fn flows_open_while_each_gateway_lacks_a_host_of_another_service() {
 }
 
 #[test]
-#[should_panic(expected = "a host without an offer blocks new flows")]
-fn known_issue_flows_open_while_each_gateway_lacks_a_host_with_a_wildcard_credential() {
+fn flows_open_while_each_gateway_lacks_a_host_with_a_wildcard_credential() {
     check_flows_open_without_other_hosts(&["*"], "a host without an offer blocks new flows");
 }
 

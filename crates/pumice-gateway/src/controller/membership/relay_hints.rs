@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    EndpointId, Frame, GatewayState, Instant, Outbox, hash_underlay_address, mix_bits,
+    EndpointId, Frame, GatewayState, Instant, Outbox, ServiceId, hash_underlay_address, mix_bits,
 };
 
 use super::missing_backends::{
@@ -17,6 +17,8 @@ use super::peers::Peers;
 use crate::controller::context::{Context, encode_pages};
 use crate::controller::endpoint_directory::{Entry, Registry};
 use crate::controller::{LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
+use crate::datagram::PeerSurplus;
+use crate::snapshot::BalancerKey;
 
 /// Fits the smallest datagram. A gateway of version 0.3 keeps only the last page of a report.
 const IDS_PER_PAGE: usize = 256;
@@ -55,6 +57,37 @@ pub(crate) type RedirectTargets = Arc<BTreeMap<EndpointId, Vec<RedirectTarget>>>
 struct Report {
     endpoint_ids: BTreeSet<EndpointId>,
     offers: BTreeSet<PartialOffer>,
+    /// Present if the sender has omitted no offer.
+    end: Option<ReportEnd>,
+}
+
+/// The last entry of a report that has every offer of the sender's partially reachable endpoints. It has the form of
+/// an offer of [`EndpointId::OUTSIDE`].
+#[derive(Clone, Copy)]
+struct ReportEnd {
+    /// The sender takes an endpoint for fully reachable if more gateways than this answer it.
+    peer_count: usize,
+    offer_count: usize,
+}
+
+impl ReportEnd {
+    fn to_offer(self) -> PartialOffer {
+        PartialOffer {
+            key: BalancerKey {
+                service_id: ServiceId(self.peer_count as u64),
+                is_ipv4: false,
+            },
+            endpoint_id: EndpointId::OUTSIDE,
+            weight: self.offer_count as u16,
+        }
+    }
+
+    fn from_offer(offer: &PartialOffer) -> Option<Self> {
+        (offer.endpoint_id == EndpointId::OUTSIDE).then_some(Self {
+            peer_count: offer.key.service_id.0 as usize,
+            offer_count: offer.weight.into(),
+        })
+    }
 }
 
 /// The peers that endpoints may still count as answering. Those drop a drained one up to a lease after its exit.
@@ -92,6 +125,8 @@ pub(crate) struct RelayHints {
     pub merged_groups: RelayGroups,
     pub redirect_targets: RedirectTargets,
     pub missing_backends: MissingBackends,
+    /// By data address, for the peers whose reports are complete.
+    pub surpluses: BTreeMap<SocketAddr, PeerSurplus>,
 }
 
 impl RelayHints {
@@ -125,7 +160,15 @@ impl RelayHints {
             };
             peers.broadcast(context.policy, outbox, &frame);
         }
-        for offers in &encode_pages(leases.offers.iter().copied()) {
+        let end = (leases.end)
+            .filter(|_| !ids.is_empty() && !context.policy.datagrams.affine_service_ids.is_empty());
+        for offers in &encode_pages(
+            leases
+                .offers
+                .iter()
+                .copied()
+                .chain(end.map(ReportEnd::to_offer)),
+        ) {
             let frame = Frame::PartiallyReachableOffers {
                 data_address,
                 offers,
@@ -135,6 +178,7 @@ impl RelayHints {
         self.own_report = Report {
             endpoint_ids: ids.into_iter().collect(),
             offers: leases.offers,
+            end,
         };
     }
 
@@ -159,7 +203,12 @@ impl RelayHints {
             (report.endpoint_ids).extend(std::iter::from_fn(|| {
                 EndpointId::read(&mut endpoint_ids).ok()
             }));
-            (report.offers).extend(std::iter::from_fn(|| PartialOffer::read(&mut offers).ok()));
+            while let Ok(offer) = PartialOffer::read(&mut offers) {
+                match ReportEnd::from_offer(&offer) {
+                    Some(end) => report.end = Some(end),
+                    None => _ = report.offers.insert(offer),
+                }
+            }
         }
     }
 
@@ -249,6 +298,29 @@ impl RelayHints {
             let report = self.reports.get(&peer.data_address).into_iter();
             (report.flat_map(|(_, own)| &own.offers)).map(move |&offer| (peer.data_address, offer))
         });
+        let is_missing = |id: &EndpointId| registry.directory.get_leased(now, *id).is_none();
+        let complete_reports = self.reports.iter().filter(|(_, (_, own))| {
+            (own.end).is_some_and(|end| {
+                end.offer_count == own.offers.len()
+                    && end.peer_count >= peers.iter_reports().count()
+            })
+        });
+        self.surpluses = BTreeMap::from_iter(complete_reports.map(|(&address, (_, own))| {
+            let offers = own
+                .offers
+                .iter()
+                .filter(|offer| is_missing(&offer.endpoint_id));
+            let surplus = PeerSurplus {
+                endpoint_ids: own
+                    .endpoint_ids
+                    .iter()
+                    .copied()
+                    .filter(is_missing)
+                    .collect(),
+                service_ids: offers.map(|offer| offer.key.service_id).collect(),
+            };
+            (address, surplus)
+        }));
         let missing_backends = list_missing_backends(context, (peers, &groups), registry, offers);
         has_other_targets
             | (std::mem::replace(&mut self.groups, groups) != self.groups)
@@ -284,6 +356,7 @@ struct PartialLeases {
     /// At most half of the gateways answer this many of them.
     rare_count: usize,
     offers: BTreeSet<PartialOffer>,
+    end: Option<ReportEnd>,
 }
 
 /// The endpoints in lease that this gateway and `peer_count` others do not all answer.
@@ -304,6 +377,7 @@ fn list_partially_reachable(
             .map(|entry| (usize::from(entry.report.answering_gateway_count), entry))
             .filter(|(count, entry)| partial_counts.contains(count) && entry.is_leased(now)),
     );
+    let partial_count = leases.len();
     leases.sort_unstable_by_key(|(count, entry)| (*count, entry.endpoint.get_id()));
     // A gateway that lacks most endpoints withdraws. So a count that most of them have shows a start, a death or
     // an overload, in which only the rare ones are worth their hints.
@@ -331,12 +405,21 @@ fn list_partially_reachable(
             .filter(is_named)
             .map(|own| own.1),
     );
+    let offers = BTreeSet::from_iter(
+        (named.iter().take_while(|own| own.0 < majority_count))
+            .flat_map(|(_, entry)| iter_affine_offers(context, entry))
+            .take(MAX_OFFER_COUNT),
+    );
+    let is_complete = named.len() == partial_count
+        && majority_count == usize::MAX
+        && offers.len() < MAX_OFFER_COUNT;
     PartialLeases {
+        end: is_complete.then_some(ReportEnd {
+            peer_count,
+            offer_count: offers.len(),
+        }),
         endpoint_ids: named.iter().map(|own| own.1.endpoint.get_id()).collect(),
         rare_count: named.partition_point(|&(count, _)| count <= max_rare_count),
-        offers: (named.iter().take_while(|own| own.0 < majority_count))
-            .flat_map(|(_, entry)| iter_affine_offers(context, entry))
-            .take(MAX_OFFER_COUNT)
-            .collect(),
+        offers,
     }
 }

@@ -23,7 +23,7 @@ use crate::SharedConfig;
 use crate::controller::CONTACT_PERIOD_COUNT;
 use crate::controller::context::Context;
 use crate::controller::membership::Peers;
-use crate::datagram::ServiceGaps;
+use crate::datagram::{PeerSurplus, ServiceGaps};
 use crate::plain::{DrawBound, HolderIndex};
 
 /// A bound of recent draws is not used if it would make more of a service's backends candidates.
@@ -468,11 +468,12 @@ impl DirectoryDigest {
     }
 
     /// What a lookup for the UDP service `service_id` cannot ask. A silent backend is disputed until each peer in
-    /// contact reports it as silent too, or shows that it has no lease which this gateway lacks.
+    /// contact reports it as silent too, or shows that it has no lease which this gateway lacks, or that the backend
+    /// does not offer the service.
     pub(super) fn find_gaps(
         &self,
         context: &Context<'_>,
-        peers: &Peers,
+        (peers, surpluses): (&Peers, &BTreeMap<SocketAddr, PeerSurplus>),
         service_id: ServiceId,
     ) -> ServiceGaps {
         let (now, service) = (context.now, Some(service_id));
@@ -494,20 +495,27 @@ impl DirectoryDigest {
         for peer in (self.peers.values()).filter(|peer| now - peer.heard_at < contact_timeout) {
             let agreed_at = peer.get_agreed_at(service);
             let mut is_better = agreed_at < peer.agreement.sent_at;
+            let data_address = (peers.iter())
+                .find(|own| Some(own.control_address) == peer.control_address)
+                .map(|own| own.data_address);
+            // Digests cover every endpoint whose credential allows the service, whether or not it offers that.
+            let unrelated_ids = (data_address.and_then(|address| surpluses.get(&address)))
+                .filter(|surplus| !surplus.service_ids.contains(&service_id))
+                .map(|surplus| &surplus.endpoint_ids)
+                .filter(|ids| !ids.is_empty());
             for member in &silent_members {
                 if agreed_at < member.lease_end
                     && !peer.silent_bounds.contains_key(&member.endpoint_id)
+                    && unrelated_ids.is_none_or(|ids| !ids.contains(&member.endpoint_id))
                 {
                     gaps.disputed_ids.insert(member.endpoint_id);
                     is_better = true;
                 }
             }
-            let member =
-                (peers.iter()).find(|own| Some(own.control_address) == peer.control_address);
-            if let Some(member) = member.filter(|_| is_better) {
-                gaps.better_peers.push(member.data_address);
-                gaps.has_lasting_disagreement |=
-                    agreed_at == Instant::ZERO || agreed_at + timeout <= now;
+            if let Some(address) = data_address.filter(|_| is_better) {
+                gaps.better_peers.push(address);
+                gaps.has_lasting_disagreement |= unrelated_ids.is_none()
+                    && (agreed_at == Instant::ZERO || agreed_at + timeout <= now);
             }
         }
         // Peers that fall silent together with backends may show that this gateway is the one that is cut off.
