@@ -66,6 +66,8 @@ pub(crate) struct Endpoint {
     /// Whether it has departed by an eviction. It may still run, and none of its packets is forwarded.
     pub is_evicted: AtomicBool,
     pub zone: ZoneId,
+    /// From its heartbeat.
+    pub reads_service_tags: bool,
     /// Zero once departed.
     pub lease_end: AtomicInstant,
     /// From then on, new flows prefer other backends.
@@ -110,6 +112,7 @@ impl Endpoint {
             is_departed: false,
             is_evicted: AtomicBool::new(false),
             zone: ZoneId::NONE,
+            reads_service_tags: false,
             lease_end: AtomicInstant::default(),
             overdue_at: AtomicInstant::default(),
             saturated_until: AtomicInstant::default(),

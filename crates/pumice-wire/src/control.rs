@@ -242,6 +242,8 @@ wire_message! {
         pub mapping_count: u32 = 21,
         /// The longest period of the gateways that have the sender in lease, or 0 if that is at most the default.
         pub max_period_millis: u16 = 22,
+        /// Whether the sender reads the service tag of a [`DirectOffer`](crate::DirectOffer).
+        pub reads_service_tags: bool = 23,
     }
 }
 
@@ -324,6 +326,7 @@ impl Heartbeat {
             udp_offer_mask: 0,
             mapping_count: 0,
             max_period_millis: 0,
+            reads_service_tags: false,
             zone: crate::ZoneId::NONE,
             watch_period_millis: 0,
             zone_changed_at_millis: 0,

@@ -71,6 +71,19 @@ pub struct BackendList(pub u64);
 impl BackendList {
     const IS_WEIGHTED: u64 = 1 << 32;
     const HAS_SOURCE_AFFINITY: u64 = 1 << 33;
+    const SERVICE_TAG_SHIFT: u32 = 40;
+
+    /// Adds the tag for the [`DirectOffer`](crate::DirectOffer) of each backend.
+    #[must_use]
+    pub fn with_service_tag(self, service_tag: u32) -> Self {
+        Self(self.0 | u64::from(service_tag) << Self::SERVICE_TAG_SHIFT)
+    }
+
+    /// That tag, or 0.
+    #[inline(always)]
+    pub fn get_service_tag(self) -> u32 {
+        (self.0 >> Self::SERVICE_TAG_SHIFT) as u32
+    }
 
     /// Whether the draws are those of the client's IP address, instead of its tuple.
     #[inline(always)]

@@ -573,6 +573,7 @@ impl Registration {
             .map(|lease| lease.period)
             .max();
         Heartbeat {
+            reads_service_tags: true,
             max_period_millis: max_period.map_or(0, |period| period.as_millis() as u16),
             cluster_time_millis: self.get_cluster_time_millis(now).max(1),
             takeover_count: self.takeover_count,

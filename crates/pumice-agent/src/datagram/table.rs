@@ -715,6 +715,14 @@ impl DatagramTable {
                 packet,
                 ..
             } => {
+                let (offer, service_tag) = offer.split_service_tag();
+                // The gateway has the port from a heartbeat, since which another service may have taken it.
+                let own_tag =
+                    (self.listeners.find_service(offer.port)).map(DirectOffer::compute_service_tag);
+                if service_tag != 0 && own_tag != Some(service_tag) {
+                    self.counters.filtered_count += 1;
+                    return Ok(());
+                }
                 let placement = Placement {
                     offer,
                     gateway: arrival.key,

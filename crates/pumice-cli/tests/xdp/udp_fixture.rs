@@ -336,7 +336,7 @@ impl UdpFixture {
         for ((backend, socket), weight) in self.endpoints.iter().zip(self.weights) {
             let send_heartbeat = |nonce| {
                 let mut heartbeat = backend.build_heartbeat(nonce, false);
-                heartbeat.udp_offer_mask = 0b11;
+                (heartbeat.udp_offer_mask, heartbeat.reads_service_tags) = (0b11, true);
                 let template = heartbeat.offers[0];
                 let create_offer = |name| pumice_wire::ServiceOffer {
                     service_id: ServiceId::from_name(name),

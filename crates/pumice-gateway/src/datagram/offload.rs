@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use pumice_wire::{
-    BackendList, Candidate, Claims, DatagramTable, EndpointId, FlowHashKind, FlowKey, InnerAddress,
-    Instant, ListedBackend, Protocol, ServiceRoute, derive_datagram_seed, hash_inner_prefix,
-    hash_service_address, hash_tuple,
+    BackendList, Candidate, Claims, DatagramTable, DirectOffer, EndpointId, FlowHashKind, FlowKey,
+    InnerAddress, Instant, ListedBackend, Protocol, ServiceRoute, derive_datagram_seed,
+    hash_inner_prefix, hash_service_address, hash_tuple,
 };
 
 use crate::balancer::Balancer;
@@ -98,7 +98,14 @@ impl DatagramOffload {
                 let position = (self.is_second_region, offset);
                 let list = store_backends(table, position, balancer, &snapshot.directory)?;
                 offset += balancer.len();
-                Some(list)
+                let has_tag = balancer.get_backends().iter().all(|backend| {
+                    (snapshot.directory.get(backend.endpoint_id))
+                        .is_none_or(|own| own.reads_service_tags)
+                });
+                Some(match has_tag {
+                    true => list.with_service_tag(DirectOffer::compute_service_tag(key.service_id)),
+                    false => list,
+                })
             })
         };
         for own @ DatagramService { service, .. } in services {

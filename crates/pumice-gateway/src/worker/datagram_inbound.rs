@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::{
     DatagramPacket, DirectOffer, EndpointId, FlowHashKind, FlowKey, FragmentKey, Frame, FrameParts,
-    Instant, IpPacket, PacketInfo, PacketKind, Piece, REPLY_SECONDS, RecentMap, RefuseReason,
-    Route, Tuple, Unreachable, is_routable, join_fragments, mix_bits,
+    Instant, IpPacket, PacketInfo, PacketKind, Piece, RecentMap, RefuseReason, Route, Tuple,
+    Unreachable, is_routable, join_fragments, mix_bits,
 };
 
 use super::Turn;
@@ -288,12 +288,13 @@ impl<'a> Turn<'a> {
         };
         self.count_datagram(tuple, "forwarded");
         self.trace_datagram(crate::Decision::from_placement(backend.get_id(), 0), *tuple);
+        let service_tag = match backend.reads_service_tags {
+            true => DirectOffer::compute_service_tag(service.common.service_id),
+            false => 0,
+        };
         let frame = Frame::DatagramDirect {
             token: backend.link_token,
-            offer: DirectOffer {
-                port,
-                reply_seconds: REPLY_SECONDS,
-            },
+            offer: DirectOffer::with_service_tag(port, service_tag),
             info: origin.info,
             packet: packet.ip.bytes,
         };

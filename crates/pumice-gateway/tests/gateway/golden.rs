@@ -547,7 +547,10 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
     });
     (heartbeat.cluster_time_millis, heartbeat.takeover_count) = (1, 1);
     (heartbeat.watch_period_millis, heartbeat.max_period_millis) = (1, 1);
-    heartbeat.zone_changed_at_millis = 1;
+    (
+        heartbeat.zone_changed_at_millis,
+        heartbeat.reads_service_tags,
+    ) = (1, true);
     (heartbeat.udp_offer_mask, heartbeat.mapping_count) = (1, 1);
     let ip = std::net::Ipv6Addr::LOCALHOST.into();
     let egress_use = pumice_wire::EgressUse {

@@ -14,10 +14,9 @@ use pumice_wire::codec::Field;
 use pumice_wire::{
     AddressKey, BackendList, DATAGRAM_FORWARD_FRAME_TYPE, DatagramFlags, DatagramHeader,
     DatagramPacket, DatagramTable, DirectOffer, EndpointId, Frame, GrantScope, HEADER_LENGTH,
-    HolderEntry, LinkToken, MAX_LISTED_BACKEND_COUNT, PacketInfo, Protocol, REPLY_SECONDS,
-    ServiceId, ServiceRoute, SharedInteger, UDP_KEY_LENGTH, derive_datagram_seed,
-    get_datagram_limit, hash_inner_prefix, hash_service_address, hash_tuple, is_routable,
-    write_hop_limit,
+    HolderEntry, LinkToken, MAX_LISTED_BACKEND_COUNT, PacketInfo, Protocol, ServiceId,
+    ServiceRoute, SharedInteger, UDP_KEY_LENGTH, derive_datagram_seed, get_datagram_limit,
+    hash_inner_prefix, hash_service_address, hash_tuple, is_routable, write_hop_limit,
 };
 
 use super::atomic::AtomicU64;
@@ -58,6 +57,7 @@ struct State {
     peer: Key<PrefixKey>,
     /// What the driver does with the frame.
     action: u32,
+    service_tag: u32,
     length: u16,
     server_port: u16,
     hop_limit: u8,
@@ -269,7 +269,7 @@ fn place_datagram(context: &XdpContext, state: &mut State, list_bits: u64) -> Ou
         return Outcome::FlowMiss;
     };
     let backend = table.get_backend(list, hide_value(offset as usize));
-    state.server_port = backend.port;
+    (state.server_port, state.service_tag) = (backend.port, list.get_service_tag());
     if state.now_nanos >= backend.overdue_nanos
         || authorize_endpoint(state, backend.endpoint_id).is_none()
     {
@@ -320,10 +320,7 @@ fn send_to_owner<const IS_IPV4: bool>(context: &XdpContext, state: &mut State) -
 fn send_to_backend<const IS_IPV4: bool>(context: &XdpContext, state: &mut State) -> Outcome {
     let frame = Frame::DatagramDirect {
         token: state.token,
-        offer: DirectOffer {
-            port: state.server_port,
-            reply_seconds: REPLY_SECONDS,
-        },
+        offer: DirectOffer::with_service_tag(state.server_port, state.service_tag),
         info: PacketInfo::default(),
         packet: &[],
     };

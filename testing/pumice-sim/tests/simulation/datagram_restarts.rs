@@ -261,8 +261,7 @@ fn duplicated_answer_frees_no_port_of_a_full_block() {
 
 /// Two services swap their ports, and a datagram arrives before the gateway has heard of it.
 #[test]
-#[should_panic(expected = "another service has the datagram")]
-fn known_issue_datagram_without_affinity_does_not_reach_the_service_that_has_taken_its_port() {
+fn datagram_without_affinity_does_not_reach_the_service_that_has_taken_its_port() {
     let mut site = DatagramSite::new(0);
     let [gateway] = site.cluster.add_gateways();
     let host = site.add_backend(1, &["udp", "other"], &[("udp", SERVER_PORT)]);

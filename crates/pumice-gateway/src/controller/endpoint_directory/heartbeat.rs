@@ -633,6 +633,7 @@ impl HeartbeatRules<'_> {
         );
         // The release that added the frame also added this field, which is never 0.
         endpoint.zone = heartbeat.zone;
+        endpoint.reads_service_tags = heartbeat.reads_service_tags;
         let (mut is_changed, mut old_offers) = (true, &[][..]);
         if let Some(entry) = self.registry.entries.get_mut(&endpoint_id)
             && entry.endpoint.get_incarnation() == sender.incarnation
@@ -665,7 +666,8 @@ impl HeartbeatRules<'_> {
             endpoint.epoch = endpoint.epoch.max(old.epoch);
             is_changed = (old.epoch, old.address, &old.credential)
                 != (endpoint.epoch, endpoint.address, &endpoint.credential)
-                || old.zone != endpoint.zone;
+                || old.zone != endpoint.zone
+                || old.reads_service_tags != endpoint.reads_service_tags;
         }
         if let Some(config) = &report.config {
             report.partial_reports.add_report(config);

@@ -220,6 +220,7 @@ impl Entry {
         let credential = old.credential.clone();
         Endpoint {
             zone: old.zone,
+            reads_service_tags: old.reads_service_tags,
             ..Endpoint::new(credential, old.get_incarnation(), old.epoch, old.address)
         }
     }
