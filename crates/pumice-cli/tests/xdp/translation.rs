@@ -1,9 +1,11 @@
 //! The program sends what a worker would send, and nothing else.
 
-use std::net::UdpSocket;
+use std::collections::BTreeSet;
+use std::net::{SocketAddr, UdpSocket};
 
-use pumice_testbed::{retry_on_interrupt, wait_until};
+use pumice_testbed::{TIMEOUT, retry_on_interrupt, wait_until};
 use pumice_wire::{DatagramFlags, DatagramHeader, Packet, TcpFlags};
+use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::fixture::{End, Fixture, Options, select_packet};
 
@@ -231,4 +233,43 @@ fn device_that_opened_through_the_anycast_address_is_answered_from_it() {
         assert_eq!(receive_datagram(), (anycast, expected));
         assert_eq!(fixture.get_metric("xdp.forwarded"), old_count + 1);
     }
+}
+
+#[test]
+fn worker_sends_frames_from_the_anycast_address_that_routers_may_fragment() {
+    const PACKET_COUNT: u64 = 200;
+    let anycast: SocketAddr = "10.1.2.1:7000".parse().unwrap();
+    let Some(mut fixture) =
+        Fixture::start(Options::default(), |config| config.anycast = Some(anycast))
+    else {
+        return;
+    };
+    fixture.device_header.flags |= DatagramFlags::ANYCAST;
+    fixture.flow = fixture.open_flow(6000);
+    fixture.wait_for_offload();
+    let create_socket = || Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::UDP)).unwrap();
+    let capture = fixture.endpoint_namespace.call(create_socket);
+    let device_address = fixture.sockets[End::Device as usize].local_addr().unwrap();
+    capture.bind(&device_address.into()).unwrap();
+    let capture = UdpSocket::from(capture);
+    capture.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let old_count = fixture.get_metric("xdp.raw_sent");
+    let (datagram, mut buffer) = (
+        fixture.encode(End::Backend, TcpFlags::ACK, b"data"),
+        [0; 2048],
+    );
+    let mut identifications = BTreeSet::new();
+    for index in 0..PACKET_COUNT {
+        if index % 50 == 0 {
+            fixture.renew_lease(0);
+        }
+        fixture.send_to_worker(End::Backend, 0, &datagram);
+        fixture.receive(End::Device, select_packet);
+        retry_on_interrupt(|| capture.recv(&mut buffer)).unwrap();
+        assert_eq!(buffer[6..8], [0, 0], "DF is clear");
+        assert_eq!(buffer[20..22], anycast.port().to_be_bytes());
+        identifications.insert([buffer[4], buffer[5]]);
+    }
+    assert!(identifications.len() as u64 > PACKET_COUNT / 2);
+    assert!(fixture.get_metric("xdp.raw_sent") > old_count + PACKET_COUNT / 2);
 }

@@ -71,8 +71,12 @@ pub struct RawSender {
     queue_updates: mpsc::Receiver<Vec<(u32, SharedQueue)>>,
     next_hops: NextHopReader,
     source: SocketAddr,
+    anycast_source: Option<SocketAddr>,
+    /// That of the latest IPv4 datagram from `anycast_source`.
+    identification: u16,
     path_mtu: usize,
-    next_socket_time: Instant,
+    /// For `source` and for `anycast_source`.
+    next_socket_times: [Instant; 2],
     sent_count: Arc<AtomicU64>,
 }
 
@@ -88,8 +92,10 @@ impl RawSender {
             queue_updates,
             next_hops: next_hops.clone(),
             source: options.data_address,
+            anycast_source: options.anycast_address,
+            identification: 0,
             path_mtu: options.path_mtu.into(),
-            next_socket_time: Instant::ZERO,
+            next_socket_times: [Instant::ZERO; 2],
             sent_count: sent_count.clone(),
         };
         let channels = (0..options.worker_count).map(|_| mpsc::channel());
@@ -103,7 +109,7 @@ impl RawSender {
         (senders, queues)
     }
 
-    /// Like [`SendBatch::send`] from the data address, which is `socket`'s. That takes the
+    /// Like [`SendBatch::send`] from `socket`, which has the data or the anycast address. It takes the
     /// datagrams that have no next hop, exceed the path MTU or find their ring full.
     pub fn send<'a>(
         &mut self,
@@ -112,17 +118,23 @@ impl RawSender {
         transmits: impl Iterator<Item = Transmit<'a>>,
     ) -> SendReport {
         let mut transmits = transmits.peekable();
-        let is_due = now >= self.next_socket_time;
+        let anycast_source = (self.anycast_source).filter(|&own| own == socket.local_address());
+        let next_socket_time = &mut self.next_socket_times[usize::from(anycast_source.is_some())];
+        let is_due = now >= *next_socket_time;
         let uses_socket = is_due && transmits.peek().is_some();
         if uses_socket {
-            self.next_socket_time = now + SOCKET_PERIOD;
+            *next_socket_time = now + SOCKET_PERIOD;
         }
+        // Workers and gateways share the anycast address, so their counters must not run in step.
+        self.identification = self.identification.wrapping_add(now.as_micros() as u16);
         let (next_hops, mut raw_report) = (self.next_hops.load(), SendReport::default());
         let rest = transmits.filter(|transmit| match self.source {
             _ if uses_socket => true,
-            SocketAddr::V4(_) => !self.push_datagram::<true>(&next_hops, transmit, &mut raw_report),
+            SocketAddr::V4(_) => {
+                !self.push_datagram::<true>(&next_hops, anycast_source, transmit, &mut raw_report)
+            }
             SocketAddr::V6(_) => {
-                !self.push_datagram::<false>(&next_hops, transmit, &mut raw_report)
+                !self.push_datagram::<false>(&next_hops, anycast_source, transmit, &mut raw_report)
             }
         });
         let report = batch.send(socket, rest);
@@ -183,11 +195,12 @@ impl RawSender {
         })
     }
 
-    /// Returns whether a ring has taken `transmit`.
+    /// Returns whether a ring has taken `transmit`, which is from `anycast_source` or else from the data address.
     #[inline]
     fn push_datagram<const IS_IPV4: bool>(
         &mut self,
         next_hops: &NextHops,
+        anycast_source: Option<SocketAddr>,
         &Transmit {
             destination,
             payload,
@@ -203,7 +216,9 @@ impl RawSender {
             return false;
         };
 
-        let addresses = [self.source, destination].map(UnderlayAddress::from);
+        let addresses =
+            [anycast_source.unwrap_or(self.source), destination].map(UnderlayAddress::from);
+        self.identification = self.identification.wrapping_add(1);
         self.push_frame(
             &hop,
             Headers::<IS_IPV4>::LENGTH + payload.len(),
@@ -213,6 +228,10 @@ impl RawSender {
                 body.copy_from_slice(payload);
                 let (length, sum) = (payload.len() as u16, sum_bytes(payload));
                 Headers::<IS_IPV4>::write(headers, &hop, addresses.each_ref(), length, sum);
+                // An ICMP error for the anycast address would reach any gateway.
+                if IS_IPV4 && anycast_source.is_some() {
+                    Headers::<IS_IPV4>::allow_fragmentation(headers, self.identification);
+                }
             },
         )
     }

@@ -145,19 +145,23 @@ impl SocketIo {
                     observe_bundle(transmit.destination);
                 }
             });
-        let report = match &mut self.raw_sender {
-            Some(sender) => sender.send(now, (&mut self.send_batch, socket), transmits),
-            None => self.send_batch.send(socket, transmits),
-        };
-        self.record_report(socket, report, now);
+        self.send_transmits(socket, transmits, now);
         if let Some((socket, transmits)) = anycast_socket.zip(Some(anycast_transmits)) {
-            let report = self.send_batch.send(socket, transmits);
-            self.record_report(socket, report, now);
+            self.send_transmits(socket, transmits, now);
         }
         outbox.clear();
     }
 
-    fn record_report(&mut self, socket: &UdpSocket, report: SendReport, now: Instant) {
+    fn send_transmits<'a>(
+        &mut self,
+        socket: &UdpSocket,
+        transmits: impl Iterator<Item = Transmit<'a>>,
+        now: Instant,
+    ) {
+        let report = match &mut self.raw_sender {
+            Some(sender) => sender.send(now, (&mut self.send_batch, socket), transmits),
+            None => self.send_batch.send(socket, transmits),
+        };
         self.counters.sent_count += report.sent_count as u64;
         self.counters.send_failure_count += report.dropped_count as u64;
         if let Some(error) = report.last_error
