@@ -7,6 +7,7 @@ use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, SessionId};
 
 use crate::input_backlog::InputBacklog;
+use crate::offload::SynRefuser;
 use crate::scheduler::{Class, QUEUED_NOTICE_DELAY, SYN_TIMEOUT};
 
 /// A short connection brings about eight frames. So if a worker with unread input admits only one
@@ -23,6 +24,7 @@ const MAX_SHEDDING_TIME: Duration = Duration::from_secs(1);
 /// Finishes the work that has begun before it starts more, and tracks the SYNs that hold a slot.
 pub(crate) struct AdmissionController {
     pub input: InputBacklog,
+    pub refuser: Option<Box<dyn SynRefuser>>,
     /// What the current turn has started, in inward misses.
     turn_cost: u32,
     max_request_count: u32,
@@ -49,6 +51,7 @@ impl AdmissionController {
     pub fn new(max_request_count: u16, shedding_syn_count: u32) -> Self {
         Self {
             input: InputBacklog::new(max_request_count.div_ceil(4).into()),
+            refuser: None,
             turn_cost: 0,
             max_request_count: max_request_count.max(1).into(),
             frame_credit: None,
@@ -103,13 +106,28 @@ impl AdmissionController {
     /// Returns whether a new SYN must be refused before it is placed. In a lasting overload, queueing it
     /// would cost several times as much, and dropping it would draw resends and probes.
     pub fn try_shed_syn(&mut self, now: Instant) -> bool {
-        let should_shed =
-            self.is_shedding(now) && (self.has_syn_backlog || self.get_allowance(Class::Syn) == 0);
+        let should_shed = self.get_syn_limit(now) == Some(0);
         if should_shed {
-            let extension = SHEDDING_EXTENSION / self.shedding_syn_count;
-            self.shedding_until = (self.shedding_until + extension).min(now + MAX_SHEDDING_TIME);
+            self.extend_shedding(now);
         }
         should_shed
+    }
+
+    /// While the worker sheds, how many more SYNs it can start in this turn.
+    pub fn get_syn_limit(&self, now: Instant) -> Option<u32> {
+        (self.is_shedding(now))
+            .then(|| self.get_allowance(Class::Syn) * u32::from(!self.has_syn_backlog))
+    }
+
+    /// Counts a SYN that `refuser` has refused, as if the worker had read and shed it.
+    pub fn record_reported_refusal(&mut self, now: Instant) {
+        self.record_frames(1);
+        self.extend_shedding(now);
+    }
+
+    fn extend_shedding(&mut self, now: Instant) {
+        let extension = SHEDDING_EXTENSION / self.shedding_syn_count;
+        self.shedding_until = (self.shedding_until + extension).min(now + MAX_SHEDDING_TIME);
     }
 
     #[inline]

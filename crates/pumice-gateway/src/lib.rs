@@ -64,7 +64,7 @@ pub use keys::{
     issue_group_credential,
 };
 pub use limits::Limits;
-pub use offload::{FinSource, Lease};
+pub use offload::{FinSource, Lease, SynRefuser};
 pub use plain::{
     BlockAllocation, BlockRange, BlockSize, BlockUse, Destination, EgressError, EgressRule,
     EgressStatus, HolderCache, HolderSlots, PortBlock, ProgramTable, ProgramTableMemory,

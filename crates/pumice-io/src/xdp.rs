@@ -16,6 +16,7 @@ mod raw_sender;
 mod receive_ring;
 mod routing_table;
 mod sealing_keys;
+mod syn_limiter;
 mod transmit_queue;
 
 use std::io;
@@ -29,8 +30,8 @@ use aya::{Ebpf, EbpfLoader};
 use pumice_wire::{DatagramFlags, DatagramToken, MacKey};
 use pumice_xdp::{
     ENDPOINT_HINT_COUNT, FIN_REPORT_SLOT_COUNT, FlowTableLayout, Ipv4FlowEntry, Outcome,
-    PLAIN_SHARD_COUNT, PROBE_COUNT, PackedIp, Parameters, ProgramSlot, RecoveryTable, RingClass,
-    WideFlowEntry, get_plain_table_index,
+    PLAIN_SHARD_COUNT, PROBE_COUNT, PackedIp, Parameters, ProgramSlot, RecoveryTable,
+    RefusalReport, WideFlowEntry, get_plain_table_index,
 };
 
 pub use self::chunks::ChunkDirectory;
@@ -47,6 +48,7 @@ pub use self::plain_tables::{
 pub use self::raw_sender::{RawSender, TransmitQueues};
 pub use self::receive_ring::ReceiveRing;
 pub use self::sealing_keys::SealingKeyTable;
+pub use self::syn_limiter::SynLimiter;
 
 /// The verifier's log has a line for each instruction, and the cause is at its end.
 const VERIFIER_LINE_COUNT: usize = 10;
@@ -114,8 +116,10 @@ pub struct XdpMaps {
     pub endpoints: EndpointTable,
     /// The sessions whose FIN the program has forwarded.
     pub fin_reports: FinReports,
-    /// By lane and [`RingClass`], or empty.
+    /// By lane and [`RingClass`](pumice_xdp::RingClass), or empty.
     pub rings: Vec<[ReceiveRing; 3]>,
+    /// By lane, or empty without rings.
+    pub syn_limiters: Vec<SynLimiter>,
     /// The keys that open backups.
     pub sealing_keys: SealingKeyTable,
     /// The flows that the program is recovering.
@@ -227,7 +231,11 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
         .map_max_entries("ENDPOINTS", endpoint_slot_count)
         .map_max_entries("ENDPOINT_KEYS", endpoint_slot_count)
         .map_max_entries("RECOVERIES", recovery_table_count)
-        .map_max_entries("RINGS", worker_count * RingClass::ALL.len() as u32)
+        .map_max_entries(
+            "RINGS",
+            RefusalReport::get_ring_index(worker_count, options.worker_count),
+        )
+        .map_max_entries("SYN_CREDITS", worker_count)
         .map_max_entries("FIN_REPORTS", report_slot_count)
         .map_max_entries("IPV4_NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
         .map_max_entries("IPV6_NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
@@ -246,6 +254,7 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
         FlowTable::create_parts(wide_maps, wide_layout, options.worker_count)?;
     let endpoint_slots = MappedArray::from_map(&take_map("ENDPOINTS"), endpoint_slot_count)?;
     let report_slots = MappedArray::from_map(&take_map("FIN_REPORTS"), report_slot_count)?;
+    let rings_map = take_map("RINGS");
     let maps = XdpMaps {
         interfaces,
         ipv4_flows,
@@ -277,7 +286,11 @@ fn create_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)>
             prefixes: Vec::new(),
         },
         rings: match options.has_rings {
-            true => ReceiveRing::create_all(&take_map("RINGS"), options)?,
+            true => ReceiveRing::create_all(&rings_map, options)?,
+            false => Vec::new(),
+        },
+        syn_limiters: match options.has_rings {
+            true => SynLimiter::create_all(&take_map("SYN_CREDITS"), &rings_map, options)?,
             false => Vec::new(),
         },
         next_hops: NextHopTable::new(

@@ -200,6 +200,8 @@ pub enum Outcome {
     RawReceived,
     /// It is a SYN that found its ring full. [`Self::NotOnePacket`] counts it too.
     DroppedSyn,
+    /// It was an agent's SYN for an overloaded worker, and became its refusal.
+    RefusedSyn,
     /// It was a miss, and became the query to the packet's holder.
     Queried,
     /// It had a backup that the program opened, or a claim. The packet that it became is counted too.
@@ -220,10 +222,11 @@ pub enum Outcome {
 
 impl Outcome {
     /// Every variant, in the order of the counters, with its metric label.
-    pub const ALL: [(Self, &'static str); 11] = [
+    pub const ALL: [(Self, &'static str); 12] = [
         (Self::Forwarded, "forwarded"),
         (Self::RawReceived, "raw_received"),
         (Self::DroppedSyn, "dropped_syns"),
+        (Self::RefusedSyn, "refused_syns"),
         (Self::Queried, "queried"),
         (Self::Recovered, "recovered"),
         (Self::Guessed, "guessed"),

@@ -15,6 +15,7 @@ mod program;
 mod recovery;
 mod ring;
 mod slot;
+mod syn_credit;
 
 pub use entries::{
     ENDPOINT_HINT_COUNT, EndpointEntry, EndpointKeys, FIN_REPORT_SLOT_COUNT, IPV4_WORD_COUNT,
@@ -33,3 +34,4 @@ pub use recovery::{
 };
 pub use ring::{RingClass, RingHeader};
 pub use slot::{PROBE_COUNT, Slot, SlotValue, get_first_index};
+pub use syn_credit::{RefusalReport, SynCredit};

@@ -12,6 +12,7 @@ mod plain;
 mod plain_misses;
 mod queries;
 mod record;
+mod refusals;
 mod rings;
 mod tunnel;
 mod underlay;
@@ -86,6 +87,12 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
     let mut outcome = forwarding::forward_frame::<IS_IPV4>(context, dispatch);
     if dispatch.is_recoverable && queries::query_holder::<IS_IPV4>(context, dispatch).is_some() {
         outcome = Outcome::Queried;
+    }
+    if outcome == Outcome::NotOnePacket
+        && refusals::refuse_syn::<IS_IPV4>(context, dispatch).is_some()
+    {
+        maps::count_outcome(Outcome::RefusedSyn);
+        return dispatch.action;
     }
     if outcome == Outcome::NotOnePacket && get_parameters().holder_bucket_count != 0 {
         if plain_misses::handle_claim::<IS_IPV4>(context, dispatch).is_some() {

@@ -11,6 +11,7 @@ mod plain;
 mod plain_fixture;
 mod raw_paths;
 mod recovery;
+mod refusals;
 mod table;
 mod translation;
 mod udp;

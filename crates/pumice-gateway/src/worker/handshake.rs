@@ -1,27 +1,42 @@
 //! Opens flows without keeping state: each step carries the sealed record.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    AddressCounter, Backup, EndpointId, Frame, GatewayState, KeyCommitment, MAX_BACKUP_LENGTH,
-    MIN_OUTSIDE_OPEN_LENGTH, Nonce, Packet, Protocol, RefuseReason, ResetCause, Route,
-    SegmentHeader, SessionFlags, SessionId, SessionOption, TcpFlags, Tuple, get_max_segment_size,
+    AddressCounter, Backup, EndpointId, Frame, GatewayState, Instant, KeyCommitment,
+    MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce, Packet, Protocol, RefuseReason, ResetCause,
+    Route, SegmentHeader, SessionFlags, SessionId, SessionOption, TcpFlags, Tuple,
+    get_max_segment_size,
 };
 
 use super::input::{Input, Sender};
 use super::offer::{MAX_SYN_LENGTH, Offer, create_option, write_syn};
 use super::placement::Failure;
-use super::{ANYCAST_PATH_MTU, Turn};
+use super::{ANYCAST_PATH_MTU, Turn, Worker};
 use crate::counters::REFUSAL_LABELS;
 use crate::directory::Endpoint;
 use crate::flow_events::DeferredSegment;
 use crate::record::{Record, Side};
 use crate::sealer::OpenError;
-use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
+use crate::{
+    CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session, SynRefuser,
+};
 
 /// From this retransmission on, a SYN gets an independent choice of backend.
 const REPICK_RETRANSMISSION_COUNT: u8 = 2;
+/// A [`SynRefuser`]'s limit lasts this long: several busy turns. A worker that has stopped then refuses nothing.
+const SYN_LIMIT_DURATION: Duration = Duration::from_millis(50);
+/// The most refusals of a [`SynRefuser`] that one turn records: about a millisecond of work.
+const MAX_REPORTED_REFUSAL_COUNT: usize = 8192;
+
+impl Worker {
+    /// From now on, lets `refuser` answer the SYNs that the worker would shed.
+    pub fn set_syn_refuser(&mut self, refuser: Box<dyn SynRefuser>) {
+        self.state.admission.refuser = Some(refuser);
+    }
+}
 
 impl<'a> Turn<'a> {
     pub(super) fn handle_open(
@@ -157,7 +172,7 @@ impl<'a> Turn<'a> {
         tuple: Tuple,
         claimed_id: EndpointId,
     ) -> Result<(), Failure> {
-        if self.snapshot.is_discovering || self.state.flow_events.mode == FlowLogMode::Blocked {
+        if !self.can_open_flows() {
             return Err(Failure::Unreachable);
         }
         let mut is_permitted = claimed_id == endpoint.map_or(EndpointId::OUTSIDE, Endpoint::get_id);
@@ -179,6 +194,28 @@ impl<'a> Turn<'a> {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }
         Ok(())
+    }
+
+    fn can_open_flows(&self) -> bool {
+        !self.snapshot.is_discovering && self.state.flow_events.mode != FlowLogMode::Blocked
+    }
+
+    /// Records what the [`SynRefuser`] has refused, and tells it how many SYNs the next turn can start.
+    pub(super) fn update_syn_refuser(&mut self) {
+        let Some(mut refuser) = self.state.admission.refuser.take() else {
+            return;
+        };
+        for (underlay, tuple) in
+            std::iter::from_fn(|| refuser.take_refusal()).take(MAX_REPORTED_REFUSAL_COUNT)
+        {
+            self.record_refusal(RefuseReason::Overloaded, tuple, underlay);
+            self.state.admission.record_reported_refusal(self.now);
+        }
+        match (self.state.admission.get_syn_limit(self.now)).filter(|_| self.can_open_flows()) {
+            Some(count) => refuser.set_limit(count, self.now + SYN_LIMIT_DURATION),
+            None => refuser.set_limit(0, Instant::ZERO),
+        }
+        self.state.admission.refuser = Some(refuser);
     }
 
     pub(super) fn handle_accept(
@@ -405,13 +442,17 @@ impl<'a> Turn<'a> {
         tuple: Tuple,
         reason: RefuseReason,
     ) {
+        self.record_refusal(reason, tuple, route.address);
+        self.send_frame(route, &Frame::Refuse { nonce, reason });
+    }
+
+    fn record_refusal(&mut self, reason: RefuseReason, tuple: Tuple, underlay: SocketAddr) {
         self.record_result(
             ("refusal", REFUSAL_LABELS[reason as usize]),
             tuple,
-            route.address,
+            underlay,
         );
         self.state.counters.count_refusal(reason);
-        self.send_frame(route, &Frame::Refuse { nonce, reason });
     }
 
     /// Never 0. It has no time in it, so it is valid on every gateway, but only for one SYN.

@@ -215,6 +215,7 @@ impl Turn<'_> {
         state
             .rate_meter
             .record_turn(self.now, backlog_count, is_throttled);
+        self.update_syn_refuser();
     }
 
     fn prefetch_run(&self, run: &[Entry<Request>]) {

@@ -1,6 +1,9 @@
 //! Small caches, full queues, slow holders and reply sizes.
 
-use pumice_gateway::{DropReason, Event};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+use pumice_gateway::{DropReason, Event, SynRefuser};
 use pumice_wire::codec::Padding;
 use pumice_wire::*;
 
@@ -504,6 +507,70 @@ fn backend_that_answers_no_syn_gets_one_window_and_the_rest_are_refused_after_fo
         })
         .collect();
     assert_eq!(output.get_frames(&device), expected);
+}
+
+#[derive(Default)]
+struct RefuserState {
+    limit: Option<(u32, Instant)>,
+    refusals: Vec<(SocketAddr, Tuple)>,
+}
+
+struct ScriptedRefuser(Arc<Mutex<RefuserState>>);
+
+impl SynRefuser for ScriptedRefuser {
+    fn set_limit(&mut self, count: u32, end: Instant) {
+        self.0.lock().unwrap().limit = Some((count, end));
+    }
+
+    fn take_refusal(&mut self) -> Option<(SocketAddr, Tuple)> {
+        self.0.lock().unwrap().refusals.pop()
+    }
+}
+
+#[test]
+fn refuser_has_a_limit_only_while_the_worker_sheds_and_its_refusals_count_as_the_workers() {
+    const SYNS_PER_TURN: u32 = 256;
+    let mut gateway = Gateway::new(10, |config| config.shedding_syn_count = 4);
+    (1..=16).for_each(|id| _ = gateway.register(&mut Peer::create_inside(id)));
+    let (state, device) = (Arc::<Mutex<RefuserState>>::default(), Peer::create_device());
+    (gateway.worker).set_syn_refuser(Box::new(ScriptedRefuser(state.clone())));
+    // Ends a turn after `duration`, and returns the limit that is then in force.
+    let run_turn = |gateway: &mut Gateway, duration| {
+        gateway.now += duration;
+        gateway.worker.flush(gateway.now).clear();
+        let (count, end) = state.lock().unwrap().limit.unwrap();
+        (gateway.now < end).then_some(count)
+    };
+    assert_eq!(run_turn(&mut gateway, MILLISECOND), None);
+    for port in 1..=SYNS_PER_TURN as u16 + 10 {
+        let open = device.encode_open(port, SERVICE, 0);
+        (gateway.worker).handle_datagram(gateway.now, device.address, &open);
+    }
+    // The queued SYNs go first.
+    assert_eq!(run_turn(&mut gateway, 200 * MILLISECOND), Some(0));
+    assert_eq!(run_turn(&mut gateway, MILLISECOND), Some(SYNS_PER_TURN));
+    assert!(state.lock().unwrap().limit.unwrap().1 < gateway.now + SECOND / 10);
+
+    let tuple = Tuple {
+        source: parse_inner("198.51.100.7:5000"),
+        destination: parse_inner(SERVICE),
+    };
+    for _ in 0..3 {
+        state.lock().unwrap().refusals.push((device.address, tuple));
+        assert_eq!(
+            run_turn(&mut gateway, 900 * MILLISECOND),
+            Some(SYNS_PER_TURN)
+        );
+    }
+    let name = ("refusal", "overloaded");
+    let statistics = gateway.worker.take_statistics();
+    assert_eq!(
+        statistics.result_counts[&(Some(tuple.destination), name)],
+        3
+    );
+    assert_eq!(statistics.failures[&name].underlay, device.address);
+    assert!((gateway.worker.get_counters().iter()).any(|item| item == (name.0, name.1, 3)));
+    assert_eq!(run_turn(&mut gateway, SECOND), None);
 }
 
 #[test]

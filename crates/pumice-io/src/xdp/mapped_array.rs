@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use aya::maps::Map;
 use memmap2::{MmapOptions, MmapRaw};
-use pumice_xdp::{RecoveryTable, Slot, SlotValue};
+use pumice_xdp::{RecoveryTable, Slot, SlotValue, SynCredit};
 
 /// An element that the program may access at any time.
 ///
@@ -25,6 +25,8 @@ unsafe impl SharedElement for AtomicU64 {}
 unsafe impl<T: SharedElement, const N: usize> SharedElement for [T; N] {}
 // SAFETY: it has only integers, which are atomic or behind an atomic lock.
 unsafe impl SharedElement for RecoveryTable {}
+// SAFETY: it has only atomic integers, and padding that nothing accesses.
+unsafe impl SharedElement for SynCredit {}
 // SAFETY: a slot accesses its fields as atomic integers.
 unsafe impl<V: SlotValue> SharedElement for Slot<V> {}
 

@@ -11,14 +11,16 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use pumice_gateway::{ClusterKeys, Controller, DatagramOffload, HolderCache, ProgramTable, Worker};
+use pumice_gateway::{
+    ClusterKeys, Controller, DatagramOffload, HolderCache, ProgramTable, SynRefuser, Worker,
+};
 use pumice_io::xdp::{
-    EndpointTable, FlowTableRoot, NextHopReader, PlainPrefixTable, SealingKeyTable, XdpOptions,
-    XdpProgram, load_program,
+    EndpointTable, FlowTableRoot, NextHopReader, PlainPrefixTable, SealingKeyTable, SynLimiter,
+    XdpOptions, XdpProgram, load_program,
 };
 pub(super) use pumice_io::xdp::{RawSender, ReceiveRing, detach_programs};
 use pumice_io::{Waker, wait_readable};
-use pumice_wire::{DatagramFlags, Instant};
+use pumice_wire::{DatagramFlags, Instant, Tuple};
 use pumice_xdp::{EndpointEntry, EndpointKeys, Outcome, PackedIp};
 use tokio::sync::watch;
 
@@ -144,6 +146,9 @@ impl XdpPath {
             let reports = reports.clone();
             worker.set_fin_source(Box::new(LaneFinReports { reports, lane }));
         }
+        for (worker, limiter) in workers.iter_mut().zip(maps.syn_limiters) {
+            worker.set_syn_refuser(Box::new(ProgramRefuser(limiter)));
+        }
         let recovery_tables = Arc::new(maps.recoveries);
         let recoveries: Vec<_> = (0..maps.rings.len() as u8)
             .zip(workers)
@@ -264,6 +269,18 @@ impl XdpPath {
             SocketAddr::V4(_) => self.is_underlay_ipv4,
             SocketAddr::V6(address) => !self.is_underlay_ipv4 && address.scope_id() == 0,
         }
+    }
+}
+
+struct ProgramRefuser(SynLimiter);
+
+impl SynRefuser for ProgramRefuser {
+    fn set_limit(&mut self, count: u32, end: Instant) {
+        self.0.set_limit(count, end);
+    }
+
+    fn take_refusal(&mut self) -> Option<(SocketAddr, Tuple)> {
+        self.0.take_refusal()
     }
 }
 

@@ -18,8 +18,9 @@ use super::atomic::{AtomicU32, AtomicU64};
 use crate::{
     ChainLink, ENDPOINT_HINT_COUNT, EndpointEntry, EndpointKeys, FIN_REPORT_SLOT_COUNT,
     FlowTableLayout, FlowValue, Head, IPV6_WORD_COUNT, Ipv4FlowEntry, MAX_CHAIN_LENGTH, NextHop,
-    Outcome, PROBE_COUNT, PackedIp, Parameters, Phase, RecoverySlot, RecoveryTable, RingHeader,
-    SEALING_KEY_COUNT, Slot, UnderlayAddress, WideFlowEntry, get_first_index,
+    Outcome, PROBE_COUNT, PackedIp, Parameters, Phase, RecoverySlot, RecoveryTable, RefusalReport,
+    RingHeader, SEALING_KEY_COUNT, Slot, SynCredit, UnderlayAddress, WideFlowEntry,
+    get_first_index,
 };
 
 /// The kernel pads an array's values to 8 bytes, so each has two heads.
@@ -71,12 +72,16 @@ static SEALING_KEYS: HashMap<u32, SealingKey> =
 #[map]
 static RECOVERIES: Array<RecoveryTable> = Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[map]
+static SYN_CREDITS: Array<SynCredit> = Array::with_max_entries(1, BPF_F_MMAPABLE);
+#[map]
 static HOLDERS: Array<Bucket> = Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[map]
 static PLAIN_TABLE: Array<PlainTable<AtomicU64, AtomicU32>> =
     Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[map]
 static RECORD_BUFFER: PerCpuArray<RingRecord> = PerCpuArray::with_max_entries(1, 0);
+#[map]
+static REPORT_BUFFER: PerCpuArray<RefusalReport> = PerCpuArray::with_max_entries(1, 0);
 #[map]
 static IPV4_NEXT_HOPS: NextHops = LpmTrie::with_max_entries(1, BPF_F_NO_PREALLOC);
 #[map]
@@ -249,6 +254,11 @@ pub(super) fn get_plain_recovery_table(lane: u8, lookup_id: u64) -> Option<&'sta
 }
 
 #[inline(always)]
+pub(super) fn get_syn_credit(lane: u8) -> Option<&'static SynCredit> {
+    SYN_CREDITS.get(lane.into())
+}
+
+#[inline(always)]
 pub(super) fn get_holder_bucket(index: u32) -> Option<&'static Bucket> {
     HOLDERS.get(index)
 }
@@ -263,6 +273,14 @@ pub(super) fn get_plain_table() -> Option<&'static PlainTable<AtomicU64, AtomicU
 pub(super) fn get_record_buffer() -> Option<&'static mut RingRecord> {
     // SAFETY: the value belongs to this CPU, on which the program does not nest.
     Some(unsafe { &mut *RECORD_BUFFER.get_ptr_mut(0)? })
+}
+
+/// Like [`get_record_buffer`]. On the stack, the optimizer would store the zeros of IPv4 addresses at offsets
+/// that the verifier refuses.
+#[inline(always)]
+pub(super) fn get_report_buffer() -> Option<&'static mut RefusalReport> {
+    // SAFETY: as in `get_record_buffer`.
+    Some(unsafe { &mut *REPORT_BUFFER.get_ptr_mut(0)? })
 }
 
 /// The header of the datagrams that worker `lane` sends.

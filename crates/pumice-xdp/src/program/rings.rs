@@ -1,5 +1,6 @@
 //! Copies datagrams to a ring of their worker, past the kernel's IP and UDP layers.
 
+use aya_ebpf::bindings::BPF_RB_NO_WAKEUP;
 use aya_ebpf::btf_maps::{ArrayOfMaps, RingBuf};
 use aya_ebpf::macros::btf_map;
 use aya_ebpf::programs::XdpContext;
@@ -13,7 +14,7 @@ use super::plain::get_bytes;
 use super::underlay::{Underlay, copy_frame_bytes};
 use super::{PACKET_OFFSET, get_worker_lane};
 use crate::headers::ETHERNET_HEADER_LENGTH;
-use crate::{Headers, Outcome, RingClass, RingHeader};
+use crate::{Headers, Outcome, RefusalReport, RingClass, RingHeader};
 
 /// The loader creates the rings, each with its own size.
 #[btf_map]
@@ -76,6 +77,16 @@ pub(super) fn push_plain_packet(
         &mut record.datagram,
     )?;
     push_record(class, lane, record, length)
+}
+
+/// `None` if the ring is full. The worker reads it in each turn, and needs no wake-up for it.
+#[inline(always)]
+pub(super) fn push_refusal_report(lane: u8, report: &RefusalReport) -> Option<()> {
+    let ring = RINGS.get(RefusalReport::get_ring_index(
+        get_parameters().worker_count,
+        lane,
+    ))?;
+    (ring.output_untyped::<RefusalReport>(report, BPF_RB_NO_WAKEUP.into())).ok()
 }
 
 /// A reservation in a ring needs a constant length, and a copy from `record` does not.
