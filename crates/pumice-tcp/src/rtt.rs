@@ -49,6 +49,10 @@ impl RttEstimator {
             self.smoothed_micros = (7 * self.smoothed_micros + sample) / 8;
             self.min_micros = self.min_micros.min(sample);
         }
+        self.end_backoff();
+    }
+
+    pub fn end_backoff(&mut self) {
         self.backoff_count = 0;
     }
 

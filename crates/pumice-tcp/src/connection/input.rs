@@ -177,6 +177,10 @@ impl Connection {
             return Events::empty();
         }
         let acknowledged_count = acknowledgment - self.send_unacknowledged;
+        // Karn's rule voids this sample, and an idle connection would keep its backoff for the next loss.
+        if acknowledged_count > 0 && self.is_answer_to_retransmission(header) {
+            self.path.rtt.end_backoff();
+        }
         self.advance_timestamp(self.send_unacknowledged, acknowledgment);
         self.send_unacknowledged = acknowledgment;
         let previous_window = self.send_window;

@@ -53,6 +53,7 @@ impl Connection {
                 self.flags.insert(Flags::PROBE_PENDING);
             } else {
                 sender.handle_retransmission_timeout(&mut self.path);
+                self.mark_retransmission();
             }
         }
     }

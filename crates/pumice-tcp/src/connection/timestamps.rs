@@ -22,6 +22,29 @@ impl Connection {
         self.age_ticks = self.age_ticks.saturating_add(tick_count);
     }
 
+    /// Gives the segments after a retransmission timeout a new timestamp (RFC 6298, 3).
+    pub(super) fn mark_retransmission(&mut self) {
+        if self.can_mark_retransmissions() {
+            self.timestamps.value = self.timestamps.value.wrapping_add(1).max(1);
+        }
+    }
+
+    /// Whether `header` answers a segment that was sent after the latest retransmission timeout, and not its
+    /// original. Call it before the acknowledgment is processed.
+    #[inline]
+    pub(super) fn is_answer_to_retransmission(&self, header: &SegmentHeader) -> bool {
+        self.path.is_timed_out()
+            && self.can_mark_retransmissions()
+            && (header.timestamps).is_some_and(|peer| peer.echo == self.timestamps.value)
+    }
+
+    /// The marks of a long outage would make a current echo look stale. So they end while the peer still has over
+    /// a window of bytes in which to echo them, before [`Self::is_stale`] applies.
+    fn can_mark_retransmissions(&self) -> bool {
+        self.flags.contains(Flags::TIMESTAMPS)
+            && self.age_ticks < Timestamps::MAX_ECHO_AGE_TICKS / 8
+    }
+
     /// Whether the numbers in `header` may be from before a wrap.
     #[inline]
     pub(super) fn is_stale(&self, header: &SegmentHeader, has_content: bool) -> bool {

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use pumice_tcp::{Config, Events};
+use pumice_wire::Timestamps;
 
 use crate::script::*;
 
@@ -46,6 +47,32 @@ fn timeout_doubles_from_200_millis_and_sends_one_segment() {
     for expected_millis in [200, 400, 800, 1600] {
         assert_eq!(script.expire_timer(), expected_millis);
         script.expect_data([0]);
+    }
+}
+
+#[test]
+fn echo_of_the_last_retransmission_ends_the_backoff() {
+    for (echoed_index, expected_millis) in [(0, 800), (1, 800), (2, 200)] {
+        let mut syn = build_syn(SYN);
+        syn.timestamps = Some(Timestamps::default());
+        let mut script = Script::in_established_with(build_config(), &syn);
+        script.write(100);
+        let mut copies = script.poll_headers();
+        for _ in 0..2 {
+            script.expire_timer();
+            copies.extend(script.poll_headers());
+        }
+        let mut ack = build_header(ACK, 1, 101);
+        ack.timestamps = (copies[echoed_index].0.timestamps).map(|own| Timestamps {
+            value: 1,
+            echo: own.value,
+        });
+        script.advance(RTT_MILLIS);
+        script.receive_header(&ack, b"");
+        script.advance(10_000);
+        script.write(100);
+        script.expect(&[(ACK, 101, 1, 100)]);
+        assert_eq!(script.expire_timer(), expected_millis);
     }
 }
 
