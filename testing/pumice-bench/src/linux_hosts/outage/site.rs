@@ -132,6 +132,11 @@ impl Site {
                     ));
                 }
             }
+            // A veth puts the program's output in the peer's ring of the current core, modulo the number of rings,
+            // and drops what exceeds 256 frames. With a ring for each core, that core empties it, as a card would.
+            let core_count = std::thread::available_parallelism().unwrap().get();
+            let ring_count = core_count.max(worker_count);
+            (network.switch).run(&format!("ethtool --set-channels {port} rx {ring_count}"));
             (network.switch).run(&format!("ip link set {port} txqueuelen 4096"));
             (network.switch).run(&format!("tc qdisc add dev {port} root mq"));
         }
