@@ -36,6 +36,7 @@ pub struct Transmit<'a> {
 
 #[derive(Debug)]
 struct Slot {
+    index: usize,
     destination: SocketAddr,
     header: DatagramHeader,
     is_bundled: bool,
@@ -150,7 +151,7 @@ impl Outbox {
         self.slots.is_empty()
     }
 
-    /// The index, in [`Self::finish`]'s order, of the datagram that took the latest frame.
+    /// The index, in the order of their first frames, of the datagram that took the latest frame.
     pub fn get_last_index(&self) -> usize {
         self.last_slot_index
     }
@@ -316,6 +317,7 @@ impl Outbox {
         }
         self.buffer[start..][..HEADER_LENGTH].copy_from_slice(&route.header.to_bytes());
         self.slots.push(Slot {
+            index,
             destination: route.address,
             header: route.header,
             is_bundled: route.is_bundled,
@@ -326,8 +328,23 @@ impl Outbox {
         index
     }
 
-    /// Signs the pending datagrams and returns them in the order of their first frames.
+    /// Makes the pending datagrams of each destination and lane adjacent, and keeps their order. Segmentation offload
+    /// takes only such a run.
+    pub fn group_by_worker(&mut self) {
+        self.open_slots.clear();
+        (self.slots).sort_unstable_by_key(|slot| (slot.header.lane, slot.destination, slot.index));
+    }
+
+    /// Signs the pending datagrams and returns them in the order of their first frames, or in that of
+    /// [`Self::group_by_worker`].
     pub fn finish(&mut self) -> impl ExactSizeIterator<Item = Transmit<'_>> + Clone {
+        self.finish_with_indexes().map(|(_, transmit)| transmit)
+    }
+
+    /// Like [`Self::finish`], with the [`Self::get_last_index`] of each datagram.
+    pub fn finish_with_indexes(
+        &mut self,
+    ) -> impl ExactSizeIterator<Item = (usize, Transmit<'_>)> + Clone {
         self.open_slots.clear();
         for slot in &mut self.slots {
             if let Some(signer) = slot.signer.take() {
@@ -338,10 +355,15 @@ impl Outbox {
                 signer.write_trailer(datagram);
             }
         }
-        self.slots.iter().map(|slot| Transmit {
-            destination: slot.destination,
-            bytes: &self.buffer[slot.start..][..slot.length],
-            is_bundled: slot.is_bundled,
+        self.slots.iter().map(|slot| {
+            (
+                slot.index,
+                Transmit {
+                    destination: slot.destination,
+                    bytes: &self.buffer[slot.start..][..slot.length],
+                    is_bundled: slot.is_bundled,
+                },
+            )
         })
     }
 

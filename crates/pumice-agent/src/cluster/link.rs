@@ -300,14 +300,20 @@ impl Link {
         self.sorted_traces.clear();
         self.sorted_traces
             .extend(self.indexed_traces.iter().map(|(_, trace)| *trace));
+        // Single packets of many flows alternate between workers, so each would cross the host's stack by itself.
+        if self.is_unbundled_requested && !self.flags.contains(DatagramFlags::UNBUNDLED) {
+            self.outbox.group_by_worker();
+        }
         let mut end = 0;
         send(
-            &mut self.outbox.finish().enumerate().map(|(index, datagram)| {
-                let start = end;
-                end += self.indexed_traces[start..]
-                    .iter()
-                    .take_while(|(trace_index, _)| *trace_index == index)
-                    .count();
+            &mut self.outbox.finish_with_indexes().map(|(index, datagram)| {
+                let traces = &self.indexed_traces;
+                let start = match traces.get(end) {
+                    Some(next) if next.0 == index => end,
+                    _ => traces.partition_point(|other| other.0 < index),
+                };
+                let own_traces = (traces[start..].iter()).take_while(|own| own.0 == index);
+                end = start + own_traces.count();
                 Transmit {
                     destination: datagram.destination,
                     bytes: datagram.bytes,
@@ -354,5 +360,35 @@ mod tests {
             }
             assert_eq!(link.outbox.finish().count(), expected_count);
         }
+    }
+
+    #[test]
+    fn single_packets_leave_by_worker_in_their_order_and_with_their_traces() {
+        let config = crate::AgentConfig {
+            is_tracing: true,
+            ..Default::default()
+        };
+        let mut link = Link::new(&config, None);
+        link.is_unbundled_requested = true;
+        for number in 0..12_u8 {
+            let target = Target {
+                address: SocketAddr::from(([192, 0, 2, number % 2], 443)),
+                lane: number % 3,
+            };
+            link.allocate_packet(target, 1).fill(number);
+            if number != 4 {
+                link.add_trace(number.into(), false);
+            }
+        }
+        let mut numbers = Vec::new();
+        link.flush(|transmits| {
+            for transmit in transmits {
+                let number = *transmit.bytes.last().unwrap();
+                let tokens = transmit.traces.iter().map(|trace| trace.token);
+                assert!(tokens.eq((number != 4).then_some(u64::from(number))));
+                numbers.push(number);
+            }
+        });
+        assert_eq!(numbers, [0, 6, 3, 9, 4, 10, 1, 7, 2, 8, 5, 11]);
     }
 }
