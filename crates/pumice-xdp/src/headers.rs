@@ -75,15 +75,30 @@ impl<const IS_IPV4: bool> Headers<IS_IPV4> {
         payload_length: u16,
         payload_sum: u64,
     ) {
-        let udp_length = payload_length + UDP_HEADER_LENGTH as u16;
+        // The sums are of the values, since a read of `headers` would wait until the writes have their cache line.
+        let [length_high, length_low] = (payload_length + UDP_HEADER_LENGTH as u16).to_be_bytes();
+        let address_sum: u64 = (0..Self::IP_WORD_COUNT)
+            .map(|index| u64::from(source.ip.0[index]) + u64::from(destination.ip.0[index]))
+            .sum();
         let output = &mut &mut *headers;
         write_ethernet_header(output, hop, IS_IPV4);
         if IS_IPV4 {
-            let ip_length = payload_length + Self::IP_OVERHEAD as u16;
-            (([0x45, 0], ip_length), (0u16, DONT_FRAGMENT)).write(output);
-            [HOP_LIMIT, PROTOCOL_UDP, 0, 0].write(output);
+            let [high, low] = (payload_length + Self::IP_OVERHEAD as u16).to_be_bytes();
+            let [flags, _] = DONT_FRAGMENT.to_be_bytes();
+            let fields = [0x45, 0, high, low, 0, 0, flags, 0, HOP_LIMIT, PROTOCOL_UDP];
+            (fields, finish_checksum(sum_bytes(&fields) + address_sum)).write(output);
         } else {
-            (([0x60, 0, 0, 0], udp_length), [PROTOCOL_UDP, HOP_LIMIT]).write(output);
+            [
+                0x60,
+                0,
+                0,
+                0,
+                length_high,
+                length_low,
+                PROTOCOL_UDP,
+                HOP_LIMIT,
+            ]
+            .write(output);
         }
         for index in 0..Self::IP_WORD_COUNT {
             source.ip.0[index].to_ne_bytes().write(output);
@@ -91,21 +106,17 @@ impl<const IS_IPV4: bool> Headers<IS_IPV4> {
         for index in 0..Self::IP_WORD_COUNT {
             destination.ip.0[index].to_ne_bytes().write(output);
         }
-        ((source.port, destination.port), (udp_length, 0u16)).write(output);
-
-        if IS_IPV4 {
-            let ip_header = &mut headers[ETHERNET_HEADER_LENGTH..Self::UDP_OFFSET];
-            finish_checksum(sum_bytes(ip_header)).write(&mut &mut ip_header[10..]);
-        }
-        let [high, low] = udp_length.to_be_bytes();
-        let header_sum =
-            sum_bytes(&headers[Self::SOURCE_OFFSET..]) + sum_bytes(&[0, PROTOCOL_UDP, high, low]);
+        let [[a, b], [c, d]] = [source.port, destination.port].map(u16::to_be_bytes);
+        let fields = [a, b, c, d, length_high, length_low];
+        let pseudo_header_sum =
+            address_sum + sum_bytes(&[0, PROTOCOL_UDP, length_high, length_low]);
+        let sum = pseudo_header_sum + sum_bytes(&fields) + payload_sum;
         // A zero field means that there is no checksum (RFC 768).
-        let checksum = match u16::from_ne_bytes(finish_checksum(header_sum + payload_sum)) {
+        let checksum = match u16::from_ne_bytes(finish_checksum(sum)) {
             0 => u16::MAX,
             checksum => checksum,
         };
-        (checksum.to_ne_bytes()).write(&mut &mut headers[Self::UDP_OFFSET + 6..]);
+        (fields, checksum.to_ne_bytes()).write(output);
     }
 
     /// Clears DF in the IPv4 `headers` that [`Self::write`] has filled, and sets their `identification`.

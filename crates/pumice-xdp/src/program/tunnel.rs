@@ -5,7 +5,7 @@ use aya_ebpf::helpers::{bpf_xdp_adjust_head, bpf_xdp_adjust_tail};
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::sum_bytes;
 use pumice_wire::codec::Field;
-use pumice_wire::{EndpointId, Frame, HolderEntry, SharedInteger, Tuple};
+use pumice_wire::{DatagramHeader, EndpointId, Frame, HolderEntry, SharedInteger, Tuple};
 
 use super::maps::{self, Bucket, get_parameters};
 use super::plain::get_bytes;
@@ -40,16 +40,25 @@ pub(super) fn add_headers<const IS_IPV4: bool>(
     }
     if let Some(mut underlay) = Underlay::<IS_IPV4>::load(context)
         && let Some(payload) = underlay.get_payload(offset)
+        && let Some(buffer) = maps::get_record_buffer()
     {
-        let body_length = length + frame.get_body_length() as u16;
-        (header.to_bytes(), (frame.get_type(), body_length))
-            .write(&mut &mut payload[..PACKET_OFFSET]);
-        frame.write_body(&mut payload[PACKET_OFFSET..offset]);
+        // The sum is of a copy, since a read of the frame would wait until the writes have their new cache line.
+        let copy = &mut buffer.datagram[..offset];
+        write_prefix(copy, &header, frame, length);
+        write_prefix(&mut payload[..offset], &header, frame, length);
         // An odd offset swaps the bytes of the packet's sum.
-        let sum = sum_bytes(&payload[..offset]) + u64::from(sum.rotate_left(offset as u32 % 2 * 8));
+        let sum = sum_bytes(copy) + u64::from(sum.rotate_left(offset as u32 % 2 * 8));
         return Ok(underlay.send_frame(next_hop, &receiver.into(), sum));
     }
     Ok(xdp_action::XDP_DROP)
+}
+
+/// Fills `output` with what precedes the packet of `packet_length` in a datagram of one `frame`.
+#[inline(always)]
+fn write_prefix(output: &mut [u8], header: &DatagramHeader, frame: &Frame<'_>, packet_length: u16) {
+    let body_length = packet_length + frame.get_body_length() as u16;
+    (header.to_bytes(), (frame.get_type(), body_length)).write(&mut &mut output[..PACKET_OFFSET]);
+    frame.write_body(&mut output[PACKET_OFFSET..]);
 }
 
 /// Makes the frame that of the IP packet at `offset`, and returns the action that sends it to `next_hop`. After an
