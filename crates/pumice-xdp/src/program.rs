@@ -10,6 +10,7 @@ mod forwarding;
 mod maps;
 mod plain;
 mod plain_misses;
+mod prefetch;
 mod queries;
 mod record;
 mod refusals;
@@ -66,7 +67,7 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         return xdp_action::XDP_PASS;
     }
     if Underlay::<IS_IPV4>::parse(context).is_none() {
-        let action = plain::handle_peer_frame::<IS_IPV4, false>(context, EndpointId::OUTSIDE);
+        let action = plain::handle_peer_frame::<IS_IPV4, false>(context, EndpointId::OUTSIDE, 0);
         if action == xdp_action::XDP_PASS {
             entry::call_program(context, ProgramSlot::InboundUdp);
         }
@@ -96,7 +97,11 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
     }
     if outcome == Outcome::NotOnePacket && get_parameters().holder_bucket_count != 0 {
         if plain_misses::handle_claim::<IS_IPV4>(context, dispatch).is_some() {
-            return plain::handle_peer_frame::<IS_IPV4, true>(context, dispatch.peer_id);
+            return plain::handle_peer_frame::<IS_IPV4, true>(
+                context,
+                dispatch.peer_id,
+                dispatch.now_nanos,
+            );
         }
         outcome = plain::decapsulate_packet::<IS_IPV4>(context, dispatch);
     }

@@ -11,6 +11,7 @@ use pumice_wire::{
 };
 
 use super::maps::{self, FlowTable, get_parameters};
+use super::prefetch::prefetch_endpoint;
 use super::underlay::{self, Underlay};
 use super::{Dispatch, PACKET_OFFSET, get_worker_lane};
 use crate::{FlowContainer, Outcome, UnderlayAddress};
@@ -65,7 +66,10 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>>(
     let session_id = option.session_id;
     let mut slot = match dispatch.is_recovered {
         true => None,
-        false => table.find_slot(lane, session_id.0),
+        false => {
+            prefetch_endpoint(option.endpoint_id);
+            table.find_slot(lane, session_id.0)
+        }
     };
     // A FIN's report could reach the worker before the recovered entry does.
     if slot.is_none() && !tcp_flags.contains(TcpFlags::FIN) {

@@ -185,11 +185,22 @@ impl<V: FlowValue> FlowTable<V> {
     }
 }
 
+/// The first of the directory's slots that may have `endpoint_id`.
+#[inline(always)]
+pub(super) fn get_first_endpoint_index(endpoint_id: u32) -> u32 {
+    get_first_index(endpoint_id.into(), get_parameters().endpoint_capacity)
+}
+
+#[inline(always)]
+pub(super) fn get_endpoint_slot(index: u32) -> Option<&'static Slot<EndpointEntry>> {
+    ENDPOINTS.get(index)
+}
+
 /// A consistent copy of the directory's entry for `endpoint_id`, and its index.
 #[inline(always)]
 pub(super) fn find_endpoint(endpoint_id: u32) -> Option<(EndpointEntry, u32)> {
     let key = endpoint_id.into();
-    let first_index = get_first_index(key, get_parameters().endpoint_capacity);
+    let first_index = get_first_endpoint_index(endpoint_id);
     let has_key = |&index: &u32| {
         ENDPOINTS
             .get(index)

@@ -16,6 +16,7 @@ use pumice_wire::{
 };
 
 use super::maps::{self, get_parameters};
+use super::prefetch::prefetch_bucket;
 use super::underlay::Underlay;
 use super::{
     Dispatch, bound_index, erase_bounds, get_worker_lane, hide_value, plain_misses, rings, tunnel,
@@ -94,11 +95,12 @@ impl Segment {
 }
 
 /// Returns the action for a frame that is not for the gateway's own addresses. If `IS_CLAIMED`, the program
-/// has rebuilt it from the claim of `claimant_id`. The verifier then does not check the scan a second time.
+/// has rebuilt it from the claim of `claimant_id` at `claim_nanos`. The verifier then does not check the scan a second time.
 #[inline(never)]
 pub(super) fn handle_peer_frame<const IS_IPV4: bool, const IS_CLAIMED: bool>(
     context: &XdpContext,
     claimant_id: EndpointId,
+    claim_nanos: u64,
 ) -> u32 {
     // The kernel's stack would refuse a rebuilt frame.
     let default_action = match IS_CLAIMED {
@@ -109,13 +111,22 @@ pub(super) fn handle_peer_frame<const IS_IPV4: bool, const IS_CLAIMED: bool>(
         return default_action;
     };
     (segment.action, segment.prefix_bit_count) = (default_action, PrefixKey::BIT_COUNT);
-    if parse_peer_frame(context, segment).is_none()
-        || PLAIN_PREFIXES.get(segment.get_prefix_key()).is_none()
-    {
+    if parse_peer_frame(context, segment).is_none() {
         return segment.action;
     }
-    // SAFETY: the helper has no precondition.
-    segment.now_nanos = unsafe { bpf_ktime_get_ns() };
+    if IS_CLAIMED {
+        // The segment has passed the check of its prefix before it was parked.
+        segment.now_nanos = claim_nanos;
+    } else {
+        // SAFETY: the helper has no precondition.
+        segment.now_nanos = unsafe { bpf_ktime_get_ns() };
+        if !segment.needs_worker(true) {
+            prefetch_bucket(segment.bucket_index);
+        }
+        if PLAIN_PREFIXES.get(segment.get_prefix_key()).is_none() {
+            return segment.action;
+        }
+    }
     let mut outcome = match segment.needs_worker(true) {
         true => Outcome::ControlFlag,
         false => select_holder::<IS_IPV4, IS_CLAIMED>(context, segment, claimant_id),
@@ -301,7 +312,7 @@ fn try_decapsulate<const IS_IPV4: bool>(
         return Err(Outcome::ControlFlag);
     }
     segment.now_nanos = dispatch.now_nanos;
-    prefetch_bucket(segment);
+    prefetch_bucket(segment.bucket_index);
     segment.set_holder(token.endpoint_id);
     authorize_holder(segment).ok_or(Outcome::NoLease)?;
     if segment.link_secret != token.secret
@@ -345,14 +356,6 @@ fn parse_datagram<const IS_IPV4: bool>(
         _ => parse_packet::<false>(context, offset, segment)?,
     }
     (usize::from(segment.length) == packet_length).then_some(token)
-}
-
-/// Starts to load the bucket of `segment`. BPF has no prefetch, but no instruction waits for this value.
-#[inline(always)]
-fn prefetch_bucket(segment: &Segment) {
-    if let Some(bucket) = maps::get_holder_bucket(segment.bucket_index) {
-        bucket.entries[0].get();
-    }
 }
 
 /// The holder that the entry for the key in `segment` names, or 0.

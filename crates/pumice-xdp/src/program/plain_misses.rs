@@ -18,7 +18,9 @@ use super::maps;
 use super::plain::{self, Segment};
 use super::queries::{self, Query};
 use super::underlay::{self, Underlay};
-use super::{Dispatch, PACKET_OFFSET, bound_index, erase_bounds, get_worker_lane, hide_value};
+use super::{
+    Dispatch, PACKET_OFFSET, bound_index, erase_bounds, get_worker_lane, hide_value, prefetch,
+};
 use crate::headers::ETHERNET_HEADER_LENGTH;
 use crate::{Outcome, Phase, RingHeader};
 
@@ -28,6 +30,8 @@ const CLAIM_LENGTH: usize = size_of::<u64>() + 1;
 const MAX_PARKED_NANOS: u64 = 1_000_000_000;
 /// The unanswered queries to one candidate in each of a lane's tables.
 const MAX_QUERY_COUNT: u64 = 256;
+/// A lookup's id has the index of its flow's bucket from this bit on, so that a claim can prefetch it.
+const BUCKET_INDEX_SHIFT: u32 = 40;
 /// The encoding of a `SegmentSummary` with an acknowledgment.
 const IPV4_SUMMARY_LENGTH: usize = 2 * (5 + 2) + 4 + 5;
 const IPV6_SUMMARY_LENGTH: usize = 2 * (17 + 2) + 4 + 5;
@@ -143,6 +147,14 @@ fn admit_guess(context: &XdpContext, segment: &Segment) -> bool {
     false
 }
 
+/// The time makes an earlier answer about the same tuple useless. A slot's state has no room for the low bits.
+#[inline(always)]
+fn compute_lookup_id(segment: &Segment) -> u64 {
+    let hash = mix_bits(segment.address_key.hash_tuple() ^ segment.now_nanos);
+    let random_bits = (hash << 2) % (1 << BUCKET_INDEX_SHIFT);
+    u64::from(segment.bucket_index) << BUCKET_INDEX_SHIFT | random_bits | OFFLOADED_LOOKUP_BIT
+}
+
 /// Parks the peer's packet, and turns its frame into the query to the holder in `segment`.
 #[inline(never)]
 fn query_candidate<const IS_IPV4: bool, const IS_INNER_IPV4: bool, const SUMMARY_LENGTH: usize>(
@@ -158,9 +170,7 @@ fn query_candidate<const IS_IPV4: bool, const IS_INNER_IPV4: bool, const SUMMARY
     let encoding: &mut [u8; SUMMARY_LENGTH] =
         maps::get_record_buffer()?.datagram.first_chunk_mut()?;
     summary.write(&mut encoding.as_mut_slice());
-    // The time makes an earlier answer about the same tuple useless. A slot's state has no room for the low bits.
-    let id =
-        mix_bits(segment.address_key.hash_tuple() ^ segment.now_nanos) << 2 | OFFLOADED_LOOKUP_BIT;
+    let id = compute_lookup_id(segment);
     let query = Query {
         id,
         now_nanos: segment.now_nanos,
@@ -201,6 +211,8 @@ pub(super) fn handle_claim<const IS_IPV4: bool>(
         return None;
     }
     let table = maps::get_plain_recovery_table(get_worker_lane(header.lane), id)?;
+    prefetch::prefetch_bucket((id >> BUCKET_INDEX_SHIFT) as u32);
+    prefetch::prefetch_parked_slot(table, id);
     let datagram: &mut Datagram = maps::get_record_buffer()?.datagram.first_chunk_mut()?;
     underlay.copy_payload(datagram)?;
     let mut lock = table.lock_slot(id, Phase::Parked)?;

@@ -10,6 +10,7 @@ use pumice_wire::{
 };
 
 use super::maps::{self, get_parameters};
+use super::prefetch::prefetch_frame;
 use super::underlay::{Underlay, copy_frame_bytes};
 use super::{Dispatch, PACKET_OFFSET};
 use crate::{Headers, Phase, RecoveryTable, RingHeader, UnderlayAddress};
@@ -34,6 +35,8 @@ pub(super) fn query_holder<const IS_IPV4: bool>(
     context: &XdpContext,
     dispatch: &mut Dispatch,
 ) -> Option<()> {
+    // Either the slot or the worker's ring gets a copy of the frame.
+    prefetch_frame(context);
     let (session_id, now_nanos) = (dispatch.session_id, dispatch.now_nanos);
     if session_id.attach_check(&get_parameters().session_check_key) != session_id {
         dispatch.is_recoverable = false;
