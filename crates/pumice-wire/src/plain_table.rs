@@ -7,7 +7,7 @@
 //! Everything else is a hint, which selects an endpoint whose grant is then required.
 
 use crate::plain::hash_ip;
-use crate::{EndpointId, SharedInteger, Tuple, ZoneId, is_routable, mix_bits};
+use crate::{EndpointId, LinkToken, SharedInteger, Tuple, ZoneId, is_routable, mix_bits};
 
 /// The program leaves the misses of a service with more candidates in one zone to the workers, whose scan is vectorized.
 pub const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -87,19 +87,45 @@ impl AddressKey {
     }
 
     #[inline(always)]
-    fn compute_record_key(&self, link_secret: u64, scope: GrantScope) -> u64 {
+    fn locate_grant(&self, token: LinkToken, scope: GrantScope) -> RecordKey {
         let scope_bits = match scope {
             GrantScope::Service => self.port.into(),
             GrantScope::AnyServer => 1 << u16::BITS,
             GrantScope::OneServer => self.peer_hash,
         };
-        mix_bits(mix_bits(self.ip_hash ^ link_secret) ^ scope_bits)
+        let endpoint_bits = u64::from(token.endpoint_id.0) << u32::BITS;
+        RecordKey::new(self.ip_hash ^ scope_bits ^ endpoint_bits, token.secret)
+    }
+
+    #[inline(always)]
+    fn locate_candidates(&self, zone: u64) -> RecordKey {
+        // No grant of a service has the bit 17.
+        let bits = zone << u32::BITS | 1 << 17 | u64::from(self.port);
+        RecordKey::new(self.ip_hash ^ bits, 0)
     }
 
     #[inline(always)]
     fn get_hint_index(&self, port: u16) -> usize {
         (self.ip_hash as usize).wrapping_add(usize::from(port >> OWNER_HINT_SHIFT))
             % OWNER_HINT_COUNT
+    }
+}
+
+/// The bucket does not depend on a link secret, so the program loads it while it waits for the directory.
+#[derive(Clone, Copy)]
+struct RecordKey {
+    bucket_index: usize,
+    hash: u64,
+}
+
+impl RecordKey {
+    #[inline(always)]
+    fn new(subject_bits: u64, link_secret: u64) -> Self {
+        let subject_hash = mix_bits(subject_bits);
+        Self {
+            bucket_index: subject_hash as usize % BUCKET_COUNT,
+            hash: mix_bits(subject_hash ^ link_secret),
+        }
     }
 }
 
@@ -188,19 +214,24 @@ pub struct PlainTable<Word, HalfWord> {
 }
 
 impl<Word: SharedInteger<u64>, HalfWord: SharedInteger<u32>> PlainTable<Word, HalfWord> {
-    /// The grant by which the endpoint with `link_secret` may hold the flow of `key`.
+    /// The grant by which the endpoint with `token` may hold the flow of `key`.
     #[inline(always)]
-    pub fn find_grant(&self, key: &AddressKey, link_secret: u64) -> Option<Grant> {
-        (self.find_in_scope(key, link_secret, GrantScope::Service)).or_else(|| {
+    pub fn find_grant(&self, key: &AddressKey, token: LinkToken) -> Option<Grant> {
+        (self.find_in_scope(key, token, GrantScope::Service)).or_else(|| {
             (key.is_peer_routable.then_some(()))?;
-            (self.find_in_scope(key, link_secret, GrantScope::AnyServer))
-                .or_else(|| self.find_in_scope(key, link_secret, GrantScope::OneServer))
+            (self.find_in_scope(key, token, GrantScope::AnyServer))
+                .or_else(|| self.find_in_scope(key, token, GrantScope::OneServer))
         })
     }
 
     #[inline(always)]
-    fn find_in_scope(&self, key: &AddressKey, secret: u64, scope: GrantScope) -> Option<Grant> {
-        let value = self.find_value(key.compute_record_key(secret, scope))?;
+    fn find_in_scope(
+        &self,
+        key: &AddressKey,
+        token: LinkToken,
+        scope: GrantScope,
+    ) -> Option<Grant> {
+        let value = self.find_value(key.locate_grant(token, scope))?;
         let grant = Grant {
             scope,
             ports: [value as u16, (value >> 16) as u16],
@@ -210,10 +241,10 @@ impl<Word: SharedInteger<u64>, HalfWord: SharedInteger<u32>> PlainTable<Word, Ha
     }
 
     /// Records `grant`, which covers the flow of `key`. `rotation` selects the record that a full bucket loses.
-    pub fn insert_grant(&self, key: &AddressKey, link_secret: u64, grant: Grant, rotation: usize) {
+    pub fn insert_grant(&self, key: &AddressKey, token: LinkToken, grant: Grant, rotation: usize) {
         let [first_port, last_port] = grant.ports.map(u64::from);
         let value = first_port | last_port << 16 | u64::from(grant.is_exclusive) << 32;
-        let record_key = key.compute_record_key(link_secret, grant.scope);
+        let record_key = key.locate_grant(token, grant.scope);
         self.insert_value(record_key, key.revision, value, rotation);
     }
 
@@ -233,8 +264,7 @@ impl<Word: SharedInteger<u64>, HalfWord: SharedInteger<u32>> PlainTable<Word, Ha
     /// The candidates of the service address of `key`, in the [`CandidateClass`] with `class_bits`.
     #[inline(always)]
     pub fn find_candidate_list(&self, key: &AddressKey, class_bits: u64) -> Option<CandidateList> {
-        let value =
-            self.find_value(key.compute_record_key(class_bits >> 1, GrantScope::Service))?;
+        let value = self.find_value(key.locate_candidates(class_bits >> 1))?;
         Some(CandidateList {
             start: value as u16,
             length: (value >> (16 + LENGTH_BIT_COUNT * (class_bits as u32 & 1))) as u16
@@ -281,29 +311,100 @@ impl<Word: SharedInteger<u64>, HalfWord: SharedInteger<u32>> PlainTable<Word, Ha
             | u64::from(list.length) << 16
             | (established_count.min(list.length.into()) as u64) << (16 + LENGTH_BIT_COUNT)
             | u64::from(list.has_source_affinity) << 46;
-        let record_key = key.compute_record_key(zone.0.into(), GrantScope::Service);
+        let record_key = key.locate_candidates(zone.0.into());
         self.insert_value(record_key, key.revision, value, rotation);
     }
 
     #[inline(always)]
-    fn find_value(&self, record_key: u64) -> Option<u64> {
-        (self.records[record_key as usize % BUCKET_COUNT].iter()).find_map(|[check, value]| {
+    fn find_value(&self, record_key: RecordKey) -> Option<u64> {
+        (self.records[record_key.bucket_index].iter()).find_map(|[check, value]| {
             let value = value.get();
-            (check.get() ^ value == record_key).then_some(value)
+            (check.get() ^ value == record_key.hash).then_some(value)
         })
     }
 
-    fn insert_value(&self, record_key: u64, revision: u16, value: u64, rotation: usize) {
+    fn insert_value(&self, record_key: RecordKey, revision: u16, value: u64, rotation: usize) {
         let (bucket, stamp) = (
-            &self.records[record_key as usize % BUCKET_COUNT],
+            &self.records[record_key.bucket_index],
             u64::from(revision) << 1 | 1,
         );
         let [check_slot, value_slot] = (bucket.iter())
-            .find(|[check, value]| check.get() ^ value.get() == record_key)
+            .find(|[check, value]| check.get() ^ value.get() == record_key.hash)
             .or_else(|| (bucket.iter()).find(|[_, value]| value.get() >> VALUE_BIT_COUNT != stamp))
             .unwrap_or(&bucket[rotation % WAY_COUNT]);
         let value = stamp << VALUE_BIT_COUNT | value;
-        check_slot.set(record_key ^ value);
+        check_slot.set(record_key.hash ^ value);
         value_slot.set(value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use core::sync::atomic::{AtomicU32, AtomicU64};
+
+    use super::*;
+
+    type Table = PlainTable<AtomicU64, AtomicU32>;
+
+    const GRANT: Grant = Grant {
+        scope: GrantScope::Service,
+        ports: [443; 2],
+        is_exclusive: false,
+    };
+
+    /// The table is too large for a test's stack.
+    const fn create_table() -> Table {
+        Table {
+            revision: AtomicU64::new(0),
+            _padding: [const { AtomicU64::new(0) }; _],
+            records: [const { [const { [const { AtomicU64::new(0) }; _] }; _] }; _],
+            owner_hints: [const { AtomicU32::new(0) }; _],
+            candidates: [const { AtomicU64::new(0) }; _],
+        }
+    }
+
+    fn create_key(revision: u64) -> AddressKey {
+        let [source, destination] = ["192.0.2.1:5000", "198.51.100.1:443"]
+            .map(|text| text.parse::<core::net::SocketAddr>().unwrap().into());
+        let tuple = Tuple {
+            source,
+            destination,
+        };
+        AddressKey::new(7, revision, &tuple)
+    }
+
+    fn create_token(id: u32, secret: u64) -> LinkToken {
+        LinkToken {
+            endpoint_id: EndpointId(id),
+            secret,
+        }
+    }
+
+    #[test]
+    fn grant_is_for_one_endpoint_secret_and_revision_after_any_number_of_restarts() {
+        static TABLE: Table = create_table();
+        let (table, key) = (&TABLE, create_key(1));
+        for secret in 0..3 * WAY_COUNT as u64 {
+            let token = create_token(5, secret);
+            assert_eq!(table.find_grant(&key, token), None);
+            table.insert_grant(&key, token, GRANT, secret as usize);
+            assert_eq!(table.find_grant(&key, token), Some(GRANT));
+            assert_eq!(table.find_grant(&key, create_token(6, secret)), None);
+            assert_eq!(table.find_grant(&create_key(2), token), None);
+        }
+    }
+
+    #[test]
+    fn grants_of_consecutive_endpoints_and_a_list_with_the_same_number_coexist() {
+        static TABLE: Table = create_table();
+        let (table, key) = (&TABLE, create_key(1));
+        let list = table.store_candidates(0, &[Candidate::new(EndpointId(1), 9, 256)], false);
+        table.insert_candidate_list((&key, ZoneId(1)), list, 1, 0);
+        let tokens = (1..=3000).map(|id| create_token(id, 0));
+        (tokens.clone()).for_each(|token| table.insert_grant(&key, token, GRANT, 0));
+        for token in tokens {
+            assert_eq!(table.find_grant(&key, token), Some(GRANT));
+        }
+        assert_eq!(table.find_candidate_list(&key, 1 << 1), Some(list));
     }
 }

@@ -58,7 +58,7 @@ impl ProgramTable {
             (*self.memory).as_ref(),
             AddressKey::new(self.seed, revision, tuple),
         );
-        let (scope, hinted_ports) = match table.find_grant(&key, token.secret) {
+        let (scope, hinted_ports) = match table.find_grant(&key, token) {
             Some(grant) if grant.is_exclusive == is_exclusive => {
                 (grant.scope, [tuple.destination.port; 2])
             }
@@ -72,7 +72,7 @@ impl ProgramTable {
                     is_exclusive,
                 };
                 self.rotation = self.rotation.wrapping_add(1);
-                table.insert_grant(&key, token.secret, grant, self.rotation);
+                table.insert_grant(&key, token, grant, self.rotation);
                 (scope, ports)
             }
         };

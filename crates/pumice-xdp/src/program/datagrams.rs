@@ -253,7 +253,7 @@ fn authorize_endpoint(state: &mut State, endpoint_id: EndpointId) -> Option<Gran
         endpoint_id,
         secret,
     };
-    Some((maps::get_plain_table()?.find_grant(&state.address_key, secret))?.scope)
+    Some((maps::get_plain_table()?.find_grant(&state.address_key, state.token))?.scope)
 }
 
 /// Selects and authorizes the backend of a client's frame, if the result is [`Outcome::Forwarded`].

@@ -255,7 +255,11 @@ pub(super) fn authorize_holder(segment: &mut Segment) -> Option<()> {
     let (holder, index) = maps::find_endpoint(holder_id.0)?;
     segment.holder = Some(holder).filter(|holder| segment.now_nanos < holder.lease_end_nanos)?;
     segment.link_secret = maps::get_endpoint_keys(index)?.link_secret;
-    let grant = maps::get_plain_table()?.find_grant(&segment.address_key, segment.link_secret)?;
+    let token = LinkToken {
+        endpoint_id: holder_id,
+        secret: segment.link_secret,
+    };
+    let grant = maps::get_plain_table()?.find_grant(&segment.address_key, token)?;
     segment.is_outbound = grant.scope != GrantScope::Service;
     segment.is_exclusive = grant.is_exclusive;
     Some(())
