@@ -21,6 +21,6 @@ The recheck asks with client port 0. With the real tuple, a wrong claimant would
 **Cost.** A record has 18 more bytes. A first id that the handshake has not shown, as with a fragmented `ServerHello`, needs a search, and waits like a changed id.
 Rechecks take up to 50,000 queries a second at each worker, from a budget of their own. A gateway of version 0.4.0 ignores them.
 
-**What remains.** While the owner is silent, its id looks like a QUIC client's new one, so the tuple's backend gets the packets. After its return, that lasts until a packet has started a recheck. A backend that returns after `holder_timeout` finds the other claim confirmed; no fix for that was tried, and `known_issue_connection_returns_to_a_backend_that_was_silent_beyond_holder_timeout` shows it. [The review](../reviews/udp-relays-and-connection-ids.md#the-limit-of-connection-ids) has the proof of the first of these, which is the only limit.
+**What remains.** While the owner is silent, its id looks like a QUIC client's new one, so the tuple's backend gets the packets. [A later fix](provisional-claim-outlives-its-owners-return.md) covers the time after its return. [The review](../reviews/udp-relays-and-connection-ids.md#the-limit-of-connection-ids) has the proof of the limit.
 
 **Tests.** `id_reaches_its_backend_from_the_tuple_of_another_backends_handshake`, which replaces a test that asserted the bug, and `connection_that_keeps_its_port_returns_to_a_backend_that_was_silent`. Both variants of the tester's script now show 0 of 150.

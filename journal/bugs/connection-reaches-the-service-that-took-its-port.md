@@ -29,6 +29,18 @@ Such a listener now counts as another service, which `client_does_not_reach_a_li
 
 **Cost.** Up to two lookups for each SYN at the backend, and one at the gateway, not timed. Two services have the same tag with a probability of 2^-32.
 
-**What remains.** `DatagramDirect` names no service, and has no unused field. A new frame type needs that capability, and a change of the XDP program, which writes the frame too. It was not built.
+## Datagrams without affinity
 
-**Tests.** `plain_client_does_not_reach_the_service_that_has_taken_its_port`, `agent_does_not_reach_the_service_that_has_taken_its_port`, and the expected failure `datagram_without_affinity_does_not_reach_the_service_that_has_taken_its_port`.
+`DatagramDirect` named no service either. Its `reply_seconds` has 32 bits and is always 5, so the upper 24 now have a tag of the service. The backend drops a datagram whose port has another service.
+Version 0.4.0 would take the tag for a lifetime, so a backend announces in its heartbeat that it reads tags. The XDP program has one tag for a list of backends, which is 0 until all have announced that.
+
+| option, not built | why not |
+|---|---|
+| A tag in `fragment_length`, above the packet's length | It needs no capability, but has 15 bits, and none for a fragmented packet. |
+| The backend looks the service address up in its copy of the configuration | That part of the copy is encrypted. |
+| A new frame type | It needs the same capability, and a second layout in the XDP program. |
+
+**Cost.** Three bytes in each heartbeat, and one search of the listeners for each datagram at the backend, not timed. Two services have the same tag with a probability of 2^-24.
+A backend that is rolled back to 0.4.0 gets tags until the gateways have its first heartbeat. By the code, it then keeps those clients' reply translations until their next datagram or until its table displaces them.
+
+**Tests.** `plain_client_does_not_reach_the_service_that_has_taken_its_port`, `agent_does_not_reach_the_service_that_has_taken_its_port` and `datagram_without_affinity_does_not_reach_the_service_that_has_taken_its_port`. The XDP tests compare the program's tagged frames with a worker's.

@@ -39,7 +39,7 @@ The tester's script showed no repeat in four runs: with the defaults, with packe
 
 - After a wait of W, a lost copy is repeated up to W/3 later, and at most 10 s with the default `user_timeout`. It was W/5.
 - A flow that has resent its first bytes ends at its server up to one lifetime later: 252 ms in the test of an abort. Its client is not delayed.
-- A server that aborts while a repeated copy is on its way can still read it again, as without Pumice.
+- A server that aborts while a repeated copy is on its way can still read it again, [as without Pumice](cookie-server-that-aborts-reads-twice.md).
 
 **Tests.** `gateway_delivers_no_delayed_copy_after_a_long_wait`, `no_copy_follows_the_segment_that_ends_the_servers_connection` and `gateway_delivers_no_delayed_copy_of_bytes_that_follow_a_short_greeting`.
 Two tests required an ending within 10 ms of a resent request, which is the second gap. Their successors require it by the deadline, and within 10 ms after it.

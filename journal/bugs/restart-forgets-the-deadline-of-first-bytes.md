@@ -10,7 +10,8 @@
 
 **Cost.** Within 10 s of a restart, such a flow's server sees its end late, and its port is not reused. That includes a connection on which neither end has sent anything.
 
-**What remains.** A flow whose server has acknowledged an earlier copy is saved as established, although a later copy may still live. That takes a lost or late ACK, a delay and a restart within one lifetime, and was shown only in the simulator.
-Assuming a copy for every restored flow would delay all their resets by 10 s. Saving the deadline needs a field in the slot and a write before each repeated copy, and was not built.
+**A flow that was just answered** was saved as established, although a later copy could still live. That takes a lost or late ACK, a delay and a restart within one lifetime, and was shown only in the simulator. Assuming a copy for every restored flow would delay all their resets by 10 s.
+The slot now has the deadline of a repeated copy, and is written before that copy leaves. Version 0.4.0 ignores the field. It costs one write for each repeated copy.
+A first copy is not saved, since a protocol whose server speaks first would pay a write for every connection. A successor that sends those bytes within 10 s of its start assumes the longest lifetime instead.
 
-**Tests.** `restarted_agent_withholds_the_reset_of_an_unanswered_flow`, `restarted_tun_agent_resets_an_unanswered_flow_before_it_stops`, and the expected failure `restarted_agent_withholds_the_reset_of_a_flow_that_was_just_answered`.
+**Tests.** `restarted_agent_withholds_the_reset_of_an_unanswered_flow`, `restarted_tun_agent_resets_an_unanswered_flow_before_it_stops`, `restarted_agent_withholds_the_reset_of_a_flow_that_was_just_answered` and `flow_slot_with_a_replay_deadline_is_restored`. No test of real processes covers the answered flow.

@@ -13,7 +13,10 @@
 
 **Cost.** One more entry for each such service, in a frame that is sent only while a peer disagrees or heartbeats are rare.
 
-**Open.** While any endpoint has a wildcard credential, each service's digest covers all endpoints, so the bug remains. A peer of version 0.4.0 has the same effect. If the cut hosts have such credentials themselves, 0.4.0 dropped new flows too, but only for `holder_timeout`.
-A fix needs a report of offers that says that it is complete, and was not tried. Undoing the earlier fix would move answered flows, which is worse. Test: `known_issue_flows_open_while_each_gateway_lacks_a_host_with_a_wildcard_credential`.
+**Wildcard credentials.** While any endpoint has one, each service's digest covers all endpoints, so the bug remained. A report of partially reachable offers now ends with their number if it omits nothing, so that the receiver also notices a lost page.
+If a peer's complete report names endpoints that this gateway lacks, and none of them offers the service, that peer's disagreement is not lasting and those endpoints are not disputed. The first gateway still relays a new flow, and the second opens it.
+Digests of offers instead of credentials were not built: they would change with every listener, and TCP's resets rely on the credentials. `flows_open_while_each_gateway_lacks_a_host_with_a_wildcard_credential` was an expected failure.
+
+By the code, new flows still wait beside a peer of version 0.4.0, which sends no such report, or if a report omits endpoints, which takes over 256 partially reachable ones or 1,024 offers.
 
 **Test.** `flows_open_while_each_gateway_lacks_a_host_of_another_service` failed before. The tester's script now opens all 600 flows, with two gateways, and with three and XDP.
