@@ -310,8 +310,8 @@ fn sources_keep_a_missing_backend_while_other_gateways_leave() {
 }
 
 /// Returns whether all sources keep their backends at a gateway that lacks one of those, and `host_count` hosts
-/// with 30 offers each.
-fn keeps_sources_without_hosts(host_count: u32) -> bool {
+/// with 30 offers each. With `should_restart`, its process has never heard them.
+fn keeps_sources_without_hosts(host_count: u32, should_restart: bool) -> bool {
     let names = Vec::from_iter((0..15).map(|index| format!("service{index}")));
     let names = Vec::from_iter(names.iter().map(String::as_str));
     let offers = Vec::from_iter(names.iter().copied().zip(9000..));
@@ -333,16 +333,29 @@ fn keeps_sources_without_hosts(host_count: u32) -> bool {
     for &host in hosts[..host_count as usize].iter().chain([&backend]) {
         cut_both_ways(&mut site.site.cluster, gateway, host);
     }
+    let gateway = match should_restart {
+        true => site.site.cluster.restart_gateway(gateway),
+        false => gateway,
+    };
     site.run_for(8 * SECOND);
     site.exchange(gateway, 0..FLOW_COUNT) == backends
 }
 
 #[test]
+fn sources_keep_a_missing_backend_beyond_1024_offers() {
+    assert!(keeps_sources_without_hosts(30, false));
+    assert!(keeps_sources_without_hosts(40, false));
+}
+
+#[test]
 #[should_panic(expected = "a report has omitted the backend")]
-fn known_issue_sources_keep_a_missing_backend_beyond_1024_offers() {
-    assert!(keeps_sources_without_hosts(30), "the control has failed");
+fn known_issue_restarted_gateway_keeps_the_sources_of_a_missing_backend_beyond_1024_offers() {
     assert!(
-        keeps_sources_without_hosts(40),
+        keeps_sources_without_hosts(30, true),
+        "the control has failed"
+    );
+    assert!(
+        keeps_sources_without_hosts(40, true),
         "a report has omitted the backend"
     );
 }

@@ -12,6 +12,7 @@ use crate::Algorithm;
 use crate::controller::context::Context;
 use crate::controller::endpoint_directory::{Entry, Registry};
 use crate::controller::placement::is_drained;
+use crate::datagram::PeerSurplus;
 use crate::snapshot::BalancerKey;
 
 wire_struct! {
@@ -72,7 +73,10 @@ pub(super) fn list_missing_backends(
     context: &Context<'_>,
     (peers, groups): (&Peers, &[RelayGroup]),
     registry: &Registry,
-    reported_offers: impl Iterator<Item = (SocketAddr, PartialOffer)>,
+    (reported_offers, surpluses): (
+        impl Iterator<Item = (SocketAddr, PartialOffer)>,
+        &BTreeMap<SocketAddr, PeerSurplus>,
+    ),
 ) -> MissingBackends {
     let now = context.now;
     let (mut pools, mut offer_counts) =
@@ -81,6 +85,17 @@ pub(super) fn list_missing_backends(
         *offer_counts.entry((offer.key, address)).or_default() += 1;
         if (registry.directory.get_leased(now, offer.endpoint_id)).is_none() {
             (pools.entry(offer.key).or_default().weights).insert(offer.endpoint_id, offer.weight);
+        }
+    }
+    // A report may name an endpoint and omit its offers. Those of its last heartbeat here then count.
+    let is_complete = |address| surpluses.contains_key(address);
+    let ids = (groups.iter())
+        .filter(|group| !group.peer_addresses.iter().any(is_complete))
+        .flat_map(|group| &group.endpoint_ids);
+    for entry in ids.filter_map(|id| registry.entries.get(id)) {
+        for offer in iter_affine_offers(context, entry) {
+            let weights = &mut pools.entry(offer.key).or_default().weights;
+            weights.entry(offer.endpoint_id).or_insert(offer.weight);
         }
     }
     for (&key, pool) in &mut pools {

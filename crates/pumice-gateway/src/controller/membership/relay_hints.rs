@@ -321,7 +321,12 @@ impl RelayHints {
             };
             (address, surplus)
         }));
-        let missing_backends = list_missing_backends(context, (peers, &groups), registry, offers);
+        let missing_backends = list_missing_backends(
+            context,
+            (peers, &groups),
+            registry,
+            (offers, &self.surpluses),
+        );
         has_other_targets
             | (std::mem::replace(&mut self.groups, groups) != self.groups)
             | (std::mem::replace(&mut self.merged_groups, merged_groups.into())
