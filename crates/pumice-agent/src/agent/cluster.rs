@@ -172,7 +172,11 @@ impl Agent {
             mapping_count: (self.datagrams.as_ref()).map_or(0, |own| own.count_mappings() as u32),
             key_usages: self.key_usages.get_report(),
             key_counts: self.key_usages.list_key_counts(),
-            egress_uses: self.plain.egress_usage.build_report(now),
+            egress_uses: crate::plain::merge_egress_reports(
+                self.plain.egress_usage.build_report(now),
+                (self.datagrams.as_mut())
+                    .map_or_else(Default::default, |own| own.build_egress_report(now)),
+            ),
             socket_identity: self.config.socket_identity,
             handover_mark: pumice_wire::HANDOVER_MARK,
             ..base_heartbeat

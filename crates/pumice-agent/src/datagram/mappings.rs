@@ -17,6 +17,7 @@ use rand::Rng;
 
 use super::flow_records::decrement_count;
 use super::listing::{ListedEntry, describe_flow};
+use crate::plain::EgressUsage;
 
 /// The least that RFC 4787 allows. A flow outlasts it while its socket is open.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -108,8 +109,9 @@ impl Entry {
 /// Queries are ordered apart from other flows, whose ports they do not occupy.
 type Key = (bool, FlowKey);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Mappings {
+    pub usage: EgressUsage,
     /// By inner flow.
     entries: BTreeMap<Key, Entry>,
     /// The socket of each outer flow.
@@ -122,6 +124,17 @@ pub(super) struct Mappings {
 }
 
 impl Mappings {
+    pub fn new(hash_seed: u64) -> Self {
+        Self {
+            usage: EgressUsage::new(hash_seed),
+            entries: BTreeMap::new(),
+            sockets: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            idle_flows: BTreeSet::new(),
+            kept_counts: HashMap::new(),
+        }
+    }
+
     pub fn count_flows(&self) -> usize {
         self.entries.len()
     }
@@ -300,10 +313,11 @@ impl Mappings {
         unanswered_count: Option<u32>,
     ) -> bool {
         let (flow, outer_flow) = (mapping.flow, mapping.get_outer_flow());
+        let owner = self.find_port_owner(outer_flow);
         if self.entries.len() >= MAX_FLOW_COUNT
             || !(flow.tuple.has_one_family() && outer_flow.tuple.has_one_family())
             || self.entries.contains_key(&get_key(flow))
-            || (self.find_port_owner(outer_flow)).is_some_and(|owner| owner != flow.tuple.source)
+            || owner.is_some_and(|owner| owner != flow.tuple.source)
         {
             return false;
         }
@@ -318,6 +332,10 @@ impl Mappings {
         };
         self.entries.insert(get_key(flow), entry);
         self.sockets.insert(get_key(outer_flow), flow.tuple.source);
+        self.usage.add_flow(outer_flow.tuple);
+        if !is_query(&flow) && owner.is_none() {
+            (self.usage).count_exclusive_port(mapping.public.ip, flow.protocol, 1);
+        }
         self.schedule_flow(flow);
         true
     }
@@ -389,7 +407,12 @@ impl Mappings {
         let mut entry = self.entries.remove(&get_key(flow))?;
         entry.stop_keeping(&mut self.kept_counts);
         let Entry { mapping, timer, .. } = entry;
-        self.sockets.remove(&get_key(mapping.get_outer_flow()));
+        let outer_flow = mapping.get_outer_flow();
+        self.sockets.remove(&get_key(outer_flow));
+        self.usage.remove_flow(outer_flow.tuple);
+        if !is_query(&flow) && self.find_port_owner(outer_flow).is_none() {
+            (self.usage).count_exclusive_port(mapping.public.ip, flow.protocol, -1);
+        }
         self.timers.remove(&(timer, flow));
         self.idle_flows.remove(&flow);
         Some(mapping)

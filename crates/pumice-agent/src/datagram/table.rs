@@ -30,7 +30,7 @@ use crate::cluster::host::LOCAL_HOST;
 use crate::cluster::link::Target;
 use crate::cluster::{Arrival, ClusterClient, DropReason};
 use crate::listeners::Listeners;
-use crate::plain::Thresholds;
+use crate::plain::{EgressReport, Thresholds};
 use crate::{ListenError, Listener};
 
 /// A draining backend stays this long after its latest datagram, for the reply and for lagging gateways.
@@ -86,7 +86,7 @@ impl DatagramTable {
             notices: VecDeque::new(),
             parts: FrameParts::new(rng.random()),
             counters: DatagramCounters::default(),
-            mappings: Mappings::default(),
+            mappings: Mappings::new(u64::from_ne_bytes(seed.as_chunks().0[0])),
             grants: Grants::new(),
             replies: ReplyRecords::new(),
             affinity: TupleAffinity::new(ChaCha8Rng::from_rng(&mut rng)),
@@ -106,6 +106,10 @@ impl DatagramTable {
 
     pub fn count_mappings(&self) -> usize {
         self.mappings.count_flows()
+    }
+
+    pub fn build_egress_report(&mut self, now: Instant) -> EgressReport {
+        self.mappings.usage.build_report(now)
     }
 
     pub fn count_records(&self) -> usize {
@@ -679,7 +683,11 @@ impl DatagramTable {
         });
         let Some(mapping) = mapping else {
             self.counters.refused_count += u64::from(grant.is_none());
-            self.counters.exhausted_count += u64::from(grant.is_some());
+            if let Some(grant) = grant {
+                self.counters.exhausted_count += 1;
+                let server = flow.tuple.destination;
+                (self.mappings.usage).record_refusal(uplink.now, grant.public_ip, server);
+            }
             let error =
                 DatagramPacket::parse(&packets[0].0)?.build_unreachable(Unreachable::Prohibited);
             self.notices.push_back(DatagramNotice::Deliver(error));

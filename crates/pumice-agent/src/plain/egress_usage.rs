@@ -1,4 +1,4 @@
-//! Counts the public ports that this host's flows to plain servers use, and the flows that found none.
+//! Counts the public ports that this host's outbound flows use, and the flows that found none.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -8,17 +8,19 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
-use pumice_wire::{EgressUse, InnerAddress, Instant, MAX_EGRESS_USES, Tuple};
+use pumice_wire::{EgressUse, InnerAddress, Instant, MAX_EGRESS_USES, Protocol, Tuple};
 
 /// A report takes a pass over the servers, so heartbeats within this time share one.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
-type Report = ArrayVec<EgressUse, MAX_EGRESS_USES>;
+pub(crate) type Report = ArrayVec<EgressUse, MAX_EGRESS_USES>;
 
 #[derive(Debug)]
 pub(crate) struct EgressUsage {
     /// By public address and server.
     flow_counts: HashMap<(IpAddr, InnerAddress), u32, FixedState>,
+    /// By public address and protocol: the ports that one socket has toward all servers.
+    exclusive_counts: BTreeMap<(IpAddr, Protocol), u32>,
     /// By public address: the server of the latest refusal, and the counts of each second with its start.
     refusals: BTreeMap<IpAddr, (InnerAddress, VecDeque<(Instant, u32)>)>,
     report: Report,
@@ -29,6 +31,7 @@ impl EgressUsage {
     pub fn new(hash_seed: u64) -> Self {
         Self {
             flow_counts: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            exclusive_counts: BTreeMap::new(),
             refusals: BTreeMap::new(),
             report: Report::new(),
             report_expiry: Instant::ZERO,
@@ -46,6 +49,15 @@ impl EgressUsage {
             Some(count @ 2..) => *count -= 1,
             _ => _ = self.flow_counts.remove(&key),
         }
+    }
+
+    /// Counts a port of `public_ip` that a socket has taken toward all servers, or with -1 has given up.
+    pub fn count_exclusive_port(&mut self, public_ip: IpAddr, protocol: Protocol, change: i32) {
+        let count = self
+            .exclusive_counts
+            .entry((public_ip, protocol))
+            .or_default();
+        *count = count.saturating_add_signed(change);
     }
 
     pub fn record_refusal(&mut self, now: Instant, public_ip: IpAddr, server: InnerAddress) {
@@ -80,17 +92,52 @@ impl EgressUsage {
             (entry.max_port_count, entry.server) =
                 (entry.max_port_count, entry.server).max((count as u16, server));
         }
+        self.exclusive_counts.retain(|_, count| *count > 0);
+        for (&(ip, _), &count) in &self.exclusive_counts {
+            if let Some(entry) = uses.get_mut(&ip) {
+                entry.max_port_count = entry.max_port_count.max(count as u16);
+            }
+        }
         for (&ip, (server, counts)) in &self.refusals {
             let entry = uses.entry(ip).or_insert(create_use(ip, *server));
             entry.server = *server;
             entry.refusal_count = counts.iter().map(|&(_, count)| count).sum();
         }
-        let mut uses = Vec::from_iter(uses.into_values());
-        uses.sort_by_key(|entry| Reverse((entry.refusal_count, entry.max_port_count)));
-        self.report = uses.into_iter().take(MAX_EGRESS_USES).collect();
+        self.report = select_fullest_uses(uses.into_values().collect());
         self.report_expiry = now + REPORT_INTERVAL;
         self.report.clone()
     }
+}
+
+fn get_rank(entry: &EgressUse) -> (u32, u16) {
+    (entry.refusal_count, entry.max_port_count)
+}
+
+fn select_fullest_uses(mut uses: Vec<EgressUse>) -> Report {
+    uses.sort_by_key(|entry| Reverse(get_rank(entry)));
+    uses.into_iter().take(MAX_EGRESS_USES).collect()
+}
+
+/// One report for TCP and datagrams, which use the ports of a block independently.
+pub(crate) fn merge_egress_reports(tcp_report: Report, datagram_report: Report) -> Report {
+    if datagram_report.is_empty() {
+        return tcp_report;
+    }
+    let mut uses = tcp_report.to_vec();
+    for other in datagram_report {
+        match uses.iter_mut().find(|own| own.public_ip == other.public_ip) {
+            Some(own) => {
+                *own = EgressUse {
+                    flow_count: own.flow_count + other.flow_count,
+                    max_port_count: own.max_port_count.max(other.max_port_count),
+                    refusal_count: own.refusal_count.saturating_add(other.refusal_count),
+                    ..std::cmp::max_by_key(*own, other, get_rank)
+                }
+            }
+            None => uses.push(other),
+        }
+    }
+    select_fullest_uses(uses)
 }
 
 #[cfg(test)]

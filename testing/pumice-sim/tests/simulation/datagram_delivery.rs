@@ -39,8 +39,7 @@ fn known_issue_server_reaches_a_third_party_from_its_service_port() {
 }
 
 #[test]
-#[should_panic(expected = "the egress status omits UDP")]
-fn known_issue_gateways_count_udp_mappings_and_their_refusals() {
+fn gateways_count_udp_mappings_and_their_refusals() {
     let (mut site, [gateway, _], host) = DatagramSite::new(0).start_default();
     let results = (5000..5020).map(|port| send_outbound_request(&mut site, host, port));
     assert_eq!(results.filter(|&has_arrived| has_arrived).count(), 16);

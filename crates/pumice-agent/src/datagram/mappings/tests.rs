@@ -46,7 +46,7 @@ fn open_flow_at(
 
 #[test]
 fn socket_has_one_port_of_its_parity_and_receives_only_from_its_peers_addresses() {
-    let mut mappings = Mappings::default();
+    let mut mappings = Mappings::new(0);
     let [first, second] =
         [1, 2].map(|peer| open_flow(&mut mappings, create_flow(5001, peer, 9)).unwrap());
     assert_eq!((first.public, first.public.port % 2), (second.public, 1));
@@ -58,7 +58,7 @@ fn socket_has_one_port_of_its_parity_and_receives_only_from_its_peers_addresses(
 
 #[test]
 fn exhausted_block_refuses_new_sockets_but_not_queries_or_new_peers() {
-    let mut mappings = Mappings::default();
+    let mut mappings = Mappings::new(0);
     for (peer, peer_port) in [(1, 9), (1, 53), (2, 53)] {
         let ports = BTreeSet::from_iter((0..17).filter_map(|port| {
             Some(
@@ -74,9 +74,24 @@ fn exhausted_block_refuses_new_sockets_but_not_queries_or_new_peers() {
 }
 
 #[test]
+fn usage_counts_a_sockets_port_once_toward_all_servers() {
+    let mut mappings = Mappings::new(0);
+    let flows = [(1, 1), (1, 2), (2, 3), (3, 4)].map(|(port, peer)| create_flow(port, peer, 9));
+    for flow in flows {
+        open_flow(&mut mappings, flow).unwrap();
+    }
+    for (seconds, expected) in (0..).zip([(4, 3), (3, 3), (2, 2), (1, 1)]) {
+        let report = mappings.usage.build_report(get_time(seconds));
+        assert_eq!((report[0].flow_count, report[0].max_port_count), expected);
+        mappings.remove_flow(flows[seconds as usize]);
+    }
+    assert!(mappings.usage.build_report(get_time(4)).is_empty());
+}
+
+#[test]
 fn query_ends_five_seconds_after_its_last_datagram_however_many_answers_it_has() {
     for answer_count in 0..3 {
-        let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, 53));
+        let (mut mappings, flow) = (Mappings::new(0), create_flow(5000, 1, 53));
         let mapping = open_flow(&mut mappings, flow);
         (0..answer_count).for_each(|id| mappings.record_received(get_time(0), &flow, &[0, id]));
         assert_eq!(mappings.poll_expired(get_time(4)), None);
@@ -86,7 +101,7 @@ fn query_ends_five_seconds_after_its_last_datagram_however_many_answers_it_has()
 
 #[test]
 fn exhausted_block_reclaims_a_query_only_one_second_after_its_last_answer() {
-    let mut mappings = Mappings::default();
+    let mut mappings = Mappings::new(0);
     let flows = Vec::from_iter((0..16).map(|port| create_flow(port, 1, 53)));
     let saved = Vec::from_iter((flows.iter()).map(|&flow| open_flow(&mut mappings, flow).unwrap()));
     mappings.remove_flow(flows[0]);
@@ -111,7 +126,7 @@ fn exhausted_block_reclaims_a_query_only_one_second_after_its_last_answer() {
 #[test]
 fn answers_with_one_id_count_once() {
     for (peer_port, id_offset) in [(53, 1), (123, 31)] {
-        let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, peer_port));
+        let (mut mappings, flow) = (Mappings::new(0), create_flow(5000, 1, peer_port));
         open_flow(&mut mappings, flow);
         mappings.record_sent(get_time(0), &flow);
         let results = [(7, 1), (7, 1), (7, 2), (8, 2)].map(|(id, filler)| {
@@ -126,7 +141,7 @@ fn answers_with_one_id_count_once() {
 
 #[test]
 fn full_table_reclaims_an_answered_query() {
-    let mut mappings = Mappings::default();
+    let mut mappings = Mappings::new(0);
     let query = open_flow(&mut mappings, create_flow(5000, 1, 53)).unwrap();
     mappings.record_received(get_time(0), &query.flow, &[0, 1]);
     let flows =
@@ -146,7 +161,7 @@ fn full_table_reclaims_an_answered_query() {
 
 #[test]
 fn idle_flow_ends_only_after_its_socket_has_closed() {
-    let mut mappings = Mappings::default();
+    let mut mappings = Mappings::new(0);
     let mapping = open_flow(&mut mappings, create_flow(5000, 1, 9)).unwrap();
     let mut run_timers = |seconds, is_open| {
         assert_eq!(mappings.poll_expired(get_time(seconds)), None);
@@ -161,7 +176,7 @@ fn idle_flow_ends_only_after_its_socket_has_closed() {
 
 #[test]
 fn peer_prolongs_a_flow_without_a_socket_for_five_minutes() {
-    let (mut mappings, flow) = (Mappings::default(), create_flow(5000, 1, 9));
+    let (mut mappings, flow) = (Mappings::new(0), create_flow(5000, 1, 9));
     open_flow(&mut mappings, flow);
     let end_seconds = (1..1000).find(|&seconds| {
         mappings.record_received(get_time(seconds), &flow, &[]);
@@ -173,7 +188,7 @@ fn peer_prolongs_a_flow_without_a_socket_for_five_minutes() {
 
 #[test]
 fn only_a_later_generation_revokes_a_mapping() {
-    let mut mappings = Mappings::default();
+    let mut mappings = Mappings::new(0);
     let mapping = open_flow(&mut mappings, create_flow(5000, 1, 9)).unwrap();
     let results =
         [1, 2].map(|generation| mappings.revoke_flow(mapping.get_outer_flow(), generation));
@@ -182,7 +197,7 @@ fn only_a_later_generation_revokes_a_mapping() {
 
 #[test]
 fn restored_mapping_cannot_take_the_port_of_another_socket() {
-    let mut mappings = Mappings::default();
+    let mut mappings = Mappings::new(0);
     let mapping = open_flow(&mut mappings, create_flow(5000, 1, 9)).unwrap();
     let flow = create_flow(5002, 2, 9);
     assert!(!mappings.restore_mapping(Instant::ZERO, SavedMapping { flow, ..mapping }));
@@ -190,7 +205,7 @@ fn restored_mapping_cannot_take_the_port_of_another_socket() {
 
 #[test]
 fn only_idle_flows_count_toward_the_limit_of_an_open_socket() {
-    let mut mappings = Mappings::default();
+    let mut mappings = Mappings::new(0);
     let flows = Vec::from_iter((1000..4000).map(|peer_port| create_flow(5000, 1, peer_port)));
     for &flow in &flows {
         open_flow(&mut mappings, flow).unwrap();
