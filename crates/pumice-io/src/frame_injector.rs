@@ -1,7 +1,7 @@
 //! Puts bare frames into a veth's receive ring, as a network card would. For the lab.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::OpenOptionsExt;
 
@@ -70,8 +70,8 @@ impl FrameInjector {
 
     /// Sends the frame of `length` bytes in `buffer`. A full receive ring drops it without an error.
     pub fn inject_frame(&self, buffer: &FrameBuffer, length: usize) -> io::Result<()> {
-        (&self.tap)
-            .write(&buffer[..length.max(MIN_WRITE_LENGTH)])
-            .map(drop)
+        // Unlike the C library's `write`, this is no cancellation point, which costs two atomic operations.
+        rustix::io::write(&self.tap, &buffer[..length.max(MIN_WRITE_LENGTH)])?;
+        Ok(())
     }
 }

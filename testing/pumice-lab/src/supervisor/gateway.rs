@@ -91,6 +91,10 @@ impl GatewaySlot {
             Action::Kill | Action::Restart | Action::Add => &[Signal::KILL],
             _ => &[],
         };
+        // The kernel takes hundreds of milliseconds to free a gateway's tables, and would receive frames meanwhile.
+        if let (Some(network), [Signal::KILL]) = (&self.network, signals) {
+            network.disconnect_gateway();
+        }
         if let Some(running) = &mut self.running {
             signals
                 .iter()

@@ -3,7 +3,7 @@
 //! Each direction has its own thread, since one thread is no faster than a gateway's core.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
@@ -82,10 +82,10 @@ impl TransmitRing {
     fn read_frames(&mut self, mut handle_frame: impl FnMut(&[u8])) -> io::Result<usize> {
         let mut frame: FrameBuffer = [0; _];
         for frame_count in 0..TRANSMIT_BATCH_LENGTH {
-            match self.tap.read(&mut frame) {
+            match rustix::io::read(&self.tap, &mut frame) {
                 Ok(length) => handle_frame(&frame[..length]),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(frame_count),
-                Err(error) => return Err(error),
+                Err(rustix::io::Errno::AGAIN) => return Ok(frame_count),
+                Err(error) => return Err(error.into()),
             }
         }
         Ok(TRANSMIT_BATCH_LENGTH)
@@ -191,6 +191,9 @@ impl Forwarder for InputAdapter {
 }
 
 impl Forwarder for OutputAdapter {
+    /// The endpoint threads that it sends to wake no more often.
+    const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(1);
+
     fn get_source(&self) -> BorrowedFd<'_> {
         self.ring.tap.as_fd()
     }

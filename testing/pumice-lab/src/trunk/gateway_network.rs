@@ -29,13 +29,14 @@ use super::{NodeAddress, PlainRoutes, Topology, TrunkSocket, TrunkThread};
 use crate::Placement;
 
 const ROUTER_IP: &str = "169.254.0.1";
-/// 20 ms of frames at 800,000 a second. The kernel drops and counts further ones.
-const TRANSMIT_RING_CAPACITY: usize = 16_384;
-/// Interrupt moderation as on a card: after its last frame, a queue is polled twice more, 50 µs apart.
+/// 80 ms of frames at 800,000 a second. The kernel drops and counts further ones.
+const TRANSMIT_RING_CAPACITY: usize = 65_536;
+/// Interrupt moderation as on a card: a queue is polled again 100 µs after its last frame. Unlike a card's, this
+/// timer costs CPU time, about 15 µs in a VM. Without it, a queue's thread can preempt its adapter for each frame.
 const INTERFACE_ATTRIBUTES: [(&str, &str); 3] = [
     ("threaded", "1"),
-    ("gro_flush_timeout", "50000"),
-    ("napi_defer_hard_irqs", "2"),
+    ("gro_flush_timeout", "100000"),
+    ("napi_defer_hard_irqs", "1"),
 ];
 
 pub(crate) struct GatewayNetwork {

@@ -8,18 +8,21 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use pumice_check::TrunkUsage;
-use pumice_io::{ReceiveBatch, Waker, read_clock, set_realtime_priority, wait_readable};
+use pumice_io::{ReceiveBatch, Waker, read_clock, set_shortest_time_slice, wait_readable};
 use pumice_testbed::cpu::CpuMeter;
 use pumice_wire::Instant;
 
 use super::{Topology, TrunkSocket};
 
-/// The least time between two wake-ups. While a thread sleeps for it, no sender pays for waking it.
-const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(500);
+/// Three times the usual weight. With more, the kernel balances load by putting the other threads on few cores.
+const NICE_VALUE: i32 = -5;
 pub(super) const RECEIVE_BATCH_LENGTH: usize = 32;
 
 /// What a trunk thread does with packets.
 pub(super) trait Forwarder: Send + 'static {
+    /// The least time between two wake-ups. While a thread sleeps for it, no sender pays for waking it.
+    const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(500);
+
     /// Returns the descriptor that is readable while packets are queued.
     fn get_source(&self) -> BorrowedFd<'_>;
 
@@ -97,19 +100,22 @@ impl Drop for TrunkThread {
     }
 }
 
-fn forward_until_woken(
-    mut forwarder: impl Forwarder,
+fn forward_until_woken<F: Forwarder>(
+    mut forwarder: F,
     stop_waker: &Waker,
 ) -> io::Result<TrunkUsage> {
-    // The thread stands for hardware, which waits for no time slice. A relay may lack the privilege.
-    let _ = set_realtime_priority(0);
-    let cpu_meter = CpuMeter::start([rustix::thread::gettid().as_raw_pid().cast_unsigned()]);
+    // The thread stands for hardware, which waits for no time slice. A real-time thread would always wake on its
+    // previous core, and starve a busy thread there while other cores are idle. A relay may lack the privilege.
+    let thread_id = rustix::thread::gettid();
+    let _ = set_shortest_time_slice(0);
+    let _ = rustix::process::setpriority_process(Some(thread_id), NICE_VALUE);
+    let cpu_meter = CpuMeter::start([thread_id.as_raw_pid().cast_unsigned()]);
     let mut is_stopped = false;
     while !is_stopped {
         let woke_at = read_clock();
         let deadline = forwarder.forward_batch()?;
         if deadline.is_some() {
-            thread::sleep(woke_at + MIN_WAKE_INTERVAL - read_clock());
+            thread::sleep(woke_at + F::MIN_WAKE_INTERVAL - read_clock());
         }
         let timeout = deadline.map_or(Duration::ZERO, |deadline| deadline - read_clock());
         [is_stopped, _] =
