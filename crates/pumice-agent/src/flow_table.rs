@@ -123,6 +123,10 @@ impl FlowTable {
         flows
     }
 
+    pub fn reserve_flows(&mut self, flow_count: usize) {
+        self.flows.reserve(flow_count);
+    }
+
     pub fn len(&self) -> usize {
         self.flows.len()
     }

@@ -139,11 +139,16 @@ impl<'a> Host<'a> {
         now: Instant,
     ) -> Self {
         let lifetime = plan.find_lifetime(id.endpoint);
+        let mut application = Application::new(plan, tally, id, now);
+        let mut transport = Transport::new(plan, id, stack, now);
+        if id.endpoint.target.role == Role::Device {
+            application.reserve_device_flows(&mut transport);
+        }
         Self {
             plan,
             id,
-            application: Application::new(plan, tally, id, now),
-            transport: Transport::new(plan, id, stack, now),
+            application,
+            transport,
             link: EmulatedLink::new(plan, id),
             detector: StrayDetector::new(plan, plan.get_socket(id)),
             seed_change_time: (plan.routes)

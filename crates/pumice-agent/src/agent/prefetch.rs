@@ -37,6 +37,15 @@ impl Agent {
         }
     }
 
+    /// See [`Stack::reserve_device_flows`](crate::Stack::reserve_device_flows).
+    pub(crate) fn reserve_device_flows(&mut self, flow_count: usize) {
+        self.flows.reserve_flows(flow_count);
+        match self.config.is_plain_peer {
+            true => self.plain.reserve_flows(flow_count),
+            false => self.cluster.hosts.reserve(flow_count),
+        }
+    }
+
     /// While `is_forced`, packets for other agents are bundled even if an XDP gateway asks for one in each datagram.
     pub fn set_bundling_forced(&mut self, is_forced: bool) {
         self.cluster.link.is_bundling_forced = is_forced;

@@ -77,6 +77,10 @@ impl PlainTable {
         }
     }
 
+    pub fn reserve_flows(&mut self, flow_count: usize) {
+        self.flows.reserve(flow_count);
+    }
+
     /// Changes to `token`. Gateways send the former one until the next heartbeat has reached them.
     pub fn replace_token(&mut self, now: Instant, token: LinkToken) {
         if let Some(former) = self.token.replace(token).filter(|&former| former != token) {

@@ -43,6 +43,13 @@ impl Stack {
         Ok(id)
     }
 
+    /// Reserves address space for `flow_count` further flows, each from an emulated device or plain peer. A table
+    /// that grows may be copied, and a load generator's flows would take that pause for their round-trip time.
+    pub fn reserve_device_flows(&mut self, flow_count: usize) {
+        self.agent.reserve_device_flows(flow_count);
+        self.sockets.reserve_sockets(flow_count);
+    }
+
     /// The socket of a handle that the application holds. It may have a segment to send afterwards.
     #[inline]
     fn get_socket(&mut self, id: FlowId) -> Result<(&mut Socket, &Config), FlowError> {

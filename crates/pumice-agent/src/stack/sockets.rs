@@ -134,6 +134,10 @@ impl Sockets {
         }
     }
 
+    pub fn reserve_sockets(&mut self, socket_count: usize) {
+        self.sockets.reserve(socket_count);
+    }
+
     pub fn get(&self, id: FlowId) -> Option<&Socket> {
         let socket = self.sockets.get(id.get_index())?.as_ref();
         socket.filter(|socket| socket.serial == id.serial)

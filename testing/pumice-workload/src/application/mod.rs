@@ -34,6 +34,8 @@ use crate::{HostId, Notice, Plan, Tally};
 /// The most opens, and the most timers, of one [`Application::handle_timeout`]. The deadline stays
 /// due while more remain, so the driver reads its socket and flushes in between.
 const TURN_BUDGET: usize = 256;
+/// About 1 GB of address space. Larger tables have their own mappings, which grow without a copy.
+const MAX_RESERVED_FLOW_COUNT: u64 = 1 << 20;
 /// The size of one read or write.
 const BUFFER_BYTES: usize = 16 << 10;
 
@@ -170,6 +172,21 @@ impl<'a> Application<'a> {
         application.next_damage_event =
             application.find_event(first_event, Operation::is_flow_fault);
         application
+    }
+
+    /// Reserves address space for the flows of a device shard, in its own table and in those of `transport`.
+    pub fn reserve_device_flows(&mut self, transport: &mut Transport) {
+        let schedule = &self.plan.schedule;
+        let classes = schedule.scenario().flows.iter().enumerate();
+        let long_counts =
+            (classes.filter(|(_, class)| !class.is_short())).filter_map(|(index, _)| {
+                let (_, shard_count) = self.plan.find_open_shard(self.host, index)?;
+                Some(schedule.get_flow_count(index) / shard_count)
+            });
+        // The second half is for short flows.
+        let flow_count = (2 * long_counts.sum::<u64>()).min(MAX_RESERVED_FLOW_COUNT) as usize;
+        self.flows.reserve(flow_count);
+        transport.stack.reserve_device_flows(flow_count);
     }
 
     /// Sets the instant that the schedule's times count from. It may be past or future.
