@@ -13,6 +13,8 @@ const BLOCK_TICKS: u64 = 16;
 /// Beyond this many blocks, only the last block takes entries. Jittered refresh timers would otherwise
 /// each search and grow one of thousands of blocks, none of them in the processor's cache.
 const DENSE_BLOCK_COUNT: u64 = 256;
+/// A search for a block reads this many from its likeliest position before it bisects all.
+const MAX_SCANNED_BLOCK_COUNT: usize = 8;
 /// The most entries of one `handle_timeout`. The deadline stays due while more remain, so a late
 /// host reads the answers that would cancel them instead of resending for all of its flows.
 const TURN_BUDGET: usize = 512;
@@ -52,7 +54,10 @@ struct FlowBits {
 pub(crate) struct TimerQueue {
     /// The earliest tick of an entry or the start of a block.
     next_tick: Option<u64>,
-    /// The entries before `near_limit`.
+    /// The remaining entries of the block that has begun, the earliest last. Sorting them once is several times
+    /// cheaper than a heap.
+    sorted_entries: Vec<Entry>,
+    /// The other entries before `near_limit`.
     near_entries: BinaryHeap<Reverse<Entry>>,
     near_limit: u64,
     /// The distant entries that fit no block.
@@ -98,15 +103,18 @@ impl TimerQueue {
         self.next_tick = Some(self.next_tick.map_or(tick, |other| other.min(tick)));
     }
 
-    /// Like a binary search. A busy host's first blocks are consecutive, so one guess finds them.
+    /// Like a binary search. A busy host's first blocks are nearly consecutive, so it searches few of them.
     fn find_block(&self, first_tick: u64) -> Result<usize, usize> {
         let guess = (first_tick.saturating_sub(self.near_limit) / BLOCK_TICKS) as usize;
-        match self.blocks.get(guess) {
-            Some(block) if block.0 == first_tick => Ok(guess),
-            _ => self
-                .blocks
-                .binary_search_by_key(&first_tick, |block| block.0),
-        }
+        let last_position = guess.min(self.blocks.len().saturating_sub(1));
+        let mut positions = (0..=last_position).rev().take(MAX_SCANNED_BLOCK_COUNT);
+        (positions.find(|&position| {
+            (self.blocks.get(position)).is_some_and(|block| block.0 == first_tick)
+        }))
+        .map_or_else(
+            || (self.blocks).binary_search_by_key(&first_tick, |block| block.0),
+            Ok,
+        )
     }
 
     #[inline]
@@ -122,24 +130,29 @@ impl TimerQueue {
         while let Some(tick) = self.next_tick.filter(|&tick| tick <= now_tick)
             && entries.len() < TURN_BUDGET
         {
-            let mut is_armed = |&(_, index): &Entry| {
+            let is_armed = |&(_, index): &Entry| {
                 let (bits, mask) = locate_bits(&mut self.bits, index);
                 bits.discarded |= !bits.armed & mask;
                 bits.armed & mask != 0
             };
-            let heap = match get_first_tick(&self.far_entries) == Some(tick) {
-                true => &mut self.far_entries,
-                false => &mut self.near_entries,
+            let entry = match get_first_tick(&self.far_entries) == Some(tick) {
+                true => self.far_entries.pop().map(|Reverse(entry)| entry),
+                false => (self.sorted_entries)
+                    .pop_if(|entry| self.near_entries.peek().is_none_or(|near| *entry <= near.0))
+                    .or_else(|| self.near_entries.pop().map(|Reverse(entry)| entry)),
             };
             self.near_limit = self.near_limit.max(tick - tick % BLOCK_TICKS);
-            if let Some(Reverse(entry)) = heap.pop() {
+            if let Some(entry) = entry {
                 entries.extend(Some(entry).filter(is_armed));
-            } else if let Some((_, block)) = self.blocks.pop_front() {
-                let armed_entries = block.into_iter().filter(&mut is_armed);
-                self.near_entries.extend(armed_entries.map(Reverse));
-                self.near_limit = tick + BLOCK_TICKS;
+            } else if let Some((_, mut block)) = self.blocks.pop_front() {
+                block.retain(is_armed);
+                block.sort_unstable_by_key(|&(Timer(own_tick), index)| {
+                    Reverse((own_tick - tick) << u32::BITS | u64::from(index))
+                });
+                (self.sorted_entries, self.near_limit) = (block, tick + BLOCK_TICKS);
             }
             self.next_tick = (get_first_tick(&self.near_entries).into_iter())
+                .chain(self.sorted_entries.last().map(|(timer, _)| timer.0))
                 .chain(self.blocks.front().map(|block| block.0))
                 .chain(get_first_tick(&self.far_entries))
                 .min();
