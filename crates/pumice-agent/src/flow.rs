@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::num::NonZeroU8;
 use std::time::Duration;
 
-use pumice_memory::prefetch::prefetch_bytes;
 use pumice_wire::{
     AddressCounter, EndpointId, InnerAddress, Instant, NatMark, Nonce, SegmentHeader, SessionId,
     TcpFlags, Tuple,
@@ -235,12 +234,6 @@ impl Flow {
             return_path: ReturnPath::Fixed,
             backup: StoredBackup::EMPTY,
         }
-    }
-
-    /// Starts to load every field but the backup.
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch_bytes(self, std::mem::offset_of!(Self, backup));
     }
 
     pub fn get_id(&self, index: u32) -> FlowId {

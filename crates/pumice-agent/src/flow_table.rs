@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
+use std::mem::offset_of;
 use std::ops::{Index, IndexMut, RangeInclusive};
 
 use arrayvec::ArrayVec;
 use foldhash::quality::FixedState;
 use pumice_memory::hash_index::HashIndex;
 use pumice_memory::prefetch::BATCH_LENGTH;
+use pumice_memory::slab::Slab;
 use pumice_wire::{Instant, SessionId, Tuple};
 use rand::Rng;
-use slab::Slab;
 
 use crate::flow::{Flow, FlowId, Phase};
 use crate::port_finder::{PortFinder, Suggestion};
@@ -88,7 +89,7 @@ const HANDSHAKE_PERIOD_MILLIS: u64 = 500;
 impl FlowTable {
     pub fn new(hash_seed: u64) -> Self {
         Self {
-            flows: Slab::new(),
+            flows: Slab::default(),
             by_session: FlowIndex::new(hash_seed, |flow| &flow.session_id),
             by_tuple: FlowIndex::new(hash_seed, |flow| &flow.tuple),
             next_serial: 0,
@@ -182,12 +183,16 @@ impl FlowTable {
         self.flows.get(index as usize)
     }
 
-    /// Starts to load the flows at `indexes`.
+    /// Starts to load the flows at `indexes`, without their backups.
     #[inline]
     pub fn prefetch_flows(&self, indexes: impl Iterator<Item = u32>) {
-        indexes
-            .filter_map(|index| self.flows.get(index as usize))
-            .for_each(Flow::prefetch);
+        indexes.for_each(|index| (self.flows).prefetch(index as usize, offset_of!(Flow, backup)));
+    }
+
+    /// Like [`Self::prefetch_flows`], with the backups.
+    #[inline]
+    pub fn prefetch_flows_with_backups(&self, indexes: impl Iterator<Item = u32>) {
+        indexes.for_each(|index| self.flows.prefetch(index as usize, size_of::<Flow>()));
     }
 
     /// The likely indexes of the flows with `session_ids`, found without reading a flow.
@@ -205,7 +210,7 @@ impl FlowTable {
     }
 
     pub fn insert(&mut self, mut flow: Flow) -> FlowId {
-        let index = self.flows.vacant_key() as u32;
+        let index = self.flows.get_vacant_index() as u32;
         self.next_serial = self.next_serial.wrapping_add(1);
         flow.serial = self.next_serial;
         self.index_limit = self.index_limit.max(index + 1);

@@ -3,3 +3,4 @@
 pub mod hash_index;
 pub mod inline_queue;
 pub mod prefetch;
+pub mod slab;

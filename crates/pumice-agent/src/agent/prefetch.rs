@@ -88,7 +88,8 @@ impl Agent {
             let mut indexes = self.flows.guess_indexes(&session_ids);
             indexes.extend(self.plain.guess_indexes(&hashes));
             self.plain.prefetch_flows(indexes.iter().copied());
-            (indexes.iter()).for_each(|&index| prefetch_value(&self.flows[index]));
+            self.flows
+                .prefetch_flows_with_backups(indexes.iter().copied());
             visit(&indexes);
         });
     }
@@ -96,7 +97,7 @@ impl Agent {
     /// Like [`Self::prefetch_datagrams`], for the flows that hold the first 128 of `tuples`.
     pub fn prefetch_tuples(&self, tuples: &[Tuple], mut prefetch_index: impl FnMut(usize)) {
         for index in self.flows.guess_indexes_by_tuple(tuples) {
-            self.flows[index].prefetch();
+            self.flows.prefetch_flows([index].into_iter());
             self.plain.prefetch_flows([index].into_iter());
             prefetch_index(index as usize);
         }

@@ -21,7 +21,7 @@ impl Application<'_> {
         mut write_record: impl FnMut(Record),
     ) {
         self.set_time(now);
-        for index in 0..self.flows.capacity() {
+        for index in 0..self.flows.get_index_limit() {
             if self.flows.contains(index) {
                 self.remove_flow(transport, index, outcome);
             }
@@ -39,7 +39,7 @@ impl Application<'_> {
             destination: self.plan.get_destination(id, self.time),
         };
         let (identity, serial) = (Identity::new(tuple), self.allocate_serial());
-        let token = encode_token(self.flows.vacant_key(), serial);
+        let token = encode_token(self.flows.get_vacant_index(), serial);
         let stack = &mut transport.stack;
         let handle = match (
             self.plan.schedule.get_class(id).is_udp(),

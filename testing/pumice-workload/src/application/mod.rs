@@ -19,12 +19,11 @@ use pumice_check::{
     ExchangeKind, FlowId, LateAcknowledgementRecord, Micros, NEVER, Operation, RECOVERY_BOUND,
     Record, Side,
 };
-use pumice_memory::prefetch::prefetch_value;
+use pumice_memory::slab::Slab;
 use pumice_wire::Instant;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
-use slab::Slab;
 
 use self::flow::{Flow, LiveTransmission};
 use self::selection::Selection;
@@ -151,7 +150,7 @@ impl<'a> Application<'a> {
             load_start: Instant::MAX,
             now,
             time: 0,
-            flows: Slab::new(),
+            flows: Slab::default(),
             last_serial: 0,
             timers: BinaryHeap::new(),
             opens: opens.collect(),
@@ -257,9 +256,7 @@ impl<'a> Application<'a> {
     /// Starts to load the flow with `token`.
     #[inline]
     pub fn prefetch_flow(&self, token: u64) {
-        if let Some(flow) = self.flows.get(token as u32 as usize) {
-            prefetch_value(flow);
-        }
+        (self.flows).prefetch(token as u32 as usize, size_of::<Flow>());
     }
 
     /// Acts on the events of `transport`. `gateway` sent the datagram that caused them, if one did.
@@ -327,10 +324,10 @@ impl<'a> Application<'a> {
         if has_work || now < self.load_start {
             return false;
         }
-        let mut indices = self.settled_index..self.flows.capacity();
+        let mut indices = self.settled_index..self.flows.get_index_limit();
         let unsettled_index = indices
             .find(|&index| (self.flows.get(index)).is_some_and(|flow| !self.is_settled(flow)));
-        self.settled_index = unsettled_index.unwrap_or(self.flows.capacity());
+        self.settled_index = unsettled_index.unwrap_or(self.flows.get_index_limit());
         unsettled_index.is_none()
     }
 
@@ -338,7 +335,7 @@ impl<'a> Application<'a> {
     pub fn set_reading_paused(&mut self, now: Instant, transport: &mut Transport, is_paused: bool) {
         self.set_time(now);
         self.is_reading_paused = is_paused;
-        for index in 0..self.flows.capacity() {
+        for index in 0..self.flows.get_index_limit() {
             if (self.flows.get(index)).is_some_and(|flow| flow.established_at.is_some()) {
                 self.read_unless_paused(transport, index);
             }

@@ -125,11 +125,11 @@ impl<'a> Application<'a> {
         let Some(first) = selection.scan_index else {
             return;
         };
-        let end = (first + SCAN_STEP).min(self.flows.capacity());
+        let end = (first + SCAN_STEP).min(self.flows.get_index_limit());
         for index in first..end {
             self.evaluate_candidate(selection, index);
         }
-        selection.scan_index = (end < self.flows.capacity()).then_some(end);
+        selection.scan_index = (end < self.flows.get_index_limit()).then_some(end);
         if let (None, Some((event, burst))) = (selection.scan_index, selection.burst)
             && burst.count.is_some()
             && !selection.candidates.is_empty()
