@@ -193,7 +193,6 @@ impl RecoveryTable {
             holder_answer: None,
             sender_copy: None,
             is_key_unknown: false,
-            is_copied: false,
             expects_answer: false,
             reply_budget: 0,
             packets: PacketQueue::default(),
@@ -251,25 +250,6 @@ impl RecoveryTable {
         held_packets.push(&mut recovery.packets, packet.as_bytes());
         recovery.last_segment = segment.or(recovery.last_segment);
         Ok(())
-    }
-
-    /// Drops the first packet of the recovery `id`, if it was copied. Returns whether that was its only one.
-    pub fn discard_copied_packet(&mut self, id: RecoveryId) -> bool {
-        let Storage {
-            recoveries,
-            held_packets,
-            ..
-        } = &mut self.storage;
-        let Some(recovery) = get_recovery(recoveries, id).filter(|recovery| recovery.is_copied)
-        else {
-            return false;
-        };
-        let old_count = recovery.packets.block_count;
-        held_packets.pop_with(&mut recovery.packets, |_| {});
-        (self.block_quota).refund(recovery.accounts, old_count - recovery.packets.block_count);
-        // The forwarder returns a copy that it cannot send, and that is no retransmission.
-        (recovery.is_copied, recovery.last_segment) = (false, None);
-        recovery.packets.block_count == 0
     }
 
     /// Appends the oldest packet of a removed recovery to `output`. Returns whether there was one.

@@ -38,8 +38,8 @@ use pumice_memory::prefetch::visit_sessions;
 use pumice_wire::{DEFAULT_PATH_MTU, DatagramFlags, Instant, Outbox, get_datagram_limit};
 
 pub use self::inspection::Prediction;
-use self::offload::MissCopies;
-pub use self::offload::{QueriedMiss, RecoveredSession};
+use self::offload::AdmittedMisses;
+pub use self::offload::{QueriedMiss, RecoveredSession, RecoveryOrigin, ScheduledQuery};
 use self::plain_forwarding::PlainState;
 pub use self::plain_offload::OffloadedQuery;
 use self::scheduling::Request;
@@ -107,7 +107,7 @@ struct WorkerState {
     admission: AdmissionController,
     recoveries: RecoveryTable,
     /// `None` without a forwarder outside the worker.
-    miss_copies: Option<MissCopies>,
+    admitted_misses: Option<AdmittedMisses>,
     plain: PlainState,
     datagrams: datagram_inbound::DatagramState,
     waiting: waiting::WaitingSegments,
@@ -165,7 +165,7 @@ impl Worker {
                 config.get_worker_share(config.max_held_bytes),
                 seed,
             ),
-            miss_copies: None,
+            admitted_misses: None,
             plain: PlainState::new(
                 holders,
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
@@ -266,7 +266,7 @@ impl Worker {
     /// Ends a turn: adds the queued queries and SYNs that now fit their windows. The caller
     /// finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
-        self.flush_with_copies(now, |_, _| {})
+        self.flush_with_forwarder(now, |_, _, _| false)
     }
 
     /// The datagrams that [`GatewayConfig::wakes_from_peer_address`] allows. The caller takes them in every turn.

@@ -89,8 +89,6 @@ pub struct RecoverySlot {
     pub ipv4_entry: Slot<Ipv4FlowEntry>,
     /// While parked, the time of the query. Once recovered, the time since the miss. In nanoseconds.
     pub time_nanos: AtomicU64,
-    /// 1 while the slot has a copy of a packet that the worker holds, or its entry. Only the worker uses it.
-    pub is_copy: AtomicU64,
     datagram: UnsafeCell<ParkedDatagram>,
     /// The entry of any other flow.
     pub wide_entry: Slot<WideFlowEntry>,

@@ -21,16 +21,13 @@ impl RingClass {
     /// Every class, in the order of service.
     pub const ALL: [Self; 3] = [Self::Priority, Self::Outside, Self::Opening];
 
-    /// The size of a ring: 10,000 or 20,000 small packets, or 3,300 SYNs. Further SYNs are dropped, and
-    /// other datagrams take the sockets.
-    ///
-    /// A plain peer's packet would take the TUN device, and perhaps another worker than its retransmission. So
-    /// if the gateway `has_plain_peers`, the outside ring holds a worker's share of a storm with its first retransmissions.
-    pub const fn get_capacity_bytes(self, has_plain_peers: bool) -> u32 {
+    /// The size of a ring: 10,000 or 80,000 small packets, or 3,300 SYNs. Further SYNs are dropped, and other
+    /// packets take the sockets or the TUN device at several times the cost. So the outside ring holds the part of
+    /// a storm that arrives while the receive thread leaves its worker no time.
+    pub const fn get_capacity_bytes(self) -> u32 {
         match self {
             Self::Priority => 2 << 20,
-            Self::Outside if has_plain_peers => 16 << 20,
-            Self::Outside => 4 << 20,
+            Self::Outside => 16 << 20,
             Self::Opening => 1 << 20,
         }
     }

@@ -93,7 +93,7 @@ fn frame_that_the_device_refuses_is_never_sent_later() {
 #[test]
 fn datagrams_take_the_ring_and_the_socket_when_it_is_full() {
     // More than the largest ring holds.
-    const BURST_LENGTH: u64 = 4500;
+    const BURST_LENGTH: u64 = 18_000;
     for (is_underlay_ipv6, raw_receive) in [(false, true), (true, true), (false, false)] {
         let options = Options {
             is_underlay_ipv6,

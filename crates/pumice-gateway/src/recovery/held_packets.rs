@@ -74,18 +74,9 @@ impl HeldPackets {
 
     /// Moves the oldest packet of `queue` to the end of `output`. Returns whether there was one.
     pub fn pop(&mut self, queue: &mut PacketQueue, output: &mut Vec<u8>) -> bool {
-        self.pop_with(queue, |bytes| output.extend_from_slice(bytes))
-    }
-
-    /// Like [`Self::pop`], but passes the parts of the packet to `handle_part`.
-    pub fn pop_with(
-        &mut self,
-        queue: &mut PacketQueue,
-        mut handle_part: impl FnMut(&[u8]),
-    ) -> bool {
         while queue.block_count > 0 {
             let block = self.blocks.remove(queue.first_index as usize);
-            handle_part(&block.bytes[..block.length.into()]);
+            output.extend_from_slice(&block.bytes[..block.length.into()]);
             queue.first_index = block.next_index;
             queue.block_count -= 1;
             if block.is_packet_end {

@@ -138,8 +138,6 @@ pub(crate) struct Recovery {
     pub holder_answer: Option<HolderAnswer>,
     pub sender_copy: Option<SenderCopy>,
     pub is_key_unknown: bool,
-    /// Whether a forwarder outside the worker was given a copy of its first packet.
-    pub is_copied: bool,
     /// False while the source has sent only RSTs, which are never answered.
     pub expects_answer: bool,
     /// When the source was last sent `Queued`.

@@ -128,6 +128,9 @@ impl<'a> Turn<'a> {
         // A recovery may reset the flow on the strength of `key`, and the XDP program's rings skip the
         // UDP checksum.
         packet.verify_checksums()?;
+        if cached.is_none() && self.try_offload_miss(source, key, packet, arrived_at) {
+            return Ok(());
+        }
         self.start_recovery(Purpose::Forward(key), source, Some((packet, arrived_at)))
     }
 

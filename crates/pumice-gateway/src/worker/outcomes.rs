@@ -278,13 +278,6 @@ impl<'a> Turn<'a> {
         }
     }
 
-    /// Ends a recovery that has succeeded, and holds no packet.
-    pub(super) fn complete_recovery(&mut self, id: RecoveryId) {
-        if let Some(recovery) = self.finish_recovery(id, 0, |_, _, _| {}) {
-            self.record_recovery(self.now - recovery.started_at);
-        }
-    }
-
     pub(super) fn record_recovery(&mut self, latency: Duration) {
         self.count_event(Event::SessionRecovered);
         (self.state.recovery_latency).saturating_record(latency.as_micros() as u64);

@@ -8,6 +8,7 @@ use pumice_wire::{
 };
 
 use super::Turn;
+use super::offload::ScheduledQuery;
 use super::outcomes::PACKET_OFFSET;
 use crate::directory::Endpoint;
 use crate::recovery::{Phase, Purpose, Recovery, RecoveryId, Source};
@@ -26,6 +27,7 @@ const DIRECT_RELAY_DURATION: Duration = Duration::from_secs(2);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
 /// A silent holder gets at least this many queries, since the worker itself may have been paused.
 const MIN_QUERY_COUNT: u8 = 3;
+const MAX_RETRY_INTERVAL: Duration = SILENCE_TIMEOUT.checked_div(MIN_QUERY_COUNT as u32).unwrap();
 /// How long a recovery waits for the directory, and how often it looks.
 const BLOCKED_TIMEOUT: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -93,15 +95,37 @@ impl<'a> Turn<'a> {
                 .state
                 .recoveries
                 .set_timer(id, self.now + POLL_INTERVAL),
-            None => {
-                self.advance_recovery(id);
-                if let Some((packet, _)) = packet.filter(|_| other_ids.is_empty() && result.is_ok())
-                {
-                    self.copy_miss(id, packet);
-                }
-            }
+            None => self.advance_recovery(id),
         }
         result
+    }
+
+    /// Inserts a recovery that has sent `query` and has its slot. [`Self::start_recovery`] then adds its packet.
+    pub(super) fn insert_queried_recovery(
+        &mut self,
+        purpose: Purpose,
+        source: &Source,
+        query: ScheduledQuery,
+    ) -> Result<(), DropReason> {
+        let (holder_id, sent_at) = (query.holder_id, query.sent_at);
+        let interval = self.get_retry_interval(holder_id).min(MAX_RETRY_INTERVAL);
+        let recoveries = &mut self.state.recoveries;
+        let id = recoveries.insert(query.missed_at, purpose, *source, holder_id)?;
+        if let Some(recovery) = recoveries.get_mut(id) {
+            recovery.set_phase(sent_at, Phase::AskingHolder(holder_id));
+            (recovery.slot, recovery.query_count, recovery.queried_at) =
+                (Some(holder_id), 1, sent_at);
+            // Its first packet will be credited as a later one.
+            recovery.reply_budget = FINAL_ANSWER_LENGTH.div_ceil(2);
+        }
+        recoveries.set_timer(id, sent_at + interval);
+        Ok(())
+    }
+
+    fn get_retry_interval(&mut self, holder_id: EndpointId) -> Duration {
+        let scheduler = &mut self.state.scheduler;
+        let round_trip = scheduler.get_timing(holder_id).smoothed_round_trip;
+        (round_trip.max(scheduler.get_shared_delay()) * 3).max(MIN_RETRY_INTERVAL)
     }
 
     /// Relays a missed `packet` if `holder_id` has just been silent. Returns whether it did.
@@ -160,7 +184,7 @@ impl<'a> Turn<'a> {
             Some(_) => timeout.min(MAX_RELAY_DELAY),
             None => timeout,
         };
-        let shared_delay = self.state.scheduler.get_shared_delay();
+        let interval = self.get_retry_interval(holder_id);
         let timing = self.state.scheduler.get_timing(holder_id);
         let has_retried = recovery.phase == phase && recovery.query_count >= MIN_QUERY_COUNT;
         let heard_at = timing.last_answer_at.max(holder.registered_at);
@@ -170,7 +194,6 @@ impl<'a> Turn<'a> {
         if recovery.started_at < timing.silent_at || has_retried && now - start >= timeout * 5 / 2 {
             return self.fail_recovery(id, Event::QueryTimedOut);
         }
-        let interval = (timing.smoothed_round_trip.max(shared_delay) * 3).max(MIN_RETRY_INTERVAL);
         if recovery.phase != phase {
             if self.state.scheduler.is_stalled(now, holder_id) {
                 return self.fail_recovery(id, Event::QueryTimedOut);
@@ -300,8 +323,7 @@ impl<'a> Turn<'a> {
         if route.is_some() {
             recovery.queried_at = self.now;
         }
-        let interval = (first_interval * (1 << retry_count.min(4)))
-            .min(SILENCE_TIMEOUT / MIN_QUERY_COUNT.into());
+        let interval = (first_interval * (1 << retry_count.min(4))).min(MAX_RETRY_INTERVAL);
         self.state.recoveries.set_timer(id, self.now + interval);
         if let Some(route) = route {
             self.send_frame(route, &Frame::Query { session_id });

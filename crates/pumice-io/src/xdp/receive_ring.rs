@@ -28,7 +28,7 @@ impl ReceiveRing {
     ) -> io::Result<Vec<[Self; 3]>> {
         let is_ipv4 = options.data_address.is_ipv4();
         let create_ring = |class: RingClass| {
-            let capacity_bytes = class.get_capacity_bytes(options.holder_capacity > 0);
+            let capacity_bytes = class.get_capacity_bytes();
             let descriptor = create_map(MAP_TYPE_RINGBUF, [0, 0], capacity_bytes, 0)?;
             let data = MapData::from_fd(descriptor).map_err(io::Error::other)?;
             let ring = convert_map(Map::RingBuf(data))?;

@@ -268,8 +268,8 @@ fn count_deferred_packets(worker: &Worker) -> u64 {
 
 /// `has_plain_packets` is set for a ring's batch, in which source port 0 marks a plain peer's packet.
 ///
-/// Returns the number of packets that need no pacing by the turn's work budget. Those include the plain misses whose
-/// lookups have started. They would otherwise end each turn before any is queued, so a storm would wait in the ring,
+/// Returns the number of packets that need no pacing by the turn's work budget. Those include the misses whose
+/// queries have started. They would otherwise end each turn before any is queued, so a storm would wait in the ring,
 /// where no retransmission is dropped.
 fn handle_batch(
     worker: &mut Worker,
@@ -281,7 +281,9 @@ fn handle_batch(
     if SendDeadline::is_expired() {
         return 0;
     }
-    let (old_count, mut plain_miss_count) = (count_deferred_packets(worker), 0);
+    let count_misses = |worker: &Worker| worker.get_counters().get_event(Event::CacheMiss);
+    let (old_count, old_miss_count) = (count_deferred_packets(worker), count_misses(worker));
+    let mut plain_miss_count = 0;
     let (mut upcoming, mut prefetched_count) = (batch.iter(), 0);
     for (index, (source, payload)) in batch.iter().enumerate() {
         if index == prefetched_count {
@@ -304,7 +306,9 @@ fn handle_batch(
             None => worker.handle_datagram(now, source, payload),
         }
     }
-    plain_miss_count.max((count_deferred_packets(worker) - old_count) as usize)
+    let miss_count =
+        (count_misses(worker) - old_miss_count).max(count_deferred_packets(worker) - old_count);
+    plain_miss_count.max(miss_count as usize)
 }
 
 impl EventLoop for WorkerLoop {
@@ -357,10 +361,8 @@ impl EventLoop for WorkerLoop {
                 }
             }
         }
-        let outbox = self.worker.flush_with_copies(now, |miss, datagram| {
-            if let Some(recoveries) = &mut self.recoveries {
-                recoveries.park_copy(now, miss, datagram);
-            }
+        let outbox = (self.worker).flush_with_forwarder(now, |worker, miss, datagram| {
+            (self.recoveries.as_mut()).is_some_and(|own| own.park_miss(worker, now, miss, datagram))
         });
         let anycast_socket = self.sockets.anycast.as_ref().map(|group| &group.priority);
         self.io.send(

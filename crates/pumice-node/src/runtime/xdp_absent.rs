@@ -97,7 +97,13 @@ impl ProgramRecoveries {
         match *self {}
     }
 
-    pub(super) fn park_copy(&mut self, _: Instant, _: QueriedMiss, _: &[u8]) {
+    pub(super) fn park_miss(
+        &mut self,
+        _: &mut Worker,
+        _: Instant,
+        _: QueriedMiss,
+        _: &[u8],
+    ) -> bool {
         match *self {}
     }
 }

@@ -1,10 +1,9 @@
 //! A model of the XDP program's part in the recoveries that a worker's scheduler starts.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_gateway::{QueriedMiss, RecoveredSession, Worker};
+use pumice_gateway::{QueriedMiss, RecoveredSession, RecoveryOrigin, Worker};
 use pumice_wire::{Frame, Instant, SessionId};
 
 use crate::Datagram;
@@ -15,11 +14,10 @@ const CAPACITY: u32 = 96;
 const POLL_INTERVAL: Duration = Duration::from_millis(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Keeps the copies of one worker's misses, forwards each at its answer, and reports that at the next poll.
+/// Keeps one worker's admitted misses, forwards each at its answer, and reports that at the next poll.
 #[derive(Default)]
 pub(super) struct Forwarder {
-    /// Each with the time of its query and its source.
-    copies: BTreeMap<SessionId, (Instant, SocketAddr, Vec<u8>)>,
+    parked: BTreeMap<SessionId, (QueriedMiss, Vec<u8>)>,
     recovered: Vec<RecoveredSession>,
     pub poll_at: Option<Instant>,
     pub forwarded_count: usize,
@@ -31,47 +29,68 @@ impl Forwarder {
         Self::default()
     }
 
-    pub fn park_copy(&mut self, now: Instant, miss: QueriedMiss, datagram: &[u8]) {
-        (self.copies).retain(|_, (queried_at, ..)| now - *queried_at < ANSWER_TIMEOUT);
-        // The others stand for those whose bucket is full.
-        if !miss.session_id.0.is_multiple_of(8) {
-            (self.copies).insert(miss.session_id, (now, miss.source, datagram.to_vec()));
+    pub fn park_miss(
+        &mut self,
+        worker: &mut Worker,
+        now: Instant,
+        miss: QueriedMiss,
+        datagram: &[u8],
+    ) -> bool {
+        // One session in eight stands for those whose bucket is full.
+        let is_parked = !self.take_session(worker, now, miss.session_id)
+            && !miss.session_id.0.is_multiple_of(8);
+        if is_parked {
+            (self.parked).insert(miss.session_id, (miss, datagram.to_vec()));
+            self.poll_at.get_or_insert(now + POLL_INTERVAL);
         }
+        is_parked
     }
 
-    /// Forwards the copy that `datagram` answers, or else passes `datagram` to `worker`.
+    /// Forwards the packet that `datagram` answers, or else passes `datagram` to `worker`.
     pub fn handle_datagram(&mut self, worker: &mut Worker, now: Instant, datagram: &Datagram) {
         let frames = Vec::from_iter(datagram.iter_frames());
         for session_id in frames.iter().filter_map(Frame::peek_session_id) {
-            if let Some((_, source, copy)) = self.copies.remove(&session_id)
-                && let [Frame::Backup { .. }] = frames[..]
-                && let Some((session, is_forwarded)) =
-                    worker.forward_copy(now, (datagram.source, &datagram.bytes), (source, &copy))
+            if let [Frame::Backup { .. }] = frames[..]
+                && let Some((miss, bytes)) = self.parked.get(&session_id)
+                && let Some((session, is_forwarded)) = worker.forward_copy(
+                    now,
+                    (datagram.source, &datagram.bytes),
+                    (miss.source, bytes),
+                )
+                && let Some((miss, bytes)) = self.parked.remove(&session_id)
             {
-                self.recovered.push(RecoveredSession {
-                    session,
-                    latency: None,
-                });
-                self.poll_at.get_or_insert(now + POLL_INTERVAL);
+                let origin = RecoveryOrigin::Scheduler(miss.query);
+                self.recovered.push(RecoveredSession { session, origin });
                 self.forwarded_count += usize::from(is_forwarded);
                 if !is_forwarded {
-                    self.handle_datagram(
-                        worker,
-                        now,
-                        &Datagram::new(source, datagram.destination, &copy),
-                    );
+                    let rebuilt = Datagram::new(miss.source, datagram.destination, &bytes);
+                    self.handle_datagram(worker, now, &rebuilt);
                 }
                 return;
             }
-            if (self.recovered.iter()).any(|item| item.session.session_id == session_id) {
-                self.report_sessions(worker, now);
-            }
+            self.take_session(worker, now, session_id);
         }
         worker.handle_datagram(now, datagram.source, &datagram.bytes);
     }
 
+    /// Gives `worker` the packet or the entry of `session_id`. Returns whether there was one.
+    fn take_session(&mut self, worker: &mut Worker, now: Instant, session_id: SessionId) -> bool {
+        if let Some((miss, bytes)) = self.parked.remove(&session_id) {
+            worker.resume_miss(now, miss.query, miss.source, &bytes);
+            return true;
+        }
+        let index = (self.recovered.iter()).position(|item| item.session.session_id == session_id);
+        (index.map(|index| worker.adopt_sessions(now, &[self.recovered.remove(index)]))).is_some()
+    }
+
+    /// Gives `worker` the recovered sessions, and the packets that have timed out.
     pub fn report_sessions(&mut self, worker: &mut Worker, now: Instant) {
         worker.adopt_sessions(now, &std::mem::take(&mut self.recovered));
-        self.poll_at = None;
+        let is_expired =
+            |_: &_, (miss, _): &mut (QueriedMiss, _)| now - miss.query.sent_at >= ANSWER_TIMEOUT;
+        for (_, (miss, bytes)) in self.parked.extract_if(.., is_expired) {
+            worker.resume_miss(now, miss.query, miss.source, &bytes);
+        }
+        self.poll_at = (!self.parked.is_empty()).then_some(now + POLL_INTERVAL);
     }
 }

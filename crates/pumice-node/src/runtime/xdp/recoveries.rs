@@ -1,21 +1,22 @@
 //! A worker's part in the recoveries of the XDP program's table.
 //!
 //! It permits the program to query, adopts its entries, and takes over the recoveries that do not
-//! complete. The misses that the program passes on wait in the worker's scheduler, and a copy of each is
+//! complete. The misses that the program passes on wait in the worker's scheduler, and each is
 //! parked when its query is sent. The program handles the answers of both.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::fence;
 use std::time::Duration;
 
-use pumice_gateway::{QueriedMiss, RecoveredSession, Worker};
+use pumice_gateway::{QueriedMiss, RecoveredSession, RecoveryOrigin, ScheduledQuery, Worker};
 use pumice_io::xdp::RecoveryTables;
 use pumice_memory::prefetch::prefetch_bytes;
 use pumice_wire::{Datagram, Frame, Instant, OFFLOADED_LOOKUP_BIT, Packet, SessionId, TcpFlags};
 use pumice_xdp::{
-    MAX_PARKED_LENGTH, Phase, RecoverySlot, RecoveryTable, SlotLock, UnderlayAddress,
+    MAX_PARKED_LENGTH, Phase, RECOVERY_SLOT_COUNT, RecoverySlot, RecoveryTable, UnderlayAddress,
 };
 
 use super::flow_store::read_session;
@@ -31,7 +32,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(3);
 /// It exceeds the delay of a saturated receive queue, since the second query would add to that load.
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 /// The scheduler keeps at most this many queries unanswered. An eighth of the buckets are then full.
-const MAX_COPY_COUNT: u32 = 2560;
+const MAX_QUERY_COUNT: u32 = 2560;
 /// A search for timeouts reads every parked slot, which the program may be writing on another core.
 const TIMEOUT_SCAN_INTERVAL: Duration = Duration::from_millis(20);
 /// The start of a slot, with the parked datagram of a short request.
@@ -57,6 +58,8 @@ struct LaneTable {
     tables: Arc<RecoveryTables>,
     lane: u8,
     is_underlay_ipv4: bool,
+    /// By slot, if the worker has parked its packet.
+    queries: Box<[Cell<Option<ScheduledQuery>>]>,
 }
 
 impl ProgramRecoveries {
@@ -66,7 +69,7 @@ impl ProgramRecoveries {
         lane: u8,
         is_underlay_ipv4: bool,
     ) -> Self {
-        worker.enable_offload(MAX_COPY_COUNT);
+        worker.enable_offload(MAX_QUERY_COUNT);
         Self {
             plain: PlainRecoveries::new(tables.clone(), lane),
             may_have_segments: false,
@@ -74,6 +77,7 @@ impl ProgramRecoveries {
                 tables,
                 lane,
                 is_underlay_ipv4,
+                queries: vec![Cell::new(None); RECOVERY_SLOT_COUNT].into(),
             },
             permit_end: Instant::ZERO,
             poll_at: None,
@@ -120,8 +124,11 @@ impl ProgramRecoveries {
             let Some(session_id) = self.poll_at.and_then(|_| frame.peek_session_id()) else {
                 continue;
             };
-            // A parked packet goes after its backup, but before its flow's other frames.
-            if is_backup && let Some(index) = table.find_index(session_id.0, Phase::Parked) {
+            // A packet that the program has parked goes after its backup, but before its flow's other frames.
+            if is_backup
+                && let Some(index) = table.find_index(session_id.0, Phase::Parked)
+                && self.table.queries[index].get().is_none()
+            {
                 prefetch_bytes(table.get_slot(index), PREFETCHED_SLOT_BYTES);
                 self.answered.push(session_id);
             } else {
@@ -130,16 +137,13 @@ impl ProgramRecoveries {
         }
         worker.handle_datagram(now, source, bytes);
         for session_id in self.answered.drain(..) {
-            if let Some(lock) = table.lock_slot(session_id.0, Phase::Parked) {
-                self.table
-                    .release_datagram(lock, |source, datagram, missed_at| {
-                        worker.handle_answered_datagram(now, source, datagram, now - missed_at)
-                    });
+            if let Some(index) = table.find_index(session_id.0, Phase::Parked) {
+                (self.table).release_datagram(worker, now, (index, session_id.0), true);
             }
         }
     }
 
-    /// Call it once in each turn, after the input and before [`Worker::flush_with_copies`].
+    /// Call it once in each turn, after the input and before [`Worker::flush_with_forwarder`].
     pub fn poll_table(&mut self, worker: &mut Worker, now: Instant) {
         if !self
             .poll_at
@@ -167,24 +171,33 @@ impl ProgramRecoveries {
         self.poll_at = (used_count > 0 || self.may_have_segments).then_some(now + POLL_INTERVAL);
     }
 
-    /// Parks the copy of a miss, if it fits a slot and its bucket has one. Call it before the query is sent.
-    pub fn park_copy(&mut self, now: Instant, miss: QueriedMiss, datagram: &[u8]) {
-        let (table, length) = (self.table.get(), datagram.len());
-        if length <= MAX_PARKED_LENGTH
-            && let Some(mut lock) = table.lock_slot(miss.session_id.0, Phase::Vacant)
+    /// The callback of [`Worker::flush_with_forwarder`]. It parks a miss that fits a slot, if its bucket has one.
+    pub fn park_miss(
+        &mut self,
+        worker: &mut Worker,
+        now: Instant,
+        miss: QueriedMiss,
+        datagram: &[u8],
+    ) -> bool {
+        let (table, length, key) = (self.table.get(), datagram.len(), miss.session_id.0);
+        if !self.table.take_session(worker, now, miss.session_id)
+            && length <= MAX_PARKED_LENGTH
+            && let Some(index) = table.find_index(key, Phase::Vacant)
+            && let Some(mut lock) = table.lock_index(index, key, Phase::Vacant)
         {
-            table
-                .get_query_count(miss.holder_id.0)
-                .fetch_add(1, Relaxed);
+            let holder_id = miss.query.holder_id.0;
+            table.get_query_count(holder_id).fetch_add(1, Relaxed);
             (lock.slot.time_nanos).store(now.as_micros() * 1000, Relaxed);
-            lock.slot.is_copy.store(1, Relaxed);
+            self.table.queries[index].set(Some(miss.query));
             let parked = lock.get_datagram();
             parked.source = UnderlayAddress::from(miss.source).into();
-            (parked.holder_id, parked.length) = (miss.holder_id.0, length as u32);
+            (parked.holder_id, parked.length) = (holder_id, length as u32);
             parked.bytes[..length].copy_from_slice(datagram);
             lock.unlock(Phase::Parked);
             self.poll_at.get_or_insert(now + POLL_INTERVAL);
+            return true;
         }
+        false
     }
 }
 
@@ -194,16 +207,14 @@ impl LaneTable {
         self.tables.get_table(self.lane)
     }
 
-    /// Gives `worker` the parked packet or the entry of `session_id`.
-    fn take_session(&self, worker: &mut Worker, now: Instant, session_id: SessionId) {
-        let table = self.get();
-        if let Some(lock) = table.lock_slot(session_id.0, Phase::Parked) {
-            self.release_datagram(lock, |source, datagram, _| {
-                worker.handle_datagram(now, source, datagram)
-            });
-        } else if let Some(index) = table.find_index(session_id.0, Phase::Recovered) {
-            self.adopt_entries(worker, now, &[(index, session_id.0)]);
-        }
+    /// Gives `worker` the parked packet or the entry of `session_id`. Returns whether there was one.
+    fn take_session(&self, worker: &mut Worker, now: Instant, session_id: SessionId) -> bool {
+        let (table, key) = (self.get(), session_id.0);
+        (table.find_index(key, Phase::Parked))
+            .is_some_and(|index| self.release_datagram(worker, now, (index, key), false))
+            || (table.find_index(key, Phase::Recovered))
+                .inspect(|&index| self.adopt_entries(worker, now, &[(index, key)]))
+                .is_some()
     }
 
     /// Gives `worker` each parked packet that has timed out.
@@ -212,11 +223,8 @@ impl LaneTable {
         for (index, phase, session_bits) in table.iter_used_slots() {
             if phase == Phase::Parked
                 && now - read_query_time(table.get_slot(index)) >= ANSWER_TIMEOUT
-                && let Some(lock) = table.lock_index(index, session_bits, Phase::Parked)
             {
-                self.release_datagram(lock, |source, datagram, _| {
-                    worker.handle_datagram(now, source, datagram)
-                });
+                self.release_datagram(worker, now, (index, session_bits), false);
             }
         }
     }
@@ -246,9 +254,13 @@ impl LaneTable {
                 0 => read_session(&slot.wide_entry, self.is_underlay_ipv4),
                 _ => read_session(&slot.ipv4_entry, self.is_underlay_ipv4),
             };
-            let latency = (slot.is_copy.load(Relaxed) == 0)
-                .then(|| Duration::from_nanos(slot.time_nanos.load(Relaxed)));
-            RecoveredSession { session, latency }
+            let origin = match self.queries[index].take() {
+                Some(query) => RecoveryOrigin::Scheduler(query),
+                None => {
+                    RecoveryOrigin::Forwarder(Duration::from_nanos(slot.time_nanos.load(Relaxed)))
+                }
+            };
+            RecoveredSession { session, origin }
         };
         worker.adopt_sessions(now, &Vec::from_iter(slots.iter().map(read_entry)));
         for &(index, session_bits) in slots {
@@ -257,30 +269,36 @@ impl LaneTable {
                     0 => lock.slot.wide_entry.clear(),
                     _ => lock.slot.ipv4_entry.clear(),
                 }
-                lock.slot.is_copy.store(0, Relaxed);
                 lock.unlock(Phase::Vacant);
             }
         }
     }
 
-    /// Passes the source, the datagram and the time of a parked miss to `handle_datagram`, unless it is a copy,
-    /// and vacates its slot.
+    /// Gives `worker` the packet in the slot at `index`, whose backup it has just handled if `is_answered`. Returns
+    /// `false` if the program has locked that slot first.
     fn release_datagram(
         &self,
-        mut lock: SlotLock<'_>,
-        handle_datagram: impl FnOnce(SocketAddr, &[u8], Instant),
-    ) {
-        let queried_at = read_query_time(lock.slot);
-        let is_copy = lock.slot.is_copy.swap(0, Relaxed) != 0;
-        let parked = lock.get_datagram();
+        worker: &mut Worker,
+        now: Instant,
+        (index, session_bits): (usize, u64),
+        is_answered: bool,
+    ) -> bool {
+        let Some(mut lock) = self.get().lock_index(index, session_bits, Phase::Parked) else {
+            return false;
+        };
+        let (latency, parked) = (now - read_query_time(lock.slot), lock.get_datagram());
         (self.get().get_query_count(parked.holder_id)).fetch_sub(1, Relaxed);
-        if !is_copy {
-            let source = parked.source.get_source(self.is_underlay_ipv4);
-            handle_datagram(source, &parked.bytes[..parked.length as usize], queried_at);
+        let source = parked.source.get_source(self.is_underlay_ipv4);
+        let datagram = &parked.bytes[..parked.length as usize];
+        match self.queries[index].take() {
+            Some(query) => worker.resume_miss(now, query, source, datagram),
+            None if is_answered => worker.handle_answered_datagram(now, source, datagram, latency),
+            None => worker.handle_datagram(now, source, datagram),
         }
         // The program writes an entry before it finds that the frame is too small for the packet.
         lock.slot.ipv4_entry.clear();
         lock.unlock(Phase::Vacant);
+        true
     }
 }
 
