@@ -85,6 +85,6 @@ pub use statistics::{
 pub use trace::{Decision, MAX_TRACE_COUNT, MAX_TRACE_EVENT_COUNT, TraceBatch, TraceEvent};
 pub use wake::WakeDatagram;
 pub use worker::{
-    OffloadedQuery, Prediction, QueriedMiss, RecoveredSession, RecoveryOrigin, ScheduledQuery,
-    Worker, WorkerGauges,
+    Forwarder, OffloadedQuery, Prediction, QueriedMiss, RecoveredSession, RecoveryOrigin,
+    ScheduledQuery, Worker, WorkerGauges,
 };

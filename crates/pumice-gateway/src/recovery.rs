@@ -168,6 +168,11 @@ impl RecoveryTable {
         .collect()
     }
 
+    #[inline]
+    pub fn contains(&self, session_id: SessionId) -> bool {
+        !self.storage.index.is_empty() && !self.find(session_id).is_empty()
+    }
+
     /// Starts a recovery without a timer. `holder_id` is 0 for every holder outside the directory.
     pub fn insert(
         &mut self,
@@ -277,9 +282,8 @@ impl RecoveryTable {
 
     /// Whether `holder_id` has recently denied `session_id`. This is a hint, and no evidence.
     pub fn was_denied(&self, holder_id: EndpointId, session_id: SessionId) -> bool {
-        self.storage
-            .denials
-            .contains(&self.hasher.hash_one((holder_id, session_id)))
+        let denials = &self.storage.denials;
+        !denials.is_empty() && denials.contains(&self.hasher.hash_one((holder_id, session_id)))
     }
 
     /// Notes that `id` starts to wait for its sender. Returns the recovery that must end for it.

@@ -13,6 +13,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use pumice_memory::prefetch::prefetch_address;
 use pumice_wire::{EndpointId, Instant};
 
 use self::holder::{AnswerKind, Holder};
@@ -27,6 +28,8 @@ const HOLDER_WINDOWS_PER_SHARED_WINDOW: u16 = 16;
 const RECENT_HOLDER_COUNT: usize = 8;
 /// The most by which the answers to SYNs multiply the shared window in a round trip.
 const MAX_SYN_GROWTH_FACTOR: f32 = 1.0625;
+/// A request that draws no notice may count as delayed this much early, so that its holder's timer fires seldom.
+const SILENT_DELAY_ADVANCE: Duration = Duration::from_millis(25);
 
 /// The kind of a request. Those from [`Class::Syn`] on go last, since anybody can send them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -163,6 +166,11 @@ impl<T> Scheduler<T> {
         self.backlogs[class as usize].queued_count += 1;
         let queue = &mut self.get_holder(holder_id).queues[class as usize];
         queue.entries.push_back(entry);
+        if let Some(last_entry) = queue.entries.back() {
+            // The ends of many queues are too many streams for the processor's own prefetching.
+            let next_entry = std::ptr::from_ref(last_entry).wrapping_add(1);
+            prefetch_address(next_entry.cast(), size_of::<Entry<T>>());
+        }
         if queue.entries.len() == queue.delayed_count + 1 {
             self.schedule_holder(now, holder_id);
         }
@@ -173,6 +181,8 @@ impl<T> Scheduler<T> {
     pub fn get_sendable_class(&self) -> Option<Class> {
         self.iter_ready_classes()
             .filter(|&class| self.get_shared_free_slot_count(class) > 0)
+            // Only queries have `max_query_count`, and SYNs must not take the time that it leaves.
+            .filter(|&class| class != Class::Syn || !self.has_backlog())
             .min_by_key(|&class| (class >= Class::Syn, self.get_queued_count(class)))
     }
 
@@ -198,8 +208,13 @@ impl<T> Scheduler<T> {
         self.schedule_holder(now, holder_id);
     }
 
-    /// Returns a request that has waited too long, unless none has.
-    pub fn poll_overdue(&mut self, now: Instant) -> Option<Overdue<'_, T>> {
+    /// Returns a request that has waited too long, unless none has. One for which `needs_notice` is false stands
+    /// for its successors of that kind too, up to those that are due in [`SILENT_DELAY_ADVANCE`].
+    pub fn poll_overdue(
+        &mut self,
+        now: Instant,
+        needs_notice: impl Fn(&T) -> bool,
+    ) -> Option<Overdue<'_, T>> {
         if now - self.last_activity_at >= LATE_INTERVAL {
             self.send_times.clear();
         }
@@ -215,10 +230,18 @@ impl<T> Scheduler<T> {
             }
             let is_due = |&class: &Class| holder.get_notice_time(class) <= now;
             if let Some(class) = Class::ALL.into_iter().find(is_due) {
-                self.backlogs[class as usize].delayed_count += 1;
-                let queue = &mut self.get_holder(holder_id).queues[class as usize];
-                queue.delayed_count += 1;
-                let entry = &queue.entries[queue.delayed_count - 1];
+                let queue = &mut self.holders.get_mut(&holder_id)?.queues[class as usize];
+                let first_index = queue.delayed_count;
+                let last_time = now + SILENT_DELAY_ADVANCE - class.get_notice_delay();
+                let count = (queue.entries.range(first_index..))
+                    .take_while(|entry| {
+                        entry.arrived_at <= last_time && !needs_notice(&entry.request)
+                    })
+                    .count()
+                    .max(1);
+                queue.delayed_count += count;
+                self.backlogs[class as usize].delayed_count += count;
+                let entry = &queue.entries[first_index];
                 return Some(Overdue::Delayed(holder_id, class, entry));
             }
             if holder.timer_at == time {
@@ -287,6 +310,23 @@ impl<T> Scheduler<T> {
     /// harmless, and discarding it after a retry would never measure a slow holder.
     pub fn record_answer(&mut self, now: Instant, holder_id: EndpointId, sent_at: Instant) {
         self.record_round_trip(now, holder_id, sent_at, AnswerKind::Reply);
+    }
+
+    /// Records the answers to `count` queries that were sent together, as one sample, and releases their slots.
+    pub fn finish_queries(
+        &mut self,
+        now: Instant,
+        holder_id: EndpointId,
+        sent_at: Instant,
+        count: u32,
+    ) {
+        self.record_answer(now, holder_id, sent_at);
+        let peer_count = self.send_times.partition_point(|&time| time <= sent_at);
+        (self.send_times).drain(..peer_count.min(count as usize - 1));
+        let holder = self.get_holder(holder_id);
+        holder.timing.last_answered_query_at = sent_at.max(holder.timing.last_answered_query_at);
+        holder.in_flight_count -= count;
+        self.schedule_holder(now, holder_id);
     }
 
     /// Like [`Self::record_answer`], but the shared window grows slowly: a connection's packets load the
@@ -463,6 +503,15 @@ impl Class {
         Self::Syn,
         Self::Lookup,
     ];
+
+    /// The wait after which a request is [`Overdue::Delayed`]. A holder's notices share datagrams, so it gets them
+    /// before its TCP retransmits.
+    fn get_notice_delay(self) -> Duration {
+        match self {
+            Self::Idle | Self::Outward => QUEUED_NOTICE_DELAY / 2,
+            _ => QUEUED_NOTICE_DELAY,
+        }
+    }
 }
 
 #[cfg(test)]

@@ -39,7 +39,7 @@ use pumice_wire::{DEFAULT_PATH_MTU, DatagramFlags, Instant, Outbox, get_datagram
 
 pub use self::inspection::Prediction;
 use self::offload::AdmittedMisses;
-pub use self::offload::{QueriedMiss, RecoveredSession, RecoveryOrigin, ScheduledQuery};
+pub use self::offload::{Forwarder, QueriedMiss, RecoveredSession, RecoveryOrigin, ScheduledQuery};
 use self::plain_forwarding::PlainState;
 pub use self::plain_offload::OffloadedQuery;
 use self::scheduling::Request;
@@ -266,7 +266,7 @@ impl Worker {
     /// Ends a turn: adds the queued queries and SYNs that now fit their windows. The caller
     /// finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
-        self.flush_with_forwarder(now, |_, _, _| false)
+        self.flush_with_forwarder(now, None::<&mut dyn Forwarder>)
     }
 
     /// The datagrams that [`GatewayConfig::wakes_from_peer_address`] allows. The caller takes them in every turn.

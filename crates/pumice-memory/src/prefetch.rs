@@ -14,7 +14,12 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Starts to load the first `length` bytes of `value`.
 #[inline(always)]
 pub fn prefetch_bytes<T>(value: &T, length: usize) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_address(std::ptr::from_ref(value).cast(), length);
+}
+
+/// Starts to load `length` bytes from `start` on. Any address is safe.
+#[inline(always)]
+pub fn prefetch_address(start: *const u8, length: usize) {
     for offset in (0..length).step_by(CACHE_LINE_BYTES).chain([length - 1]) {
         branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
     }
@@ -42,8 +47,15 @@ pub fn visit_frame_keys<'a, Key: PartialEq>(
     mut visit: impl FnMut(&[Key]),
 ) {
     let mut batch = ArrayVec::<_, BATCH_LENGTH>::new();
-    for datagram in datagrams.flat_map(Datagram::parse) {
-        for key in (datagram.iter_frames().flatten()).filter_map(|frame| get_key(&frame)) {
+    // Iterator adapters would move each frame through memory, which doubles the time of this pass.
+    for bytes in datagrams {
+        let Ok(datagram) = Datagram::parse(bytes) else {
+            continue;
+        };
+        for frame in datagram.iter_frames() {
+            let Some(key) = frame.as_ref().ok().and_then(&get_key) else {
+                continue;
+            };
             if batch.is_full() {
                 visit(&batch.take());
             }

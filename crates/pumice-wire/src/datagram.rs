@@ -2,7 +2,7 @@
 
 use crate::codec::{Field, read_bytes};
 use crate::packet::get_base_header_length;
-use crate::{EndpointId, Frame, Incarnation, ParseError, wire_struct};
+use crate::{EndpointId, Frame, Incarnation, PACKET_FRAME_TYPE, ParseError, wire_struct};
 
 /// The first byte of every datagram.
 pub const PROTOCOL_VERSION: u8 = 3;
@@ -179,10 +179,12 @@ impl<'a> Frames<'a> {
 impl<'a> Iterator for Frames<'a> {
     type Item = Result<Frame<'a>, ParseError>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let frame_type = u8::read(&mut self.0).ok()?;
         match u16::read(&mut self.0).and_then(|length| read_bytes(&mut self.0, length.into())) {
+            // `Frame::parse` is too long to be inlined, and this type is by far the most common.
+            Ok(packet) if frame_type == PACKET_FRAME_TYPE => Some(Ok(Frame::Packet { packet })),
             Ok(body) => Some(Frame::parse(frame_type, body)),
             Err(error) => {
                 self.0 = &[];

@@ -9,7 +9,7 @@
 //!    '-----------attached Backup-----------'
 //! ```
 //!
-//! A claim takes a plain peer's packet from Parked to Vacant. Each arrow passes through [`Phase::Locked`], which one compare-and-swap acquires. Nobody waits for a lock.
+//! A claim takes a plain peer's packet from Parked to Vacant. Each arrow but the one from Recovered passes through [`Phase::Locked`], which one compare-and-swap acquires. Nobody waits for a lock.
 
 use core::cell::UnsafeCell;
 use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
@@ -83,7 +83,7 @@ pub struct ParkedDatagram {
 }
 
 /// One recovery. At most one of the entries has a key.
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct RecoverySlot {
     /// The entry, if all addresses of the flow are IPv4.
     pub ipv4_entry: Slot<Ipv4FlowEntry>,
@@ -126,6 +126,27 @@ impl RecoveryTable {
         #[cfg(target_arch = "bpf")]
         let way = crate::program::erase_bounds(way);
         Some(bucket * WAY_COUNT + way)
+    }
+
+    /// Whether any slot may be in use for `session_id`. It is faster than two calls of [`Self::find_index`].
+    #[inline]
+    pub fn has_session(&self, session_id: u64) -> bool {
+        let bucket = get_first_index(session_id, BUCKET_COUNT as u32) as usize;
+        let states: &[_; WAY_COUNT] = &self.states.as_chunks().0[bucket];
+        (states.iter()).fold(false, |is_found, state| {
+            is_found | (state.load(Relaxed) ^ session_id <= PHASE_MASK)
+        })
+    }
+
+    /// Vacates the slot at `index`, which has [`Phase::Recovered`]. Only the worker changes such a slot, so it needs no lock.
+    #[inline]
+    pub fn clear_entry(&self, index: usize) {
+        let slot = self.get_slot(index);
+        match slot.ipv4_entry.get_key() {
+            0 => slot.wide_entry.clear(),
+            _ => slot.ipv4_entry.clear(),
+        }
+        self.states[index].store(0, Release);
     }
 
     /// The slot at `index`. The slots of one way are adjacent, so a light load touches few pages.

@@ -113,19 +113,23 @@ fn datagrams_take_the_ring_and_the_socket_when_it_is_full() {
         );
         assert!(fixture.get_metric("xdp.queued_handshakes") >= ring_count);
         let datagram = fixture.encode(End::Backend, TcpFlags::ACK, &[7; 1000]);
-        fixture.cluster.signal_gateway(0, Signal::STOP).unwrap();
-        std::thread::sleep(Duration::from_millis(100));
-        (0..BURST_LENGTH).for_each(|_| fixture.send_to_worker(End::Backend, 0, &datagram));
-        fixture.cluster.signal_gateway(0, Signal::CONT).unwrap();
-        wait_until("the worker has forwarded the burst", || {
-            fixture.get_metric(names[0]) == forwarded_count + BURST_LENGTH
-        });
-        let expected_counts = if raw_receive {
-            1000..BURST_LENGTH
-        } else {
-            0..1
-        };
-        assert!(expected_counts.contains(&(fixture.get_metric(names[1]) - ring_count)));
+        // The records of the second burst cross the end of the ring.
+        for burst_count in 1..=2 {
+            let ring_count = fixture.get_metric(names[1]);
+            fixture.cluster.signal_gateway(0, Signal::STOP).unwrap();
+            std::thread::sleep(Duration::from_millis(100));
+            (0..BURST_LENGTH).for_each(|_| fixture.send_to_worker(End::Backend, 0, &datagram));
+            fixture.cluster.signal_gateway(0, Signal::CONT).unwrap();
+            wait_until("the worker has forwarded the burst", || {
+                fixture.get_metric(names[0]) == forwarded_count + burst_count * BURST_LENGTH
+            });
+            let expected_counts = if raw_receive {
+                1000..BURST_LENGTH
+            } else {
+                0..1
+            };
+            assert!(expected_counts.contains(&(fixture.get_metric(names[1]) - ring_count)));
+        }
     }
 }
 

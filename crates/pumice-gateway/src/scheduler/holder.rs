@@ -276,14 +276,12 @@ impl<T> Holder<T> {
         }
     }
 
-    /// When the next request of `class` is delayed. A holder's notices share datagrams, so it gets them
-    /// before its TCP retransmits.
+    /// When the next request of `class` is delayed.
     pub fn get_notice_time(&self, class: Class) -> Instant {
         let queue = &self.queues[class as usize];
-        let delay =
-            QUEUED_NOTICE_DELAY / (1 + u32::from(matches!(class, Class::Idle | Class::Outward)));
-        (queue.entries.get(queue.delayed_count))
-            .map_or(Instant::MAX, |entry| entry.arrived_at + delay)
+        (queue.entries.get(queue.delayed_count)).map_or(Instant::MAX, |entry| {
+            entry.arrived_at + class.get_notice_delay()
+        })
     }
 
     pub fn get_deadline(&self, now: Instant, overloaded_until: Instant) -> Instant {

@@ -101,7 +101,7 @@ fn announced_wait_is_that_of_the_older_requests_of_all_holders() {
     for (millis, id) in [(0, FIRST), (1, SECOND), (2, FIRST)] {
         enqueue_requests(&mut scheduler, millis, id, Class::Inward, 500);
     }
-    while scheduler.poll_overdue(get_instant(201)).is_some() {}
+    while scheduler.poll_overdue(get_instant(201), |_| true).is_some() {}
     assert_eq!(
         scheduler.estimate_wait(SECOND, Class::Inward, 2000.0),
         Duration::from_millis(500)
@@ -114,12 +114,13 @@ fn syn_waits_out_a_short_backlog_but_not_a_lasting_one() {
     let mut scheduler = Scheduler::new(1024, 10);
     for (arrival_millis, refusal_millis) in [(0, 4000), (4500, 4700), (8700, 12_700)] {
         enqueue_requests(&mut scheduler, arrival_millis, FIRST, Class::Syn, 1);
-        while let Some(overdue) = scheduler.poll_overdue(get_instant(refusal_millis - 1)) {
+        while let Some(overdue) = scheduler.poll_overdue(get_instant(refusal_millis - 1), |_| true)
+        {
             assert!(matches!(overdue, Overdue::Delayed(..)));
         }
         let now = get_instant(refusal_millis);
         assert!(matches!(
-            scheduler.poll_overdue(now),
+            scheduler.poll_overdue(now, |_| true),
             Some(Overdue::Refused(_))
         ));
         assert!(scheduler.is_overloaded(now));
@@ -185,4 +186,72 @@ fn syn_behind_an_unanswered_one_starts_before_it_is_refused() {
     let timeout_at = sent_at + SYN_TIMEOUT / 2;
     let next_syn_at = scheduler.release_syn_slot(timeout_at, FIRST, sent_at);
     assert!(timeout_at < next_syn_at && next_syn_at < sent_at + SYN_TIMEOUT);
+}
+
+#[test]
+fn syn_waits_while_only_the_forwarders_capacity_delays_a_miss() {
+    let (mut scheduler, now) = (Scheduler::new(1024, 10), Instant::ZERO);
+    scheduler.set_max_query_count(64);
+    enqueue_requests(&mut scheduler, 0, FIRST, Class::Inward, 64);
+    enqueue_requests(&mut scheduler, 1, SECOND, Class::Inward, 1);
+    enqueue_requests(&mut scheduler, 2, EndpointId(3), Class::Syn, 1);
+    assert_eq!(send_requests(&mut scheduler, now), [FIRST; 64]);
+    scheduler.finish_queries(get_instant(3), FIRST, now, 1);
+    assert_eq!(
+        send_requests(&mut scheduler, get_instant(3)),
+        [SECOND, EndpointId(3)]
+    );
+}
+
+#[test]
+fn answers_of_a_run_free_as_many_slots_as_single_ones() {
+    for answer_count in [1, 2, 63, 64] {
+        let [single_state, run_state] = [false, true].map(|is_run| {
+            let (mut scheduler, now) = (Scheduler::<EndpointId>::new(1024, 10), get_instant(9));
+            for (millis, id) in [(1, SECOND), (2, FIRST), (3, SECOND)] {
+                (0..64).for_each(|_| scheduler.acquire_slot(get_instant(millis), id));
+            }
+            match is_run {
+                true => scheduler.finish_queries(now, FIRST, get_instant(2), answer_count),
+                false => (0..answer_count).for_each(|_| {
+                    scheduler.record_answer(now, FIRST, get_instant(2));
+                    scheduler.release_slot(now, FIRST);
+                }),
+            }
+            let holder = &scheduler.holders[&FIRST];
+            let sizes = [&holder.window, &scheduler.shared_window].map(Window::get_size);
+            (holder.in_flight_count, sizes, scheduler.send_times)
+        });
+        assert_eq!(single_state, run_state, "answer_count = {answer_count}");
+    }
+}
+
+#[test]
+fn request_behind_silent_ones_draws_its_notice_on_time() {
+    let mut scheduler = Scheduler::new(1024, 10);
+    for (millis, needs_notice) in [(0, false), (5, false), (10, true), (15, false), (99, false)] {
+        let entry = Entry {
+            arrived_at: get_instant(millis),
+            digest: Default::default(),
+            request: needs_notice,
+        };
+        scheduler.enqueue(FIRST, Class::Inward, entry);
+    }
+    let mut events = Vec::new();
+    while let Some(now) = scheduler.get_deadline() {
+        while let Some(Overdue::Delayed(_, _, entry)) = scheduler.poll_overdue(now, |&own| own) {
+            let needs_notice = entry.request;
+            let delayed_count = scheduler.get_delayed_count(Class::Inward);
+            events.push((now.as_millis(), needs_notice, delayed_count));
+        }
+    }
+    assert_eq!(
+        events,
+        [
+            (200, false, 2),
+            (210, true, 3),
+            (215, false, 4),
+            (299, false, 5)
+        ]
+    );
 }

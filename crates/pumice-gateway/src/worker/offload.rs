@@ -19,6 +19,9 @@ use crate::recovery::{Purpose, Source};
 use crate::scheduler::Class;
 use crate::{DropReason, Event, FlowEventKind, Session};
 
+/// The forwarder's slot of a miss is loaded while this many earlier ones are parked.
+const PREFETCH_DISTANCE: usize = 8;
+
 /// A query that has a slot in the scheduler. Its forwarder must return it exactly once, to
 /// [`Worker::resume_miss`] or [`Worker::adopt_sessions`].
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +42,22 @@ pub struct QueriedMiss {
     pub source: SocketAddr,
     /// Its query.
     pub query: ScheduledQuery,
+}
+
+/// Holds the packets of admitted misses until their answers.
+pub trait Forwarder {
+    /// Starts to load the memory for a miss of `session_id`, which [`Self::park_miss`] will soon get.
+    fn prefetch_slot(&self, _session_id: SessionId) {}
+
+    /// Returns whether it takes `miss` and the `datagram` of its packet. If it already has something of the
+    /// same session, it must pass that to `worker` and refuse.
+    fn park_miss(
+        &mut self,
+        worker: &mut Worker,
+        now: Instant,
+        miss: &QueriedMiss,
+        datagram: &[u8],
+    ) -> bool;
 }
 
 /// Who has started a recovery.
@@ -65,6 +84,8 @@ pub(super) struct AdmittedMisses {
     /// Each with the length of its datagram in `bytes`.
     misses: Vec<(QueriedMiss, usize)>,
     bytes: Vec<u8>,
+    /// Reused for the receivers and sessions of their queries.
+    queries: Vec<(EndpointId, SessionId)>,
 }
 
 impl Worker {
@@ -75,31 +96,37 @@ impl Worker {
         self.state.scheduler.set_max_query_count(capacity);
     }
 
-    /// Like [`Self::flush`]. It offers the misses that this turn has admitted to `park_miss`, each with a datagram
-    /// of its packet. That returns whether the forwarder takes it. If the forwarder already has something of the
-    /// same session, it must pass that to the worker and refuse.
+    /// Like [`Self::flush`]. It offers the misses that this turn has admitted to `forwarder`.
     pub fn flush_with_forwarder(
         &mut self,
         now: Instant,
-        mut park_miss: impl FnMut(&mut Self, QueriedMiss, &[u8]) -> bool,
+        mut forwarder: Option<&mut (impl Forwarder + ?Sized)>,
     ) -> &mut Outbox {
         self.start_turn(now).start_queued_requests();
         if let Some(mut admitted) = self.state.admitted_misses.take() {
             let mut start = 0;
-            for (miss, length) in admitted.misses.drain(..) {
+            for (index, (miss, length)) in admitted.misses.iter().enumerate() {
                 let datagram = &admitted.bytes[start..start + length];
                 start += length;
-                let has_recovery =
-                    |worker: &Self| !worker.state.recoveries.find(miss.session_id).is_empty();
-                let is_parked = !has_recovery(self) && park_miss(self, miss, datagram);
-                if is_parked || !has_recovery(self) {
-                    self.start_turn(now).send_first_query(&miss);
+                if let Some((later_miss, _)) = admitted.misses.get(index + PREFETCH_DISTANCE)
+                    && let Some(forwarder) = &forwarder
+                {
+                    forwarder.prefetch_slot(later_miss.session_id);
+                }
+                let is_parked = !self.state.recoveries.contains(miss.session_id)
+                    && (forwarder.as_mut())
+                        .is_some_and(|forwarder| forwarder.park_miss(self, now, miss, datagram));
+                if is_parked || !self.state.recoveries.contains(miss.session_id) {
+                    (admitted.queries).push((miss.query.holder_id, miss.session_id));
                 }
                 if !is_parked {
                     self.resume_miss(now, miss.query, miss.source, datagram);
                 }
             }
+            self.start_turn(now).send_first_queries(&admitted.queries);
+            admitted.misses.clear();
             admitted.bytes.clear();
+            admitted.queries.clear();
             self.state.admitted_misses = Some(admitted);
         }
         self.state.recoveries.discard_stale_timers();
@@ -142,7 +169,7 @@ impl Worker {
 
     /// Caches `sessions`, and takes each for the answer to its query.
     pub fn adopt_sessions(&mut self, now: Instant, sessions: &[RecoveredSession]) {
-        let mut turn = self.start_turn(now);
+        let (mut turn, mut queries) = (self.start_turn(now), Vec::with_capacity(sessions.len()));
         for batch in sessions.chunks(BATCH_LENGTH) {
             let session_ids: ArrayVec<_, BATCH_LENGTH> =
                 batch.iter().map(|item| item.session.session_id).collect();
@@ -151,10 +178,14 @@ impl Worker {
                 turn.cache_session(session, FlowEventKind::Recovered);
                 match *origin {
                     RecoveryOrigin::Forwarder(latency) => turn.count_recovery(latency),
-                    RecoveryOrigin::Scheduler(query) => turn.finish_query(query),
+                    RecoveryOrigin::Scheduler(query) => {
+                        turn.record_recovery(now - query.missed_at);
+                        queries.push((query.sent_at, query.holder_id));
+                    }
                 }
             }
         }
+        turn.finish_queries(&mut queries);
     }
 
     /// The packets of established flows in the scheduler's queues. While there are any, the forwarder must
@@ -198,7 +229,7 @@ impl Turn<'_> {
         };
         let timing = state.scheduler.get_timing(holder_id);
         if timing.silent_at > timing.last_answer_at.min(missed_at)
-            || !state.recoveries.find(key.session_id).is_empty()
+            || state.recoveries.contains(key.session_id)
         {
             return false;
         }
@@ -220,11 +251,15 @@ impl Turn<'_> {
         true
     }
 
-    fn send_first_query(&mut self, miss: &QueriedMiss) {
-        let (directory, session_id) = (&self.snapshot.directory, miss.session_id);
-        if let Some(holder) = directory.get_leased(self.now, miss.query.holder_id) {
-            self.send_frame(&self.get_inside_route(holder), &Frame::Query { session_id });
-            self.count_event(Event::QuerySent);
+    fn send_first_queries(&mut self, queries: &[(EndpointId, SessionId)]) {
+        for run in queries.chunk_by(|first, second| first.0 == second.0) {
+            if let Some(holder) = self.snapshot.directory.get_leased(self.now, run[0].0) {
+                let route = self.get_inside_route(holder);
+                for &(_, session_id) in run {
+                    self.send_frame(&route, &Frame::Query { session_id });
+                }
+                (self.state.counters).add_events(Event::QuerySent, run.len());
+            }
         }
     }
 
@@ -238,20 +273,20 @@ impl Turn<'_> {
         let source = Source::new(address, Datagram::parse(datagram)?.header, false);
         let (packet, key) = parse_packet(datagram.get(PACKET_OFFSET..).unwrap_or_default())?;
         let missed_at = query.map_or(self.now, |query| query.missed_at);
-        if let Some(own) = query.filter(|_| self.state.recoveries.find(key.session_id).is_empty()) {
+        if let Some(own) = query.filter(|_| !self.state.recoveries.contains(key.session_id)) {
             self.insert_queried_recovery(Purpose::Forward(key), &source, own)?;
             *query = None;
         }
         self.start_recovery(Purpose::Forward(key), &source, Some((&packet, missed_at)))
     }
 
-    fn finish_query(&mut self, query: ScheduledQuery) {
-        let scheduler = &mut self.state.scheduler;
-        let time = &mut scheduler.get_timing(query.holder_id).last_answered_query_at;
-        *time = query.sent_at.max(*time);
-        scheduler.record_answer(self.now, query.holder_id, query.sent_at);
-        scheduler.release_slot(self.now, query.holder_id);
-        self.record_recovery(self.now - query.missed_at);
+    /// Takes one round-trip sample for each run of `queries`, which are their times and their receivers.
+    fn finish_queries(&mut self, queries: &mut [(Instant, EndpointId)]) {
+        queries.sort_unstable();
+        for run in queries.chunk_by(PartialEq::eq) {
+            let (sent_at, holder_id) = run[0];
+            (self.state.scheduler).finish_queries(self.now, holder_id, sent_at, run.len() as u32);
+        }
     }
 
     fn count_recovery(&mut self, latency: Duration) {

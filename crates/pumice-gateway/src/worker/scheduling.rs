@@ -53,6 +53,17 @@ pub(super) enum Request {
     FlowLookup(pumice_wire::Tuple),
 }
 
+impl Request {
+    /// Whether its sender is told when it is delayed.
+    fn needs_notice(&self) -> bool {
+        match self {
+            Self::Packet { expects_notice, .. } => *expects_notice,
+            Self::Syn(_) => true,
+            Self::Lookup { .. } | Self::FlowLookup(_) => false,
+        }
+    }
+}
+
 impl Turn<'_> {
     /// Returns whether a new request may start at once, and charges the turn for it if so.
     pub(super) fn try_admit_request(&mut self, holder_id: EndpointId, class: Class) -> bool {
@@ -103,7 +114,7 @@ impl Turn<'_> {
             }
             return Err(DropReason::SpuriousRetransmission);
         }
-        if !state.recoveries.find(session_id).is_empty() {
+        if state.recoveries.contains(session_id) {
             return Ok(false);
         }
         if !is_idle && self.try_relay_miss(holder_id, source, packet) {
@@ -340,7 +351,7 @@ impl Turn<'_> {
             }
             let scheduler = &mut self.state.scheduler;
             let is_syn_queue_short = scheduler.get_delayed_count(Class::Syn) < MAX_SHORT_SYN_QUEUE;
-            match scheduler.poll_overdue(self.now) {
+            match scheduler.poll_overdue(self.now, Request::needs_notice) {
                 None => return,
                 Some(Overdue::Refused(Entry {
                     request: Request::Syn(offer),

@@ -361,9 +361,7 @@ impl EventLoop for WorkerLoop {
                 }
             }
         }
-        let outbox = (self.worker).flush_with_forwarder(now, |worker, miss, datagram| {
-            (self.recoveries.as_mut()).is_some_and(|own| own.park_miss(worker, now, miss, datagram))
-        });
+        let outbox = (self.worker).flush_with_forwarder(now, self.recoveries.as_mut());
         let anycast_socket = self.sockets.anycast.as_ref().map(|group| &group.priority);
         self.io.send(
             (&self.sockets.data.priority, anycast_socket),

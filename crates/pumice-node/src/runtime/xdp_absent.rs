@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use pumice_gateway::{Controller, QueriedMiss, Worker};
+use pumice_gateway::{Controller, Forwarder, QueriedMiss, Worker};
 use pumice_io::{ReceiveBatch, SendBatch, SendReport, Transmit, UdpSocket};
 use pumice_wire::Instant;
 
@@ -96,14 +96,10 @@ impl ProgramRecoveries {
     pub(super) fn poll_table(&mut self, _: &mut Worker, _: Instant) {
         match *self {}
     }
+}
 
-    pub(super) fn park_miss(
-        &mut self,
-        _: &mut Worker,
-        _: Instant,
-        _: QueriedMiss,
-        _: &[u8],
-    ) -> bool {
+impl Forwarder for ProgramRecoveries {
+    fn park_miss(&mut self, _: &mut Worker, _: Instant, _: &QueriedMiss, _: &[u8]) -> bool {
         match *self {}
     }
 }

@@ -29,23 +29,6 @@ impl Forwarder {
         Self::default()
     }
 
-    pub fn park_miss(
-        &mut self,
-        worker: &mut Worker,
-        now: Instant,
-        miss: QueriedMiss,
-        datagram: &[u8],
-    ) -> bool {
-        // One session in eight stands for those whose bucket is full.
-        let is_parked = !self.take_session(worker, now, miss.session_id)
-            && !miss.session_id.0.is_multiple_of(8);
-        if is_parked {
-            (self.parked).insert(miss.session_id, (miss, datagram.to_vec()));
-            self.poll_at.get_or_insert(now + POLL_INTERVAL);
-        }
-        is_parked
-    }
-
     /// Forwards the packet that `datagram` answers, or else passes `datagram` to `worker`.
     pub fn handle_datagram(&mut self, worker: &mut Worker, now: Instant, datagram: &Datagram) {
         let frames = Vec::from_iter(datagram.iter_frames());
@@ -92,5 +75,24 @@ impl Forwarder {
             worker.resume_miss(now, miss.query, miss.source, &bytes);
         }
         self.poll_at = (!self.parked.is_empty()).then_some(now + POLL_INTERVAL);
+    }
+}
+
+impl pumice_gateway::Forwarder for Forwarder {
+    fn park_miss(
+        &mut self,
+        worker: &mut Worker,
+        now: Instant,
+        &miss: &QueriedMiss,
+        datagram: &[u8],
+    ) -> bool {
+        // One session in eight stands for those whose bucket is full.
+        let is_parked = !self.take_session(worker, now, miss.session_id)
+            && !miss.session_id.0.is_multiple_of(8);
+        if is_parked {
+            (self.parked).insert(miss.session_id, (miss, datagram.to_vec()));
+            self.poll_at.get_or_insert(now + POLL_INTERVAL);
+        }
+        is_parked
     }
 }

@@ -171,10 +171,7 @@ impl Process for Gateway {
             if is_due {
                 worker.handle_timeout(now);
                 let first_index = outbox.len();
-                let pending = worker.flush_with_forwarder(now, |worker, miss, datagram| {
-                    (forwarder.as_mut())
-                        .is_some_and(|own| own.park_miss(worker, now, miss, datagram))
-                });
+                let pending = worker.flush_with_forwarder(now, forwarder);
                 drain_outbox(pending, self.data_address, outbox);
                 for datagram in &mut outbox[first_index..] {
                     if datagram.has_flags(pumice_wire::DatagramFlags::ANYCAST) {

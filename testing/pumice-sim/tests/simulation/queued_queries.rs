@@ -72,6 +72,30 @@ fn forwarder_sends_each_queued_miss_once_and_frees_its_slot() {
 }
 
 #[test]
+fn forwarder_returns_a_miss_whose_query_is_lost() {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_config.requests_unbundled = true;
+    let (mut cluster, gateway, connections) = fill_cluster::<1>(cluster, 40);
+    // A leaked slot would stay taken, and these rounds need more than the forwarder has.
+    for _ in 0..5 {
+        let mut queried_ids = HashSet::new();
+        let filter = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            let is_first_query = |frame: &Frame<'_>| {
+                matches!(*frame, Frame::Query { session_id } if queried_ids.insert(session_id))
+            };
+            datagram.iter_frames().filter(is_first_query).count() > 0
+        });
+        let old_count = cluster.sum_counters().get_event(Event::QueryRetried);
+        let delay = exchange_all(&mut cluster, &connections);
+        assert!(delay < SECOND / 2, "delay = {delay} µs");
+        assert!(cluster.sum_counters().get_event(Event::QueryRetried) >= old_count + 40);
+        cluster.network.remove_rule(filter);
+        cluster.run_for(SECOND);
+        clear_caches(&mut cluster, gateway);
+    }
+}
+
+#[test]
 fn exchange_through_a_gateway_that_cannot_reach_the_holder_waits_for_one_relay() {
     let (mut cluster, gateway, connections) = create_cluster::<2>(1);
     let Connection { opener, acceptor } = connections[0];

@@ -11,7 +11,9 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::fence;
 use std::time::Duration;
 
-use pumice_gateway::{QueriedMiss, RecoveredSession, RecoveryOrigin, ScheduledQuery, Worker};
+use pumice_gateway::{
+    Forwarder, QueriedMiss, RecoveredSession, RecoveryOrigin, ScheduledQuery, Worker,
+};
 use pumice_io::xdp::RecoveryTables;
 use pumice_memory::prefetch::prefetch_bytes;
 use pumice_wire::{Datagram, Frame, Instant, OFFLOADED_LOOKUP_BIT, Packet, SessionId, TcpFlags};
@@ -109,12 +111,12 @@ impl ProgramRecoveries {
         bytes: &[u8],
     ) {
         let table = self.table.get();
-        for frame in Datagram::parse(bytes)
-            .iter()
-            .flat_map(Datagram::iter_frames)
-            .flatten()
-        {
-            if let Frame::PlainAnswer { lookup_id, .. } = frame
+        let Ok(datagram) = Datagram::parse(bytes) else {
+            return worker.handle_datagram(now, source, bytes);
+        };
+        for frame in datagram.iter_frames() {
+            let Ok(frame) = &frame else { continue };
+            if let Frame::PlainAnswer { lookup_id, .. } = *frame
                 && lookup_id & OFFLOADED_LOOKUP_BIT != 0
             {
                 self.has_activity |= self.plain.take_segment(worker, now, lookup_id);
@@ -124,6 +126,9 @@ impl ProgramRecoveries {
             let Some(session_id) = self.poll_at.and_then(|_| frame.peek_session_id()) else {
                 continue;
             };
+            if !table.has_session(session_id.0) {
+                continue;
+            }
             // A packet that the program has parked goes after its backup, but before its flow's other frames.
             if is_backup
                 && let Some(index) = table.find_index(session_id.0, Phase::Parked)
@@ -170,17 +175,26 @@ impl ProgramRecoveries {
         self.may_have_segments |= now < self.permit_end + PERMIT_GRACE_PERIOD;
         self.poll_at = (used_count > 0 || self.may_have_segments).then_some(now + POLL_INTERVAL);
     }
+}
 
-    /// The callback of [`Worker::flush_with_forwarder`]. It parks a miss that fits a slot, if its bucket has one.
-    pub fn park_miss(
+impl Forwarder for ProgramRecoveries {
+    fn prefetch_slot(&self, session_id: SessionId) {
+        let table = self.table.get();
+        if let Some(index) = table.find_index(session_id.0, Phase::Vacant) {
+            prefetch_bytes(table.get_slot(index), PREFETCHED_SLOT_BYTES);
+        }
+    }
+
+    /// Takes a miss that fits a slot, if its bucket has one.
+    fn park_miss(
         &mut self,
         worker: &mut Worker,
         now: Instant,
-        miss: QueriedMiss,
+        miss: &QueriedMiss,
         datagram: &[u8],
     ) -> bool {
         let (table, length, key) = (self.table.get(), datagram.len(), miss.session_id.0);
-        if !self.table.take_session(worker, now, miss.session_id)
+        if !(table.has_session(key) && self.table.take_session(worker, now, miss.session_id))
             && length <= MAX_PARKED_LENGTH
             && let Some(index) = table.find_index(key, Phase::Vacant)
             && let Some(mut lock) = table.lock_index(index, key, Phase::Vacant)
@@ -213,7 +227,7 @@ impl LaneTable {
         (table.find_index(key, Phase::Parked))
             .is_some_and(|index| self.release_datagram(worker, now, (index, key), false))
             || (table.find_index(key, Phase::Recovered))
-                .inspect(|&index| self.adopt_entries(worker, now, &[(index, key)]))
+                .inspect(|&index| self.adopt_entries(worker, now, &[index]))
                 .is_some()
     }
 
@@ -232,10 +246,10 @@ impl LaneTable {
     /// Gives `worker` every entry. Returns the number of slots that stay in use, and that of the entries.
     fn take_entries(&self, worker: &mut Worker, now: Instant) -> (usize, usize) {
         let (table, mut used_count, mut recovered) = (self.get(), 0, Vec::new());
-        for (index, phase, session_bits) in table.iter_used_slots() {
+        for (index, phase, _) in table.iter_used_slots() {
             if phase == Phase::Recovered {
                 prefetch_bytes(table.get_slot(index), PREFETCHED_ENTRY_BYTES);
-                recovered.push((index, session_bits));
+                recovered.push(index);
             } else {
                 used_count += 1;
             }
@@ -244,11 +258,11 @@ impl LaneTable {
         (used_count, recovered.len())
     }
 
-    /// Moves the entries of recovered `slots`, each an index and a session id, to the worker's cache.
+    /// Moves the entries of the recovered slots at `indexes` to the worker's cache.
     /// The program forwards by a slot until the cache has its entry.
-    fn adopt_entries(&self, worker: &mut Worker, now: Instant, slots: &[(usize, u64)]) {
+    fn adopt_entries(&self, worker: &mut Worker, now: Instant, indexes: &[usize]) {
         fence(Acquire);
-        let read_entry = |&(index, _): &(usize, u64)| {
+        let read_entry = |&index: &usize| {
             let slot = self.get().get_slot(index);
             let session = match slot.ipv4_entry.get_key() {
                 0 => read_session(&slot.wide_entry, self.is_underlay_ipv4),
@@ -262,16 +276,8 @@ impl LaneTable {
             };
             RecoveredSession { session, origin }
         };
-        worker.adopt_sessions(now, &Vec::from_iter(slots.iter().map(read_entry)));
-        for &(index, session_bits) in slots {
-            if let Some(lock) = self.get().lock_index(index, session_bits, Phase::Recovered) {
-                match lock.slot.ipv4_entry.get_key() {
-                    0 => lock.slot.wide_entry.clear(),
-                    _ => lock.slot.ipv4_entry.clear(),
-                }
-                lock.unlock(Phase::Vacant);
-            }
-        }
+        worker.adopt_sessions(now, &Vec::from_iter(indexes.iter().map(read_entry)));
+        (indexes.iter()).for_each(|&index| self.get().clear_entry(index));
     }
 
     /// Gives `worker` the packet in the slot at `index`, whose backup it has just handled if `is_answered`. Returns
