@@ -426,7 +426,8 @@ impl Agent {
         if flow.can_resend() && is_late && may_be_storm && !is_starting {
             return Ok(());
         }
-        let gateway_count = host.gateways.get_list().len();
+        (flow.resend_timer).limit_queued_wait(arrival.now, host.get_horizon());
+        let (timer, gateway_count) = (&flow.resend_timer, host.gateways.get_list().len());
         // The report may be a late duplicate. A probe's answer shows that the gateway runs, so that
         // resends return to it instead of trying only dead ones.
         if flow.can_resend()

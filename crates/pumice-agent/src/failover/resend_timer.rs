@@ -511,6 +511,14 @@ impl ResendTimer {
         is_first || was_queued
     }
 
+    /// Takes an `Unreachable` that follows `Queued`. The segment has probably left its queue, so the announced wait
+    /// postpones the resend by at most `horizon`, as a backoff would.
+    pub fn limit_queued_wait(&mut self, now: Instant, horizon: Duration) {
+        if self.reason == WaitReason::Queued {
+            self.set_deadline(self.get_deadline().min(now + horizon));
+        }
+    }
+
     /// Whether the flow may follow a `Redirect`. Two gateways with stale reports could send it back and
     /// forth, and one that follows `Queued` may be as old as a storm's queue.
     pub fn try_redirect(&mut self) -> bool {
@@ -740,6 +748,16 @@ mod tests {
         timer.handle_unreachable(to_instant(5000), false);
         timer.handle_queued(now, Duration::from_millis(400), build_input(16_000, 0.0));
         assert_eq!((timer.get_deadline() - now).as_millis(), 1065);
+    }
+
+    #[test]
+    fn unreachable_after_queued_limits_the_wait_to_the_horizon() {
+        let (mut timer, now) = (create_timer(), to_instant(4500));
+        timer.handle_unreachable(to_instant(600), false);
+        timer.handle_queued(now, Duration::from_millis(20), build_input(1000, 0.0));
+        assert!(timer.get_deadline() > to_instant(12_000));
+        timer.limit_queued_wait(now, Duration::from_secs(1));
+        assert_eq!(timer.get_deadline(), to_instant(5500));
     }
 
     #[test]
