@@ -145,6 +145,11 @@ impl<T> Scheduler<T> {
         self.backlogs[class as usize].queued_count
     }
 
+    #[cfg(feature = "fault-injection")]
+    pub fn count_used_slots(&self) -> u32 {
+        (self.holders.values().map(|holder| holder.in_flight_count)).sum()
+    }
+
     /// The queued requests of `class` that have been [`Overdue::Delayed`].
     pub fn get_delayed_count(&self, class: Class) -> usize {
         self.backlogs[class as usize].delayed_count

@@ -196,6 +196,12 @@ impl Worker {
             .sum()
     }
 
+    /// The requests that have a slot in the scheduler, for tests.
+    #[cfg(feature = "fault-injection")]
+    pub fn count_used_slots(&self) -> u32 {
+        self.state.scheduler.count_used_slots()
+    }
+
     /// The recoveries that are queued or in progress.
     pub fn get_recovery_count(&self) -> usize {
         self.state.recoveries.len()

@@ -52,22 +52,20 @@ fn lost_queries_of_other_flows_do_not_delay_a_recovery() {
 
 #[test]
 fn forwarder_sends_each_queued_miss_once_and_frees_its_slot() {
-    let [socket_count, offloaded_count] = [false, true].map(|is_offloaded| {
-        let mut cluster = TestCluster::new();
-        cluster.gateway_config.requests_unbundled = is_offloaded;
-        let (mut cluster, gateway, connections) = fill_cluster::<1>(cluster, 400);
-        let delay = exchange_all(&mut cluster, &connections);
-        assert!(delay < SECOND / 10, "delay = {delay} µs");
-        let state = cluster.get_gateway(gateway).unwrap();
-        assert_eq!(state.count_forwarded_copies() > 300, is_offloaded);
-        assert!(
-            state
-                .workers
-                .iter()
-                .all(|worker| worker.get_gauges().held_bytes == 0)
-        );
-        cluster.sum_counters().get_event(Event::PacketForwarded)
-    });
+    let [socket_count, offloaded_count] =
+        [false, true].map(|is_offloaded| {
+            let mut cluster = TestCluster::new();
+            cluster.gateway_config.requests_unbundled = is_offloaded;
+            let (mut cluster, gateway, connections) = fill_cluster::<1>(cluster, 400);
+            let delay = exchange_all(&mut cluster, &connections);
+            assert!(delay < SECOND / 10, "delay = {delay} µs");
+            let state = cluster.get_gateway(gateway).unwrap();
+            assert_eq!(state.count_forwarded_copies() > 300, is_offloaded);
+            assert!(state.workers.iter().all(
+                |worker| worker.get_gauges().held_bytes == 0 && worker.count_used_slots() == 0
+            ));
+            cluster.sum_counters().get_event(Event::PacketForwarded)
+        });
     assert_eq!(socket_count, offloaded_count);
 }
 
@@ -76,23 +74,19 @@ fn forwarder_returns_a_miss_whose_query_is_lost() {
     let mut cluster = TestCluster::new();
     cluster.gateway_config.requests_unbundled = true;
     let (mut cluster, gateway, connections) = fill_cluster::<1>(cluster, 40);
-    // A leaked slot would stay taken, and these rounds need more than the forwarder has.
-    for _ in 0..5 {
-        let mut queried_ids = HashSet::new();
-        let filter = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
-            let is_first_query = |frame: &Frame<'_>| {
-                matches!(*frame, Frame::Query { session_id } if queried_ids.insert(session_id))
-            };
-            datagram.iter_frames().filter(is_first_query).count() > 0
-        });
-        let old_count = cluster.sum_counters().get_event(Event::QueryRetried);
-        let delay = exchange_all(&mut cluster, &connections);
-        assert!(delay < SECOND / 2, "delay = {delay} µs");
-        assert!(cluster.sum_counters().get_event(Event::QueryRetried) >= old_count + 40);
-        cluster.network.remove_rule(filter);
-        cluster.run_for(SECOND);
-        clear_caches(&mut cluster, gateway);
-    }
+    let mut queried_ids = HashSet::new();
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        let is_first_query = |frame: &Frame<'_>| match *frame {
+            Frame::Query { session_id } => queried_ids.insert(session_id),
+            _ => false,
+        };
+        datagram.iter_frames().filter(is_first_query).count() > 0
+    });
+    let delay = exchange_all(&mut cluster, &connections);
+    assert!(delay < SECOND / 2, "delay = {delay} µs");
+    assert!(cluster.sum_counters().get_event(Event::QueryRetried) >= 40);
+    let workers = &cluster.get_gateway(gateway).unwrap().workers;
+    assert!(workers.iter().all(|worker| worker.count_used_slots() == 0));
 }
 
 #[test]
