@@ -196,6 +196,11 @@ impl Worker {
             .sum()
     }
 
+    /// The misses that the next [`Self::flush_with_forwarder`] will offer.
+    pub fn count_admitted_misses(&self) -> usize {
+        (self.state.admitted_misses.as_ref()).map_or(0, |admitted| admitted.misses.len())
+    }
+
     /// The requests that have a slot in the scheduler, for tests.
     #[cfg(feature = "fault-injection")]
     pub fn count_used_slots(&self) -> u32 {

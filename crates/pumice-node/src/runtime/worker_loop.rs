@@ -281,9 +281,9 @@ fn handle_batch(
     if SendDeadline::is_expired() {
         return 0;
     }
-    let count_misses = |worker: &Worker| worker.get_counters().get_event(Event::CacheMiss);
-    let (old_count, old_miss_count) = (count_deferred_packets(worker), count_misses(worker));
-    let mut plain_miss_count = 0;
+    let count_misses =
+        |worker: &Worker| count_deferred_packets(worker) as usize + worker.count_admitted_misses();
+    let (old_count, mut plain_miss_count) = (count_misses(worker), 0);
     let (mut upcoming, mut prefetched_count) = (batch.iter(), 0);
     for (index, (source, payload)) in batch.iter().enumerate() {
         if index == prefetched_count {
@@ -306,9 +306,7 @@ fn handle_batch(
             None => worker.handle_datagram(now, source, payload),
         }
     }
-    let miss_count =
-        (count_misses(worker) - old_miss_count).max(count_deferred_packets(worker) - old_count);
-    plain_miss_count.max(miss_count as usize)
+    plain_miss_count.max(count_misses(worker) - old_count)
 }
 
 impl EventLoop for WorkerLoop {

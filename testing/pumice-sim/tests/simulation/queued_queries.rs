@@ -52,20 +52,19 @@ fn lost_queries_of_other_flows_do_not_delay_a_recovery() {
 
 #[test]
 fn forwarder_sends_each_queued_miss_once_and_frees_its_slot() {
-    let [socket_count, offloaded_count] =
-        [false, true].map(|is_offloaded| {
-            let mut cluster = TestCluster::new();
-            cluster.gateway_config.requests_unbundled = is_offloaded;
-            let (mut cluster, gateway, connections) = fill_cluster::<1>(cluster, 400);
-            let delay = exchange_all(&mut cluster, &connections);
-            assert!(delay < SECOND / 10, "delay = {delay} µs");
-            let state = cluster.get_gateway(gateway).unwrap();
-            assert_eq!(state.count_forwarded_copies() > 300, is_offloaded);
-            assert!(state.workers.iter().all(
+    let [socket_count, offloaded_count] = [false, true].map(|is_offloaded| {
+        let mut cluster = TestCluster::new();
+        cluster.gateway_config.requests_unbundled = is_offloaded;
+        let (mut cluster, gateway, connections) = fill_cluster::<1>(cluster, 400);
+        let delay = exchange_all(&mut cluster, &connections);
+        assert!(delay < SECOND / 10, "delay = {delay} µs");
+        let state = cluster.get_gateway(gateway).unwrap();
+        assert_eq!(state.count_forwarded_copies() > 300, is_offloaded);
+        assert!(state.workers.iter().all(
                 |worker| worker.get_gauges().held_bytes == 0 && worker.count_used_slots() == 0
             ));
-            cluster.sum_counters().get_event(Event::PacketForwarded)
-        });
+        cluster.sum_counters().get_event(Event::PacketForwarded)
+    });
     assert_eq!(socket_count, offloaded_count);
 }
 
