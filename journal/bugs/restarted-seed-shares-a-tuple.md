@@ -15,6 +15,20 @@ They delay only new reservations. The discovery does not use them, so a power lo
 
 **Cost.** One small write at each change of the members. A gateway that does not return after a restart of all must be evicted before the next new reservation, even if no `peers` names it. The same holds for the former addresses after a backup is restored on new ones.
 
-**What remains.** A gateway without its disk, whose `peers` names nobody across the partition, has the same inputs as the replaced gateway of a cluster of one. That one has nobody to wait for or to evict.
+## Without a disk
 
-Tests: `restarted_gateway_waits_for_its_saved_members_until_their_eviction`, and `known_issue_gateway_without_disk_or_peers_accepts_no_reservation_behind_a_partition`.
+A gateway without its disk, whose `peers` names nobody across the partition, has the same inputs as the replaced gateway of a cluster of one. That looked like the end, but only one of the two sides has to wait.
+
+| option | result |
+|---|---|
+| Endpoints report the gateways that they miss | Not built. They forget a silent gateway after ten heartbeat periods, and at a restart. |
+| Every gateway waits for each unheard entry of its `peers`, drained or not | Not built. Every scale-in of a full mesh would need an eviction or an edit of all files. |
+| A gateway waits for a drained entry of its `peers` whose own `peers` omitted it (chosen) | The sides have met through some entry of `peers`. If the restarted gateway has that entry, it waits. Otherwise the gateway that has it waits. |
+
+A summary says whether its sender's `peers` omits the receiver. The wait ends when the seed returns, is evicted or leaves `peers`.
+
+**Cost.** One byte in such a summary. While a seed is down, even after a drain, new egress ports and routes open no flow.
+
+**What remains.** The wait is in memory. A waiting gateway that restarts keeps it only if no running peer claims to know all members, and a peer that does not list the seed does claim that.
+
+Tests: `restarted_gateway_waits_for_its_saved_members_until_their_eviction`, `only_one_side_accepts_a_reservation_after_a_seed_has_lost_its_disk_behind_a_partition`, `wait_for_a_drained_seed_ends_with_its_return_its_eviction_or_its_removal_from_peers`, and `known_issue_wait_for_a_drained_seed_outlasts_a_restart_beside_a_peer_that_omits_it`.
