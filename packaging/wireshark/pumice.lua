@@ -507,6 +507,7 @@ local frames = {
         define_suffix(28, {
             define_integer("is_discovering", 1), define_integer("stopped_at_millis", 8), define_integer("is_saved", 1),
             read_config_version, define_integer("knows_members", 1), define_list(define_address("missing address")),
+            define_suffix(1, { define_integer("omits_receiver", 1) }),
         }),
     } },
     [106] = { "ConfigOffer", { define_address("data address"), read_config_version } },

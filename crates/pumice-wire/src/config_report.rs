@@ -138,6 +138,8 @@ wire_struct! {
         pub knows_members: bool,
         /// A gateway that the sender does not hear, and that has neither drained nor been evicted.
         pub missing_address: Option<SocketAddr>,
+        /// Whether the sender's `peers` omits the receiver, so that its successor may not know of the receiver.
+        pub omits_receiver: Suffix<bool>,
     }
 }
 

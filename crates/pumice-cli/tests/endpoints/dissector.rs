@@ -243,15 +243,20 @@ fn tshark_reads_the_golden_tags_suffixes_and_latest_frames() {
     if !check_requirements(&["tshark", "text2pcap"]) {
         return;
     }
-    let frame_types = [19, 20, 105, 190, 202, 203, 204].map(|number| number.to_string());
+    let frame_types = [18, 19, 20, 105, 190, 202, 203, 204].map(|number| number.to_string());
     let expected_fields = [
         ("pumice.zone_changed_at_millis", "5"),
         ("pumice.udp_offer_mask", "0x0001"),
         ("pumice.mapping_count", "6"),
         ("pumice.max_period_millis", "8000"),
         ("pumice.gateway_flags", "0x01"),
-        ("pumice.stopped_at_millis", "258"),
-        ("pumice.knows_members", "1"),
+        ("pumice.stopped_at_millis", "258,258"),
+        ("pumice.knows_members", "1,1"),
+        ("pumice.omits_receiver", "1"),
+        (
+            "pumice.list.public_key",
+            "e576eb3b89e92c6b172dae856154d5093721bc76a809ca883270c81f8d66b06b",
+        ),
         ("pumice.age_micros", "9"),
         ("pumice.is_owner", "1"),
         ("pumice.extension.value", ""),

@@ -128,7 +128,9 @@ impl ConfigCoordinator {
         evictions: &EvictionLog,
         get_zone: impl Fn(SocketAddr) -> ZoneId,
     ) {
-        let members = self.roster.update_members(view, evictions, get_zone);
+        let members = self
+            .roster
+            .update_members(view, &self.sync, evictions, get_zone);
         self.discovery.record_known_members(members);
     }
 
@@ -416,6 +418,7 @@ impl ConfigCoordinator {
                     accepted_version: self.store.get_accepted_version(),
                     knows_members: self.roster.is_known,
                     missing_address: self.roster.missing_address,
+                    omits_receiver: Suffix(!self.roster.configured_addresses.contains(&address)),
                 }),
             }),
         });

@@ -221,6 +221,7 @@ fn every_frame_type_has_its_bytes() {
                 },
                 knows_members: true,
                 missing_address: Some(ipv6_address),
+                omits_receiver: codec::Suffix(false),
             }),
         }),
         ..Field::read(&mut &summary[..]).unwrap()
@@ -382,6 +383,8 @@ fn every_frame_type_has_its_bytes() {
         Frame::Heartbeat { body: &extended_heartbeat },
         Frame::HeartbeatAck { body: &extended_ack },
         Frame::ConfigSummary { body: &extended_summary },
+        Frame::ConfigSummary { body: &[&extended_summary[..], &encode_body(codec::Suffix(true))].concat() },
+        Frame::List { token, list_version, total_count: 1, offset: 0, entries: &[gateways, &encode_body(pumice_wire::ListSignature::sign_list(&pumice_gateway::Secret([1; 32]).derive_list_seed(), list_version, gateways))[..]].concat() },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -26,6 +26,20 @@ wire_struct! {
     }
 }
 
+impl FormerMember {
+    /// The cluster time of the latest eviction of this gateway or of its zone.
+    pub fn find_eviction_time_millis(&self, evictions: &EvictionLog) -> Option<u64> {
+        let targets = [
+            EvictionTarget::Gateway(self.data_address),
+            EvictionTarget::Gateway(self.control_address),
+            EvictionTarget::Zone(self.zone),
+        ];
+        (targets.into_iter().filter_map(|own| evictions.find(own)))
+            .map(|eviction| eviction.ordered_at_millis)
+            .max()
+    }
+}
+
 wire_struct! {
     /// Simultaneous readings of a gateway's two clocks.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,13 +87,7 @@ impl LastRun {
 
     /// Whether an operator has declared `member` dead since the save.
     pub fn is_evicted(&self, member: &FormerMember, evictions: &EvictionLog) -> bool {
-        let targets = [
-            EvictionTarget::Gateway(member.data_address),
-            EvictionTarget::Gateway(member.control_address),
-            EvictionTarget::Zone(member.zone),
-        ];
-        (targets.into_iter().filter_map(|own| evictions.find(own)))
-            .any(|eviction| eviction.ordered_at_millis >= self.clocks.cluster_time_millis)
+        member.find_eviction_time_millis(evictions) >= Some(self.clocks.cluster_time_millis)
     }
 
     /// A version byte, the fields, and a tag over both.

@@ -22,6 +22,20 @@ pub(super) struct Roster {
     members: BTreeMap<SocketAddr, FormerMember>,
     /// The control addresses of the saved members and configured peers that have been evicted since that record.
     evicted_addresses: BTreeSet<SocketAddr>,
+    /// The control addresses in `peers`, as of the last update.
+    pub configured_addresses: BTreeSet<SocketAddr>,
+    /// The configured peers whose own `peers` omit this gateway, by control address.
+    seeds: BTreeMap<SocketAddr, Seed>,
+}
+
+/// A successor of this peer without saved state would not wait for this gateway. So this gateway waits for it, even
+/// after a drain.
+struct Seed {
+    member: FormerMember,
+    /// That of its latest eviction when it was last a member, and not draining.
+    eviction_time_millis: Option<u64>,
+    /// Whether it has begun to drain, or has left.
+    is_absent: bool,
 }
 
 impl Roster {
@@ -34,6 +48,7 @@ impl Roster {
     pub fn update_members(
         &mut self,
         view: &ClusterView<'_>,
+        sync: &ConfigSync,
         evictions: &EvictionLog,
         get_zone: impl Fn(SocketAddr) -> ZoneId,
     ) -> Vec<FormerMember> {
@@ -42,6 +57,12 @@ impl Roster {
         (self.members).retain(|address, _| lost_addresses.contains(address));
         // A gateway that is heard again has replaced the saved one, even if it drains.
         let mut current_addresses = BTreeSet::from([view.context.config.data_address]);
+        self.configured_addresses = peers.configured.iter_addresses().collect();
+        self.seeds.retain(|address, seed| {
+            seed.is_absent = true;
+            self.configured_addresses.contains(address)
+                && seed.member.find_eviction_time_millis(evictions) == seed.eviction_time_millis
+        });
         for peer in peers.iter() {
             current_addresses.insert(peer.data_address);
             if peer.state != GatewayState::Draining {
@@ -51,6 +72,7 @@ impl Roster {
                     zone: get_zone(peer.control_address),
                 };
                 self.members.insert(peer.data_address, member);
+                self.update_seed(member, sync, evictions);
             }
         }
         let mut saved_members = std::mem::take(&mut self.last_run.known_members);
@@ -78,6 +100,23 @@ impl Roster {
                 .chain(&self.last_run.known_members)
                 .copied(),
         )
+    }
+
+    /// `member` is not draining.
+    fn update_seed(&mut self, member: FormerMember, sync: &ConfigSync, evictions: &EvictionLog) {
+        let address = member.control_address;
+        self.seeds.remove(&address);
+        let omits_receiver = |own: &ConfigSummary| own.get_copy_state().omits_receiver.0;
+        if self.configured_addresses.contains(&address)
+            && sync.find_summary(address).is_some_and(omits_receiver)
+        {
+            let seed = Seed {
+                member,
+                eviction_time_millis: member.find_eviction_time_millis(evictions),
+                is_absent: false,
+            };
+            self.seeds.insert(address, seed);
+        }
     }
 
     /// `is_first_gateway` says that the cluster has had no gateway before this one.
@@ -122,15 +161,17 @@ impl Roster {
             .chain(configured)
     }
 
-    /// The lost members, and the unconfirmed gateways until [`Self::is_known`].
+    /// The lost members, the absent seeds, and the unconfirmed gateways until [`Self::is_known`].
     fn iter_missing_addresses(&self, view: &ClusterView<'_>) -> impl Iterator<Item = SocketAddr> {
         let peers = view.membership.get_peers();
         let silent_members = (peers.iter()).filter(|peer| {
             peer.state != GatewayState::Draining && !peers.is_heard(peer.control_address)
         });
+        let absent_seeds = self.seeds.values().filter(|seed| seed.is_absent);
         let unconfirmed = (!self.is_known).then(|| self.iter_unconfirmed_addresses(view));
         (peers.iter_lost_addresses())
             .chain(silent_members.map(|peer| peer.data_address))
+            .chain(absent_seeds.map(|seed| seed.member.data_address))
             .chain(unconfirmed.into_iter().flatten())
     }
 

@@ -111,14 +111,13 @@ fn restart_of_a_whole_side_waits_for_the_configured_peers() {
 }
 
 /// Restarts gateway 0 of a split site after a drain or a crash. It has no configured peer, and gets no members.
-fn restart_behind_partition(is_drained: bool, has_disk: bool) -> (Site, ProcessId, Disk) {
+fn restart_behind_partition(is_drained: bool) -> (Site, ProcessId, Disk) {
     let mut site = Site::with_config(|own| own.settings.egress_rules.clear());
     let host = site.cluster.add_backend(1);
     site.cluster.run_for(5 * SECOND);
     let disk = site.stop_gateway(0, is_drained);
     site.cluster.has_membership = false;
     site.cluster.set_paused(site.gateways[1], true);
-    let disk = if has_disk { disk } else { Disk::default() };
     site.start_gateway(0, &disk);
     site.route_through(0);
     site.cluster.run_for(5 * SECOND);
@@ -128,7 +127,7 @@ fn restart_behind_partition(is_drained: bool, has_disk: bool) -> (Site, ProcessI
 #[test]
 fn restarted_gateway_waits_for_its_saved_members_until_their_eviction() {
     for is_drained in [true, false] {
-        let (mut site, host, disk) = restart_behind_partition(is_drained, true);
+        let (mut site, host, disk) = restart_behind_partition(is_drained);
         let (server, peer_address) = (site.get_server_address(), site.get_gateway_address(1));
         let add_rule =
             |site: &mut Site| site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)));
@@ -155,15 +154,72 @@ fn restarted_gateway_waits_for_its_saved_members_until_their_eviction() {
     }
 }
 
-/// The peer has seen the drain, and so accepts its own reservations too.
-#[test]
-#[should_panic(expected = "the new reservation is accepted")]
-fn known_issue_gateway_without_disk_or_peers_accepts_no_reservation_behind_a_partition() {
-    let (mut site, ..) = restart_behind_partition(true, false);
-    (site.apply_edit(0, |own| own.egress_rules.push(create_rule(0)))).unwrap();
+/// Two gateways that each have a host. Gateway 1 has joined through gateway 0, which lists it too if `is_mutual`.
+fn create_seeded_site(is_mutual: bool) -> (Site, [ProcessId; 2], [SocketAddr; 2]) {
+    let mut site = Site::with_config(|own| own.settings.egress_rules.clear());
+    let hosts = [1, 2].map(|id| site.cluster.add_backend(id));
+    let addresses =
+        [0, 1].map(|index| site.call_gateway(index, |own, _| own.get_info().control_address));
+    site.call_gateway(1, |own, _| own.set_configured_peers(&addresses[..1]));
+    if is_mutual {
+        site.call_gateway(0, |own, _| own.set_configured_peers(&addresses[1..]));
+    }
     site.cluster.run_for(5 * SECOND);
-    let awaited_peers = site.get_status(0).awaited_peers;
-    assert!(!awaited_peers.is_empty(), "the new reservation is accepted");
+    (site, hosts, addresses)
+}
+
+/// Gateway 0 drains, and starts without its disk behind a partition. Each side then gives the same ports to its host.
+#[test]
+fn only_one_side_accepts_a_reservation_after_a_seed_has_lost_its_disk_behind_a_partition() {
+    for is_mutual in [false, true] {
+        let (mut site, hosts, addresses) = create_seeded_site(is_mutual);
+        let sides = [0, 1].map(|index| {
+            [site.gateways[index], hosts[index]].map(|id| site.cluster.get_address(id).ip())
+        });
+        site.stop_gateway(0, true);
+        site.cluster.has_membership = false;
+        (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            let ips = [datagram.source.ip(), datagram.destination.ip()];
+            (sides.iter()).all(|side| ips.iter().any(|ip| side.contains(ip)))
+        });
+        site.start_gateway(0, &Disk::default());
+        if is_mutual {
+            site.call_gateway(0, |own, _| own.set_configured_peers(&addresses[1..]));
+        }
+        site.cluster.run_for(10 * SECOND);
+        let server = site.get_server_address();
+        let errors = [0, 1].map(|index| {
+            (site.apply_edit(index, |own| own.egress_rules.push(create_rule(index)))).unwrap();
+            site.route_through(index);
+            site.cluster.run_for(2 * SECOND);
+            let opener = site.cluster.start_connect(hosts[index], 0, server);
+            site.cluster.run_for(15 * SECOND);
+            site.cluster.get_flow(opener).error
+        });
+        let mut expected = [None; 2];
+        expected[usize::from(!is_mutual)] = Some(FlowError::Refused(RefuseReason::EgressConflict));
+        assert_eq!(errors, expected, "is_mutual = {is_mutual}");
+    }
+}
+
+#[test]
+fn wait_for_a_drained_seed_ends_with_its_return_its_eviction_or_its_removal_from_peers() {
+    let remedies: [fn(&mut Site, &Disk, SocketAddr); 3] = [
+        |site, disk, _| site.start_gateway(0, disk),
+        |site, _, address| (site.cluster).evict(site.gateways[1], EvictionTarget::Gateway(address)),
+        |site, _, _| site.call_gateway(1, |own, _| own.set_configured_peers(&[])),
+    ];
+    for apply_remedy in remedies {
+        let (mut site, hosts, _) = create_seeded_site(false);
+        let (server, seed_address) = (site.get_server_address(), site.get_gateway_address(0));
+        let disk = site.stop_gateway(0, true);
+        site.route_through(1);
+        (site.apply_edit(1, |own| own.egress_rules.push(create_rule(1)))).unwrap();
+        site.assert_awaited(1, (hosts[1], server), seed_address);
+        apply_remedy(&mut site, &disk, seed_address);
+        site.cluster.run_for(5 * SECOND);
+        site.connect_ends([hosts[1], site.peer], server);
+    }
 }
 
 #[test]
@@ -269,4 +325,24 @@ fn connect_at_the_moment_of_a_change_is_only_delayed() {
         index: 0,
     };
     site.cluster.exchange(opener, acceptor);
+}
+
+/// Gateway 1 takes the members from a third gateway, which does not list the seed and so does not miss it.
+#[test]
+#[should_panic(expected = "the new reservation is accepted")]
+fn known_issue_wait_for_a_drained_seed_outlasts_a_restart_beside_a_peer_that_omits_it() {
+    let (mut site, _, addresses) = create_seeded_site(false);
+    site.cluster.add_gateways::<1>();
+    site.cluster.run_for(5 * SECOND);
+    let seed_address = site.get_gateway_address(0);
+    site.stop_gateway(0, true);
+    (site.apply_edit(1, |own| own.egress_rules.push(create_rule(1)))).unwrap();
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(site.get_status(1).awaited_peers, [seed_address]);
+    let disk = site.stop_gateway(1, true);
+    site.start_gateway(1, &disk);
+    site.call_gateway(1, |own, _| own.set_configured_peers(&addresses[..1]));
+    site.cluster.run_for(10 * SECOND);
+    let awaited_peers = site.get_status(1).awaited_peers;
+    assert!(!awaited_peers.is_empty(), "the new reservation is accepted");
 }
