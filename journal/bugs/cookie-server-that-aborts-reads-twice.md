@@ -21,6 +21,8 @@ The widened limit hid a bug. The rest is a limit.
 
 **Test.** `first_bytes_are_not_repeated_before_a_distant_server_can_answer`, up to 2.5 s, failed before.
 
+**Open.** Beyond that bound, a round trip looks like a handshake that has lost SYNs. A new timestamp in each SYN would tell them apart, and was not built. `known_issue_first_bytes_are_not_repeated_within_a_round_trip_of_4_s` shows it.
+
 ## The limit: the answer is lost or late
 
 The host has sent the first bytes, and has heard nothing for longer than a round trip.
@@ -33,6 +35,6 @@ A gateway cannot drop it either: the RST may be lost before any gateway, or may 
 
 **Linux behind nftables does the same.** `cookie_server_that_aborts_reads_a_repeated_request_twice` has no Pumice process. A masquerading router drops the request's ACK, the server aborts while the retransmission is on a link with 300 ms of delay, and the RST is delivered. The server then accepts a second connection and reads the request again.
 
-A round trip of over 3 s has only the first argument, since it looks like a handshake that has lost SYNs. Linux with timestamps can tell those apart. No second reader has checked this proof yet.
+No second reader has checked this proof yet.
 
 **A wrong guess.** By the cookie's formula, any later segment should be accepted too if both ends have sent equally many bytes before it, which would need deadlines on all of an echo's segments. With 100 bytes each way, Linux 7.3 accepted no such copy in 10 attempts of the same control. Why was not traced, and no other kernel was tried.

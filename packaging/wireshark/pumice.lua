@@ -374,7 +374,7 @@ local frames = {
             [13] = define_group("service table", { read_service_sequence, define_hex("service_digest", 8) }),
             [16] = read_egress_uses, [17] = define_integer("zone_changed_at_millis", 8),
             [20] = define_hex("udp_offer_mask", 2), [21] = define_integer("mapping_count", 4),
-            [22] = define_integer("max_period_millis", 2),
+            [22] = define_integer("max_period_millis", 2), [23] = define_integer("reads_service_tags", 1),
         }),
         define_rest("padding", "bytes"),
     } },
@@ -547,7 +547,8 @@ local frames = {
     } },
     [151] = { "DatagramForward", { read_link_token, read_packet_info, read_packet } },
     [152] = { "DatagramDirect", {
-        read_link_token, read_port, define_integer("reply_seconds", 4), read_packet_info, read_packet,
+        read_link_token, read_port, define_hex("service_tag", 3), define_integer("reply_seconds", 1), read_packet_info,
+        read_packet,
     } },
     [153] = { "DatagramRelay", { define_list(read_ip), read_packet_info, read_packet } },
     [154] = { "MappingRequest", { read_flow } },
