@@ -29,8 +29,8 @@ use super::{NodeAddress, PlainRoutes, Topology, TrunkSocket, TrunkThread};
 use crate::Placement;
 
 const ROUTER_IP: &str = "169.254.0.1";
-/// 80 ms of frames at 800,000 a second. The kernel drops and counts further ones.
-const TRANSMIT_RING_CAPACITY: usize = 65_536;
+/// The most that Linux 6.18 accepts: 40 ms of frames at 800,000 a second. The kernel drops and counts further ones.
+const TRANSMIT_RING_CAPACITY: usize = 32_767;
 /// Interrupt moderation as on a card: a queue is polled again 100 µs after its last frame. Unlike a card's, this
 /// timer costs CPU time, about 15 µs in a VM. Without it, a queue's thread can preempt its adapter for each frame.
 const INTERFACE_ATTRIBUTES: [(&str, &str); 3] = [
