@@ -223,7 +223,8 @@ fn tshark_reads_the_golden_frames_of_udp_and_ping() {
     if !check_requirements(&["tshark", "text2pcap"]) {
         return;
     }
-    let expected_types = Vec::from_iter((150..=164).map(|number| number.to_string()));
+    // The last one has a service tag.
+    let expected_types = Vec::from_iter((150..=164).chain([152]).map(|number| number.to_string()));
     let fields = [
         "pumice.frame.type",
         "pumice.mapping_generation",
@@ -249,6 +250,7 @@ fn tshark_reads_the_golden_tags_suffixes_and_latest_frames() {
         ("pumice.udp_offer_mask", "0x0001"),
         ("pumice.mapping_count", "6"),
         ("pumice.max_period_millis", "8000"),
+        ("pumice.reads_service_tags", "1"),
         ("pumice.gateway_flags", "0x01"),
         ("pumice.stopped_at_millis", "258,258"),
         ("pumice.knows_members", "1,1"),

@@ -375,7 +375,20 @@ fn first_copy_is_delivered_on_a_long_round_trip_to_the_gateway() {
 /// A server that aborts on the request would read a second copy on a new connection.
 #[test]
 fn first_bytes_are_not_repeated_before_a_distant_server_can_answer() {
-    for round_trip in [100, 300, 450, 700, 1200, 2500].map(|millis| millis * SECOND / 1000) {
+    assert_distant_server_gets_one_copy(&[100, 300, 450, 700, 1200, 2500]);
+}
+
+#[test]
+#[should_panic(expected = "the server has 2 copies")]
+fn known_issue_first_bytes_are_not_repeated_within_a_round_trip_of_4_s() {
+    assert_distant_server_gets_one_copy(&[4000]);
+}
+
+fn assert_distant_server_gets_one_copy(round_trip_millis: &[u64]) {
+    for round_trip in round_trip_millis
+        .iter()
+        .map(|millis| millis * SECOND / 1000)
+    {
         let mut site = Site::new();
         let (host, server) = (site.cluster.add_backend(1), site.get_server_address());
         let mut cluster = site.cluster;
@@ -388,8 +401,11 @@ fn first_bytes_are_not_repeated_before_a_distant_server_can_answer() {
         cluster.run_for(round_trip + SECOND / 50);
         cluster.send(opener, b"request");
         cluster.run_for(2 * round_trip + SECOND);
-        let sequences = list_delivered_sequences(&cluster, site.peer);
-        assert_eq!(sequences.len(), 1, "a round trip of {round_trip} us");
+        let count = list_delivered_sequences(&cluster, site.peer).len();
+        assert_eq!(
+            count, 1,
+            "the server has {count} copies, round_trip = {round_trip} us"
+        );
     }
 }
 
