@@ -1,5 +1,5 @@
-//! Bounds the kernel's ACK delay. Peers take 35 ms of silence for a dead gateway, and Linux
-//! delays an ACK for 40 to 200 ms.
+//! Bounds the kernel's ACK delay. Agents take 35 ms of silence for a dead gateway, and Linux
+//! delays an ACK for 40 to 200 ms. A plain peer's TCP allows for that delay.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -46,6 +46,10 @@ impl Bridge {
         self.save_config_copy();
         self.report_dropped_syns(now);
         while let Some((_, id, end)) = self.ack_timers.0.pop_front_if(|(time, ..)| *time <= now) {
+            // `has_ack_timer` stays set, so the flow starts no further timer.
+            if (self.agent.get_flow_info(id)).is_some_and(|info| info.plain_tuple.is_some()) {
+                continue;
+            }
             let connection = self.connections.get_mut(id);
             if let Some(connection) = connection.filter(|open| open.stage == Stage::Established) {
                 connection.has_ack_timer = false;
