@@ -56,6 +56,8 @@ impl Network {
     pub fn create(host_count: usize, gateway_cores: &[usize], host_cores: &[usize]) -> Self {
         let router = Namespace::create("router");
         router.enable_forwarding();
+        // It would search the sockets of all namespaces for each packet that it forwards.
+        router.set_sysctl("net/ipv4/ip_early_demux", "0");
         for device in ["all", "default"] {
             router.set_sysctl(&format!("net/ipv4/conf/{device}/rp_filter"), "0");
         }
