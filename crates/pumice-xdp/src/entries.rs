@@ -198,7 +198,7 @@ pub enum Outcome {
     Forwarded,
     /// It was passed in a ring, for one of those reasons, which counts it too.
     RawReceived,
-    /// It is a SYN that found its ring full. [`Self::NotOnePacket`] counts it too.
+    /// It is a SYN that found its ring full, or a standing queue in it. [`Self::NotOnePacket`] counts it too.
     DroppedSyn,
     /// It was an agent's SYN for an overloaded worker, and became its refusal.
     RefusedSyn,

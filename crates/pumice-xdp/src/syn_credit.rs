@@ -1,4 +1,4 @@
-//! What lets the program refuse the agents' SYNs that an overloaded worker would refuse.
+//! What lets the program refuse or drop the SYNs that an overloaded worker has no time for.
 
 use core::sync::atomic::Ordering::Relaxed;
 
@@ -8,6 +8,13 @@ use zerocopy::{FromBytes, Immutable, KnownLayout};
 use crate::slot::AtomicU64;
 use crate::{IPV6_WORD_COUNT, PackedIp, RingClass, RingHeader};
 
+/// The bytes in a worker's ring of SYNs above which its queue is long: 1,500 of Linux's.
+const LONG_QUEUE_BYTES: u64 = 128 << 10;
+/// A queue that stays long for this time is an overload, and not a burst or a short storm.
+const MAX_LONG_QUEUE_NANOS: u64 = 500_000_000;
+/// The overload has ended when no plain SYN has found a long queue for this time.
+const OVERLOAD_END_NANOS: u64 = 100_000_000;
+
 /// How many further SYNs one worker can start. Shared memory holds the only instances, one a cache line.
 #[repr(C)]
 pub struct SynCredit {
@@ -15,7 +22,9 @@ pub struct SynCredit {
     end_nanos: AtomicU64,
     /// A signed value, which CPUs that race take below 0.
     count: AtomicU64,
-    _padding: [u64; 6],
+    /// When a plain SYN first and last found the present long queue.
+    long_queue_nanos: [AtomicU64; 2],
+    _padding: [u64; 4],
 }
 
 impl SynCredit {
@@ -31,6 +40,23 @@ impl SynCredit {
         now_nanos >= self.end_nanos.load(Relaxed)
             || self.count.load(Relaxed).cast_signed() > 0
                 && self.count.fetch_add(u64::MAX, Relaxed).cast_signed() > 0
+    }
+
+    /// Returns whether a plain peer's SYN may join the `queued_bytes` in the worker's ring.
+    ///
+    /// An overload drops the same share of SYNs whatever the length of the queue. But a client takes its SYN's wait
+    /// for the round trip, and its first retransmissions then wait three times as long.
+    #[inline(always)]
+    pub fn admit_plain_syn(&self, queued_bytes: u64, read_clock: impl FnOnce() -> u64) -> bool {
+        if queued_bytes < LONG_QUEUE_BYTES {
+            return true;
+        }
+        let (now_nanos, [first, last]) = (read_clock(), &self.long_queue_nanos);
+        if now_nanos.saturating_sub(last.load(Relaxed)) >= OVERLOAD_END_NANOS {
+            first.store(now_nanos, Relaxed);
+        }
+        last.store(now_nanos, Relaxed);
+        now_nanos.saturating_sub(first.load(Relaxed)) < MAX_LONG_QUEUE_NANOS
     }
 }
 
@@ -82,5 +108,27 @@ impl RefusalReport {
             source,
             destination,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_syns_are_dropped_only_at_a_queue_that_has_stayed_long() {
+        let credit = SynCredit {
+            end_nanos: AtomicU64::new(0),
+            count: AtomicU64::new(0),
+            long_queue_nanos: [0, 0].map(AtomicU64::new),
+            _padding: [0; _],
+        };
+        let admit_syn = |millis: u64, bytes| credit.admit_plain_syn(bytes, || millis * 1_000_000);
+        assert!((1000..1500).all(|millis| admit_syn(millis, 8 * LONG_QUEUE_BYTES)));
+        for millis in (1500..3000).step_by(50) {
+            assert!(!admit_syn(millis, LONG_QUEUE_BYTES));
+            assert!(admit_syn(millis, LONG_QUEUE_BYTES - 1));
+        }
+        assert!((3050..3550).all(|millis| admit_syn(millis, LONG_QUEUE_BYTES)));
     }
 }

@@ -395,3 +395,29 @@ fn ring_holds_a_storm_that_arrives_while_the_worker_does_not_run() {
         miss_count > old_counts[0] && ring_count - old_counts[1] >= miss_count - old_counts[0]
     });
 }
+
+#[test]
+fn standing_queue_drops_syns_before_their_ring_is_full() {
+    let Some(mut fixture) = PlainFixture::start(Options::default()) else {
+        return;
+    };
+    let header = SegmentHeader {
+        flags: TcpFlags::SYN,
+        ..SegmentHeader::default()
+    };
+    let syn = PacketBuilder::for_plain_header(fixture.create_inbound_tuple(1000), &header).to_vec();
+    // A pause of this thread looks like the end of the queue, so an attempt may drop nothing.
+    wait_until("the program has dropped a SYN", || {
+        (fixture.base.cluster.signal_gateway(0, Signal::STOP)).unwrap();
+        // They take a quarter of the ring.
+        for index in 0..3500 {
+            fixture.send_from_peer(&syn);
+            if index >= 3400 {
+                std::thread::sleep(Duration::from_millis(8));
+            }
+        }
+        (fixture.base.cluster.signal_gateway(0, Signal::CONT)).unwrap();
+        let status = fixture.base.cluster.gateways()[0].fetch_status().unwrap();
+        status.counters["xdp.dropped_syns"] > 0
+    });
+}

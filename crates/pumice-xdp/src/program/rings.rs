@@ -1,7 +1,8 @@
 //! Copies datagrams to a ring of their worker, past the kernel's IP and UDP layers.
 
-use aya_ebpf::bindings::BPF_RB_NO_WAKEUP;
+use aya_ebpf::bindings::{BPF_RB_AVAIL_DATA, BPF_RB_NO_WAKEUP};
 use aya_ebpf::btf_maps::{ArrayOfMaps, RingBuf};
+use aya_ebpf::helpers::{bpf_ktime_get_ns, bpf_ringbuf_query};
 use aya_ebpf::macros::btf_map;
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
@@ -9,7 +10,9 @@ use pumice_wire::{
     DatagramFlags, DatagramHeader, OPEN_FRAME_TYPE, TRAILER_LENGTH, is_heartbeat_datagram,
 };
 
-use super::maps::{RingRecord, get_parameters, get_record_buffer, is_priority_token};
+use super::maps::{
+    RingRecord, get_parameters, get_record_buffer, get_syn_credit, is_priority_token,
+};
 use super::plain::get_bytes;
 use super::underlay::{Underlay, copy_frame_bytes};
 use super::{PACKET_OFFSET, get_worker_lane};
@@ -69,6 +72,9 @@ pub(super) fn push_plain_packet(
     length: usize,
 ) -> Option<Outcome> {
     let record = get_record_buffer().filter(|_| get_parameters().has_rings != 0)?;
+    if class == RingClass::Opening && admit_plain_syn(lane) == Some(false) {
+        return Some(Outcome::DroppedSyn);
+    }
     record.header = RingHeader::PLAIN;
     let length = copy_frame_bytes(
         context,
@@ -77,6 +83,17 @@ pub(super) fn push_plain_packet(
         &mut record.datagram,
     )?;
     push_record(class, lane, record, length)
+}
+
+#[inline(always)]
+fn admit_plain_syn(lane: u8) -> Option<bool> {
+    let ring = core::ptr::from_ref(RINGS.get(RingClass::Opening.get_index(lane))?);
+    // SAFETY: `ring` is a ring buffer, which the helper only reads.
+    let queued_bytes =
+        unsafe { bpf_ringbuf_query(ring.cast_mut().cast(), BPF_RB_AVAIL_DATA.into()) };
+    // SAFETY: the helper has no precondition.
+    let read_clock = || unsafe { bpf_ktime_get_ns() };
+    Some(get_syn_credit(lane)?.admit_plain_syn(queued_bytes, read_clock))
 }
 
 /// `None` if the ring is full. The worker reads it in each turn, and needs no wake-up for it.

@@ -121,7 +121,7 @@ pub const GATEWAY_METRICS: &[MetricGroup] = &[
         ("xdp_passed_flow_miss_total", "Packets left to a worker because no cache entry matches."),
         ("xdp_passed_no_lease_total", "Packets left to a worker because an inside end lacks a lease or a grant."),
         ("xdp_passed_no_next_hop_total", "Packets left to a worker because they exceed the MTU, or have no route and neighbour on `xdp.interfaces`."),
-        ("xdp_dropped_syns_total", "SYNs dropped because a worker's ring was full."),
+        ("xdp_dropped_syns_total", "SYNs dropped because a worker's ring was full, or had a standing queue."),
         ("xdp_refused_syns_total", "Agents' SYNs that the program refused for an overloaded worker."),
         ("xdp_raw_received_total", "Datagrams that the program copied to a worker's ring."),
         ("xdp_queued_handshakes_total", "An alias of `xdp_raw_received_total`."),
