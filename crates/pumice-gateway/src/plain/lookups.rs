@@ -548,6 +548,15 @@ impl LookupTable {
         Some((id, is_overdue))
     }
 
+    pub fn has_active_lookups(&self) -> bool {
+        !self.lookups.is_empty()
+    }
+
+    /// The lookup at the index of `id`, which may be a later one.
+    pub fn peek_slot(&self, id: u64) -> Option<&Lookup> {
+        self.lookups.get(id as u32 as usize)
+    }
+
     pub fn get_mut(&mut self, id: u64) -> Option<&mut Lookup> {
         let lookup = self.lookups.get_mut(id as u32 as usize);
         lookup.filter(|lookup| lookup.has_query(id))

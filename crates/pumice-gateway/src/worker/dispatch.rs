@@ -37,6 +37,9 @@ impl<'a> Turn<'a> {
         }
         let mut frames = datagram.iter_frames();
         let mut rest = frames.as_bytes();
+        if matches!(input.sender, Sender::Inside(_)) {
+            self.prefetch_lookups(&datagram);
+        }
         while let Some(frame) = frames.next() {
             let frame_bytes = &rest[..rest.len() - frames.as_bytes().len()];
             rest = frames.as_bytes();

@@ -2,8 +2,9 @@
 
 use std::net::IpAddr;
 
+use pumice_memory::prefetch::{prefetch_bytes, prefetch_value};
 use pumice_wire::{
-    EndpointId, Frame, IcmpError, InnerAddress, Instant, IpFields, LinkToken, Packet,
+    Datagram, EndpointId, Frame, IcmpError, InnerAddress, Instant, IpFields, LinkToken, Packet,
     PacketBuilder, ParseError, SegmentHeader, SegmentSummary, TcpFlags, Tuple, ZoneId,
     get_max_plain_packet_length,
 };
@@ -47,6 +48,13 @@ impl PlainState {
     pub fn push_packet(&mut self, bytes: &[u8]) {
         self.output_bytes.extend_from_slice(bytes);
         self.output_lengths.push((bytes.len(), Instant::MAX));
+    }
+}
+
+/// Starts to load the headers and the first bytes of `packet`.
+fn prefetch_slice(packet: &[u8]) {
+    if let Some(first) = packet.first() {
+        prefetch_bytes(first, packet.len().min(256));
     }
 }
 
@@ -104,6 +112,38 @@ impl Worker {
 }
 
 impl<'a> Turn<'a> {
+    /// Starts to load `packets`, which leave the scheduler, and then their buckets.
+    pub(super) fn prefetch_queued_segments<'b>(
+        &self,
+        packets: impl Iterator<Item = &'b [u8]> + Clone,
+    ) {
+        packets.clone().for_each(prefetch_slice);
+        for packet in packets.flat_map(Packet::parse) {
+            self.state.plain.holders.prefetch_bucket(&packet.tuple);
+        }
+    }
+
+    /// Starts to load the lookups that `datagram` answers, and then their packets and buckets.
+    pub(super) fn prefetch_lookups(&self, datagram: &Datagram<'_>) {
+        let PlainState {
+            holders, lookups, ..
+        } = &self.state.plain;
+        if !lookups.has_active_lookups() {
+            return;
+        }
+        let iter_lookups = || {
+            datagram.iter_frames().filter_map(|frame| match frame {
+                Ok(Frame::PlainAnswer { lookup_id, .. }) => lookups.peek_slot(lookup_id),
+                _ => None,
+            })
+        };
+        iter_lookups().for_each(prefetch_value);
+        for lookup in iter_lookups() {
+            prefetch_slice(&lookup.packet);
+            holders.prefetch_bucket(&lookup.segment.tuple);
+        }
+    }
+
     /// Handles a packet that another gateway could not deliver.
     pub(super) fn handle_plain_relay(
         &mut self,

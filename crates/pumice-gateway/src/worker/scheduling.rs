@@ -230,6 +230,10 @@ impl Turn<'_> {
     }
 
     fn prefetch_run(&self, run: &[Entry<Request>]) {
+        self.prefetch_queued_segments(run.iter().map_while(|entry| match &entry.request {
+            Request::Lookup { packet, .. } => Some(&**packet),
+            _ => None,
+        }));
         let session_ids = run.iter().filter_map(|entry| match &entry.request {
             Request::Packet {
                 session_id, packet, ..
