@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use aya::maps::Map;
@@ -23,16 +23,21 @@ const DISCARD_FLAG: u32 = 1 << 30;
 /// The records of a batch of small packets. A storm's records have left the caches when they are read.
 const PREFETCH_DISTANCE: usize = 4096;
 
-/// It is readable while it has a datagram. When it is full, the sockets get the datagrams.
+/// When it is full, the sockets get the datagrams.
 ///
 /// The loader's reader publishes its position after each record, which takes a cache line from the producer
 /// and waits for all earlier stores. This one publishes it once for a batch.
+///
+/// The producer raises an interrupt, which takes 5 µs or more in a virtual machine, for each record that starts at the
+/// published position. So that position is one byte behind, unless the reader is about to block.
 pub struct ReceiveRing {
     descriptor: OwnedFd,
     consumer_page: MmapRaw,
     /// The producer's page, and then the records twice, so that none wraps.
     producer_pages: MmapRaw,
     capacity_bytes: usize,
+    /// The start of the first unread record.
+    position: usize,
     is_ipv4: bool,
 }
 
@@ -52,7 +57,10 @@ impl ReceiveRing {
         let Map::ArrayOfMaps(data) = rings_map else {
             return Err(io::ErrorKind::InvalidInput.into());
         };
-        let descriptors = rings.as_flattened().iter().map(Self::as_fd);
+        let descriptors = rings
+            .as_flattened()
+            .iter()
+            .map(|ring| ring.descriptor.as_fd());
         update_map_of_maps(data.fd().as_fd(), (0..).zip(descriptors))?;
         Ok(rings)
     }
@@ -67,8 +75,23 @@ impl ReceiveRing {
                 .map_raw_read_only(descriptor.as_raw_fd())?,
             descriptor,
             capacity_bytes,
+            position: 0,
             is_ipv4,
         })
+    }
+
+    /// Whether it has a record, which may still be incomplete.
+    #[inline]
+    pub fn has_records(&self) -> bool {
+        get_position(&self.producer_pages).load(Relaxed) != self.position
+    }
+
+    /// Returns a descriptor that is readable while the ring has a record, until the next removal of records.
+    #[inline]
+    pub fn enable_wakeups(&self) -> BorrowedFd<'_> {
+        // Either the producer sees this store, or the `poll` that follows it sees the record.
+        get_position(&self.consumer_page).store(self.position, SeqCst);
+        self.descriptor.as_fd()
     }
 
     /// Removes the complete records that the ring holds now.
@@ -92,22 +115,29 @@ impl ReceiveRing {
     /// Removes the records that `read_records` takes from its argument.
     #[inline]
     fn consume_records<T>(&mut self, read_records: impl FnOnce(&mut Records<'_>) -> T) -> T {
-        // SAFETY: each mapping starts with its position, which the kernel accesses atomically.
-        let [consumer_position, producer_position] = [&self.consumer_page, &self.producer_pages]
-            .map(|pages| unsafe { &*pages.as_ptr().cast::<AtomicUsize>() });
-        let start = consumer_position.load(Relaxed);
         let mut records = Records {
             ring: self,
-            position: start,
-            end: producer_position.load(Acquire),
+            position: self.position,
+            end: get_position(&self.producer_pages).load(Acquire),
         };
         let result = read_records(&mut records);
-        if records.position != start {
-            // The producer wakes only a reader that has caught up, so the next `poll` must follow this store.
-            consumer_position.store(records.position, SeqCst);
+        self.position = records.position;
+        let (consumer_position, lagging_position) = (
+            get_position(&self.consumer_page),
+            self.position.saturating_sub(1),
+        );
+        if consumer_position.load(Relaxed) != lagging_position {
+            consumer_position.store(lagging_position, Release);
         }
         result
     }
+}
+
+/// The consumer's or the producer's position.
+#[inline]
+fn get_position(pages: &MmapRaw) -> &AtomicUsize {
+    // SAFETY: each mapping starts with its position, which the kernel accesses atomically.
+    unsafe { &*pages.as_ptr().cast() }
 }
 
 /// The records between two positions, up to the first one that is still being written.
@@ -152,8 +182,47 @@ impl<'a> Iterator for Records<'a> {
     }
 }
 
-impl AsFd for ReceiveRing {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.descriptor.as_fd()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY_BYTES: usize = 4096;
+
+    fn create_ring() -> ReceiveRing {
+        let map_pages = |length| MmapOptions::new().len(length).map_anon().unwrap().into();
+        ReceiveRing {
+            descriptor: std::fs::File::open("/dev/null").unwrap().into(),
+            consumer_page: map_pages(4096),
+            producer_pages: map_pages(4096 + 2 * CAPACITY_BYTES),
+            capacity_bytes: CAPACITY_BYTES,
+            position: 0,
+            is_ipv4: true,
+        }
+    }
+
+    /// Appends an empty record, and returns whether the kernel would raise its interrupt.
+    fn push_record(ring: &ReceiveRing) -> bool {
+        let start = get_position(&ring.producer_pages).fetch_add(RECORD_HEADER_LENGTH, Relaxed);
+        let consumer_position = get_position(&ring.consumer_page).load(Relaxed);
+        consumer_position % CAPACITY_BYTES == start % CAPACITY_BYTES
+    }
+
+    #[test]
+    fn only_the_first_record_for_a_blocked_reader_raises_an_interrupt() {
+        let mut ring = create_ring();
+        for _ in 0..CAPACITY_BYTES {
+            assert!(!ring.has_records());
+            ring.enable_wakeups();
+            assert!(push_record(&ring) && !push_record(&ring) && ring.has_records());
+            assert_eq!(ring.consume_records(|records| records.count()), 2);
+            assert!(!push_record(&ring));
+            assert_eq!(ring.consume_records(|records| records.count()), 1);
+
+            // Another source ends this wait.
+            ring.enable_wakeups();
+            assert_eq!(ring.consume_records(|records| records.count()), 0);
+            assert!(!push_record(&ring));
+            ring.discard_records();
+        }
     }
 }

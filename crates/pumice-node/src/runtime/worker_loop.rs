@@ -159,12 +159,16 @@ impl WorkerLoop {
                 .and_then(ProgramRecoveries::get_deadline),
         ];
         let now = read_clock();
-        let timeout = match self.busy_poll.begin_poll(now) {
+        let rings = self.rings.iter().flatten();
+        let has_records = rings.clone().any(ReceiveRing::has_records);
+        let timeout = match self.busy_poll.begin_poll(now) || has_records {
             true => Some(Duration::ZERO),
             false => (deadlines.into_iter().flatten().min()).map(|deadline| deadline - now),
         };
         let sockets = (self.sockets.get_service_order()).map(|socket| socket.map(AsFd::as_fd));
-        let rings = self.rings.iter().flatten().map(|ring| Some(ring.as_fd()));
+        // Each turn reads the rings, so their descriptors only end a wait.
+        let may_block = timeout != Some(Duration::ZERO);
+        let rings = rings.map(|ring| may_block.then(|| ring.enable_wakeups()));
         let mut sources = [Some(waker.as_fd())]
             .into_iter()
             .chain(sockets)

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 
 use pumice_gateway::{Controller, Forwarder, QueriedMiss, Worker};
 use pumice_io::{ReceiveBatch, SendBatch, SendReport, Transmit, UdpSocket};
@@ -70,10 +70,12 @@ impl ReceiveRing {
     pub(super) fn receive(&mut self, _: &mut ReceiveBatch) -> usize {
         match *self {}
     }
-}
 
-impl AsFd for ReceiveRing {
-    fn as_fd(&self) -> BorrowedFd<'_> {
+    pub(super) fn has_records(&self) -> bool {
+        match *self {}
+    }
+
+    pub(super) fn enable_wakeups(&self) -> BorrowedFd<'_> {
         match *self {}
     }
 }
