@@ -67,6 +67,17 @@ impl SourceQuota {
     }
 }
 
+/// Gives each frame type a function of its own. In a single one, all types share an epilogue that copies the
+/// fields of every type, which takes longer than decoding a segment's frame.
+#[cfg_attr(target_arch = "bpf", inline(always))]
+#[cfg_attr(not(target_arch = "bpf"), inline(never))]
+fn parse_body<'a>(
+    mut body: &'a [u8],
+    read_fields: impl FnOnce(&mut &'a [u8]) -> Result<Frame<'a>, ParseError>,
+) -> Result<Frame<'a>, ParseError> {
+    read_fields(&mut body)
+}
+
 macro_rules! frames {
     ($($(#[$meta:meta])* $name:ident = $frame_type:tt {
         $($(#[$field_meta:meta])* $field:ident: $type:ty),* $(,)?
@@ -81,10 +92,11 @@ macro_rules! frames {
         impl<'a> Frame<'a> {
             /// Decodes the `body` of a frame of type `frame_type`.
             #[cfg_attr(target_arch = "bpf", inline(always))]
-            #[cfg_attr(not(target_arch = "bpf"), inline)]
-            pub fn parse(frame_type: u8, mut body: &'a [u8]) -> Result<Self, ParseError> {
+            pub fn parse(frame_type: u8, body: &'a [u8]) -> Result<Self, ParseError> {
                 match frame_type {
-                    $($frame_type => Ok(Self::$name { $($field: Field::read(&mut body)?),* }),)*
+                    $($frame_type => parse_body(body, |_input| {
+                        Ok(Self::$name { $($field: Field::read(_input)?),* })
+                    }),)*
                     _ => Err(ParseError::UnknownFrame),
                 }
             }
