@@ -53,10 +53,30 @@ impl SentSegment {
     }
 }
 
+/// A min-heap that allocates nothing for one index, which is all that the timeout of a short message loses.
+#[derive(Debug, Default)]
+struct LostIndexes {
+    lowest: Option<u64>,
+    others: BinaryHeap<Reverse<u64>>,
+}
+
+impl LostIndexes {
+    fn push(&mut self, index: u64) {
+        if let Some(lowest) = self.lowest {
+            self.others.push(Reverse(lowest.max(index)));
+        }
+        self.lowest = Some(self.lowest.map_or(index, |lowest| lowest.min(index)));
+    }
+
+    fn remove_lowest(&mut self) {
+        self.lowest = self.others.pop().map(|Reverse(index)| index);
+    }
+}
+
 /// The queues that are used only after a loss or a probe. Outdated entries are skipped when reached.
 #[derive(Debug, Default)]
 struct RepairQueues {
-    lost_indexes: BinaryHeap<Reverse<u64>>,
+    lost_indexes: LostIndexes,
     /// Index and serial, in serial order.
     retransmissions: InlineQueue<(u64, u64), 1>,
 }
@@ -192,7 +212,7 @@ impl Scoreboard {
         let position = (index - self.first_index) as usize;
         if self.segments[position].status == Status::InFlight {
             self.set_status(position, Status::Lost);
-            self.repair.lost_indexes.push(Reverse(index));
+            self.repair.lost_indexes.push(index);
         }
     }
 
@@ -208,9 +228,7 @@ impl Scoreboard {
         for position in 0..self.segments.len() {
             if has_reneged || !self.segments[position].is_sacked() {
                 self.set_status(position, Status::Lost);
-                repair
-                    .lost_indexes
-                    .push(Reverse(self.first_index + position as u64));
+                repair.lost_indexes.push(self.first_index + position as u64);
             }
         }
         self.repair = repair;
@@ -219,14 +237,14 @@ impl Scoreboard {
     /// The index of the lost segment with the lowest sequence number.
     pub fn find_first_lost(&mut self) -> Option<u64> {
         loop {
-            let Reverse(index) = *self.repair.lost_indexes.peek()?;
+            let index = self.repair.lost_indexes.lowest?;
             if self
                 .get_segment(index)
                 .is_some_and(|segment| segment.status == Status::Lost)
             {
                 return Some(index);
             }
-            self.repair.lost_indexes.pop();
+            self.repair.lost_indexes.remove_lowest();
         }
     }
 

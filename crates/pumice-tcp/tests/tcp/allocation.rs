@@ -45,3 +45,21 @@ fn exchange_allocates_little_and_an_idle_connection_holds_nothing() {
         );
     }
 }
+
+#[test]
+fn retransmission_of_one_segment_allocates_nothing() {
+    let (config, now) = (&Config::default(), Instant::ZERO);
+    let mut client = Connection::connect(config, SequenceNumber(1));
+    let syn = client.poll_segment(config, now).unwrap().header;
+    let mut server = Connection::accept(config, SequenceNumber(2), &syn);
+    forward_segments(config, now, &mut server, &mut client);
+    client.write(config, &[1; 64]).unwrap();
+    while client.poll_segment(config, now).is_some() {}
+    let usage = measure(|| {
+        let now = client.get_deadline(config).unwrap();
+        client.handle_timeout(config, now);
+        let segment = client.poll_segment(config, now).unwrap();
+        assert_eq!(segment.payload[0], [1; 64]);
+    });
+    assert_eq!(usage.count_total, 0);
+}
