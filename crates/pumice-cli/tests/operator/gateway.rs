@@ -194,6 +194,47 @@ fn cluster_follows_a_restart_a_drain_and_a_kill() {
 }
 
 #[test]
+fn waiting_gateways_log_the_cause_and_advise_no_eviction_of_a_running_peer() {
+    let directory = create_cluster_directory();
+    let path = directory.path();
+    let ports = PortReservation::acquire().unwrap();
+    let mut drained = Gateway::start(path, "a", |config| {
+        config.listen = ports.get_address([127, 0, 0, 1])
+    });
+    let status = drained.wait_for_members(1);
+    let set_peers = |config: &mut NodeConfig| config.peers = vec![status.control_address];
+    let peer = Gateway::start(path, "b", set_peers);
+    let peer_address = peer.wait_for_members(2).data_address;
+    drained.wait_for_members(2);
+    // A gateway accepts a change only after its discovery, and only then records the peers at its stop.
+    std::fs::write(path.join("site.toml"), "revoked_endpoints = [1]\n").unwrap();
+    pumice_testbed::wait_until("the discovery ends", || {
+        let mut command = build_command(path, "config apply site.toml --config a.toml");
+        command.output().unwrap().status.success()
+    });
+    drained.process.send_signal(Signal::TERM);
+    drained.process.wait_for_success();
+    drop(peer);
+
+    let start_with_log = |name| {
+        let mut command = build_command(path, &format!("gateway --config {name}.toml"));
+        Process::spawn(command.env("PUMICE_LOG", "warn"))
+    };
+    let restarted = start_with_log("a");
+    restarted.wait_for_line(&format!("missed a change through {peer_address};"));
+    // With another IP address, it cannot get the data address of the dead peer.
+    let mut config = NodeConfig {
+        listen: ([127, 0, 0, 2], 0).into(),
+        ..NodeConfig::default()
+    };
+    set_peers(&mut config);
+    config.save(&path.join("c.toml")).unwrap();
+    let replacement = start_with_log("c");
+    let line = replacement.wait_for_line(&format!("its running peers {} ", status.data_address));
+    assert!(!line.contains("evict"), "{line}");
+}
+
+#[test]
 fn gateway_with_another_cluster_secret_is_not_a_member() {
     let (directory, other_directory) = (create_cluster_directory(), create_cluster_directory());
     let gateway = Gateway::start(directory.path(), "a", |_| ());

@@ -9,9 +9,10 @@ mod summary;
 mod xdp_check;
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_gateway::TrafficStatistics;
+use pumice_gateway::{Controller, TrafficStatistics};
 use tokio::time::{MissedTickBehavior, interval};
 
 pub use status::Status;
@@ -42,6 +43,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     let mut previous = collect_status(node).await?;
     let mut reported = previous.clone();
     let mut sample_count = 0;
+    let mut logged_wait = None;
     loop {
         ticks.tick().await;
         let status = collect_status(node).await?;
@@ -51,9 +53,16 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
         node.traffic.lock().latencies = diagnosis.list_latencies();
         let mut summary = summary::build_summary(node, &previous, &status).await?;
         summary.problems.extend(diagnosis.find_problems(&status));
-        summary
-            .problems
-            .extend(find_own_problems(node, &status).await?);
+        let wait = (node.control).call(|control| describe_discovery_wait(&control.controller));
+        let wait = wait.await?;
+        if wait != logged_wait {
+            match &wait {
+                Some(cause) => tracing::warn!(%cause, "the gateway waits for other gateways"),
+                None => tracing::info!("the wait for other gateways has ended"),
+            }
+            logged_wait.clone_from(&wait);
+        }
+        (summary.problems).extend(find_own_problems(node, &status, wait).await?);
         (summary.problems).extend(xdp_check.find_problem(node, &status).await?);
         storm.log_transition(&previous, &status);
         if cache_size.record_size(status.get_gauge("cache.bytes")) {
@@ -84,20 +93,38 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     }
 }
 
+/// Names the gateways that the discovery waits for. Only those that are no members may need an eviction.
+fn describe_discovery_wait(controller: &Controller) -> Option<String> {
+    let is_member = |address: &&SocketAddr| {
+        (controller.get_gateways().iter()).any(|own| own.data_address == **address)
+    };
+    let (members, absent): (Vec<_>, Vec<_>) =
+        (controller.inspect().get_awaited_gateways().iter()).partition(is_member);
+    let join_addresses =
+        |own: &[&SocketAddr]| Vec::from_iter(own.iter().map(ToString::to_string)).join(", ");
+    match (&absent[..], &members[..]) {
+        ([], []) => None,
+        ([], _) => Some(format!(
+            "it opens no flow until its running peers {} have the latest generation; see their problems",
+            join_addresses(&members)
+        )),
+        _ => Some(format!(
+            "it opens no flow, because it may have missed a change through {}; start such a gateway, or run `pumice evict --gateway` for each",
+            join_addresses(&absent)
+        )),
+    }
+}
+
 /// The problems of this gateway's file, disk and host.
-async fn find_own_problems(node: &Node, status: &Status) -> Result<Vec<Problem>, RequestError> {
+async fn find_own_problems(
+    node: &Node,
+    status: &Status,
+    discovery_wait: Option<String>,
+) -> Result<Vec<Problem>, RequestError> {
     let refusal = (node.control).call(|control| control.controller.inspect().get_start_refusal());
     let refusal =
         (refusal.await?).map(|error| format!("it runs without its file's change: {error}"));
     let save_failure = (node.state_directory.as_ref()).and_then(StateDirectory::get_failure);
-    let addresses =
-        (node.control).call(|control| control.controller.inspect().get_awaited_gateways().to_vec());
-    let addresses = Vec::from_iter(addresses.await?.iter().map(ToString::to_string)).join(", ");
-    let discovery_wait = (!addresses.is_empty()).then(|| {
-        format!(
-            "it opens no flow, because it may have missed a change through {addresses}; start such a gateway, or run `pumice evict --gateway` for each"
-        )
-    });
     let details = [
         (ProblemKind::StaleConfig, discovery_wait),
         (ProblemKind::SettingsNotApplied, refusal),
