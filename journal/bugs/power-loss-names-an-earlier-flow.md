@@ -22,6 +22,9 @@ Each start now leaves `writer-BOOT-sync` or `writer-BOOT-nosync`, with the host'
 The objection to a marker was that every copy looks like a power loss. With the boot id, a running or killed gateway's own directory does not, and a copy is uncertain only from those 5 minutes on.
 A directory of 0.4.0 has no such marker. If its host has booted since the last write, the first start marks a loss even if 0.4.0 had `sync`.
 
-**What remains.** A directory whose only unsynced file is lost entirely shows nothing, and neither does a directory of 0.4.0 before that first start. `sync = true` prevents both.
+**A file that is lost entirely.** If it was the writer's only one, the directory showed nothing, or the former process's clean exit covered the other files. The marker's modification time now counts as a write.
+Names have whole seconds, so after a quick restart that time is set past the former exit. Deleting the marker at a clean exit was not built, since a collector would keep its copy.
 
-**Tests.** `flow_is_only_possibly_held_after_a_boot_that_follows_no_clean_exit`, `flow_is_only_possibly_held_before_the_gateway_that_lost_power_starts`, `power_loss_is_marked_although_sync_is_set_after_it` and `start_marks_a_loss_by_the_former_writers_setting`.
+**What remains.** A directory of 0.4.0 shows no loss before that first start. `sync = true` prevents that.
+
+**Tests.** `flow_is_only_possibly_held_after_a_boot_that_follows_no_clean_exit`, `flow_is_only_possibly_held_before_the_gateway_that_lost_power_starts`, `power_loss_is_marked_although_sync_is_set_after_it`, `loss_of_a_writers_only_file_is_noticed` and `start_marks_a_loss_by_the_former_writers_setting`.

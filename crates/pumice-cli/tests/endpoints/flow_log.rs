@@ -475,7 +475,11 @@ fn retries_on_a_full_disk_leave_no_empty_files() {
     });
     wait_for_value(
         "a directory with only the filler and the writer's marker",
-        || (disk.path.read_dir().unwrap().count() == 2).then_some(()),
+        || {
+            let names = (disk.path.read_dir().unwrap()).map(|entry| entry.unwrap().file_name());
+            let names = names.filter(|name| !name.as_encoded_bytes().starts_with(b"writer-"));
+            names.eq(["filler"]).then_some(())
+        },
     );
     std::fs::remove_file(filler_path).unwrap();
     run(&setup.runtime, task).unwrap();

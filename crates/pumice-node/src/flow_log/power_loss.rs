@@ -54,7 +54,11 @@ pub(super) fn record_start(
     for path in markers.iter().filter(|&path| *path != own_path) {
         ignore_missing(fs::remove_file(path))?;
     }
-    File::create(own_path)?;
+    // Its time stands for the records of a file that is lost entirely, so no former exit may cover it.
+    let uncovered_time = (find_covered_time(directory)?)
+        .and_then(|time| time.checked_add(SignedDuration::from_secs(1)).ok());
+    let start_time = Timestamp::now().max(uncovered_time.unwrap_or(Timestamp::MIN));
+    File::create(own_path)?.set_modified(start_time.into())?;
     File::open(directory)?.sync_all()?;
     Ok(period)
 }
@@ -79,10 +83,10 @@ pub(super) fn find_unmarked_loss(
         let closing_time = file.creation_time.checked_add(FILE_DURATION);
         (file.modification_time).min(closing_time.unwrap_or(Timestamp::MAX))
     });
-    let Some(last_write_time) = write_times.max() else {
+    let Some(last_write_time) = write_times.chain(find_start_time(directory)?).max() else {
         return Ok(None);
     };
-    if is_time_covered(directory, last_write_time)? {
+    if find_covered_time(directory)? >= Some(last_write_time) {
         return Ok(None);
     }
     // The loss precedes this host's boot, or the copy.
@@ -102,17 +106,28 @@ fn list_writer_markers(directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Whether a clean exit or a marked loss follows `write_time`.
-fn is_time_covered(directory: &Path, write_time: Timestamp) -> io::Result<bool> {
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        let covered_until = (parse_sync_marker_name(&path))
-            .or_else(|| parse_loss_marker_name(&path).map(|period| *period.end()));
-        if covered_until >= Some(write_time) {
-            return Ok(true);
+/// The latest start of a writer without `sync`.
+fn find_start_time(directory: &Path) -> io::Result<Option<Timestamp>> {
+    let mut start_time = None;
+    for path in list_writer_markers(directory)? {
+        if parse_writer_marker_name(&path).is_some_and(|(_, sync)| !sync) {
+            let time = Timestamp::try_from(path.metadata()?.modified()?);
+            start_time = start_time.max(time.ok());
         }
     }
-    Ok(false)
+    Ok(start_time)
+}
+
+/// The latest clean exit, or end of a marked loss.
+fn find_covered_time(directory: &Path) -> io::Result<Option<Timestamp>> {
+    let mut covered_time = None;
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let time = (parse_sync_marker_name(&path))
+            .or_else(|| parse_loss_marker_name(&path).map(|period| *period.end()));
+        covered_time = covered_time.max(time);
+    }
+    Ok(covered_time)
 }
 
 /// Returns the period that it has marked.
@@ -121,12 +136,12 @@ fn mark_lost_records(
     boot_time: Timestamp,
 ) -> io::Result<Option<RangeInclusive<Timestamp>>> {
     let (files, _) = list_directory(directory)?;
-    let Some(last_write_time) =
-        (files.last().map(|file| file.modification_time)).filter(|&time| time < boot_time)
-    else {
+    let write_time =
+        (files.last().map(|file| file.modification_time)).max(find_start_time(directory)?);
+    let Some(last_write_time) = write_time.filter(|&time| time < boot_time) else {
         return Ok(None);
     };
-    if is_time_covered(directory, last_write_time)? {
+    if find_covered_time(directory)? >= Some(last_write_time) {
         return Ok(None);
     }
     let period = subtract_writeback_delay(last_write_time)..=boot_time;
@@ -138,7 +153,8 @@ fn mark_lost_records(
 /// Syncs the recent files, and records that a later boot has lost nothing that was written before `now`.
 pub(super) fn mark_clean_exit(directory: &Path, now: Timestamp) -> io::Result<()> {
     let (files, _) = list_directory(directory)?;
-    if files.is_empty() {
+    let start_time = find_start_time(directory)?;
+    if files.is_empty() && start_time.is_none() {
         return Ok(());
     }
     let writeback_time = subtract_writeback_delay(now);
@@ -146,7 +162,8 @@ pub(super) fn mark_clean_exit(directory: &Path, now: Timestamp) -> io::Result<()
         ignore_missing(File::open(&file.path).and_then(|file| file.sync_data()))?;
     }
     // Names have whole seconds.
-    let time = Timestamp::from_second(now.as_second() + 1).map_err(io::Error::other)?;
+    let second = now.max(start_time.unwrap_or(now)).as_second() + 1;
+    let time = Timestamp::from_second(second).map_err(io::Error::other)?;
     File::create(directory.join(build_sync_marker_name(time)))?;
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
@@ -171,6 +188,38 @@ mod tests {
 
     /// The opening of a flow at 1,000 s, whose end is never seen.
     const RECORD: &str = r#"{"version":1,"time":"1970-01-01T00:16:40Z","event":"opened","flow":{"session":"00000001","source":"10.0.0.1:5","destination":"198.51.100.1:80","public_source":"203.0.113.1:1024","public_destination":"198.51.100.1:80","opener":{"endpoint_id":1},"acceptor":{"underlay":"10.2.0.9:7500"}}}"#;
+
+    fn create_writer_marker(directory: &Path, boot_id: &str, sync: bool, start_time: Timestamp) {
+        let file = File::create(directory.join(build_writer_marker_name(boot_id, sync)));
+        file.unwrap().set_modified(start_time.into()).unwrap();
+    }
+
+    /// The writer has started in an empty directory, or just after a clean exit.
+    #[test]
+    fn loss_of_a_writers_only_file_is_noticed() {
+        for (is_restart, has_exited) in [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let directory = directory.path();
+            if is_restart {
+                File::create(directory.join(build_log_name(Timestamp::now()))).unwrap();
+                mark_clean_exit(directory, Timestamp::now()).unwrap();
+            }
+            record_start(directory, false).unwrap();
+            if has_exited {
+                mark_clean_exit(directory, Timestamp::now()).unwrap();
+            }
+            let former_path = directory.join(build_writer_marker_name("former", false));
+            fs::rename(&list_writer_markers(directory).unwrap()[0], former_path).unwrap();
+            let boot_time = Timestamp::now() + SignedDuration::from_mins(1);
+            let periods = [
+                find_unmarked_loss(directory),
+                mark_lost_records(directory, boot_time),
+            ];
+            let actual = periods.map(|period| period.unwrap().is_none());
+            assert_eq!(actual, [has_exited; 2], "is_restart = {is_restart}");
+        }
+    }
 
     #[test]
     fn flow_is_only_possibly_held_after_a_boot_that_follows_no_clean_exit() {
@@ -223,12 +272,7 @@ mod tests {
             fs::write(&path, format!("{RECORD}\n")).unwrap();
             let file = File::open(&path).unwrap();
             file.set_modified(convert_time(1900).into()).unwrap();
-            File::create(
-                directory
-                    .path()
-                    .join(build_writer_marker_name(boot_id, sync)),
-            )
-            .unwrap();
+            create_writer_marker(directory.path(), boot_id, sync, convert_time(1000));
             if has_exited {
                 mark_clean_exit(directory.path(), convert_time(1950)).unwrap();
             }
@@ -248,7 +292,7 @@ mod tests {
             let directory = directory.path();
             let file = File::create(directory.join(build_log_name(Timestamp::UNIX_EPOCH)));
             file.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-            File::create(directory.join(build_writer_marker_name("former", was_synced))).unwrap();
+            create_writer_marker(directory, "former", was_synced, Timestamp::UNIX_EPOCH);
             assert_eq!(record_start(directory, sync).unwrap().is_none(), was_synced);
             let own_name = build_writer_marker_name(&read_boot_id().unwrap(), sync);
             assert_eq!(
