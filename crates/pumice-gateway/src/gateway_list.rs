@@ -79,3 +79,25 @@ impl GatewayList {
         &self.encoding[start..self.offsets[end_index - 1]]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise a device would keep its key after a return to version 0.4.0, or get none after an upgrade.
+    #[test]
+    fn signed_list_has_another_version_than_the_same_list_without_a_signature() {
+        let address = SocketAddr::from(([192, 0, 2, 1], 7400));
+        let gateway = GatewayInfo {
+            data_address: address,
+            control_address: address,
+            lane_count: 1,
+            state: pumice_wire::GatewayState::Ready,
+        };
+        let mut list = GatewayList::new(7, vec![gateway]);
+        let unsigned_version = list.get_outside_list().version;
+        list.sign_outside_list(&Secret([1; 32]));
+        assert_ne!(list.get_outside_list().version, unsigned_version);
+        assert_eq!(list.get_outside_list().version >> 32, 7);
+    }
+}

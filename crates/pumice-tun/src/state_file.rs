@@ -570,6 +570,22 @@ mod tests {
         assert_eq!(read_session_numbers(&path, build_trailer()), [0]);
     }
 
+    #[test]
+    fn cluster_slot_with_a_list_key_is_read_and_written_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        let signature = pumice_wire::ListSignature::sign_list(&[1; 32], 1, &[]);
+        let cluster = ClusterRecord {
+            gateways: [get_address()].into_iter().collect(),
+            list_key_id: pumice_wire::codec::Suffix(signature.compute_key_id()),
+            ..Default::default()
+        };
+        let slot_bytes = include_bytes!("../../../golden/v3/cluster-slot.bin");
+        assert_eq!(&encode_slot(MAGIC, &cluster), slot_bytes);
+        let file = create_file(&directory.path().join("state"), 0);
+        (file.file.write_all_at(slot_bytes, get_offset(CLUSTER_SLOT))).unwrap();
+        assert_eq!(file.read_cluster(), Some(cluster));
+    }
+
     fn assert_golden_slot(slot_bytes: &SlotBytes, entry: SavedEntry) {
         let directory = tempfile::tempdir().unwrap();
         assert_eq!(&encode_udp_entry(&entry), slot_bytes);

@@ -51,6 +51,20 @@ fn rotated_key_file_has_the_former_keys_only_for_resets() {
 }
 
 #[test]
+fn marker_of_a_retired_secret_stops_a_start_with_it() {
+    let directory = copy_golden_files();
+    let (path, state_path) = (directory.path(), directory.path().join("bare.toml.state"));
+    fs::write(path.join("bare.toml"), "listen = '127.0.0.1:0'\n").unwrap();
+    let name = include_str!("../../../../golden/v3/retired-secret-marker.txt").trim_end();
+    let rotated = pumice_node::keys::load_keys(&path.join("rotated-keys.toml")).unwrap();
+    let ids = rotated.iter_retirement_ids();
+    assert!(ids.map(|id| format!("retired-secret-{id:016x}")).eq([name]));
+    fs::create_dir(&state_path).unwrap();
+    fs::write(state_path.join(name), "").unwrap();
+    expect_exit(path, "gateway --config bare.toml", 2, name);
+}
+
+#[test]
 fn key_file_still_yields_its_credential() {
     let directory = copy_golden_files();
     let arguments = "credential issue --id 7 --address 10.0.0.7 --address fd00::7 \

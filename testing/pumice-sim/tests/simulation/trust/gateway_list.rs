@@ -276,3 +276,20 @@ fn unknown_sender_needs_the_signature_of_the_cluster_over_its_list() {
         );
     }
 }
+
+/// That is what a device sees of a return to version 0.4.0.
+#[test]
+fn unsigned_list_of_a_known_gateway_clears_the_key() {
+    let (mut cluster, gateway, device) = create_device();
+    let has_key = |cluster: &TestCluster| {
+        let agent = cluster.get_endpoint(device).unwrap().stack.get_agent();
+        agent.get_list_key_id() != pumice_wire::ListKeyId::default()
+    };
+    let token = wait_for_token(&mut cluster, device, true);
+    cluster.run_for(SECOND);
+    assert!(has_key(&cluster));
+    let addresses = (gateway, cluster.get_address(device));
+    inject_list(&mut cluster, addresses, token, 1);
+    cluster.run_for(1000);
+    assert!(!has_key(&cluster));
+}
