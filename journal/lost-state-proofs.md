@@ -1,6 +1,6 @@
 # What no gateway can know after a loss of state
 
-Each section gives two executions that the running nodes cannot tell apart, and shows that neither waiting nor refusing is right in both. Until a second reader has checked a section, its row stays in the known issues.
+Each section gives two executions that the running nodes cannot tell apart, and shows that neither waiting nor refusing is right in both. An independent model tester has [checked](reviews/identity.md#proofs-and-limits) the first two, which are now limits.
 
 ## Every disk is lost, and every copy is silent
 
@@ -29,10 +29,11 @@ A gateway's `FILE.state` can win a conflict against the history that a site has 
 
 **Execution B.** G saves P, with a confirmed revocation, and stops. Its peers still run 0.4.0 without a directory. They and the endpoints lose every copy, and begin Q from their files. G starts. Its disk is the only one with the confirmed changes.
 
-1. G's disk is equal in both, since 0.4.0 writes nothing there. The peers and endpoints have Q in both, and 0.4.0's messages do not say whether G's host has run it.
+1. G's disk is equal in both, since 0.4.0 writes nothing there. The peers and endpoints have Q in both, and 0.4.0's messages do not say whether G's host has run it. Let the peers have forgotten G in A, as after their own restarts.
 2. Discarding P loses a confirmed change in B.
 3. Waiting, as G does beside a peer of 0.3, keeps P from the peers. In B they then serve the revoked backend for as long as it waits. Refusing G's own new flows does not stop them.
 4. So G must send P. From then on the peers' rule decides which side of the conflict opens flows. It is 0.4.0's, depends only on P and Q, and G must agree with it or give out other tuples than they do.
+5. G could instead send a generation that descends from both. That is the same in A and B too, so each entry in which P and Q differ is wrong in one of them.
 
 The result is an ordinary conflict: established flows continue, both sides' revocations apply, `status` shows it, and `--resolve` ends it. The steps for a return to 0.4.0 delete the directory.
 

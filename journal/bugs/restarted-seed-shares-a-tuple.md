@@ -30,5 +30,6 @@ A summary says whether its sender's `peers` omits the receiver. The wait ends wh
 **Cost.** One byte in such a summary. While a seed is down, even after a drain, new egress ports and routes open no flow.
 
 **What remains.** The wait is in memory. A waiting gateway that restarts keeps it only if no running peer claims to know all members, and a peer that does not list the seed does claim that.
+Nobody waits either if the entry through which the sides met has been removed since, or belonged to a gateway that has left.
 
-Tests: `restarted_gateway_waits_for_its_saved_members_until_their_eviction`, `only_one_side_accepts_a_reservation_after_a_seed_has_lost_its_disk_behind_a_partition`, `wait_for_a_drained_seed_ends_with_its_return_its_eviction_or_its_removal_from_peers`, and `known_issue_wait_for_a_drained_seed_outlasts_a_restart_beside_a_peer_that_omits_it`.
+Tests: `restarted_gateway_waits_for_its_saved_members_until_their_eviction`, `only_one_side_accepts_a_reservation_after_a_seed_has_lost_its_disk_behind_a_partition`, `wait_for_a_drained_seed_ends_with_its_return_its_eviction_or_its_removal_from_peers`, `known_issue_only_one_side_accepts_a_reservation_if_neither_lists_the_other` and `known_issue_wait_for_a_drained_seed_outlasts_a_restart_beside_a_peer_that_omits_it`.

@@ -169,33 +169,51 @@ fn create_seeded_site(is_mutual: bool) -> (Site, [ProcessId; 2], [SocketAddr; 2]
 }
 
 /// Gateway 0 drains, and starts without its disk behind a partition. Each side then gives the same ports to its host.
+/// Returns the error of each host's connect.
+fn connect_after_a_seed_has_lost_its_disk(
+    is_listed: bool,
+    is_mutual: bool,
+) -> [Option<FlowError>; 2] {
+    let (mut site, hosts, addresses) = create_seeded_site(is_mutual);
+    if !is_listed {
+        site.call_gateway(1, |own, _| own.set_configured_peers(&[]));
+    }
+    let sides = [0, 1].map(|index| {
+        [site.gateways[index], hosts[index]].map(|id| site.cluster.get_address(id).ip())
+    });
+    site.stop_gateway(0, true);
+    site.cluster.has_membership = false;
+    (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        let ips = [datagram.source.ip(), datagram.destination.ip()];
+        (sides.iter()).all(|side| ips.iter().any(|ip| side.contains(ip)))
+    });
+    site.start_gateway(0, &Disk::default());
+    if is_mutual {
+        site.call_gateway(0, |own, _| own.set_configured_peers(&addresses[1..]));
+    }
+    site.cluster.run_for(10 * SECOND);
+    let server = site.get_server_address();
+    [0, 1].map(|index| {
+        (site.apply_edit(index, |own| own.egress_rules.push(create_rule(index)))).unwrap();
+        site.route_through(index);
+        site.cluster.run_for(2 * SECOND);
+        let opener = site.cluster.start_connect(hosts[index], 0, server);
+        site.cluster.run_for(15 * SECOND);
+        site.cluster.get_flow(opener).error
+    })
+}
+
+#[test]
+#[should_panic(expected = "both sides open flows")]
+fn known_issue_only_one_side_accepts_a_reservation_if_neither_lists_the_other() {
+    let errors = connect_after_a_seed_has_lost_its_disk(false, false);
+    assert_ne!(errors, [None; 2], "both sides open flows");
+}
+
 #[test]
 fn only_one_side_accepts_a_reservation_after_a_seed_has_lost_its_disk_behind_a_partition() {
     for is_mutual in [false, true] {
-        let (mut site, hosts, addresses) = create_seeded_site(is_mutual);
-        let sides = [0, 1].map(|index| {
-            [site.gateways[index], hosts[index]].map(|id| site.cluster.get_address(id).ip())
-        });
-        site.stop_gateway(0, true);
-        site.cluster.has_membership = false;
-        (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
-            let ips = [datagram.source.ip(), datagram.destination.ip()];
-            (sides.iter()).all(|side| ips.iter().any(|ip| side.contains(ip)))
-        });
-        site.start_gateway(0, &Disk::default());
-        if is_mutual {
-            site.call_gateway(0, |own, _| own.set_configured_peers(&addresses[1..]));
-        }
-        site.cluster.run_for(10 * SECOND);
-        let server = site.get_server_address();
-        let errors = [0, 1].map(|index| {
-            (site.apply_edit(index, |own| own.egress_rules.push(create_rule(index)))).unwrap();
-            site.route_through(index);
-            site.cluster.run_for(2 * SECOND);
-            let opener = site.cluster.start_connect(hosts[index], 0, server);
-            site.cluster.run_for(15 * SECOND);
-            site.cluster.get_flow(opener).error
-        });
+        let errors = connect_after_a_seed_has_lost_its_disk(true, is_mutual);
         let mut expected = [None; 2];
         expected[usize::from(!is_mutual)] = Some(FlowError::Refused(RefuseReason::EgressConflict));
         assert_eq!(errors, expected, "is_mutual = {is_mutual}");

@@ -230,3 +230,27 @@ fn successor_wins_after_a_restart_of_all_gateways_with_their_saved_cluster_time(
     site.cluster.run_for(10 * SECOND);
     site.assert_request_arrives(connection);
 }
+
+/// The same happens to a disk from before a return to version 0.4.0.
+#[test]
+fn only_disk_of_a_lost_history_conflicts_with_the_next_one_and_keeps_its_revocation() {
+    let mut site = Site::new();
+    site.apply_edit(0, |own| {
+        own.revoked_endpoints = [pumice_wire::EndpointId(REVOKED_ID)].into()
+    })
+    .unwrap();
+    site.cluster.run_for(SECOND);
+    let disk = site.stop_gateway(1, false);
+    site.start_gateway(0, &Disk::default());
+    site.cluster.run_for(5 * SECOND);
+    site.apply_edit(0, rename_service).unwrap();
+    site.start_gateway(1, &disk);
+    site.cluster.run_for(5 * SECOND);
+    assert!(
+        [0, 1]
+            .iter()
+            .all(|&index| site.get_status(index).conflict.is_some())
+    );
+    assert!(!site.is_new_backend_served(0, REVOKED_ID));
+    assert!(site.is_new_backend_served(0, 2));
+}

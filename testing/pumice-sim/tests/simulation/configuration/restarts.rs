@@ -426,7 +426,7 @@ fn restart_of_all_gateways_keeps_an_address_that_is_newer_than_the_last_heartbea
 }
 
 /// The new backend registers before the others' next heartbeats. Only the API has revoked it.
-fn check_revocation_after_a_replacement(pause_duration: u64) {
+fn count_flows_of_a_revoked_backend(pause_duration: u64) -> usize {
     let mut site = Site::new();
     let host = site.cluster.add_client(2);
     site.cluster.run_for(5 * SECOND);
@@ -442,27 +442,26 @@ fn check_revocation_after_a_replacement(pause_duration: u64) {
     site.cluster.run_for(pause_duration);
     site.cluster.set_paused(host, false);
     site.cluster.run_for(5 * SECOND);
-    assert_eq!(
-        site.count_flows(backend),
-        0,
-        "the revoked backend has a flow"
-    );
+    let flow_count = site.count_flows(backend);
+    site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(site.count_flows(backend), flow_count, "the copy ends it");
+    flow_count
 }
 
 #[test]
 fn replaced_gateways_wait_for_a_copy_before_they_serve_an_endpoint_without_one() {
-    check_revocation_after_a_replacement(0);
-    check_revocation_after_a_replacement(3 * SECOND / 2);
+    assert_eq!(count_flows_of_a_revoked_backend(0), 0);
+    assert_eq!(count_flows_of_a_revoked_backend(3 * SECOND / 2), 0);
 }
 
 #[test]
-#[should_panic(expected = "the revoked backend has a flow")]
-fn known_issue_revocation_outlasts_the_loss_of_every_disk_while_every_copy_is_silent() {
-    check_revocation_after_a_replacement(5 * SECOND);
+fn revoked_backend_serves_after_the_loss_of_every_disk_until_a_copy_is_heard() {
+    assert_eq!(count_flows_of_a_revoked_backend(5 * SECOND), 1);
 }
 
 /// All gateways restart while the holder of the latest generation is paused, and a new host opens a flow.
-fn check_tuples_after_a_restart(is_state_lost: bool) {
+fn is_tuple_shared_after_a_restart(is_state_lost: bool) -> bool {
     const BLOCK_LENGTH: usize = 16;
     let mut site = Site::new();
     let (first_host, server) = (site.cluster.add_client(40), site.get_server_address());
@@ -498,18 +497,17 @@ fn check_tuples_after_a_restart(is_state_lost: bool) {
             false => site.cluster.exchange(flow.opener, flow.acceptor),
         }
     }
-    assert!(!sources.contains(&source), "two flows share a public tuple");
+    sources.contains(&source)
 }
 
 #[test]
 fn saved_state_keeps_a_silent_hosts_tuples_from_new_flows() {
-    check_tuples_after_a_restart(false);
+    assert!(!is_tuple_shared_after_a_restart(false));
 }
 
 #[test]
-#[should_panic(expected = "two flows share a public tuple")]
-fn known_issue_tuples_outlast_the_loss_of_every_disk_while_every_copy_is_silent() {
-    check_tuples_after_a_restart(true);
+fn new_flow_takes_a_silent_hosts_tuple_after_the_loss_of_every_disk() {
+    assert!(is_tuple_shared_after_a_restart(true));
 }
 
 /// Makes two generations within a heartbeat period, opens a flow on the ports that the second adds, and
