@@ -23,6 +23,7 @@ use crate::{FlowContainer, Outcome, Phase, RecoverySlot, RingHeader, Slot, SlotL
 const BACKUP_OFFSET: usize = PACKET_OFFSET + 1;
 const MIN_DATAGRAM_LENGTH: usize = BACKUP_OFFSET + BACKUP_OVERHEAD + TRAILER_LENGTH;
 const MAX_DATAGRAM_LENGTH: usize = 768;
+const MAX_TRAILER_OFFSET: usize = MAX_DATAGRAM_LENGTH - TRAILER_LENGTH;
 const CHECKSUM_LENGTH: usize = 4;
 
 pub(super) type Datagram = [u8; MAX_DATAGRAM_LENGTH];
@@ -105,11 +106,7 @@ fn handle_answer<const IS_IPV4: bool>(
     let mut lock =
         maps::get_recovery_table(dispatch.lane)?.lock_slot(dispatch.session_id.0, Phase::Parked)?;
     let (slot, parked) = (lock.slot, lock.get_datagram());
-    // The verifier of Linux 6.12 ends SipHash's loop only if the upper bound of the length is a
-    // multiple of 8. The bound in `authenticate` is one, and that of `get_backup_end` is not.
-    const { assert!((MAX_DATAGRAM_LENGTH - TRAILER_LENGTH).is_multiple_of(8)) };
-    let trailer_offset = erase_bounds(get_backup_end(datagram));
-    if authenticate(datagram, trailer_offset, dispatch).is_none()
+    if authenticate(datagram, get_backup_end(datagram), dispatch).is_none()
         || open_backup::<IS_IPV4>(context, datagram, dispatch, slot).is_none()
         || Underlay::<IS_IPV4>::replace_datagram(
             context,
@@ -178,8 +175,9 @@ fn is_authenticated([_, flags, ..]: &Datagram) -> bool {
     DatagramFlags::from_bits_retain(*flags).contains(DatagramFlags::AUTHENTICATED)
 }
 
-/// Verifies the trailer at `trailer_offset`, if there is one, and stores the sender as `dispatch.peer_id`.
-#[inline(never)]
+/// Verifies the trailer at `trailer_offset` of the record buffer's `datagram`, if there is one, and stores the sender
+/// as `dispatch.peer_id`.
+#[inline(always)]
 pub(super) fn authenticate(
     datagram: &Datagram,
     trailer_offset: usize,
@@ -189,15 +187,37 @@ pub(super) fn authenticate(
     if !is_authenticated(datagram) {
         return Some(());
     }
+    dispatch.peer_id = EndpointId(verify_trailer(trailer_offset as u32));
+    dispatch.peer_id.is_inside().then_some(())
+}
+
+/// The endpoint that has signed the record buffer's datagram with the trailer at `trailer_offset`, or 0.
+///
+/// The function is exported, so the verifier checks its loop once, and not for each state of each caller.
+#[inline(never)]
+#[unsafe(no_mangle)]
+pub extern "C" fn verify_trailer(trailer_offset: u32) -> u32 {
+    let mut signer_id = 0;
+    (maps::get_record_buffer().and_then(|buffer| buffer.datagram.first_chunk()))
+        .and_then(|datagram| verify_tag(datagram, trailer_offset as usize, &mut signer_id))
+        .map_or(0, |()| signer_id)
+}
+
+/// The verifier of Linux 6.1 ends SipHash's loop only if its bound stays in a register, so no other value may
+/// outlive that loop.
+#[inline(never)]
+fn verify_tag(datagram: &Datagram, trailer_offset: usize, signer_id: &mut u32) -> Option<()> {
+    // The verifier of Linux 6.12 ends SipHash's loop only if the upper bound of the length is a multiple of 8.
+    const { assert!(MAX_TRAILER_OFFSET.is_multiple_of(8)) };
     let trailer_offset = hide_value(trailer_offset);
-    if trailer_offset > MAX_DATAGRAM_LENGTH - TRAILER_LENGTH {
+    if trailer_offset > MAX_TRAILER_OFFSET {
         return None;
     }
     let (message, tag) = datagram[..trailer_offset + TRAILER_LENGTH].split_last_chunk()?;
     let (endpoint_id, incarnation) = <(u32, u32)>::read(&mut &message[trailer_offset..]).ok()?;
     let (endpoint, index) = maps::find_endpoint(endpoint_id)?;
     let key = &maps::get_endpoint_keys(index)?.endpoint_key;
-    dispatch.peer_id = EndpointId(endpoint_id);
+    *signer_id = endpoint_id;
     (endpoint.incarnation == incarnation && key.verify_tag(message, tag)).then_some(())
 }
 
@@ -224,30 +244,51 @@ fn open_backup<const IS_IPV4: bool>(
     slot: &RecoverySlot,
 ) -> Option<()> {
     let length = usize::from(datagram[PACKET_OFFSET]);
-    if length == get_backup_length(true, Some(IS_IPV4)) {
-        decrypt_record::<IS_IPV4, true, true>(datagram)?;
+    let has_version = |is_inner_ipv4| {
+        length == get_backup_length(is_inner_ipv4, Some(IS_IPV4))
+            || length == get_backup_length(is_inner_ipv4, None)
+    };
+    if has_version(true) && decrypt_backup() != 0 {
         store_entry::<IS_IPV4, true>(context, datagram, dispatch, slot)
-    } else if length == get_backup_length(true, None) {
-        decrypt_record::<IS_IPV4, true, false>(datagram)?;
-        store_entry::<IS_IPV4, true>(context, datagram, dispatch, slot)
-    } else if length == get_backup_length(false, Some(IS_IPV4)) {
-        decrypt_record::<IS_IPV4, false, true>(datagram)?;
-        store_entry::<IS_IPV4, false>(context, datagram, dispatch, slot)
-    } else if length == get_backup_length(false, None) {
-        decrypt_record::<IS_IPV4, false, false>(datagram)?;
+    } else if has_version(false) && decrypt_backup() != 0 {
         store_entry::<IS_IPV4, false>(context, datagram, dispatch, slot)
     } else {
         None
     }
 }
 
+/// Returns 1 if [`decrypt_record`] succeeds for the record buffer's datagram. Like [`verify_trailer`], it is exported.
+#[inline(never)]
+#[unsafe(no_mangle)]
+pub extern "C" fn decrypt_backup() -> u32 {
+    let Some(datagram) = maps::get_record_buffer().and_then(|own| own.datagram.first_chunk_mut())
+    else {
+        return 0;
+    };
+    const LENGTHS: [usize; 6] = [
+        get_backup_length(true, Some(true)),
+        get_backup_length(true, Some(false)),
+        get_backup_length(true, None),
+        get_backup_length(false, Some(true)),
+        get_backup_length(false, Some(false)),
+        get_backup_length(false, None),
+    ];
+    let result = match get_backup_end(datagram) - BACKUP_OFFSET {
+        length if length == LENGTHS[0] => decrypt_record::<{ LENGTHS[0] }>(datagram),
+        length if length == LENGTHS[1] => decrypt_record::<{ LENGTHS[1] }>(datagram),
+        length if length == LENGTHS[2] => decrypt_record::<{ LENGTHS[2] }>(datagram),
+        length if length == LENGTHS[3] => decrypt_record::<{ LENGTHS[3] }>(datagram),
+        length if length == LENGTHS[4] => decrypt_record::<{ LENGTHS[4] }>(datagram),
+        length if length == LENGTHS[5] => decrypt_record::<{ LENGTHS[5] }>(datagram),
+        _ => None,
+    };
+    result.is_some().into()
+}
+
 /// Verifies the seal, and leaves the record's plaintext in `datagram`. The tag covers all that the CRC does.
 #[inline(never)]
-fn decrypt_record<const IS_IPV4: bool, const IS_INNER_IPV4: bool, const HAS_OUTSIDE_END: bool>(
-    datagram: &mut Datagram,
-) -> Option<()> {
-    let length = get_backup_length(IS_INNER_IPV4, HAS_OUTSIDE_END.then_some(IS_IPV4));
-    let body = &mut datagram[BACKUP_OFFSET..][..length - CHECKSUM_LENGTH];
+fn decrypt_record<const LENGTH: usize>(datagram: &mut Datagram) -> Option<()> {
+    let body = &mut datagram[BACKUP_OFFSET..][..LENGTH - CHECKSUM_LENGTH];
     let ((BACKUP_VERSION, key_id), _) = Envelope::read(&mut &*body).ok()? else {
         return None;
     };
