@@ -47,11 +47,11 @@ impl SynCredit {
     /// An overload drops the same share of SYNs whatever the length of the queue. But a client takes its SYN's wait
     /// for the round trip, and its first retransmissions then wait three times as long.
     #[inline(always)]
-    pub fn admit_plain_syn(&self, queued_bytes: u64, read_clock: impl FnOnce() -> u64) -> bool {
+    pub fn admit_plain_syn(&self, queued_bytes: u64, now_nanos: u64) -> bool {
         if queued_bytes < LONG_QUEUE_BYTES {
             return true;
         }
-        let (now_nanos, [first, last]) = (read_clock(), &self.long_queue_nanos);
+        let [first, last] = &self.long_queue_nanos;
         if now_nanos.saturating_sub(last.load(Relaxed)) >= OVERLOAD_END_NANOS {
             first.store(now_nanos, Relaxed);
         }
@@ -123,7 +123,7 @@ mod tests {
             long_queue_nanos: [0, 0].map(AtomicU64::new),
             _padding: [0; _],
         };
-        let admit_syn = |millis: u64, bytes| credit.admit_plain_syn(bytes, || millis * 1_000_000);
+        let admit_syn = |millis: u64, bytes| credit.admit_plain_syn(bytes, millis * 1_000_000);
         assert!((1000..1500).all(|millis| admit_syn(millis, 8 * LONG_QUEUE_BYTES)));
         for millis in (1500..3000).step_by(50) {
             assert!(!admit_syn(millis, LONG_QUEUE_BYTES));

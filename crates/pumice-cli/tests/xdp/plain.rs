@@ -396,16 +396,42 @@ fn ring_holds_a_storm_that_arrives_while_the_worker_does_not_run() {
     });
 }
 
+fn encode_syn(fixture: &PlainFixture) -> Vec<u8> {
+    let header = SegmentHeader {
+        flags: TcpFlags::SYN,
+        ..SegmentHeader::default()
+    };
+    PacketBuilder::for_plain_header(fixture.create_inbound_tuple(1000), &header).to_vec()
+}
+
+#[test]
+fn syns_go_to_another_worker_while_their_own_has_a_queue() {
+    let start_fixture =
+        || PlainFixture::start_with(Options::default(), |config| config.workers = 2);
+    let Some(mut fixture) = start_fixture() else {
+        return;
+    };
+    let (syn, mut lanes) = (encode_syn(&fixture), std::collections::BTreeSet::new());
+    wait_until("both workers have placed the SYN", || {
+        fixture.base.renew_lease(0);
+        (fixture.base.cluster.signal_gateway(0, Signal::STOP)).unwrap();
+        (0..400).for_each(|_| fixture.send_from_peer(&syn));
+        (fixture.base.cluster.signal_gateway(0, Signal::CONT)).unwrap();
+        lanes.extend(std::iter::from_fn(|| {
+            (fixture.base).try_receive(End::Backend, Duration::from_millis(100), |header, frame| {
+                matches!(frame, Frame::PlainSyn { .. }).then_some(header.lane)
+            })
+        }));
+        lanes.len() == 2
+    });
+}
+
 #[test]
 fn standing_queue_drops_syns_before_their_ring_is_full() {
     let Some(mut fixture) = PlainFixture::start(Options::default()) else {
         return;
     };
-    let header = SegmentHeader {
-        flags: TcpFlags::SYN,
-        ..SegmentHeader::default()
-    };
-    let syn = PacketBuilder::for_plain_header(fixture.create_inbound_tuple(1000), &header).to_vec();
+    let syn = encode_syn(&fixture);
     // A pause of this thread looks like the end of the queue, so an attempt may drop nothing.
     wait_until("the program has dropped a SYN", || {
         (fixture.base.cluster.signal_gateway(0, Signal::STOP)).unwrap();

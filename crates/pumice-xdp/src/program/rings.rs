@@ -7,7 +7,7 @@ use aya_ebpf::macros::btf_map;
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    DatagramFlags, DatagramHeader, OPEN_FRAME_TYPE, TRAILER_LENGTH, is_heartbeat_datagram,
+    DatagramFlags, DatagramHeader, OPEN_FRAME_TYPE, TRAILER_LENGTH, is_heartbeat_datagram, mix_bits,
 };
 
 use super::maps::{
@@ -18,6 +18,9 @@ use super::underlay::{Underlay, copy_frame_bytes};
 use super::{PACKET_OFFSET, get_worker_lane};
 use crate::headers::ETHERNET_HEADER_LENGTH;
 use crate::{Headers, Outcome, RefusalReport, RingClass, RingHeader};
+
+/// Below this many bytes in its own ring, which are 90 of Linux's SYNs, a plain SYN considers no other worker.
+const SHORT_SYN_QUEUE_BYTES: u64 = 8 << 10;
 
 /// The loader creates the rings, each with its own size.
 #[btf_map]
@@ -72,9 +75,12 @@ pub(super) fn push_plain_packet(
     length: usize,
 ) -> Option<Outcome> {
     let record = get_record_buffer().filter(|_| get_parameters().has_rings != 0)?;
-    if class == RingClass::Opening && admit_plain_syn(lane) == Some(false) {
+    let Some(lane) = (match class {
+        RingClass::Opening => select_syn_lane(lane),
+        _ => Some(lane),
+    }) else {
         return Some(Outcome::DroppedSyn);
-    }
+    };
     record.header = RingHeader::PLAIN;
     let length = copy_frame_bytes(
         context,
@@ -85,15 +91,29 @@ pub(super) fn push_plain_packet(
     push_record(class, lane, record, length)
 }
 
+/// The lane for a plain SYN whose tuple has `lane`, or `None` if the SYN is dropped. Any worker places it on the
+/// same backend, and one that shares its core with a busy receive queue has a fraction of the others' time.
 #[inline(always)]
-fn admit_plain_syn(lane: u8) -> Option<bool> {
+fn select_syn_lane(mut lane: u8) -> Option<u8> {
+    let mut queued_bytes = count_queued_syn_bytes(lane)?;
+    if queued_bytes < SHORT_SYN_QUEUE_BYTES {
+        return Some(lane);
+    }
+    // SAFETY: the helper has no precondition.
+    let now_nanos = unsafe { bpf_ktime_get_ns() };
+    let other_lane = get_worker_lane(mix_bits(now_nanos) as u8);
+    let other_bytes = count_queued_syn_bytes(other_lane)?;
+    if other_bytes < queued_bytes {
+        (lane, queued_bytes) = (other_lane, other_bytes);
+    }
+    (get_syn_credit(lane)?.admit_plain_syn(queued_bytes, now_nanos)).then_some(lane)
+}
+
+#[inline(always)]
+fn count_queued_syn_bytes(lane: u8) -> Option<u64> {
     let ring = core::ptr::from_ref(RINGS.get(RingClass::Opening.get_index(lane))?);
     // SAFETY: `ring` is a ring buffer, which the helper only reads.
-    let queued_bytes =
-        unsafe { bpf_ringbuf_query(ring.cast_mut().cast(), BPF_RB_AVAIL_DATA.into()) };
-    // SAFETY: the helper has no precondition.
-    let read_clock = || unsafe { bpf_ktime_get_ns() };
-    Some(get_syn_credit(lane)?.admit_plain_syn(queued_bytes, read_clock))
+    Some(unsafe { bpf_ringbuf_query(ring.cast_mut().cast(), BPF_RB_AVAIL_DATA.into()) })
 }
 
 /// `None` if the ring is full. The worker reads it in each turn, and needs no wake-up for it.
