@@ -16,6 +16,6 @@ The fixes after 0.4.0 touch the handshake, the resend timer, placement and heart
 
 The stalls and CPU times overlap, so neither a cost nor a gain is shown. The worst plain stall of each build is in its run with the most waiting.
 
-**One difference is not noise:** the generator of `storm-plain` is about 240 ms late in every run with the fixes, against under 100 ms. It was not traced. A late generator spreads the burst, so those stalls may look better than they are.
+**One difference is not noise:** the generator of `storm-plain` is about 240 ms late in every run with the fixes, against under 100 ms. [A later entry](plain-storm-test-bed.md#the-late-generator-was-no-regression-in-the-agent) traces it to the lab. A late generator spreads the burst, so those stalls may look better than they are.
 
 **Not timed:** forwarding alone, the TUN agent's further lookup for each handshake and its nftables rules, UDP, and the later changes of heartbeat pacing.
