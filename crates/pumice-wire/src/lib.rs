@@ -58,6 +58,7 @@ mod service_table;
 mod tcp_options;
 mod time;
 mod watch;
+mod zone_cycle;
 
 #[cfg(feature = "std")]
 pub use address_claim::hash_underlay_address;
@@ -173,3 +174,4 @@ pub use sequence_tag::{SegmentNumbers, SequenceTag, TagContext, TaggedEntry};
 pub use service_table::{MAX_HOST_SERVICES, ServiceRow, ServiceTable, ServiceTableCopy};
 pub use time::Instant;
 pub use watch::{MAX_WATCHER_COUNT, Suspicion, WatchPlan};
+pub use zone_cycle::{ZONE_CYCLE_LENGTH, ZoneCursor, ZoneCycle};

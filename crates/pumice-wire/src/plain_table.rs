@@ -7,7 +7,9 @@
 //! Everything else is a hint, which selects an endpoint whose grant is then required.
 
 use crate::plain::hash_ip;
-use crate::{EndpointId, LinkToken, SharedInteger, Tuple, ZoneId, is_routable, mix_bits};
+use crate::{
+    EndpointId, LinkToken, SharedInteger, Tuple, ZoneCycle, ZoneId, is_routable, mix_bits,
+};
 
 /// The program leaves the misses of a service with more candidates in one zone to the workers, whose scan is vectorized.
 pub const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -188,6 +190,15 @@ impl CandidateClass {
     pub fn to_bits(self) -> u64 {
         u64::from(self.zone.0) << 1 | u64::from(self.is_established)
     }
+
+    /// Undoes [`Self::to_bits`].
+    #[inline(always)]
+    pub fn from_bits(bits: u64) -> Self {
+        Self {
+            zone: ZoneId((bits >> 1) as u32),
+            is_established: bits & 1 != 0,
+        }
+    }
 }
 
 /// Where a [`PlainTable`] has the candidates of one class for one service address.
@@ -206,7 +217,8 @@ pub struct CandidateList {
 pub struct PlainTable<Word, HalfWord> {
     /// The revision of the configuration in force.
     pub revision: Word,
-    _padding: [Word; 7],
+    /// The zones of the candidates.
+    pub zones: ZoneCycle<Word>,
     /// A record is its key XOR its value, and then its value. So one that is half written has no key.
     records: [[[Word; 2]; WAY_COUNT]; BUCKET_COUNT],
     owner_hints: [HalfWord; OWNER_HINT_COUNT],
@@ -356,7 +368,7 @@ mod tests {
     const fn create_table() -> Table {
         Table {
             revision: AtomicU64::new(0),
-            _padding: [const { AtomicU64::new(0) }; _],
+            zones: ZoneCycle([const { AtomicU64::new(0) }; _]),
             records: [const { [const { [const { AtomicU64::new(0) }; _] }; _] }; _],
             owner_hints: [const { AtomicU32::new(0) }; _],
             candidates: [const { AtomicU64::new(0) }; _],

@@ -22,7 +22,7 @@ use aya_ebpf::bindings::xdp_action;
 use aya_ebpf::helpers::bpf_ktime_get_ns;
 use aya_ebpf::macros::xdp;
 use aya_ebpf::programs::XdpContext;
-use pumice_wire::{EndpointId, FRAME_HEADER_LENGTH, HEADER_LENGTH, SessionId};
+use pumice_wire::{EndpointId, FRAME_HEADER_LENGTH, HEADER_LENGTH, SessionId, ZoneCursor};
 
 use self::maps::get_parameters;
 use self::underlay::Underlay;
@@ -46,6 +46,8 @@ struct Dispatch {
     is_recoverable: bool,
     /// Whether the program has just put the entry of the frame's packet in the recovery table.
     is_recovered: bool,
+    /// That of the next query, if a denial has become the peer's frame again.
+    zone_cursor: ZoneCursor,
 }
 
 /// The forwarding program of a gateway with an IPv4 data address.
@@ -84,6 +86,7 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         lane: 0,
         is_recoverable: false,
         is_recovered: false,
+        zone_cursor: ZoneCursor::default(),
     };
     let mut outcome = forwarding::forward_frame::<IS_IPV4>(context, dispatch);
     if dispatch.is_recoverable && queries::query_holder::<IS_IPV4>(context, dispatch).is_some() {
@@ -96,7 +99,11 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         return dispatch.action;
     }
     if outcome == Outcome::NotOnePacket && get_parameters().holder_bucket_count != 0 {
-        if plain_misses::handle_claim::<IS_IPV4>(context, dispatch).is_some() {
+        if plain_misses::handle_answer::<IS_IPV4>(context, dispatch).is_some() {
+            if dispatch.zone_cursor.is_later() {
+                plain::repeat_peer_frame(context, dispatch.zone_cursor);
+                return xdp_action::XDP_DROP;
+            }
             return plain::handle_peer_frame::<IS_IPV4, true>(
                 context,
                 dispatch.peer_id,

@@ -14,6 +14,8 @@
 use core::cell::UnsafeCell;
 use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
+use pumice_wire::ZONE_CYCLE_LENGTH;
+
 use crate::slot::AtomicU64;
 use crate::{Ipv4FlowEntry, RingHeader, Slot, WideFlowEntry, get_first_index};
 
@@ -105,10 +107,13 @@ pub struct RecoveryTable {
     pub permit_end_nanos: AtomicU64,
     /// The bits of the `CandidateClass` that the program asks first about a plain client's segment.
     pub class_bits: AtomicU64,
-    _padding: [u64; 6],
+    /// The `ZoneCursor` of that class.
+    pub zone_cursor: AtomicU64,
+    _padding: [u64; 5],
     /// See [`Self::record_claim`].
     claims: AtomicU64,
-    _claims_padding: [u64; 7],
+    /// Those of them that followed a denial, by the index of their `ZoneCursor`.
+    pub later_claims: [AtomicU64; ZONE_CYCLE_LENGTH],
     slots: [[RecoverySlot; BUCKET_COUNT]; WAY_COUNT],
 }
 

@@ -190,28 +190,51 @@ impl Site {
             (start.elapsed() < FIRST_QUERY_DURATION).then_some(query.backend_index)
         };
         let indexes = find_index(OFFLOADED_LOOKUP_BIT).zip(find_index(0));
-        let mut delivered_count = 0;
-        while delivered_count < 2 && start.elapsed() < HEARTBEAT_PERIOD {
-            for Query {
-                backend_index,
-                lane,
-                lookup_id,
-                ..
-            } in queries
-            {
-                let backend = &self.backends[backend_index];
+        self.answer_queries(queries, holder_class, 2);
+        indexes.map(Into::into)
+    }
+
+    /// Answers `queries` and the later ones until `packet_count` packets are delivered, for at most a heartbeat period.
+    /// Any backend of `holder_class` claims. Returns all queries, if those packets were delivered.
+    fn answer_queries(
+        &mut self,
+        mut queries: Vec<Query>,
+        holder_class: CandidateClass,
+        packet_count: usize,
+    ) -> Option<Vec<Query>> {
+        let (start, mut answered_count, mut delivered_count) = (Instant::now(), 0, 0);
+        while delivered_count < packet_count && start.elapsed() < HEARTBEAT_PERIOD {
+            for query in &queries[answered_count..] {
+                let backend = &self.backends[query.backend_index];
                 let claim = match backend.class == holder_class {
                     true => SegmentClaim::Held,
                     false => SegmentClaim::Denied,
                 };
+                let lookup_id = query.lookup_id;
                 let answer = Frame::PlainAnswer { lookup_id, claim };
-                self.send_datagram(backend, &backend.script.encode_signed(lane, answer));
+                self.send_datagram(backend, &backend.script.encode_signed(query.lane, answer));
             }
-            let packet_count;
-            (queries, packet_count) = self.poll_backends();
-            delivered_count += packet_count;
+            answered_count = queries.len();
+            let (new_queries, new_count) = self.poll_backends();
+            queries.extend(new_queries);
+            delivered_count += new_count;
         }
-        indexes.map(Into::into)
+        (delivered_count >= packet_count).then_some(queries)
+    }
+
+    /// Sends a short segment of a new flow, which any backend of `holder_class` claims. Returns the zones that were
+    /// asked, if the program has delivered it with no query of a worker.
+    fn recover_in_program(&mut self, holder_class: CandidateClass) -> Option<Vec<ZoneId>> {
+        self.client_port += 1;
+        let tuple = self.fixture.create_inbound_tuple(self.client_port);
+        (self.fixture).send_from_peer(&encode_segment(tuple, b"short"));
+        (self.answer_queries(Vec::new(), holder_class, 1)?.iter())
+            .filter(|query| query.client_port == self.client_port)
+            .map(|query| {
+                (query.lookup_id & OFFLOADED_LOOKUP_BIT != 0)
+                    .then(|| self.backends[query.backend_index].class.zone)
+            })
+            .collect()
     }
 }
 
@@ -247,6 +270,30 @@ fn program_asks_the_workers_first_candidate_as_the_holders_class_changes() {
                 }
                 indexes.len() >= COMPARED_FLOW_COUNT
                     && BTreeSet::from_iter(&indexes).len() == expected_count
+            });
+        }
+    }
+}
+
+#[test]
+fn program_asks_each_zone_in_turn_and_then_begins_with_the_holders() {
+    for is_inner_ipv6 in [false, true] {
+        let Some(mut site) = Site::start(Options {
+            is_inner_ipv6,
+            ..Options::default()
+        }) else {
+            return;
+        };
+        let classes = [0, 5, 10].map(|index| site.backends[index].class);
+        // The holders' zone changes with each flow, so one of them is always the last to be asked.
+        let mut holder_classes = classes.into_iter().cycle();
+        wait_until("the program asks all three zones", || {
+            (site.recover_in_program(holder_classes.next().unwrap()))
+                .is_some_and(|zones| zones.len() == 3 && BTreeSet::from_iter(zones).len() == 3)
+        });
+        for class in classes {
+            wait_until("the program asks the holders' zone first", || {
+                site.recover_in_program(class) == Some(vec![class.zone])
             });
         }
     }

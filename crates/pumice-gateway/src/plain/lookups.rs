@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use pumice_wire::{
-    EndpointId, Instant, OFFLOADED_LOOKUP_BIT, Packet, SegmentClaim, SegmentSummary, mix_bits,
+    EndpointId, Instant, OFFLOADED_LOOKUP_BIT, Packet, SegmentClaim, SegmentSummary, ZoneCursor,
+    mix_bits,
 };
 use slab::Slab;
 
@@ -286,6 +287,7 @@ impl Lookup {
     pub fn is_best_candidate(&self, endpoint_id: EndpointId) -> bool {
         self.first_id == Some(endpoint_id)
             && self.returner_id.is_none()
+            && !ZoneCursor::from_lookup_id(self.offloaded_id).is_later()
             && self.pass != Pass::Prompt
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pumice_wire::{
     AddressKey, Candidate, CandidateClass, FlowHashKind, Grant, GrantScope, Instant, LinkToken,
-    PlainTable, ServiceId, SharedInteger, Tuple, ZoneId,
+    PlainTable, ServiceId, SharedInteger, Tuple, ZoneCycle, ZoneId,
 };
 
 use crate::Service;
@@ -41,6 +41,10 @@ impl ProgramTable {
             rotation: 0,
             next_publish_time: Instant::ZERO,
         }
+    }
+
+    pub(crate) fn get_zones(&self) -> &ZoneCycle<AtomicU64> {
+        &(*self.memory).as_ref().zones
     }
 
     /// Makes sure that the endpoint of `token` has a grant for a peer's `tuple` under `revision`. If it has none
@@ -114,6 +118,9 @@ impl ProgramTable {
                 }))
             });
         }
+        table
+            .zones
+            .store_zones(&Vec::from_iter(zones.iter().copied()));
         for service in &policy.settings.services {
             let tuple = Tuple {
                 source: service.address,

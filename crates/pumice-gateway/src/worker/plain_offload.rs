@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use pumice_wire::{CandidateClass, EndpointId, GrantScope, Instant, Packet, SegmentSummary, Tuple};
+use pumice_wire::{
+    CandidateClass, EndpointId, GrantScope, Instant, Packet, SegmentSummary, Tuple, ZoneCursor,
+};
 
 use super::{Turn, Worker};
 use crate::config::Owner;
@@ -42,6 +44,14 @@ impl Worker {
         self.state.plain.preference.class
     }
 
+    /// The cursor with which a forwarder's queries begin in that class.
+    pub fn get_zone_cursor(&self) -> ZoneCursor {
+        let plain = &self.state.plain;
+        (plain.program_table.as_ref()).map_or_else(ZoneCursor::default, |table| {
+            table.get_zones().find_cursor(plain.preference.class.zone)
+        })
+    }
+
     /// Continues the lookup that `query` has begun. Its answer still counts.
     pub fn adopt_plain_query(&mut self, now: Instant, query: OffloadedQuery<'_>) {
         let (mut turn, packet) = (self.start_turn(now), query.packet);
@@ -50,12 +60,29 @@ impl Worker {
         }
     }
 
-    /// Counts `count` plain flows that a forwarder has recovered in `mean_latency`.
-    pub fn count_plain_recoveries(&mut self, count: u64, mean_latency: Duration) {
+    /// Counts `count` plain flows that a forwarder has recovered in `mean_latency`. `later_counts` has those that were
+    /// claimed after a denial, by the index of their [`ZoneCursor`].
+    pub fn count_plain_recoveries(
+        &mut self,
+        count: u64,
+        mean_latency: Duration,
+        later_counts: &[u64],
+    ) {
         let state = &mut self.state;
-        state.plain.preference.record_first_claims(count);
-        for _ in 0..count {
-            state.plain.lookups.record_claim(true);
+        let first_count = count.saturating_sub(later_counts.iter().sum());
+        state.plain.preference.record_first_claims(first_count);
+        if let Some(table) = &state.plain.program_table {
+            let preference = &mut state.plain.preference;
+            for (index, &later_count) in later_counts.iter().enumerate() {
+                let class = CandidateClass {
+                    zone: table.get_zones().get_zone(index),
+                    ..preference.class
+                };
+                (0..later_count).for_each(|_| preference.record_later_claim(class));
+            }
+        }
+        for index in 0..count {
+            state.plain.lookups.record_claim(index < first_count);
             state.counters.count_event(Event::CacheMiss);
             state.counters.count_event(Event::SessionRecovered);
         }

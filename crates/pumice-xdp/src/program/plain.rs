@@ -12,17 +12,18 @@ use pumice_wire::codec::Field;
 use pumice_wire::{
     AddressKey, DatagramFlags, DatagramHeader, EndpointId, Frame, GrantScope, HOLDER_BUCKET_LENGTH,
     HolderEntry, Incarnation, LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet,
-    SegmentNumbers, SharedInteger, TagContext, TaggedEntry, TcpFlags, sum_valid_packet,
+    SegmentNumbers, SharedInteger, TagContext, TaggedEntry, TcpFlags, ZoneCursor, sum_valid_packet,
 };
 
 use super::maps::{self, get_parameters};
 use super::prefetch::prefetch_bucket;
 use super::underlay::Underlay;
 use super::{
-    Dispatch, bound_index, erase_bounds, get_worker_lane, hide_value, plain_misses, rings, tunnel,
+    Dispatch, bound_index, entry, erase_bounds, get_worker_lane, hide_value, plain_misses, rings,
+    tunnel,
 };
 use crate::headers::ETHERNET_HEADER_LENGTH;
-use crate::{EndpointEntry, Headers, Outcome, PrefixKey, RingClass};
+use crate::{EndpointEntry, Headers, Outcome, PrefixKey, ProgramSlot, RingClass};
 
 /// The service addresses and egress prefixes.
 #[map]
@@ -55,6 +56,10 @@ pub(super) struct Segment {
     pub destination: PrefixKey,
     /// What the driver does with the frame.
     pub action: u32,
+    /// That of a miss's query.
+    pub zone_cursor: ZoneCursor,
+    /// The `zone_cursor` of the next frame, which is the default unless [`repeat_peer_frame`] passes that on.
+    next_zone_cursor: ZoneCursor,
 }
 
 impl Segment {
@@ -111,6 +116,7 @@ pub(super) fn handle_peer_frame<const IS_IPV4: bool, const IS_CLAIMED: bool>(
         return default_action;
     };
     (segment.action, segment.prefix_bit_count) = (default_action, PrefixKey::BIT_COUNT);
+    segment.zone_cursor = core::mem::take(&mut segment.next_zone_cursor);
     if parse_peer_frame(context, segment).is_none() {
         return segment.action;
     }
@@ -151,6 +157,16 @@ pub(super) fn handle_peer_frame<const IS_IPV4: bool, const IS_CLAIMED: bool>(
         return xdp_action::XDP_DROP;
     }
     segment.action
+}
+
+/// Runs the program again for a peer's frame that it has rebuilt after a denial, so that the verifier checks the
+/// scan only once. It returns only if the gateway's process has ended.
+#[inline(always)]
+pub(super) fn repeat_peer_frame(context: &XdpContext, cursor: ZoneCursor) {
+    if let Some(segment) = Segment::get() {
+        segment.next_zone_cursor = cursor;
+        entry::call_program(context, ProgramSlot::Forwarder);
+    }
 }
 
 #[inline(always)]

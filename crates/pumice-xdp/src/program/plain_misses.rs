@@ -1,16 +1,18 @@
 //! Finds the holder of a plain peer's segment that no entry covers.
 //!
 //! A bare ACK may go straight to the best candidate. Any other segment is parked, and its frame becomes the
-//! query. The claim's frame then becomes the segment again. Any other answer, or none, leaves it to the worker.
+//! query. The claim's frame then becomes the segment again. So does a denial's while another zone remains to be asked.
+//! Any other answer, or none, leaves the segment to the worker.
 
 use core::sync::atomic::Ordering::Relaxed;
 
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    CandidateList, DatagramFlags, DatagramHeader, EndpointId, HOLDER_BUCKET_LENGTH,
+    CandidateClass, CandidateList, DatagramFlags, DatagramHeader, EndpointId, HOLDER_BUCKET_LENGTH,
     MAX_CANDIDATE_COUNT, OFFLOADED_LOOKUP_BIT, PLAIN_ANSWER_FRAME_TYPE, PLAIN_QUERY_FRAME_TYPE,
-    SegmentSummary, TRAILER_LENGTH, TcpFlags, allows_guess, compute_draw, mix_bits,
+    SegmentSummary, TRAILER_LENGTH, TcpFlags, ZONE_CYCLE_LENGTH, ZoneCursor, allows_guess,
+    compute_draw, mix_bits,
 };
 
 use super::backups::{self, Datagram};
@@ -24,10 +26,12 @@ use super::{
 use crate::headers::ETHERNET_HEADER_LENGTH;
 use crate::{Outcome, Phase, RingHeader};
 
-/// The body of a `PlainAnswer` with `SegmentClaim::Held`: the lookup's id and the byte 1.
+/// The body of a `PlainAnswer` with `SegmentClaim::Denied` or `Held`: the lookup's id, and the byte 0 or 1.
 const CLAIM_LENGTH: usize = size_of::<u64>() + 1;
 /// A segment that a pause has held for longer is left to the worker, which knows when to drop it.
 const MAX_PARKED_NANOS: u64 = 1_000_000_000;
+/// A later denial is left to the worker. Each query restarts the segment's age, so all of them add at most 300 ms to it.
+const MAX_DENIAL_NANOS: u64 = 100_000_000;
 /// The unanswered queries to one candidate in each of a lane's tables.
 const MAX_QUERY_COUNT: u64 = 256;
 /// A lookup's id has the index of its flow's bucket from this bit on, so that a claim can prefetch it.
@@ -51,7 +55,14 @@ pub(super) fn handle_miss<const IS_IPV4: bool>(
         return None;
     }
     if !has_owner {
-        select_candidate(context, segment, table.class_bits.load(Relaxed))?;
+        let mut class = CandidateClass::from_bits(table.class_bits.load(Relaxed));
+        if segment.zone_cursor.is_later() {
+            let index = bound_index::<ZONE_CYCLE_LENGTH>(segment.zone_cursor.get_index());
+            class.zone = maps::get_plain_table()?.zones.get_zone(index);
+        } else {
+            segment.zone_cursor = ZoneCursor(table.zone_cursor.load(Relaxed) as u8);
+        }
+        select_candidate(context, segment, class.to_bits())?;
         plain::authorize_holder(segment)?;
         if admit_guess(context, segment) {
             return Some(Outcome::Guessed);
@@ -72,6 +83,8 @@ fn select_candidate(context: &XdpContext, segment: &mut Segment, class_bits: u64
         length,
         has_source_affinity,
     } = maps::get_plain_table()?.find_candidate_list(&segment.address_key, class_bits)?;
+    // Source affinity ignores zones.
+    segment.zone_cursor.0 *= u8::from(!has_source_affinity);
     let flow_hash = match segment.destination.is_ipv4 != 0 {
         true => hash_flow::<true>(context, has_source_affinity),
         false => hash_flow::<false>(context, has_source_affinity),
@@ -170,7 +183,7 @@ fn query_candidate<const IS_IPV4: bool, const IS_INNER_IPV4: bool, const SUMMARY
     let encoding: &mut [u8; SUMMARY_LENGTH] =
         maps::get_record_buffer()?.datagram.first_chunk_mut()?;
     summary.write(&mut encoding.as_mut_slice());
-    let id = compute_lookup_id(segment);
+    let id = segment.zone_cursor.insert_into(compute_lookup_id(segment));
     let query = Query {
         id,
         now_nanos: segment.now_nanos,
@@ -192,9 +205,9 @@ fn query_candidate<const IS_IPV4: bool, const IS_INNER_IPV4: bool, const SUMMARY
 }
 
 /// Turns a datagram of one claim into the peer's frame that waits for it, and stores the claim's sender as
-/// `dispatch.peer_id`. If it returns `None`, the frame is unchanged.
+/// `dispatch.peer_id`. It does the same for a denial after which `dispatch.zone_cursor` is to be asked. If it returns `None`, the frame is unchanged.
 #[inline(never)]
-pub(super) fn handle_claim<const IS_IPV4: bool>(
+pub(super) fn handle_answer<const IS_IPV4: bool>(
     context: &XdpContext,
     dispatch: &mut Dispatch,
 ) -> Option<()> {
@@ -204,11 +217,15 @@ pub(super) fn handle_claim<const IS_IPV4: bool>(
     let header = DatagramHeader::from_bytes(Field::read(&mut input).ok()?).ok()?;
     let (frame, (id, claim)) = <((u8, u16), (u64, u8))>::read(&mut input).ok()?;
     if frame != (PLAIN_ANSWER_FRAME_TYPE, CLAIM_LENGTH as u16)
-        || claim != 1
+        || claim > 1
         || input.len() != TRAILER_LENGTH
         || !header.flags.contains(DatagramFlags::AUTHENTICATED)
     {
         return None;
+    }
+    let cursor = ZoneCursor::from_lookup_id(id);
+    if claim == 0 {
+        dispatch.zone_cursor = cursor.advance()?;
     }
     let table = maps::get_plain_recovery_table(get_worker_lane(header.lane), id)?;
     prefetch::prefetch_bucket((id >> BUCKET_INDEX_SHIFT) as u32);
@@ -218,7 +235,11 @@ pub(super) fn handle_claim<const IS_IPV4: bool>(
     let mut lock = table.lock_slot(id, Phase::Parked)?;
     let age_nanos = (dispatch.now_nanos).saturating_sub(lock.slot.time_nanos.load(Relaxed));
     let parked = lock.get_datagram();
-    if age_nanos > MAX_PARKED_NANOS
+    let max_age_nanos = match claim {
+        0 => MAX_DENIAL_NANOS,
+        _ => MAX_PARKED_NANOS,
+    };
+    if age_nanos > max_age_nanos
         || backups::authenticate(datagram, erase_bounds(TRAILER_OFFSET), dispatch).is_none()
         || dispatch.peer_id.0 != parked.holder_id
         || underlay::replace_with_packet(context, &parked.bytes, parked.length as usize).is_none()
@@ -228,6 +249,15 @@ pub(super) fn handle_claim<const IS_IPV4: bool>(
     }
     (table.get_query_count(parked.holder_id)).fetch_add(u64::MAX, Relaxed);
     lock.unlock(Phase::Vacant);
+    if dispatch.zone_cursor.is_later() {
+        return Some(());
+    }
+    if cursor.is_later()
+        && let Some(count) =
+            (table.later_claims).get(bound_index::<ZONE_CYCLE_LENGTH>(cursor.get_index()))
+    {
+        count.fetch_add(1, Relaxed);
+    }
     table.record_claim(age_nanos / 1000);
     maps::count_outcome(Outcome::Recovered);
     Some(())

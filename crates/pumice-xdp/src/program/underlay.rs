@@ -272,7 +272,7 @@ fn replace_frame_bytes<const N: usize>(
     Some(())
 }
 
-/// Makes the frame that of the IP packet in the first `length` of `bytes`, with no valid MAC address. If it
+/// Makes the frame that of the IP packet in the first `length` of `bytes`, and keeps its MAC addresses. If it
 /// returns `None`, the frame is unchanged.
 #[inline(never)]
 pub(super) fn replace_with_packet<const N: usize>(
@@ -282,11 +282,11 @@ pub(super) fn replace_with_packet<const N: usize>(
 ) -> Option<()> {
     replace_frame_bytes(context, ETHERNET_HEADER_LENGTH, bytes, length)?;
     if let Some(header) = super::plain::get_bytes(context, 0, ETHERNET_HEADER_LENGTH) {
-        let (output, is_ipv4) = (
-            &mut &mut header[..ETHERNET_HEADER_LENGTH],
-            bytes[0] >> 4 == 4,
-        );
-        crate::write_ethernet_header(output, &NextHop::default(), is_ipv4);
+        let ether_type = match bytes[0] >> 4 {
+            4 => Headers::<true>::ETHER_TYPE,
+            _ => Headers::<false>::ETHER_TYPE,
+        };
+        [header[12], header[13]] = ether_type.to_be_bytes();
     }
     Some(())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pumice_gateway::{OffloadedQuery, Worker};
 use pumice_io::xdp::RecoveryTables;
-use pumice_wire::{EndpointId, Instant};
+use pumice_wire::{EndpointId, Instant, ZONE_CYCLE_LENGTH, ZoneCursor};
 use pumice_xdp::{Phase, RecoveryTable, SlotLock, select_plain_shard};
 
 use super::recoveries::{ANSWER_TIMEOUT, read_query_time};
@@ -74,6 +74,12 @@ impl PlainRecoveries {
         let (timeout, mut has_others) = (self.timeout.compute_duration(now), false);
         for table in self.iter_tables() {
             for (index, _, lookup_id) in table.iter_used_slots() {
+                // After a denial, a late backend is no likelier to be the holder than the next zone's.
+                let cursor = ZoneCursor::from_lookup_id(lookup_id);
+                let timeout = match cursor.is_later() && cursor.advance().is_some() {
+                    true => ANSWER_TIMEOUT,
+                    false => timeout,
+                };
                 if now - read_query_time(table.get_slot(index)) >= timeout
                     && let Some(lock) = table.lock_index(index, lookup_id, Phase::Parked)
                 {
@@ -91,7 +97,13 @@ impl PlainRecoveries {
         let claims = self.iter_tables().map(RecoveryTable::take_claims);
         let (count, total_micros) = claims.fold((0, 0), |sum, own| (sum.0 + own.0, sum.1 + own.1));
         if let Some(latency) = total_micros.checked_div(count).map(Duration::from_micros) {
-            worker.count_plain_recoveries(count, latency);
+            let later_counts: [u64; ZONE_CYCLE_LENGTH] = std::array::from_fn(|index| {
+                (self
+                    .iter_tables()
+                    .map(|table| table.later_claims[index].swap(0, Relaxed)))
+                .sum()
+            });
+            worker.count_plain_recoveries(count, latency, &later_counts);
             self.timeout.record_latency(now, latency);
         }
         count > 0
@@ -100,7 +112,9 @@ impl PlainRecoveries {
     /// Lets the program guess and query until `end`, unless `worker` objects, in the class that `worker` prefers.
     pub fn set_permit(&self, worker: &Worker, end: Instant) {
         let end_nanos = end.as_micros() * 1000 * u64::from(worker.permits_plain_recovery());
+        let cursor = worker.get_zone_cursor();
         for table in self.iter_tables() {
+            table.zone_cursor.store(cursor.0.into(), Relaxed);
             (table.class_bits).store(worker.get_candidate_class().to_bits(), Relaxed);
             table.permit_end_nanos.store(end_nanos, Relaxed);
         }
