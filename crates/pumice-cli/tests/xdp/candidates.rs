@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use pumice_node::local_cluster::LocalCluster;
-use pumice_testbed::scripted::{ScriptedBackend, create_segment_header, encode_datagram};
+use pumice_testbed::scripted::{ScriptedBackend, create_segment_header};
 use pumice_testbed::wait_until;
 use pumice_wire::codec::Field;
 use pumice_wire::{
@@ -13,7 +13,7 @@ use pumice_wire::{
     SegmentClaim, TcpFlags, Threshold, Verdict, ZoneId,
 };
 
-use crate::fixture::{LANE, Options};
+use crate::fixture::Options;
 use crate::plain_fixture::{PlainFixture, encode_segment};
 
 /// The gateway is in the first.
@@ -118,16 +118,6 @@ impl Site {
         backend.socket.send_to(datagram, address).unwrap();
     }
 
-    /// Has a worker give `backend` the grant without which the program would not query it.
-    fn request_grant(&self, backend: &Backend) {
-        let frame = Frame::Plain {
-            token: backend.script.link_token,
-            packet: &encode_segment(self.fixture.create_inbound_tuple(1).reverse(), b""),
-        };
-        let header = backend.script.create_header(LANE);
-        self.send_datagram(backend, &encode_datagram(header, None, &[frame]));
-    }
-
     /// Renews the leases, and returns the new queries and the number of delivered packets.
     fn poll_backends(&mut self) -> (Vec<Query>, usize) {
         std::thread::sleep(Duration::from_micros(200));
@@ -143,9 +133,8 @@ impl Site {
                     match frame {
                         Frame::HeartbeatAck { mut body } => {
                             let ack = HeartbeatAck::read(&mut body).unwrap();
-                            match ack.verdict {
-                                Verdict::Challenge => self.send_heartbeat(backend, ack.nonce),
-                                _ => self.request_grant(backend),
+                            if ack.verdict == Verdict::Challenge {
+                                self.send_heartbeat(backend, ack.nonce);
                             }
                         }
                         Frame::PlainQuery { lookup_id, segment } => queries.push(Query {
@@ -285,8 +274,8 @@ fn program_asks_each_zone_in_turn_and_then_begins_with_the_holders() {
             return;
         };
         let classes = [0, 5, 10].map(|index| site.backends[index].class);
-        // The holders' zone changes with each flow, so one of them is always the last to be asked.
-        let mut holder_classes = classes.into_iter().cycle();
+        // The third zone claims nothing yet, so no worker has a reason to give its backends a grant.
+        let mut holder_classes = classes[..2].iter().copied().cycle();
         wait_until("the program asks all three zones", || {
             (site.recover_in_program(holder_classes.next().unwrap()))
                 .is_some_and(|zones| zones.len() == 3 && BTreeSet::from_iter(zones).len() == 3)

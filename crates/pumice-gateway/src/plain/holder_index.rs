@@ -136,14 +136,15 @@ impl HolderIndex {
         (service_id, own_zone): (ServiceId, ZoneId),
         balancer: Option<&Balancer>,
         find_leased: impl Fn(EndpointId) -> Option<&'a Endpoint>,
-    ) -> ServiceCandidates {
+    ) -> ServiceCandidates<'a> {
         let kind = balancer.map_or(FlowHashKind::Tuple, Balancer::get_hash_kind);
         let list = (self.holders.get(&service_id)).map(|lists| &lists[kind as usize]);
         let candidates = (list.into_iter())
             .flat_map(|list| list.endpoint_ids.iter().zip(&list.max_draws))
             .filter_map(|(&id, &max_draw)| {
-                let class = classify_backend(find_leased(id)?, own_zone, balancer);
-                Some((class, create_candidate(id, max_draw, balancer)))
+                let backend = find_leased(id)?;
+                let class = classify_backend(backend, own_zone, balancer);
+                Some((class, create_candidate(id, max_draw, balancer), backend))
             });
         (candidates.collect(), kind)
     }
