@@ -68,3 +68,10 @@ A gateway's computing is what the other columns leave. Its two workers had 7%.
 - Lookups timed out 15 times in the first storm. They did 3,278 times in the second, of which 3,005 were at that gateway.
 
 Steal from 90 to 166 s was 4.2 cores at that device host, 1.2 to 1.4 at two gateways and one client host, and at most 0.7 at the 60 others, with a median of 0.1.
+
+## The question for a second run
+
+The changes since run 1 end the backoff, and keep the lookups of another zone's flows in the XDP program. One machine cannot say:
+
+1. whether the pushes' tail is then that of the limit, with 38 survivors of which the slowest sets the p99.9;
+2. what a query to a dead zone's backend costs the live flows when a third of 3,000 backends die, and whether the promises still hold then.
