@@ -31,8 +31,8 @@ Such a listener now counts as another service, which `client_does_not_reach_a_li
 
 ## Datagrams without affinity
 
-`DatagramDirect` named no service either. Its `reply_seconds` has 32 bits and is always 5, so the upper 24 now have a tag of the service. The backend drops a datagram whose port has another service.
-Version 0.4.0 would take the tag for a lifetime, so a backend announces in its heartbeat that it reads tags. The XDP program has one tag for a list of backends, which is 0 until all have announced that.
+`DatagramDirect` named no service either. A tag of 24 bits is now XORed into its link token. The backend drops a datagram whose port has another service.
+Version 0.4.0 would drop such a frame, so a backend announces in its heartbeat that it reads tags. The XDP program has one tag for a list of backends, which is 0 until all have announced that.
 
 | option, not built | why not |
 |---|---|
@@ -41,6 +41,6 @@ Version 0.4.0 would take the tag for a lifetime, so a backend announces in its h
 | A new frame type | It needs the same capability, and a second layout in the XDP program. |
 
 **Cost.** Three bytes in each heartbeat, and one search of the listeners for each datagram at the backend, not timed. Two services have the same tag with a probability of 2^-24.
-A backend that is rolled back to 0.4.0 gets tags until the gateways have its first heartbeat. By the code, it then keeps those clients' reply translations until their next datagram or until its table displaces them.
+The tag was at first in `reply_seconds`, which [broke a rollback](rollback-takes-service-tags-for-lifetimes.md).
 
 **Tests.** `plain_client_does_not_reach_the_service_that_has_taken_its_port`, `agent_does_not_reach_the_service_that_has_taken_its_port` and `datagram_without_affinity_does_not_reach_the_service_that_has_taken_its_port`. The XDP tests compare the program's tagged frames with a worker's.

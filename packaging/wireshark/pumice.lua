@@ -547,8 +547,7 @@ local frames = {
     } },
     [151] = { "DatagramForward", { read_link_token, read_packet_info, read_packet } },
     [152] = { "DatagramDirect", {
-        read_link_token, read_port, define_hex("service_tag", 3), define_integer("reply_seconds", 1), read_packet_info,
-        read_packet,
+        read_link_token, read_port, define_integer("reply_seconds", 4), read_packet_info, read_packet,
     } },
     [153] = { "DatagramRelay", { define_list(read_ip), read_packet_info, read_packet } },
     [154] = { "MappingRequest", { read_flow } },

@@ -242,7 +242,7 @@ wire_message! {
         pub mapping_count: u32 = 21,
         /// The longest period of the gateways that have the sender in lease, or 0 if that is at most the default.
         pub max_period_millis: u16 = 22,
-        /// Whether the sender reads the service tag of a [`DirectOffer`](crate::DirectOffer).
+        /// Whether the sender reads [service tags](crate::LinkToken::with_service_tag).
         pub reads_service_tags: bool = 23,
     }
 }

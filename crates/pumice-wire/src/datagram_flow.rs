@@ -99,38 +99,17 @@ wire_struct! {
         /// The inner port that the server has bound.
         pub port: u16,
         /// How long the backend translates replies after the flow's latest datagram.
-        /// In a frame, the upper 24 bits are a service tag: see [`Self::with_service_tag`].
         pub reply_seconds: u32,
     }
 }
 
 impl DirectOffer {
-    /// The position of the service tag in `reply_seconds`.
-    const TAG_SHIFT: u32 = 8;
+    /// The bits of a service tag.
+    pub(crate) const SERVICE_TAG_MASK: u32 = (1 << 24) - 1;
 
-    /// The tag of `service_id`. It has 24 bits, is never 0, and differs between the ports of one family.
+    /// The tag of `service_id`. It is never 0, and differs between the ports of one family.
     pub fn compute_service_tag(service_id: crate::ServiceId) -> u32 {
-        (service_id.compute_syn_tag().0 & u32::MAX >> Self::TAG_SHIFT).max(1)
-    }
-
-    /// A gateway's offer of `port`, which belongs to the service with `service_tag`. That must be 0, which names no
-    /// service, unless the backend [reads it](crate::Heartbeat::reads_service_tags).
-    #[inline(always)]
-    pub fn with_service_tag(port: u16, service_tag: u32) -> Self {
-        Self {
-            port,
-            reply_seconds: service_tag << Self::TAG_SHIFT | crate::REPLY_SECONDS,
-        }
-    }
-
-    /// A gateway's offer without its service tag, and that tag.
-    #[inline]
-    pub fn split_service_tag(self) -> (Self, u32) {
-        let offer = Self {
-            reply_seconds: self.reply_seconds % (1 << Self::TAG_SHIFT),
-            ..self
-        };
-        (offer, self.reply_seconds >> Self::TAG_SHIFT)
+        (service_id.compute_syn_tag().0 & Self::SERVICE_TAG_MASK).max(1)
     }
 }
 

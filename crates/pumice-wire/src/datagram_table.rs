@@ -73,7 +73,7 @@ impl BackendList {
     const HAS_SOURCE_AFFINITY: u64 = 1 << 33;
     const SERVICE_TAG_SHIFT: u32 = 40;
 
-    /// Adds the tag for the [`DirectOffer`](crate::DirectOffer) of each backend.
+    /// Adds the tag for [each backend's token](crate::LinkToken::with_service_tag).
     #[must_use]
     pub fn with_service_tag(self, service_tag: u32) -> Self {
         Self(self.0 | u64::from(service_tag) << Self::SERVICE_TAG_SHIFT)

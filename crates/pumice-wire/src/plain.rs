@@ -31,6 +31,26 @@ wire_struct! {
     }
 }
 
+impl LinkToken {
+    /// The token of a `DatagramDirect` for the service with `service_tag`, where 0 names no service. An endpoint
+    /// that [reads no tags](crate::Heartbeat::reads_service_tags), as after a rollback, drops a frame that has one.
+    #[inline(always)]
+    #[must_use]
+    pub fn with_service_tag(self, service_tag: u32) -> Self {
+        Self {
+            secret: self.secret ^ u64::from(service_tag),
+            ..self
+        }
+    }
+
+    /// The tag that [`Self::with_service_tag`] has added to `own_token`, or `None` if this is another token.
+    #[inline]
+    pub fn find_service_tag(self, own_token: Self) -> Option<u32> {
+        let tag = (self.secret ^ own_token.secret) as u32 & crate::DirectOffer::SERVICE_TAG_MASK;
+        (self == own_token.with_service_tag(tag)).then_some(tag)
+    }
+}
+
 wire_enum! {
     /// What the flow hash of a placement covers.
     #[derive(PartialOrd, Ord)]

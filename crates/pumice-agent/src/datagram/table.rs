@@ -707,7 +707,6 @@ impl DatagramTable {
     ) -> Result<(), DropReason> {
         match *frame {
             Frame::DatagramForward { token, .. }
-            | Frame::DatagramDirect { token, .. }
             | Frame::DatagramHeld { token, .. }
             | Frame::DatagramIdentified { token, .. }
                 if token != uplink.token =>
@@ -718,12 +717,13 @@ impl DatagramTable {
                 self.receive_packet(uplink, packet, info.fragment_length, None)?
             }
             Frame::DatagramDirect {
+                token,
                 offer,
                 info,
                 packet,
-                ..
             } => {
-                let (offer, service_tag) = offer.split_service_tag();
+                let service_tag =
+                    (token.find_service_tag(uplink.token)).ok_or(DropReason::Unauthenticated)?;
                 // The gateway has the port from a heartbeat, since which another service may have taken it.
                 let own_tag =
                     (self.listeners.find_service(offer.port)).map(DirectOffer::compute_service_tag);

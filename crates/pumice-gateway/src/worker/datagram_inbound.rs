@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::{
     DatagramPacket, DirectOffer, EndpointId, FlowHashKind, FlowKey, FragmentKey, Frame, FrameParts,
-    Instant, IpPacket, PacketInfo, PacketKind, Piece, RecentMap, RefuseReason, Route, Tuple,
-    Unreachable, is_routable, join_fragments, mix_bits,
+    Instant, IpPacket, PacketInfo, PacketKind, Piece, REPLY_SECONDS, RecentMap, RefuseReason,
+    Route, Tuple, Unreachable, is_routable, join_fragments, mix_bits,
 };
 
 use super::Turn;
@@ -293,8 +293,11 @@ impl<'a> Turn<'a> {
             false => 0,
         };
         let frame = Frame::DatagramDirect {
-            token: backend.link_token,
-            offer: DirectOffer::with_service_tag(port, service_tag),
+            token: backend.link_token.with_service_tag(service_tag),
+            offer: DirectOffer {
+                port,
+                reply_seconds: REPLY_SECONDS,
+            },
             info: origin.info,
             packet: packet.ip.bytes,
         };

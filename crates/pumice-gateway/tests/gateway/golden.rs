@@ -386,7 +386,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::ConfigSummary { body: &[&extended_summary[..], &encode_body(codec::Suffix(true))].concat() },
         Frame::List { token, list_version, total_count: 1, offset: 0, entries: &[gateways, &encode_body(pumice_wire::ListSignature::sign_list(&pumice_gateway::Secret([1; 32]).derive_list_seed(), list_version, gateways))[..]].concat() },
         Frame::Heartbeat { body: &encode_body(Heartbeat { reads_service_tags: true, ..Field::read(&mut &heartbeat[..]).unwrap() }) },
-        Frame::DatagramDirect { token: udp_token, offer: pumice_wire::DirectOffer::with_service_tag(53, pumice_wire::DirectOffer::compute_service_tag(SERVICE_ID)), info: Default::default(), packet: &udp_packet },
+        Frame::DatagramDirect { token: udp_token.with_service_tag(pumice_wire::DirectOffer::compute_service_tag(SERVICE_ID)), offer: pumice_wire::DirectOffer { port: 53, reply_seconds: 5 }, info: Default::default(), packet: &udp_packet },
     ];
     let mut text = String::new();
     for frame in &frames {

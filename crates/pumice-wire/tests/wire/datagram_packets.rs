@@ -5,8 +5,8 @@ use std::net::IpAddr;
 use etherparse::{IpHeaders, PacketBuilder, PacketBuilderStep};
 use proptest::prelude::*;
 use pumice_wire::{
-    DatagramPacket, InnerAddress, Instant, IpPacket, PacketKind, REASSEMBLY_TIMEOUT, Reassembler,
-    Tuple, Unreachable, join_fragments,
+    DatagramPacket, EndpointId, InnerAddress, Instant, IpPacket, LinkToken, PacketKind,
+    REASSEMBLY_TIMEOUT, Reassembler, Tuple, Unreachable, join_fragments,
 };
 
 fn create_tuple(is_ipv4: bool, bits: [u128; 2]) -> Tuple {
@@ -114,4 +114,27 @@ fn only_ipv4_may_omit_the_udp_checksum_and_translation_keeps_it_omitted() {
         assert_eq!(packet.verify_checksum().is_ok(), is_ipv4);
         assert_eq!(packet.translate(&tuple.reverse())[offset..][..2], [0; 2]);
     }
+}
+
+#[test]
+fn service_tag_leaves_the_rest_of_a_token_checked() {
+    let token = LinkToken {
+        endpoint_id: EndpointId(7),
+        secret: 0x0123_4567_89ab_cdef,
+    };
+    assert_eq!(token.find_service_tag(token), Some(0));
+    for bit in 0..u64::BITS {
+        let secret = token.secret ^ 1 << bit;
+        let tag = LinkToken { secret, ..token }.find_service_tag(token);
+        assert_eq!(tag, (bit < 24).then(|| 1 << bit));
+    }
+    let endpoint_id = EndpointId(8);
+    assert_eq!(
+        LinkToken {
+            endpoint_id,
+            ..token
+        }
+        .find_service_tag(token),
+        None
+    );
 }

@@ -14,9 +14,10 @@ use pumice_wire::codec::Field;
 use pumice_wire::{
     AddressKey, BackendList, DATAGRAM_FORWARD_FRAME_TYPE, DatagramFlags, DatagramHeader,
     DatagramPacket, DatagramTable, DirectOffer, EndpointId, Frame, GrantScope, HEADER_LENGTH,
-    HolderEntry, LinkToken, MAX_LISTED_BACKEND_COUNT, PacketInfo, Protocol, ServiceId,
-    ServiceRoute, SharedInteger, UDP_KEY_LENGTH, derive_datagram_seed, get_datagram_limit,
-    hash_inner_prefix, hash_service_address, hash_tuple, is_routable, write_hop_limit,
+    HolderEntry, LinkToken, MAX_LISTED_BACKEND_COUNT, PacketInfo, Protocol, REPLY_SECONDS,
+    ServiceId, ServiceRoute, SharedInteger, UDP_KEY_LENGTH, derive_datagram_seed,
+    get_datagram_limit, hash_inner_prefix, hash_service_address, hash_tuple, is_routable,
+    write_hop_limit,
 };
 
 use super::atomic::AtomicU64;
@@ -319,8 +320,11 @@ fn send_to_owner<const IS_IPV4: bool>(context: &XdpContext, state: &mut State) -
 #[inline(never)]
 fn send_to_backend<const IS_IPV4: bool>(context: &XdpContext, state: &mut State) -> Outcome {
     let frame = Frame::DatagramDirect {
-        token: state.token,
-        offer: DirectOffer::with_service_tag(state.server_port, state.service_tag),
+        token: state.token.with_service_tag(state.service_tag),
+        offer: DirectOffer {
+            port: state.server_port,
+            reply_seconds: REPLY_SECONDS,
+        },
         info: PacketInfo::default(),
         packet: &[],
     };

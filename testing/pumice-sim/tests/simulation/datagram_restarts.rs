@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use pumice_agent::{DatagramNotice, Listener};
 use pumice_gateway::{Affinity, DatagramService, Service};
 use pumice_sim::{ProcessId, SECOND, SERVICE};
-use pumice_wire::{DatagramPacket, InnerAddress, ServiceId, build_datagram_packet};
+use pumice_wire::{
+    DatagramPacket, Frame, InnerAddress, REPLY_SECONDS, ServiceId, build_datagram_packet,
+};
 
 use crate::datagram_site::*;
 
@@ -294,4 +296,23 @@ fn datagram_without_affinity_does_not_reach_the_service_that_has_taken_its_port(
             "another service has the datagram"
         );
     }
+}
+
+/// A backend of version 0.4.0 accepts the frame if it has its own token, and saves `reply_seconds` as a lifetime.
+/// It gets tagged frames after a rollback, until the gateway has its first heartbeat.
+#[test]
+fn tagged_datagram_gives_a_backend_that_was_rolled_back_no_long_lifetime() {
+    let (mut site, [gateway, _], host) = DatagramSite::new(0).start_default();
+    site.cluster.network.sent.clear();
+    let flow = create_udp_flow(get_peer_address(0, 7000), SERVICE);
+    let address = site.cluster.get_address(gateway);
+    site.send_from_peer(address, &build_datagram_packet(&flow, b"request"));
+    site.cluster.run_for(SECOND / 10);
+    assert_eq!(site.receive_packets(Some(host)).len(), 1);
+    let frames = (site.cluster.network.sent.iter()).flat_map(|(_, sent)| sent.iter_frames());
+    let lifetimes = frames.filter_map(|frame| match frame {
+        Frame::DatagramDirect { offer, .. } => Some(offer.reply_seconds),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(lifetimes), [REPLY_SECONDS]);
 }
