@@ -84,7 +84,7 @@ pub enum NoticeKind {
     Failed(FlowError),
     /// The linger has passed and the tuple is free. Call [`Agent::remove_flow`].
     Expired,
-    /// The backup was repaired or resealed, or [`Agent::get_replay_deadline`] has grown. A transport that saves
+    /// The backup was repaired or resealed, or [`Agent::get_saved_first_bytes`] has changed. A transport that saves
     /// flows must save this one again before the next flush.
     BackupReplaced,
 }

@@ -43,7 +43,7 @@ pub use datagram::{
 pub use error::{ConnectError, FlowError, ListenError};
 pub use flow::{Ending, FlowId, FlowInfo};
 pub use listeners::Listener;
-pub use plain::{CookieOffer, MAX_COOKIE_AGE};
+pub use plain::{CookieOffer, MAX_COOKIE_AGE, SavedFirstBytes};
 pub use stack::{Event, EventKind, Stack};
 pub use statistics::{GatewayCounts, ServiceCounts, Statistics};
 pub use status::{AgentState, Counters, Status};

@@ -21,6 +21,7 @@ pub(crate) use cookies::{CookieJar, CookieMatch};
 pub use cookies::{CookieOffer, MAX_COOKIE_AGE};
 pub(crate) use duplicate_acks::Direction;
 pub(crate) use egress_usage::{EgressUsage, Report as EgressReport, merge_egress_reports};
+pub use first_bytes::SavedFirstBytes;
 pub(crate) use first_bytes::{
     FirstBytes, find_copy_deadline, start_expiring_copy, try_withhold_ending,
 };

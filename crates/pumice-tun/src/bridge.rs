@@ -250,10 +250,8 @@ impl Bridge {
             ),
             origin: connection.origin.as_deref().copied(),
         };
-        // A successor ignores a deadline that has passed.
-        let replay_deadline = self.agent.get_replay_deadline(Instant::ZERO, id);
         let trailer = FlowTrailer {
-            replay_deadline_micros: Suffix(replay_deadline.map_or(0, |own| own.as_micros())),
+            first_bytes: Suffix(self.agent.get_saved_first_bytes(id)),
             migration_key: self.agent.get_migration_key(id),
             device_seed: self.agent.get_device_seed(id),
             device_binding: self.agent.get_device_binding(id),

@@ -355,8 +355,7 @@ wire_struct! {
         pub may_have_deferral_ack: bool,
         pub device_seed: Option<[u8; 32]>,
         pub device_binding: Option<pumice_wire::DeviceBinding>,
-        /// The result of [`Agent::get_replay_deadline`](pumice_agent::Agent::get_replay_deadline) on the monotonic
-        /// clock, or 0. Only a plain flow has it, and that has no `device_seed`.
-        pub replay_deadline_micros: pumice_wire::codec::Suffix<u64>,
+        /// Only a plain flow has it, and that has no `device_seed`.
+        pub first_bytes: pumice_wire::codec::Suffix<pumice_agent::SavedFirstBytes>,
     }
 }

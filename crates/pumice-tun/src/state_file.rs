@@ -467,7 +467,10 @@ mod tests {
             may_have_deferral_ack: true,
             device_seed: Some([16; 32]),
             device_binding: Field::read(&mut &[1; 25][..]).unwrap(),
-            replay_deadline_micros: pumice_wire::codec::Suffix(17),
+            first_bytes: pumice_wire::codec::Suffix(pumice_agent::SavedFirstBytes {
+                replay_deadline_micros: 17,
+                handshake_millis: 18,
+            }),
         }
     }
 

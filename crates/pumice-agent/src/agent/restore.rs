@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Agent;
 use super::plain_handshake::FIRST_RESEND_INTERVAL;
+use crate::SavedFirstBytes;
 use crate::backup_store::check_backup;
 use crate::cluster::host::LOCAL_HOST;
 use crate::flow::{Flow, Phase};
@@ -216,19 +217,19 @@ impl Agent {
         Some(id)
     }
 
-    /// The time until which a gateway may deliver a repeated copy of the first bytes of the flow `id`. A
-    /// [`NoticeKind::BackupReplaced`](crate::NoticeKind::BackupReplaced) precedes each copy that extends it.
-    pub fn get_replay_deadline(&self, now: Instant, id: FlowId) -> Option<Instant> {
-        self.flows.get_by_id(id)?;
-        self.find_replay_deadline(now, id.index)
+    /// What a successor needs about the first bytes of the flow `id`. A
+    /// [`NoticeKind::BackupReplaced`](crate::NoticeKind::BackupReplaced) precedes each copy that changes it.
+    pub fn get_saved_first_bytes(&self, id: FlowId) -> SavedFirstBytes {
+        let flow = self.flows.get_by_id(id).and(self.plain.get(id.index));
+        flow.map_or_else(Default::default, |own| own.first_bytes.to_saved())
     }
 
-    /// Gives a restored flow its predecessor's result of [`Self::get_replay_deadline`].
-    pub fn restore_replay_deadline(&mut self, now: Instant, id: FlowId, deadline: Instant) {
+    /// Gives a restored flow its predecessor's result of [`Self::get_saved_first_bytes`].
+    pub fn restore_first_bytes(&mut self, now: Instant, id: FlowId, saved: SavedFirstBytes) {
         if self.flows.get_by_id(id).is_some()
             && let Some(flow) = self.plain.get_mut(id.index)
         {
-            flow.first_bytes.restore_replay_deadline(now, deadline);
+            flow.first_bytes.apply_saved(now, saved);
         }
     }
 

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
+use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags, wire_struct};
 
 use super::PlainFlow;
 use crate::cluster::link::Target;
@@ -29,6 +29,17 @@ const MIN_COPY_COUNT: u32 = 12;
 const MAX_LIFETIME: Duration = Duration::from_secs(10);
 /// A longer handshake has more likely lost SYNs than a longer round trip. RFC 6298, 5.7 has the same timeout.
 const MAX_HANDSHAKE_DURATION: Duration = Duration::from_secs(3);
+
+wire_struct! {
+    /// What a successor needs to send the first bytes of an outbound plain flow safely.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct SavedFirstBytes {
+        /// Until then a gateway may deliver a repeated copy. It is on the monotonic clock, or 0.
+        pub replay_deadline_micros: u64,
+        /// An upper bound of the round trip to the server.
+        pub handshake_millis: u16,
+    }
+}
 
 /// The latest copy of an opener's first bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,8 +86,19 @@ impl FirstBytes {
         }
     }
 
-    /// Takes the result of [`Self::find_replay_deadline`] in a previous process, whose clock may have had an offset.
-    pub fn restore_replay_deadline(&mut self, now: Instant, deadline: Instant) {
+    /// It may have a deadline that has passed, which a successor ignores.
+    pub fn to_saved(self) -> SavedFirstBytes {
+        let deadline = self.find_replay_deadline(Instant::ZERO);
+        SavedFirstBytes {
+            replay_deadline_micros: deadline.map_or(0, |own| own.as_micros()),
+            handshake_millis: self.handshake_millis,
+        }
+    }
+
+    /// Takes the result of [`Self::to_saved`] in a previous process, whose clock may have had an offset.
+    pub fn apply_saved(&mut self, now: Instant, saved: SavedFirstBytes) {
+        self.record_handshake(Duration::from_millis(saved.handshake_millis.into()));
+        let deadline = Instant::from_micros(saved.replay_deadline_micros);
         if now < deadline {
             (self.deadline, self.is_repeated) = (deadline.min(now + MAX_LIFETIME), true);
         }

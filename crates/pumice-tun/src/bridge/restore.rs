@@ -56,8 +56,7 @@ fn restore_connection(
         backup,
     };
     let id = agent.restore_flow(now, saved)?;
-    let replay_deadline = Instant::from_micros(trailer.replay_deadline_micros.0);
-    agent.restore_replay_deadline(now, id, replay_deadline);
+    agent.restore_first_bytes(now, id, trailer.first_bytes.0);
     let connection = connections.insert(Connection::new(id, record.tuple, stage, handshake));
     (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
     connection.saved_key = agent.get_backup_key(id);

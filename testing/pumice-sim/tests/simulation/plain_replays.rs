@@ -1,10 +1,10 @@
 //! A plain server that uses SYN cookies accepts a late copy of a flow's first bytes as a new connection, so no
 //! gateway may deliver one.
 
-use pumice_agent::{SavedFlow, SavedPhase};
+use pumice_agent::{Agent, FlowId, SavedFirstBytes, SavedFlow, SavedPhase};
 use pumice_gateway::DropReason;
 use pumice_sim::{Connection, Datagram, End, FilterAction, Micros, ProcessId, SECOND, TestCluster};
-use pumice_wire::{Backup, Frame, Packet, SegmentHeader, TcpFlags};
+use pumice_wire::{Backup, Frame, Instant, Packet, SegmentHeader, TcpFlags};
 
 use crate::cookie_handover::deliver_edited_acks;
 use crate::plain_site::Site;
@@ -205,6 +205,39 @@ fn leaving_host_sends_its_withheld_reset() {
     }
 }
 
+/// Replaces the flow `id` with what a state file has. `header` has the sequence number of its first byte.
+fn restore_flow(
+    (agent, now): (&mut Agent, Instant),
+    id: FlowId,
+    (header, is_answered): (&SegmentHeader, bool),
+    first_bytes: SavedFirstBytes,
+) -> FlowId {
+    let (info, backup) = (
+        agent.get_flow_info(id).unwrap(),
+        agent.get_backup(id).to_vec(),
+    );
+    agent.remove_flow(id);
+    let saved = SavedFlow {
+        tuple: info.tuple,
+        session_id: info.session_id.unwrap(),
+        peer_id: info.peer_id,
+        is_opener: true,
+        flow_key: (header.sequence - 1).0,
+        window_scale: 0,
+        phase: match is_answered {
+            true => SavedPhase::Established,
+            false => SavedPhase::Unconfirmed(header),
+        },
+        backup: Backup(&backup),
+        migration_key: None,
+        device_seed: None,
+        device_binding: None,
+    };
+    let id = agent.restore_flow(now, saved).unwrap();
+    agent.restore_first_bytes(now, id, first_bytes);
+    id
+}
+
 /// The agent restores its flow from what a state file has, while a repeated copy has 2 s to live, and then aborts it.
 fn assert_restored_flow_withholds_its_reset(is_ack_lost: bool) {
     let (mut cluster, Connection { opener, acceptor }) =
@@ -216,31 +249,12 @@ fn assert_restored_flow_withholds_its_reset(is_ack_lost: bool) {
         .unwrap();
     cluster.update_stack(opener.process, |stack, now| {
         let agent = stack.get_agent_mut();
-        let (info, backup) = (
-            agent.get_flow_info(id).unwrap(),
-            agent.get_backup(id).to_vec(),
-        );
         // Version 0.4.0 saves none, which the flow without an answer must not need.
-        let replay_deadline = agent.get_replay_deadline(now, id).filter(|_| !is_ack_lost);
-        agent.remove_flow(id);
-        let saved = SavedFlow {
-            tuple: info.tuple,
-            session_id: info.session_id.unwrap(),
-            peer_id: info.peer_id,
-            is_opener: true,
-            flow_key: (request.sequence - 1).0,
-            window_scale: 0,
-            phase: match is_ack_lost {
-                true => SavedPhase::Unconfirmed(&request),
-                false => SavedPhase::Established,
-            },
-            backup: Backup(&backup),
-            migration_key: None,
-            device_seed: None,
-            device_binding: None,
+        let first_bytes = match is_ack_lost {
+            true => SavedFirstBytes::default(),
+            false => agent.get_saved_first_bytes(id),
         };
-        let id = agent.restore_flow(now, saved).unwrap();
-        agent.restore_replay_deadline(now, id, replay_deadline.unwrap_or_default());
+        let id = restore_flow((agent, now), id, (&request, !is_ack_lost), first_bytes);
         let reset = SegmentHeader {
             sequence: request.get_end_sequence(b"request".len()),
             flags: TcpFlags::RST | TcpFlags::ACK,
@@ -384,24 +398,68 @@ fn known_issue_first_bytes_are_not_repeated_within_a_round_trip_of_4_s() {
     assert_distant_server_gets_one_copy(&[4000]);
 }
 
+#[test]
+fn restarted_agent_does_not_repeat_first_bytes_before_a_distant_server_can_answer() {
+    assert_restored_flow_sends_one_copy(true);
+}
+
+/// Version 0.4.0 saves no duration of the handshake.
+#[test]
+#[should_panic(expected = "the server has several copies")]
+fn known_issue_upgraded_agent_does_not_repeat_first_bytes_before_a_distant_server_can_answer() {
+    assert_restored_flow_sends_one_copy(false);
+}
+
+/// The flow is idle during the restart. Its transport then offers the request every 100 ms for one round trip.
+fn assert_restored_flow_sends_one_copy(has_saved_handshake: bool) {
+    let (mut cluster, opener, server) = open_distant_flow(2 * SECOND);
+    let packets = (cluster.network.sent.iter()).flat_map(|(_, sent)| sent.iter_packets());
+    let headers = packets.map(|packet| packet.parse_header().unwrap());
+    let final_ack = (headers.filter(|own| own.flags == TcpFlags::ACK).last()).unwrap();
+    let mut id = cluster.get_flow(opener).flow;
+    cluster.update_stack(opener.process, |stack, now| {
+        let agent = stack.get_agent_mut();
+        let first_bytes = match has_saved_handshake {
+            true => agent.get_saved_first_bytes(id),
+            false => SavedFirstBytes::default(),
+        };
+        id = restore_flow((agent, now), id, (&final_ack, false), first_bytes);
+    });
+    for _ in 0..20 {
+        cluster.update_stack(opener.process, |stack, now| {
+            (stack.get_agent_mut()).send_segment(now, id, &final_ack, [b"request", &[]]);
+        });
+        cluster.run_for(SECOND / 10);
+    }
+    let count = list_delivered_sequences(&cluster, server).len();
+    assert_ne!(count, 0);
+    assert_eq!(count, 1, "the server has several copies");
+}
+
+/// Returns the opener of a flow to a plain server at `round_trip`, just after its handshake, and that server.
+fn open_distant_flow(round_trip: Micros) -> (TestCluster, End, ProcessId) {
+    let mut site = Site::new();
+    let (host, server) = (site.cluster.add_backend(1), site.get_server_address());
+    let mut cluster = site.cluster;
+    let address = cluster.get_address(site.peer);
+    (cluster.network).add_filter(FilterAction::Delay(round_trip / 2), move |datagram| {
+        [datagram.source, datagram.destination].contains(&address)
+    });
+    cluster.run_for(5 * SECOND);
+    let opener = cluster.start_connect(host, 0, server);
+    cluster.run_for(round_trip + SECOND / 50);
+    (cluster, opener, site.peer)
+}
+
 fn assert_distant_server_gets_one_copy(round_trip_millis: &[u64]) {
     for round_trip in round_trip_millis
         .iter()
         .map(|millis| millis * SECOND / 1000)
     {
-        let mut site = Site::new();
-        let (host, server) = (site.cluster.add_backend(1), site.get_server_address());
-        let mut cluster = site.cluster;
-        let address = cluster.get_address(site.peer);
-        (cluster.network).add_filter(FilterAction::Delay(round_trip / 2), move |datagram| {
-            [datagram.source, datagram.destination].contains(&address)
-        });
-        cluster.run_for(5 * SECOND);
-        let opener = cluster.start_connect(host, 0, server);
-        cluster.run_for(round_trip + SECOND / 50);
+        let (mut cluster, opener, server) = open_distant_flow(round_trip);
         cluster.send(opener, b"request");
         cluster.run_for(2 * round_trip + SECOND);
-        let count = list_delivered_sequences(&cluster, site.peer).len();
+        let count = list_delivered_sequences(&cluster, server).len();
         assert_eq!(
             count, 1,
             "the server has {count} copies, round_trip = {round_trip} us"
