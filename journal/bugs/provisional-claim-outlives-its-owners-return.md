@@ -15,7 +15,7 @@
 
 **Cost.** For 5 minutes after a backend's unnoticed death, or after a start of all gateways, an id that needed a search stays provisional. Its traffic then costs a recheck each second, and a packet after a pause waits for a search, within the searches' budget.
 
-**What remains.** A client that sends steadily has a recent recheck, so its packets reach the other backend for up to 1.25 s after the owner's return. Each of them would have to wait for a search, which holds only 16 datagrams. A signal from the gateway that hears the return would shorten that to a round trip, and was not built. `known_issue_packet_just_after_a_silence_reaches_the_backend_of_its_id` shows it.
+**What remains.** A client that sends steadily has a recent recheck, so its packets reach the other backend for up to 1.25 s after the owner's return. Each of them would have to wait for a search, which holds only [256 datagrams](search-drops-each-burst.md). A signal from the gateway that hears the return would shorten that to a round trip, and was not built. `known_issue_packet_just_after_a_silence_reaches_the_backend_of_its_id` shows it.
 A gateway that does not reach the returned owner still delivers to the other backend until a recheck has drawn one that does.
 
 **Tests.** `first_packet_after_a_silence_reaches_the_backend_of_its_id` and `connection_returns_to_a_backend_that_was_silent_beyond_holder_timeout` were expected failures. `connection_returns_to_a_backend_that_restarted_gateways_have_not_heard` is new.

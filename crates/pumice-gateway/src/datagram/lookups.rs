@@ -17,6 +17,9 @@ use crate::token_bucket::TokenBucket;
 
 /// The datagrams that wait for one lookup. Later ones are dropped.
 const MAX_PACKET_COUNT: usize = 16;
+/// The same for a search for a connection id, which can precede each burst of an established connection. A Linux
+/// socket's default buffer holds about as many short datagrams.
+const MAX_SEARCH_PACKET_COUNT: usize = 256;
 /// A lookup may repeat its queries at ticks 1, 2, 4, 8 and 16.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_TICK_COUNT: u8 = 20;
@@ -112,6 +115,14 @@ pub(crate) struct FlowLookup {
 impl FlowLookup {
     pub fn get_target_id(&self) -> Option<EndpointId> {
         self.target.map(|(id, _)| id)
+    }
+
+    fn is_full(&self) -> bool {
+        let max_count = match self.connection_id {
+            Some(_) => MAX_SEARCH_PACKET_COUNT,
+            None => MAX_PACKET_COUNT,
+        };
+        self.packets.len() >= max_count
     }
 
     pub fn set_target(&mut self, target: Option<(EndpointId, FlowOffer)>) {
@@ -356,17 +367,17 @@ impl FlowLookups {
 
     /// Adds `packet` to the lookup of `tuple`, and returns whether that lookup is new.
     pub fn insert(&mut self, tuple: Tuple, packet: Option<HeldPacket>) -> Result<bool, DropReason> {
-        let packet_count = self.lookups.get(&tuple).map(|own| own.packets.len());
+        let is_full = self.lookups.get(&tuple).map(|own| own.is_full());
         let size = packet.as_ref().map_or(0, compute_packet_size)
-            + packet_count.map_or(size_of::<FlowLookup>() + LOOKUP_OVERHEAD, |_| 0);
-        if packet_count == Some(MAX_PACKET_COUNT) || self.used_bytes + size > self.max_bytes {
+            + is_full.map_or(size_of::<FlowLookup>() + LOOKUP_OVERHEAD, |_| 0);
+        if is_full == Some(true) || self.used_bytes + size > self.max_bytes {
             return Err(DropReason::HoldFull);
         }
         self.used_bytes += size;
         let packets = &mut self.lookups.entry(tuple).or_default().packets;
         packets.reserve_exact(1);
         packets.extend(packet);
-        Ok(packet_count.is_none())
+        Ok(is_full.is_none())
     }
 
     /// Adds a search for `id` that begins with `claim`, an age in microseconds and its backend.

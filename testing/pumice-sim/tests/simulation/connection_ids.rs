@@ -445,6 +445,27 @@ fn first_id_that_the_handshake_has_not_shown_stays_with_its_backend() {
     }
 }
 
+/// How many of 200 packets arrive, which a client sends at once 2 s after it has changed its id.
+fn count_delivered_burst(gateway_age: Micros) -> usize {
+    let mut site = QuicSite::start(LAYOUTS[0], 4);
+    site.site.cluster.run_for(gateway_age);
+    let mut connection = site.open_connection(0, 0);
+    connection.number += 1000;
+    site.assert_delivery(0, 0, connection);
+    site.site.cluster.run_for(2 * SECOND);
+    let packet = build_datagram_packet(&create_flow(0), &connection.build_payload());
+    (0..200).for_each(|_| site.send_packet(0, &packet));
+    site.site.cluster.run_for(SECOND);
+    let backend = site.backends[connection.backend_index];
+    site.site.receive_packets(Some(backend)).len()
+}
+
+/// New gateways confirm no claim, so the burst waits for a search.
+#[test]
+fn burst_with_a_changed_id_is_delivered_by_new_gateways() {
+    assert_eq!([IDLE_TIMEOUT, 0].map(count_delivered_burst), [200, 200]);
+}
+
 #[test]
 #[should_panic(expected = "the changed id is dropped")]
 fn known_issue_changed_id_is_delivered_within_2_s_of_a_restart_of_all_gateways() {
