@@ -35,6 +35,6 @@ A gateway cannot drop it either: the RST may be lost before any gateway, or may 
 
 **Linux behind nftables does the same.** `cookie_server_that_aborts_reads_a_repeated_request_twice` has no Pumice process. A masquerading router drops the request's ACK, the server aborts while the retransmission is on a link with 300 ms of delay, and the RST is delivered. The server then accepts a second connection and reads the request again.
 
-No second reader has checked this proof yet.
+An independent model tester [has checked this proof](../reviews/service-tags-first-bytes-and-claims.md#the-limit-of-a-cookie-server-that-aborts), and found that [a restart forgot the handshake's duration](restart-forgets-a-distant-server.md).
 
 **A wrong guess.** By the cookie's formula, any later segment should be accepted too if both ends have sent equally many bytes before it, which would need deadlines on all of an echo's segments. With 100 bytes each way, Linux 7.3 accepted no such copy in 10 attempts of the same control. Why was not traced, and no other kernel was tried.

@@ -12,4 +12,4 @@
 | End a mapping when its socket closes | The kernel reports that only afterwards, so the race stays. A program that reopens a fixed port, as a restarted server does, would lose its public port. |
 
 A connected socket is affected only by the server to which it is connected. The library's own sockets skip ports that still have mappings.
-`docs/guarantees.md` now has the limit. No second reader has checked it yet.
+`docs/guarantees.md` now has the limit. An independent model tester [has checked it](../reviews/service-tags-first-bytes-and-claims.md#the-limit-of-a-late-udp-reply).

@@ -11,4 +11,4 @@ The first script now shows 0 of 300. In the second, where one of two gateways re
 
 Relaying a recheck to a better peer would take one round, but needs a new frame, and was not built. The agent draws among the gateways of its zone, so by the code an owner that only another zone reaches is still not asked.
 
-**Open.** The packet that starts a recheck still reaches the wrong backend, however long ago the owner has returned. For a sleeping device, that may be its only packet. Holding it for the verdict would delay every client that changes its id while any backend is dead, and was not tried. Test: `known_issue_first_packet_after_a_silence_reaches_the_backend_of_its_id`.
+**What remained.** The packet that started a recheck still reached the wrong backend, however long ago the owner had returned. That was [fixed later](provisional-claim-outlives-its-owners-return.md).

@@ -18,5 +18,6 @@ If a peer's complete report names endpoints that this gateway lacks, and none of
 Digests of offers instead of credentials were not built: they would change with every listener, and TCP's resets rely on the credentials. `flows_open_while_each_gateway_lacks_a_host_with_a_wildcard_credential` was an expected failure.
 
 By the code, new flows still wait beside a peer of version 0.4.0, which sends no such report, or if a report omits endpoints, which takes over 256 partially reachable ones or 1,024 offers.
+`known_issue_flows_open_beside_over_256_partially_reachable_hosts_with_wildcard_credentials` shows that. A report in more pages would cost each peer more datagrams in every period, and was not built.
 
 **Test.** `flows_open_while_each_gateway_lacks_a_host_of_another_service` failed before. The tester's script now opens all 600 flows, with two gateways, and with three and XDP.

@@ -214,6 +214,42 @@ fn flows_open_while_each_gateway_lacks_a_host_with_a_wildcard_credential() {
     check_flows_open_without_other_hosts(&["*"], "a host without an offer blocks new flows");
 }
 
+/// Whether new flows open while each of three gateways lacks `cut_count` hosts of its own, which have wildcard
+/// credentials and no offers.
+fn opens_flows_without_wildcard_hosts(cut_count: usize) -> bool {
+    let (mut site, gateways) = AffinitySite::new(0).start::<3>(BACKEND_COUNT);
+    let endpoint_ids = (11..).take(gateways.len() * cut_count);
+    let hosts = Vec::from_iter(endpoint_ids.map(|id| site.site.add_backend(id, &["*"], &[])));
+    site.run_for(5 * SECOND);
+    let cluster = &mut site.site.cluster;
+    for (gateway, cut_hosts) in gateways.into_iter().zip(hosts.chunks(cut_count)) {
+        let get_ip = |&process: &ProcessId| cluster.get_address(process).ip();
+        let (gateway_ip, cut_ips) = (
+            get_ip(&gateway),
+            BTreeSet::from_iter(cut_hosts.iter().map(get_ip)),
+        );
+        (cluster.network).add_filter(pumice_sim::FilterAction::Drop, move |sent| {
+            let ips = [sent.source.ip(), sent.destination.ip()];
+            ips.contains(&gateway_ip) && ips.iter().any(|ip| cut_ips.contains(ip))
+        });
+    }
+    site.run_for(HOLDER_TIMEOUT + 10 * SECOND);
+    site.exchange(gateways[0], 0..10).len() == 10
+}
+
+#[test]
+#[should_panic(expected = "hosts without an offer block new flows")]
+fn known_issue_flows_open_beside_over_256_partially_reachable_hosts_with_wildcard_credentials() {
+    assert!(
+        opens_flows_without_wildcard_hosts(50),
+        "the control has failed"
+    );
+    assert!(
+        opens_flows_without_wildcard_hosts(140),
+        "hosts without an offer block new flows"
+    );
+}
+
 #[test]
 fn replies_reach_a_host_that_some_gateways_cannot() {
     for cut_count in 1..5 {
