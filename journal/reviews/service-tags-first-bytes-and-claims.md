@@ -6,7 +6,7 @@ An independent model tester read these changes, and ran the unchanged programs i
 
 | case | result |
 |---|---|
-| A rolling upgrade from 0.4.0 and back, of four gateways and six TUN agents: gateways first and agents first, each with and without XDP. The load had TCP and UDP, inbound and outbound, cookie servers and wildcard credentials. | The load checker found no violation in 13,667 TCP flows and 92,090 datagrams, of which 213 had no reply. These runs preceded the fixes below. |
+| A rolling upgrade from 0.4.0 and back, of four gateways and six TUN agents: gateways first and agents first, each with and without XDP. The load had TCP and UDP, inbound and outbound, cookie servers and wildcard credentials. | The load checker found no violation in 13,667 TCP flows and 92,090 datagrams, of which 213 had no reply. One more with XDP, after the fixes below and on a busier machine, had none in 2,589 flows and 14,552 datagrams, of which 341 had no reply. Its load ended before its last restarts. |
 | A backend returns to 0.4.0 under datagrams without affinity. | [A regression](../bugs/rollback-takes-service-tags-for-lifetimes.md), fixed. |
 | Four restarts swap the ports of two services without affinity. | No datagram reached the wrong one, with and without XDP, before and after that fix. With 0.4.0, 115 of 16,104 did. |
 | A cookie server at a round trip of 700 ms aborts on each request. | It read each once, also if the agent restarted 30 ms after the request. After an earlier restart it [read each twice](../bugs/restart-forgets-a-distant-server.md), which is fixed. |
