@@ -29,7 +29,7 @@ struct Document {
     next_cluster_secret: Option<SecretBytes<32>>,
     /// During a rotation, the former secret, which gateways still accept.
     previous_cluster_secret: Option<SecretBytes<32>>,
-    /// After a rotation, the first cluster secret. Session identifiers and placement keep deriving from it.
+    /// After a rotation, the first cluster secret. Session identifiers, placement and the key of the gateway list keep deriving from it.
     ///
     /// Default: `cluster_secret`
     hash_secret: Option<SecretBytes<32>>,
