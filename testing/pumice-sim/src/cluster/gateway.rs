@@ -5,11 +5,15 @@ use std::net::SocketAddr;
 use pumice_gateway::{
     Controller, Counters, DropReason, EndpointState, GatewayConfig, Settings, SettingsError, Worker,
 };
-use pumice_wire::{Incarnation, Instant, Outbox, Packet, SessionId, is_heartbeat_datagram};
+use pumice_wire::{
+    DatagramFlags, DatagramHeader, Frame, Incarnation, Instant, Outbox, Packet, Route, SessionId,
+    is_heartbeat_datagram,
+};
 use pumice_workload::{unwrap_plain_packets, wrap_plain_packet};
 
 use super::PLAIN_PEER_PORT;
 use super::forwarder::Forwarder;
+use super::syn_refuser::RefuserModel;
 use crate::{Backlog, Datagram, Process};
 
 /// The real controller and workers of one gateway. Membership comes from
@@ -27,6 +31,8 @@ pub struct Gateway {
     has_plain_peers: bool,
     /// One for each worker, or none.
     forwarders: Vec<Forwarder>,
+    /// Likewise.
+    refusers: Vec<RefuserModel>,
     /// The source of datagrams with the flag ANYCAST.
     pub anycast_address: SocketAddr,
     data_address: SocketAddr,
@@ -49,8 +55,16 @@ impl Gateway {
         let mut workers: Vec<_> = (0..worker_count)
             .map(|index| controller.create_worker(index, now))
             .collect();
+        let add_refuser = |worker: &mut Worker| {
+            let refuser = RefuserModel::default();
+            worker.set_syn_refuser(Box::new(refuser.clone()));
+            refuser
+        };
         Ok(Self {
             controller,
+            refusers: (workers.iter_mut().filter(|_| has_forwarders))
+                .map(add_refuser)
+                .collect(),
             forwarders: (workers.iter_mut().filter(|_| has_forwarders))
                 .map(Forwarder::new)
                 .collect(),
@@ -71,6 +85,14 @@ impl Gateway {
             .iter()
             .map(|forwarder| forwarder.forwarded_count))
         .sum()
+    }
+
+    /// Counts the SYNs that those models have refused.
+    pub fn count_offloaded_refusals(&self) -> usize {
+        self.refusers
+            .iter()
+            .map(RefuserModel::get_refused_count)
+            .sum()
     }
 
     /// The data address and the control address.
@@ -149,6 +171,22 @@ impl Process for Gateway {
                 if usize::from(lane) % worker_count == index
                     && !is_heartbeat_datagram(&datagram.bytes)
                 {
+                    if let Some(refusal) =
+                        (self.refusers.get(index)).and_then(|own| own.try_refuse(now, datagram))
+                    {
+                        let is_anycast = datagram.has_flags(DatagramFlags::ANYCAST);
+                        let mut header = DatagramHeader {
+                            flags: self.controller.get_datagram_flags(),
+                            lane: index as u8,
+                            lane_count: worker_count as u8,
+                            ..DatagramHeader::default()
+                        };
+                        header.flags.set(DatagramFlags::ANYCAST, is_anycast);
+                        let source =
+                            [self.data_address, self.anycast_address][usize::from(is_anycast)];
+                        push_frame(source, (datagram.source, header), &refusal, outbox);
+                        continue;
+                    }
                     let overflow_count = count_overflows(worker);
                     match datagram.source.port() {
                         PLAIN_PEER_PORT if self.has_plain_peers => {
@@ -174,7 +212,7 @@ impl Process for Gateway {
                 let pending = worker.flush_with_forwarder(now, forwarder);
                 drain_outbox(pending, self.data_address, outbox);
                 for datagram in &mut outbox[first_index..] {
-                    if datagram.has_flags(pumice_wire::DatagramFlags::ANYCAST) {
+                    if datagram.has_flags(DatagramFlags::ANYCAST) {
                         datagram.source = self.anycast_address;
                     }
                 }
@@ -242,6 +280,23 @@ impl Process for Gateway {
 fn count_overflows(worker: &Worker) -> u64 {
     let counters = worker.get_counters();
     counters.get_drop(DropReason::RecoveryFull) + counters.get_drop(DropReason::HoldFull)
+}
+
+fn push_frame(
+    source: SocketAddr,
+    (address, header): (SocketAddr, DatagramHeader),
+    frame: &Frame<'_>,
+    outbox: &mut Vec<Datagram>,
+) {
+    let route = Route {
+        address,
+        header,
+        is_bundled: false,
+        signer: None,
+    };
+    let mut pending = Outbox::new(0);
+    pending.push_frame(&route, frame);
+    drain_outbox(&mut pending, source, outbox);
 }
 
 fn drain_outbox(pending: &mut Outbox, source: SocketAddr, outbox: &mut Vec<Datagram>) {

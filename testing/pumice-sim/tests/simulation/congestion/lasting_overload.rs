@@ -130,6 +130,23 @@ fn shedding_gateways_keep_p4_with_either_steering() {
 }
 
 #[test]
+fn shedding_gateways_keep_p4_and_answer_every_syn_while_the_program_refuses_the_excess() {
+    let storm = Storm {
+        has_offload: true,
+        ..create_shedding_storm(false)
+    };
+    let outcome = storm.run_to_end();
+    assert!(
+        outcome.broken_count == 0
+            && outcome.max_stall < 2 * SECOND
+            && outcome.completed_count > 16_000
+            && outcome.timeout_count == 0
+            && outcome.offloaded_refusal_count > outcome.refused_count / 4,
+        "{outcome:?}"
+    );
+}
+
+#[test]
 fn probes_of_new_devices_displace_no_refusals_at_shedding_gateways_behind_routers() {
     let storm = Storm {
         are_control_datagrams_spread: true,

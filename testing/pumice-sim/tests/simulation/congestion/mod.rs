@@ -34,6 +34,7 @@ const SINGLE_LOSS: Storm = Storm {
     are_control_datagrams_spread: false,
     has_shared_hosts: false,
     shedding_divisor: 1,
+    has_offload: false,
     user_timeout: 120 * SECOND,
 };
 /// 14 gateways die. The exchanges alone need several times `burst_time` on the remaining links.

@@ -82,6 +82,8 @@ pub struct Storm {
     pub has_shared_hosts: bool,
     /// Scales the gateways' `shedding_syn_count` down. With 1, no queue of the model reaches it.
     pub shedding_divisor: u32,
+    /// Whether each worker has a model of the XDP program.
+    pub has_offload: bool,
     pub user_timeout: Micros,
 }
 
@@ -112,6 +114,8 @@ pub struct Outcome {
     pub probe_count: usize,
     /// The sessions that the survivors recovered.
     pub recovery_count: u64,
+    /// The SYNs that their models of the XDP program refused.
+    pub offloaded_refusal_count: usize,
 }
 
 /// What the endpoints have sent since the kill.
@@ -144,6 +148,7 @@ impl Model {
         cluster.agent_config.user_timeout = Duration::from_micros(storm.user_timeout);
         cluster.gateway_config.initial_query_window /= 16;
         cluster.gateway_config.shedding_syn_count /= storm.shedding_divisor;
+        cluster.gateway_config.requests_unbundled = storm.has_offload;
         let gateways =
             Vec::from_iter((0..storm.gateway_count).flat_map(|_| cluster.add_gateways::<1>()));
         let router = storm
@@ -403,6 +408,9 @@ impl Storm {
         }
 
         outcome.recovery_count = (model.cluster.sum_counters()).get_event(Event::SessionRecovered);
+        outcome.offloaded_refusal_count = (model.cluster.iter_gateways())
+            .map(|gateway| gateway.count_offloaded_refusals())
+            .sum();
         let mut stalls: Vec<_> = (exchanges.iter())
             .filter(|(opener, _)| model.cluster.get_flow(*opener).error.is_none())
             .filter_map(|&(opener, start)| model.get_stall(opener, start))
