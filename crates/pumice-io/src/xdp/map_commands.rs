@@ -1,13 +1,10 @@
 //! The map commands that the loader lacks.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
-
-use aya::maps::{Map, MapData, RingBuf};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use crate::bpf::{call_bpf, split_pointer};
 
-const MAP_TYPE_RINGBUF: u32 = 27;
 const MAP_CREATE: libc::c_int = 0;
 const MAP_UPDATE_BATCH: libc::c_int = 26;
 
@@ -23,23 +20,6 @@ pub(super) fn create_map(
         call_bpf(MAP_CREATE, &mut attributes)
             .map(|descriptor| OwnedFd::from_raw_fd(descriptor as _))
     }
-}
-
-pub(super) fn create_ring(capacity_bytes: u32) -> io::Result<RingBuf<MapData>> {
-    let descriptor = create_map(MAP_TYPE_RINGBUF, [0, 0], capacity_bytes, 0)?;
-    let data = MapData::from_fd(descriptor).map_err(io::Error::other)?;
-    super::convert_map(Map::RingBuf(data))
-}
-
-/// Sets the `rings` at their indexes of `rings_map`.
-pub(super) fn insert_rings<'a>(
-    rings_map: &Map,
-    rings: impl Iterator<Item = (u32, BorrowedFd<'a>)>,
-) -> io::Result<()> {
-    let Map::ArrayOfMaps(data) = rings_map else {
-        return Err(io::ErrorKind::InvalidInput.into());
-    };
-    update_map_of_maps(data.fd().as_fd(), rings)
 }
 
 /// Sets the `inner_maps` at their indexes of `outer_map`, and then waits for one RCU grace period.

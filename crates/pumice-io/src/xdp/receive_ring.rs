@@ -1,6 +1,7 @@
 //! A ring in which the program passes datagrams to one worker.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicUsize};
@@ -8,7 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use aya::maps::Map;
 use memmap2::{MmapOptions, MmapRaw};
 use pumice_memory::prefetch::prefetch_address;
-use pumice_xdp::{RingClass, RingHeader};
+use pumice_xdp::{RefusalReport, RingClass, RingHeader};
 use zerocopy::FromBytes;
 
 use super::XdpOptions;
@@ -54,18 +55,23 @@ impl ReceiveRing {
             let [priority, outside, opening] = RingClass::ALL.map(create_ring);
             rings.push([priority?, outside?, opening?]);
         }
-        let Map::ArrayOfMaps(data) = rings_map else {
-            return Err(io::ErrorKind::InvalidInput.into());
-        };
-        let descriptors = rings
-            .as_flattened()
-            .iter()
-            .map(|ring| ring.descriptor.as_fd());
-        update_map_of_maps(data.fd().as_fd(), (0..).zip(descriptors))?;
+        Self::insert_all(rings_map, (0..).zip(rings.as_flattened()))?;
         Ok(rings)
     }
 
-    fn create(capacity_bytes: u32, is_ipv4: bool) -> io::Result<Self> {
+    /// Sets the `rings` at their indexes of `rings_map`.
+    pub(super) fn insert_all<'a>(
+        rings_map: &Map,
+        rings: impl Iterator<Item = (u32, &'a Self)>,
+    ) -> io::Result<()> {
+        let Map::ArrayOfMaps(data) = rings_map else {
+            return Err(io::ErrorKind::InvalidInput.into());
+        };
+        let descriptors = rings.map(|(index, ring)| (index, ring.descriptor.as_fd()));
+        update_map_of_maps(data.fd().as_fd(), descriptors)
+    }
+
+    pub(super) fn create(capacity_bytes: u32, is_ipv4: bool) -> io::Result<Self> {
         let descriptor = create_map(MAP_TYPE_RINGBUF, [0, 0], capacity_bytes, 0)?;
         let (page_bytes, capacity_bytes) = (rustix::param::page_size(), capacity_bytes as usize);
         Ok(Self {
@@ -110,6 +116,14 @@ impl ReceiveRing {
                 Some((header.get_source(is_ipv4), datagram.len()))
             })
         })
+    }
+
+    /// Removes the oldest record, and returns it with its source if it is a [`RefusalReport`].
+    #[inline]
+    pub(super) fn take_report(&mut self) -> Option<(SocketAddr, RefusalReport)> {
+        let report =
+            self.consume_records(|records| RefusalReport::read_from_bytes(records.next()?).ok())?;
+        Some((report.source.get_source(self.is_ipv4), report))
     }
 
     /// Removes the records that `read_records` takes from its argument.

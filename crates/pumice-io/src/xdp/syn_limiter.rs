@@ -2,24 +2,20 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use aya::maps::{Map, MapData, RingBuf};
+use aya::maps::Map;
 use pumice_wire::{Instant, Tuple};
 use pumice_xdp::{RefusalReport, SynCredit};
-use zerocopy::FromBytes;
 
-use super::XdpOptions;
-use super::map_commands::{create_ring, insert_rings};
 use super::mapped_array::MappedArray;
+use super::{ReceiveRing, XdpOptions};
 
 /// The [`SynCredit`] and the ring of [`RefusalReport`]s of one lane.
 pub struct SynLimiter {
     credits: Arc<MappedArray<SynCredit>>,
     lane: u8,
-    reports: RingBuf<MapData>,
-    is_underlay_ipv4: bool,
+    reports: ReceiveRing,
 }
 
 impl SynLimiter {
@@ -35,17 +31,19 @@ impl SynLimiter {
             Ok(Self {
                 credits: Arc::clone(&credits),
                 lane,
-                reports: create_ring(RefusalReport::RING_BYTES)?,
-                is_underlay_ipv4: options.data_address.is_ipv4(),
+                reports: ReceiveRing::create(
+                    RefusalReport::RING_BYTES,
+                    options.data_address.is_ipv4(),
+                )?,
             })
         };
         let limiters: Vec<_> =
             ((0..options.worker_count).map(create_limiter)).collect::<io::Result<_>>()?;
         let rings = limiters.iter().map(|own| {
             let index = RefusalReport::get_ring_index(worker_count, own.lane);
-            (index, own.reports.as_fd())
+            (index, &own.reports)
         });
-        insert_rings(rings_map, rings)?;
+        ReceiveRing::insert_all(rings_map, rings)?;
         Ok(limiters)
     }
 
@@ -57,10 +55,7 @@ impl SynLimiter {
     /// Takes the underlay source and the tuple of the oldest SYN that the program has refused.
     #[inline]
     pub fn take_refusal(&mut self) -> Option<(SocketAddr, Tuple)> {
-        let report = RefusalReport::read_from_bytes(&self.reports.next()?).ok()?;
-        Some((
-            report.source.get_source(self.is_underlay_ipv4),
-            report.get_tuple(),
-        ))
+        let (source, report) = self.reports.take_report()?;
+        Some((source, report.get_tuple()))
     }
 }
