@@ -335,17 +335,13 @@ impl Agent {
         {
             return;
         }
-        // A busy gateway can be suspected for a moment, and moving its queue would start another storm.
-        let confirmation_delay = host.get_confirmation_delay();
         for index in Vec::from_iter(self.timers.iter_running(host.flow_indexes.clone())) {
             let gateways = &self.cluster.hosts[host_index as usize].gateways;
             if let Some(flow) = self.flows.get_mut(index)
                 && flow.host_index == host_index
                 && flow.can_resend()
                 && let timer = &mut flow.resend_timer
-                && (timer.may_expedite()
-                    || timer.reason == WaitReason::Queued
-                        && gateways.is_lost(now, flow.gateway, confirmation_delay))
+                && timer.may_expedite()
                 && (timer.timeout_count == 0
                     || is_best_unready
                     || gateways.heard_time > timer.wait_start)

@@ -677,11 +677,8 @@ impl ClusterClient {
                 .probers
                 .build_prober(arrival.now, &mut self.link, host_index);
             let send_probe = |address| prober.send_probe(address);
-            let (min_interval, delay) = (host.get_horizon() / 2, host.get_confirmation_delay());
-            if (host.gateways).recheck_suspects(arrival.now, min_interval, delay, send_probe) {
-                host.is_flow_scan_due = true;
-                host.schedule(&mut self.host_timers, host_index);
-            }
+            let min_interval = host.get_horizon() / 2;
+            (host.gateways).recheck_suspects(arrival.now, min_interval, send_probe);
         }
         let (old_epoch, old_heard_time) = (host.gateways.epoch, host.gateways.heard_time);
         (host.gateways).handle_heard(arrival.key, arrival.header, evidence);

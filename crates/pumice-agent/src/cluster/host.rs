@@ -86,11 +86,6 @@ impl Host {
         horizon.max(self.queue_delay.get_horizon())
     }
 
-    /// How long a suspected gateway must stay silent before the flows that it has queued leave it.
-    pub fn get_confirmation_delay(&self) -> Duration {
-        (self.get_horizon() / 2).max(2 * MIN_RESEND_INTERVAL)
-    }
-
     #[inline]
     pub fn get_deadline(&self) -> Instant {
         match self.is_flow_scan_due {

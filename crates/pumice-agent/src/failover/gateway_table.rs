@@ -144,15 +144,6 @@ impl GatewayTable {
         (self.list.find(key)).is_none_or(|gateway| self.get_class(gateway) == Class::Suspected)
     }
 
-    /// Whether `key` is suspected, and has been silent for `duration` while another gateway was heard.
-    pub fn is_lost(&self, now: Instant, key: GatewayKey, duration: Duration) -> bool {
-        self.find_entry(key).is_some_and(|Entry { health, .. }| {
-            health.is_suspected()
-                && now - health.heard_time >= duration
-                && now - self.heard_time < duration
-        })
-    }
-
     pub fn has_usable_gateway(&self) -> bool {
         (self.list.iter()).any(|gateway| self.get_class(gateway) == Class::Usable)
     }
@@ -331,20 +322,18 @@ impl GatewayTable {
     }
 
     /// Probes the suspected gateways, if that is due. The host calls this as frames arrive, so a quiet
-    /// one sends no probes. Returns true at the first of these rounds after the latest suspicion has lasted
-    /// `confirmation_delay`, which is at least `min_interval`.
+    /// one sends no probes.
     #[inline]
     pub fn recheck_suspects(
         &mut self,
         now: Instant,
         min_interval: Duration,
-        confirmation_delay: Duration,
         mut send_probe: impl FnMut(SocketAddr),
-    ) -> bool {
+    ) {
         if now < self.recheck_time {
-            return false;
+            return;
         }
-        let due_time = std::mem::replace(&mut self.recheck_time, Instant::MAX);
+        self.recheck_time = Instant::MAX;
         for gateway in self.list.iter() {
             if self.get_class(gateway) == Class::Suspected {
                 send_probe(gateway.address);
@@ -352,9 +341,6 @@ impl GatewayTable {
                 self.recheck_time = now + interval.max(min_interval);
             }
         }
-        self.recheck_time != Instant::MAX
-            && now - self.suspicion_time >= confirmation_delay
-            && due_time - self.suspicion_time < 2 * confirmation_delay
     }
 
     /// Sends the probes that are due, and suspects the gateways that have answered none.
@@ -433,18 +419,12 @@ mod tests {
     fn suspected_gateway_is_rechecked_at_doubling_intervals() {
         let mut table = create_table(2);
         table.suspect_gateway(Instant::ZERO, table.select_best(FLOW_KEY));
-        let [min_interval, confirmation_delay] = [100, 500].map(Duration::from_millis);
         let mut probe_times = Vec::new();
-        let confirmation_times = Vec::from_iter((0..12_000).filter(|&millis| {
-            let send_probe = |_| probe_times.push(millis);
-            table.recheck_suspects(
-                to_instant(millis),
-                min_interval,
-                confirmation_delay,
-                send_probe,
-            )
-        }));
-        assert_eq!(confirmation_times, [800]);
+        for millis in 0..12_000 {
+            table.recheck_suspects(to_instant(millis), Duration::from_millis(100), |_| {
+                probe_times.push(millis)
+            });
+        }
         assert_eq!(probe_times, [100, 200, 400, 800, 1600, 3200, 6400, 10_400]);
     }
 }

@@ -32,8 +32,6 @@ const MIN_RESEND_COUNT: u32 = 12;
 const MAX_QUEUED_INTERVAL: Duration = Duration::from_secs(10);
 /// The last resend whose answer meets P4. No report of a queue postpones a flow's resend beyond it.
 const LAST_TIMELY_RESEND: Duration = RECOVERY_BOUND.saturating_sub(Duration::from_millis(300));
-/// The jitter of that resend is this fraction of the usual one: at most 70 ms.
-const LAST_RESEND_JITTER_DIVISOR: f32 = 8.0;
 /// The first timeout of a wait from which each repeats a payload on a slow path.
 const FIRST_SLOW_PAYLOAD_TIMEOUT: u8 = 4;
 /// While gateways answer `Unreachable`, a flow tries each of them this often within `user_timeout`.
@@ -283,7 +281,7 @@ impl ResendTimer {
         &mut self,
         now: Instant,
         hold_time: Duration,
-        mut input: BackoffInput,
+        input: BackoffInput,
     ) -> bool {
         let is_new = self.reason != WaitReason::Queued;
         if is_new {
@@ -302,11 +300,6 @@ impl ResendTimer {
             // An early silence may have been spent on dead gateways, and a short hold is no storm.
             if hold_time < MIN_RESEND_INTERVAL && silence < RECOVERY_BOUND {
                 interval = interval.min(MAX_EARLY_INTERVAL);
-            }
-            // The whole jitter would bring the last timely resend forward to 1.2 s, when a storm within P4 still holds
-            // the segment.
-            if time_left == Some(interval) {
-                input.jitter /= LAST_RESEND_JITTER_DIVISOR;
             }
             self.wait(now, WaitReason::Queued, interval, input);
         }
@@ -755,23 +748,6 @@ mod tests {
         timer.handle_unreachable(to_instant(5000), false);
         timer.handle_queued(now, Duration::from_millis(400), build_input(16_000, 0.0));
         assert_eq!((timer.get_deadline() - now).as_millis(), 1065);
-    }
-
-    #[test]
-    fn long_hold_keeps_its_only_timely_resend_near_the_end_of_p4() {
-        for jitter in [0.0, 0.5, 0.999] {
-            let mut timer = create_timer();
-            timer.handle_queued(
-                to_instant(100),
-                Duration::from_secs(1),
-                build_input(1000, jitter),
-            );
-            let deadline_millis = timer.get_deadline().as_millis();
-            assert!(
-                (1630..=1700).contains(&deadline_millis),
-                "{deadline_millis} ms"
-            );
-        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pumice_agent::FlowError;
 use pumice_sim::{
-    Connection, Datagram, FilterAction, Micros, ProcessId, RuleId, SECOND, SERVICE, TestCluster,
+    Connection, Datagram, FilterAction, Micros, ProcessId, RuleId, SECOND, TestCluster,
 };
 use pumice_wire::{Frame, ResetCause};
 
@@ -269,65 +269,6 @@ fn lose_ack_after_queued(
     cluster.inject(0, Datagram::from_frame(source, backend, notice));
     cluster.run_for(1000);
     (connection, rule)
-}
-
-/// Returns when a backend resends a push that a gateway has queued before it falls silent for `outage`.
-fn measure_resend_of_queued_push(outage: Micros) -> Micros {
-    let mut cluster = TestCluster::new();
-    let [gateway, _] = cluster.add_gateways();
-    let (backend, device) = (cluster.add_backend(1), cluster.add_device());
-    cluster.wait_until_ready();
-    let connections = [(); 64].map(|()| cluster.connect(device, SERVICE));
-    cluster.run_for(SECOND);
-    let (affected, others): (Vec<_>, Vec<_>) = (connections.into_iter())
-        .map(|connection| connection.acceptor)
-        .partition(|&end| cluster.find_gateway(end) == Some(gateway));
-    let [source, destination] = [gateway, backend].map(|id| cluster.get_address(id));
-    let rule = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
-        datagram.destination == source
-    });
-    let (start, session_id) = (
-        cluster.now(),
-        cluster.get_flow(affected[0]).session_id.unwrap(),
-    );
-    cluster.send(affected[0], b"push");
-    cluster.run_for(1000);
-    let notice = Frame::Queued {
-        session_id,
-        wait_millis: 5000,
-    };
-    cluster.inject(0, Datagram::from_frame(source, destination, notice));
-    cluster.run_for(1000);
-    cluster.network.is_recording = true;
-    for &end in &affected[1..] {
-        cluster.send(end, b"makes the backend suspect the gateway");
-    }
-    let mut rule = Some(rule);
-    loop {
-        cluster.network.sent.clear();
-        others.iter().for_each(|&end| cluster.send(end, b"data"));
-        cluster.run_for(SECOND / 20);
-        let elapsed = cluster.now() - start;
-        if elapsed > 2 * SECOND
-            || (cluster.network.sent.iter()).any(|(_, datagram)| {
-                datagram.source == destination && datagram.list_sessions().contains(&session_id)
-            })
-        {
-            return elapsed;
-        }
-        if let Some(rule) = rule.take_if(|_| elapsed >= outage) {
-            cluster.network.remove_rule(rule);
-        }
-    }
-}
-
-#[test]
-fn queued_flow_leaves_a_dead_gateway_early_but_not_one_that_was_only_suspected() {
-    let delays = [10 * SECOND, SECOND / 5].map(measure_resend_of_queued_push);
-    assert!(
-        (SECOND / 2..6 * SECOND / 5).contains(&delays[0]) && delays[1] > 3 * SECOND / 2,
-        "{delays:?}"
-    );
 }
 
 #[test]
