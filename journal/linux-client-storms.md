@@ -74,6 +74,8 @@ A run needs datagrams of one length, so responses of varied lengths gain less th
 | Pumice | 654; 705; 708 | 970; 1,049; 1,084 | 1,090; 1,244; 1,263 | 1,136; 1,248; 1,287 | 1,169; 1,257; 1,302 | 0 | 6.6; 7.0; 7.3 |
 | conntrackd | 456; 467; 463 | 937; 968; 884 | 1,022; 1,090; 1,023 | 1,243; 1,240; 1,071 | 1,696; 1,696; 1,705 | 7,669 to 8,169 | 6.8; 7.2; 6.8 |
 
+At `c1c5df45` on another quiet VM, the p99.9 was 1,690, 1,263 and 1,175 ms. The first of those runs lost 25,000 frames at the receive queues, and the others at most 1,000, so the uneven queues can still decide a run.
+
 **What stands in the way** of 1,100 ms is that CPU time over six cores, which is 1,100 to 1,210 ms. About three quarters of it are the router and the veths, for frames that the clients send whatever a gateway does: they retransmit 410,000 times, of which 50,000 are needed.
 The flows whose first request was lost are last, since a gateway cannot tell that their retransmissions are old. Several source ports for each agent would even out the receive queues, but need a change of the protocol, and a card's queue is several times faster than one agent.
 
@@ -93,9 +95,11 @@ Two changes in the program keep that queue short. An overload drops the same sha
 |---|---|---|
 | runs by worker, quiet | 1,807; 3,049; 3,486 | |
 | `accd170e`, with the first change, on another quiet VM | 1,511; 1,598; 2,440 | |
+| `c1c5df45`, with both, on a third quiet VM | 1,582; 1,595; 1,257; 1,411; 1,212; 1,500 | |
 | the first change, shared | 1,395; 1,228; 1,868 | 10%; 9%; 18% |
 | both, shared | 1,267; 1,645; 1,309; 1,957 | 0; 5%; 0.02%; 40% |
 
+The last flows of the six quiet runs took 2,662, 2,150, 1,427, 1,435, 1,372 and 1,878 ms. The three versions did not alternate on a quiet VM.
 In the shared runs of 1,645, 1,868 and 1,957 ms, compilers or tests ran on the same cores.
 
 ## Left open
