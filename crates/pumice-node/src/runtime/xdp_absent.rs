@@ -63,6 +63,10 @@ impl RawSender {
 pub(super) enum ReceiveRing {}
 
 impl ReceiveRing {
+    pub(super) fn get_free_bytes(&self) -> usize {
+        match *self {}
+    }
+
     pub(super) fn discard_records(&mut self) {
         match *self {}
     }
