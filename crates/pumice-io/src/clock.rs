@@ -9,9 +9,3 @@ pub fn read_clock() -> Instant {
     let time = clock_gettime(ClockId::Monotonic);
     Instant::from_micros(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000)
 }
-
-/// The user and kernel time of the calling thread. Unlike [`read_clock`], it takes a system call.
-pub fn read_thread_cpu_time() -> std::time::Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    time.try_into().unwrap_or_default()
-}

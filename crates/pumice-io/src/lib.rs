@@ -51,7 +51,7 @@ pub mod xdp;
 mod xsk;
 
 pub use busy_poll::BusyPoll;
-pub use clock::{read_clock, read_thread_cpu_time};
+pub use clock::read_clock;
 pub use ephemeral_ports::disable_port_parity;
 pub use frame_injector::{FrameBuffer, FrameInjector, open_tap};
 pub use link_socket::{LinkPeer, LinkSocket, MulticastMemberships};

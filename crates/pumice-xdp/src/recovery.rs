@@ -19,11 +19,11 @@ use pumice_wire::ZONE_CYCLE_LENGTH;
 use crate::slot::AtomicU64;
 use crate::{Ipv4FlowEntry, RingHeader, Slot, WideFlowEntry, get_first_index};
 
-/// 30 ms of recoveries at one core's rate. A miss whose bucket is full waits in the worker's queue.
+/// 16 ms of recoveries at one core's rate. A miss whose bucket is full waits in the worker's queue.
 pub const RECOVERY_SLOT_COUNT: usize = BUCKET_COUNT * WAY_COUNT;
 /// A longer datagram goes to the worker.
 pub const MAX_PARKED_LENGTH: usize = 544;
-const BUCKET_COUNT: usize = 1024;
+const BUCKET_COUNT: usize = 512;
 /// The states of a bucket are one cache line.
 const WAY_COUNT: usize = 8;
 /// Holders share this many query windows, by a hash of their identifiers.
@@ -34,7 +34,7 @@ const PHASE_MASK: u64 = 3;
 
 /// Beside the table of its sessions, a lane has this many for plain peers. Their retransmissions cannot be
 /// delayed, so all that a storm puts in the receive queue of a saturated core should have a slot.
-pub const PLAIN_SHARD_COUNT: u32 = 2;
+pub const PLAIN_SHARD_COUNT: u32 = 4;
 
 /// The one of a lane's tables for plain peers that has the slot of `lookup_id`.
 #[inline(always)]

@@ -100,12 +100,6 @@ impl ReceiveRing {
         self.descriptor.as_fd()
     }
 
-    /// The room for further records.
-    pub fn get_free_bytes(&self) -> usize {
-        let producer_position = get_position(&self.producer_pages).load(Relaxed);
-        (self.capacity_bytes).saturating_sub(producer_position.wrapping_sub(self.position))
-    }
-
     /// Removes the complete records that the ring holds now.
     pub fn discard_records(&mut self) {
         self.consume_records(|records| records.for_each(drop));

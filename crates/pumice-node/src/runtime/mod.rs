@@ -1,7 +1,6 @@
 //! The sockets and threads of a running gateway.
 
 mod answer_router;
-mod burst_pacer;
 mod cleanup;
 mod control_loop;
 mod event_log;

@@ -8,11 +8,10 @@ use std::time::Duration;
 use pumice_gateway::{DropReason, Event, Worker};
 use pumice_io::{
     BusyPoll, ReceiveBatch, SendDeadline, UdpSocket, Waker, WorkerSockets, read_clock,
-    read_thread_cpu_time, wait_readable,
+    wait_readable,
 };
 use pumice_wire::Instant;
 
-use super::burst_pacer::{BurstPacer, MIN_FREE_RING_BYTES};
 use super::event_loop::EventLoop;
 use super::moderation::Moderator;
 use super::plain_device::{MAX_PAUSE, PlainQueue, handle_plain_packet};
@@ -40,8 +39,6 @@ const DISCARD_WORK_BUDGET: usize = 2 * DATA_BUFFER_BYTES / 64;
 /// A ring of established flows gets this fraction of its class's budget. A worker may have only a quarter of its
 /// core beside the receive threads, and in a long turn its output would wait and its rings would overflow.
 const RING_BUDGET_DIVISOR: usize = 8;
-/// In a burst, the outside ring gets this fraction of that: about 1,500 misses, so that the pauses are short.
-const BURST_BUDGET_DIVISOR: usize = 4;
 /// The sessions of this many bundles fit the first-level cache. GRO makes a batch far longer.
 const PREFETCH_DATAGRAM_COUNT: usize = 32;
 
@@ -64,7 +61,6 @@ const CLASSES: [(Range<usize>, usize); 3] = [
 const PROBING_SOCKETS: Range<usize> = 8..10;
 /// The sockets, the rings and the queue of the plain device.
 const SOURCE_COUNT: usize = SOCKET_COUNT + CLASSES.len() + 1;
-const OUTSIDE_CLASS: usize = 1;
 const OPENING_CLASS: usize = 2;
 
 pub(crate) struct WorkerLoop {
@@ -81,7 +77,6 @@ pub(crate) struct WorkerLoop {
     /// leases may have ended.
     send_deadline: SendDeadline,
     moderator: Moderator,
-    burst_pacer: BurstPacer,
     busy_poll: BusyPoll,
 }
 
@@ -133,7 +128,6 @@ impl WorkerLoop {
             recoveries: raw_paths.recoveries,
             send_deadline: SendDeadline::new(MAX_PAUSE),
             moderator: Moderator::new(config.max_batch_delay.0),
-            burst_pacer: BurstPacer::default(),
             busy_poll: BusyPoll::new(config.busy_poll.0),
         }
     }
@@ -241,9 +235,6 @@ impl WorkerLoop {
                 if class != OPENING_CLASS {
                     work_budget /= RING_BUDGET_DIVISOR;
                 }
-                if class == OUTSIDE_CLASS && self.burst_pacer.is_burst() {
-                    work_budget /= BURST_BUDGET_DIVISOR;
-                }
                 has_input[class] |=
                     self.io
                         .receive_and_queue(&mut rings[class], work_budget, |now, batch| {
@@ -327,7 +318,6 @@ impl EventLoop for WorkerLoop {
         let readable = self.wait_for_input(waker)?;
         self.begin_turn()?;
         let turn_start = read_clock();
-        (self.burst_pacer).begin_turn(turn_start, read_thread_cpu_time);
         let old_count = count_deferred_packets(&self.worker);
         let unread_classes = self.receive_input(turn_start, &readable)?;
         let mut has_input = unread_classes.contains(&true);
@@ -386,13 +376,7 @@ impl EventLoop for WorkerLoop {
             min_turn_time = min_turn_time.max(QUEUEING_TURN_TIME);
         }
         let has_backlog = has_input || self.worker.get_deadline() == Some(Instant::ZERO);
-        let may_pause = is_burst
-            && (self.rings.iter().flatten().take(OPENING_CLASS))
-                .all(|ring| ring.get_free_bytes() >= MIN_FREE_RING_BYTES);
-        let pause = (self.burst_pacer).finish_turn(read_clock(), may_pause, read_thread_cpu_time);
-        if !pause.is_zero() {
-            std::thread::sleep(pause);
-        } else if !has_backlog && !min_turn_time.is_zero() {
+        if !has_backlog && !min_turn_time.is_zero() {
             std::thread::sleep((turn_start + min_turn_time) - read_clock());
         }
         Ok(())

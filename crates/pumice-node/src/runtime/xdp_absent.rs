@@ -63,10 +63,6 @@ impl RawSender {
 pub(super) enum ReceiveRing {}
 
 impl ReceiveRing {
-    pub(super) fn get_free_bytes(&self) -> usize {
-        match *self {}
-    }
-
     pub(super) fn discard_records(&mut self) {
         match *self {}
     }

@@ -33,7 +33,7 @@ const MAX_PARKED_NANOS: u64 = 1_000_000_000;
 /// A later denial is left to the worker. Each query restarts the segment's age, so all of them add at most 300 ms to it.
 const MAX_DENIAL_NANOS: u64 = 100_000_000;
 /// The unanswered queries to one candidate in each of a lane's tables.
-const MAX_QUERY_COUNT: u64 = 512;
+const MAX_QUERY_COUNT: u64 = 256;
 /// A lookup's id has the index of its flow's bucket from this bit on, so that a claim can prefetch it.
 const BUCKET_INDEX_SHIFT: u32 = 40;
 /// The encoding of a `SegmentSummary` with an acknowledgment.

@@ -66,9 +66,8 @@ impl GatewaySlot {
         )?;
         let network = GatewayNetwork::create(&context.placement, index)?;
         if let Some((network, cores)) = network.as_ref().zip(context.gateway_cores.get(&index)) {
-            // As with a card's interrupts, each queue has one core. The kernel would otherwise put all of them on one at times.
-            (network.napi_threads.iter().zip(cores.iter().cycle()))
-                .try_for_each(|(&thread_id, &core)| set_affinity(thread_id, &[core]))?;
+            (network.napi_threads.iter())
+                .try_for_each(|&thread_id| set_affinity(thread_id, cores))?;
         }
         Ok(Self {
             network,

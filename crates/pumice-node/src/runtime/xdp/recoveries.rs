@@ -15,7 +15,7 @@ use pumice_gateway::{
     Forwarder, QueriedMiss, RecoveredSession, RecoveryOrigin, ScheduledQuery, Worker,
 };
 use pumice_io::xdp::RecoveryTables;
-use pumice_memory::prefetch::{prefetch_bytes, prefetch_value};
+use pumice_memory::prefetch::prefetch_bytes;
 use pumice_wire::{Datagram, Frame, Instant, OFFLOADED_LOOKUP_BIT, Packet, SessionId, TcpFlags};
 use pumice_xdp::{
     MAX_PARKED_LENGTH, Phase, RECOVERY_SLOT_COUNT, RecoverySlot, RecoveryTable, UnderlayAddress,
@@ -28,12 +28,12 @@ use super::plain_recoveries::PlainRecoveries;
 const PERMIT_DURATION: Duration = Duration::from_millis(100);
 /// The table is polled for this long after the permit, since the program may have just read it.
 const PERMIT_GRACE_PERIOD: Duration = Duration::from_millis(10);
-/// At one core's rate, a tenth of the table fills in this time.
+/// At one core's rate, a fifth of the table fills in this time.
 const POLL_INTERVAL: Duration = Duration::from_millis(3);
 /// A parked packet has one query. After this long, the worker takes the packet and queries again.
 /// It exceeds the delay of a saturated receive queue, since the second query would add to that load.
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
-/// The scheduler keeps at most this many queries unanswered. Under 1% of the buckets are then full.
+/// The scheduler keeps at most this many queries unanswered. An eighth of the buckets are then full.
 const MAX_QUERY_COUNT: u32 = 2560;
 /// A search for timeouts reads every parked slot, which the program may be writing on another core.
 const TIMEOUT_SCAN_INTERVAL: Duration = Duration::from_millis(20);
@@ -165,7 +165,7 @@ impl ProgramRecoveries {
         let (used_count, adopted_count) = self.table.take_entries(worker, now);
         let has_activity =
             std::mem::take(&mut self.has_activity) || adopted_count > 0 || has_claims;
-        if is_storm(worker.get_queued_packet_count(), used_count) {
+        if worker.get_queued_packet_count() > 0 {
             self.permit_end = self.permit_end.min(now);
         } else if has_activity {
             self.permit_end = now + PERMIT_DURATION;
@@ -182,7 +182,6 @@ impl Forwarder for ProgramRecoveries {
         let table = self.table.get();
         if let Some(index) = table.find_index(session_id.0, Phase::Vacant) {
             prefetch_bytes(table.get_slot(index), PREFETCHED_SLOT_BYTES);
-            prefetch_value(&self.table.queries[index]);
         }
     }
 
@@ -250,7 +249,6 @@ impl LaneTable {
         for (index, phase, _) in table.iter_used_slots() {
             if phase == Phase::Recovered {
                 prefetch_bytes(table.get_slot(index), PREFETCHED_ENTRY_BYTES);
-                prefetch_value(&self.queries[index]);
                 recovered.push(index);
             } else {
                 used_count += 1;
@@ -312,21 +310,4 @@ impl LaneTable {
 
 pub(super) fn read_query_time(slot: &RecoverySlot) -> Instant {
     Instant::from_micros(slot.time_nanos.load(Relaxed) / 1000)
-}
-
-/// Whether the program must pass all misses on. Its queries would overtake the worker's queue. And with more
-/// parked packets than a worker allows, the answers wait behind a burst, which the interface drops unless it is read first.
-fn is_storm(queued_count: usize, parked_count: usize) -> bool {
-    queued_count > 0 || parked_count > MAX_QUERY_COUNT as usize
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn permit_ends_with_a_queue_or_well_before_the_table_is_full() {
-        assert!(is_storm(1, 0) && is_storm(0, RECOVERY_SLOT_COUNT / 3));
-        assert!(!is_storm(0, RECOVERY_SLOT_COUNT / 4));
-    }
 }
