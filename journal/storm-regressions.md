@@ -81,3 +81,5 @@ The likely cause is that the worker, which now reads on, takes time from the rec
 The change also moves the seed of `known_issue_acks_leave_a_dead_gateway_within_2_s`, which then passes by chance.
 
 The same scenario on sockets was not measured again. Refusing SYNs in the program, and UDP's lookups in the program, were not attempted.
+
+[The change was later restored and extended](worker-miss-cost.md).

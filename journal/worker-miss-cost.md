@@ -58,3 +58,56 @@ That run's trunk lost 1,617 datagrams of many packets each, and its storm lasted
 **Wrong guess:** huge pages for the heap (`glibc.malloc.hugetlb=1`) changed nothing, with a ratio of 0.70 against 0.68 over a whole run.
 
 **Cost.** A worker's outside ring takes 12 MiB more, unless it has plain peers. A lost query is repeated after 100 ms in place of 40.
+
+## After these changes
+
+| two cores, with the lab on 32 | p50 / p90 / p99 / last |
+|---|---|
+| The generator sends the request | 0 / 2 / 8 / 13 |
+| Detection | 72 / 75 / 82 / 107 |
+| Recovery | 506 / 724 / 794 / 1,000 |
+| **Stall** | **582 / 798 / 870 / 1,072** |
+| Finished, counted from the kill | 687 / 978 / 1,062 / 1,207 |
+
+| the survivor's cores | receive thread | worker: computing | worker: in the kernel | idle | work done |
+|---|---|---|---|---|---|
+| 100 to 350 | 230 | 184 | 55 | 25 | about 270,000 misses queued |
+| 450 to 950 | 593 | 241 | 45 | 102 | about 195,000 flows recovered |
+
+The worker now takes about 2.3 µs a flow, and the receive thread 3.9. The last 300 flows fit the 23 datagrams that the port dropped.
+
+## Beside 0.4.0
+
+These runs use the scenarios as they are, and include the lab's own savings of `c1ef5542`. No run violated a promise. Each cell has the stall's p50 / p99.9, and the generator's lateness in brackets. The steal was 0.6 to 5.2 s a run.
+
+| Zen 5, busy | 0.4.0 | new |
+|---|---|---|
+| one core, side by side¹ | 700 / 1,130 (80); 618 / 934 (53); 709 / 995 (44) | 522 / **745** (45); 434 / **631** (27); 459 / **659** (39) |
+| two cores, alternating, at `fd7a4e72` | 676 / 1,171 (411); 602 / 979 (93); 774 / 1,581 (86) | 496 / **893** (68); 508 / **1,106** (48); 549 / **901** (73) |
+| one core, 600 backends, no skew, another seed¹ | 664 / 987 (15) | 532 / 770 (37) |
+| one core, 12 backends, skew 2, another seed¹ | 573 / 881 (21) | 451 / 606 (23) |
+
+¹ With the larger table of the next section. The last two rows have the shorter set-up.
+
+`push-storm --xdp` had no late flow in two runs, at 684 and 590. Forwarding and connections were not timed apart.
+
+**On a quiet Zen 3 VM both targets are missed.** With bound receive threads, one core took 1,294, 1,327 and 750, and two cores 2,040, 1,466 and 1,401. The generator was at most 27 ms late. 0.4.0 did not run there, and had taken 1,376 and 1,540 to 2,294 on such VMs.
+
+## Tried and removed
+
+`639eef29` removes these three.
+
+| change | effect on the counters | stall p99.9 |
+|---|---|---|
+| `e2e94300`: a worker sleeps after a burst's turn in which it was preempted for 40% | The receive thread got 80% of its core. | Two cores: 1,081, 1,057, 1,262 and 1,327 with it; 950, 975, 1,245 and 852 without. One core: 831 both ways. |
+| `cdf5b4d1`: 8,192 slots in place of 4,096, for 3.4 MB a worker | The program opened 99.7% of the answers, against 89 to 98%. | Zen 3, alternating with the runs above: 1,024, 1,221 and 922 on one core; 1,876, 1,548 and 1,270 on two. |
+| `a1809ab7`: the lab binds each receive thread to one core | One profile had shown both on one core from 180 to 320 ms, while the port dropped. | Never compared alone. The port still dropped in five of six runs on Zen 3. |
+| A bound of 1,536 unanswered queries, not committed | The program opened 95% of the answers. | Two cores: 1,229, with drops at the port. |
+
+## What stands in the way
+
+- **The receive thread has two thirds of the time:** 0.9 µs to pass a miss on, and 3.0 for the other three frames. It alone is above the limit of 3.5 µs, so a worker that cost nothing would gain a third.
+- **The worker's rest is flat.** No instruction has over 4% of it, and the largest wait for memory.
+- **The first 200 ms overflow the port** whenever a miss takes the receive thread over about 1 µs. One lost datagram of the trunk has dozens of requests, and 300 set the p99.9.
+- **From about 0.9 s on, every waiting device resends.** On Zen 3 the two-core runs got 111,000 to 285,000 duplicates, each of which crosses the ring. Dropping them in the program needs it to know the queued sessions.
+- **Not built:** a table in which the program parks a whole storm, so that the worker queues only session ids. It should save the worker about 1.5 µs, and takes 40 to 110 MB of kernel memory for each worker.
