@@ -95,13 +95,13 @@ These runs use the scenarios as they are, and include the lab's own savings of `
 
 ## Tried and removed
 
-`639eef29` removes these three.
+`0a34677a` removes these three.
 
 | change | effect on the counters | stall p99.9 |
 |---|---|---|
-| `e2e94300`: a worker sleeps after a burst's turn in which it was preempted for 40% | The receive thread got 80% of its core. | Two cores: 1,081, 1,057, 1,262 and 1,327 with it; 950, 975, 1,245 and 852 without. One core: 831 both ways. |
-| `cdf5b4d1`: 8,192 slots in place of 4,096, for 3.4 MB a worker | The program opened 99.7% of the answers, against 89 to 98%. | Zen 3, alternating with the runs above: 1,024, 1,221 and 922 on one core; 1,876, 1,548 and 1,270 on two. |
-| `a1809ab7`: the lab binds each receive thread to one core | One profile had shown both on one core from 180 to 320 ms, while the port dropped. | Never compared alone. The port still dropped in five of six runs on Zen 3. |
+| `433b0dc2`: a worker sleeps after a burst's turn in which it was preempted for 40% | The receive thread got 80% of its core. | Two cores: 1,081, 1,057, 1,262 and 1,327 with it; 950, 975, 1,245 and 852 without. One core: 831 both ways. |
+| `8170ff0f`: 8,192 slots in place of 4,096, for 3.4 MB a worker | The program opened 99.7% of the answers, against 89 to 98%. | Zen 3, alternating with the runs above: 1,024, 1,221 and 922 on one core; 1,876, 1,548 and 1,270 on two. |
+| `8a7b7a59`: the lab binds each receive thread to one core | One profile had shown both on one core from 180 to 320 ms, while the port dropped. | Never compared alone. The port still dropped in five of six runs on Zen 3. |
 | A bound of 1,536 unanswered queries, not committed | The program opened 95% of the answers. | Two cores: 1,229, with drops at the port. |
 
 ## What stands in the way
