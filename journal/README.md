@@ -133,11 +133,21 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 | [closing-checks](closing-checks.md) | What did fuzzing, planted faults and the last checks find in 0.4.0? |
 | [startup-discovery](startup-discovery.md) | When does a starting gateway trust its configuration? |
 | [cost-of-data-fixes](cost-of-data-fixes.md) | What did the fixes after 0.4.0 cost in a storm? |
+| [lost-state-proofs](lost-state-proofs.md) | What can no gateway know after a loss of state? |
+| [full-size-tail](full-size-tail.md) | Which packet is late in a full-size storm? |
+| [worker-miss-cost](worker-miss-cost.md) | What does a worker spend on a miss with XDP? |
+| [receive-thread](receive-thread.md) | What does a storm's frame cost the receive thread? |
+| [plain-storm-test-bed](plain-storm-test-bed.md) | Where does a plain storm's time go on one machine? |
+| [linux-client-storms](linux-client-storms.md) | Where does the time go in storms of Linux clients? |
+| [socket-costs](socket-costs.md) | Where does a gateway's time go on sockets, and at twice its capacity? |
+| [syn-refusals](syn-refusals.md) | How does an XDP gateway keep its goodput at twice its capacity? |
 
 ## Reviews
 
 Second readings of fixes, of the tests that they changed, and of the proofs of limits.
 
+- [Review of the fixes for service tags, first bytes, connection ids and UDP status](reviews/service-tags-first-bytes-and-claims.md)
+- [Review of the signed list, the waits for drained gateways and the new markers](reviews/identity.md)
 - [Review: service tags, the port file of `serve`, the containers' sets and saved members](reviews/service-tags-port-files-and-saved-members.md)
 - [Review of the fixes for relays, source affinity, connection ids and UDP tables](reviews/udp-relays-and-connection-ids.md)
 - [Review of the TUN agent's fixes after 0.4.0](reviews/tun-agent.md)
@@ -151,6 +161,19 @@ Second readings of fixes, of the tests that they changed, and of the proofs of l
 
 [Known issues](../docs/known-issues.md) lists those that are still open.
 
+- [A waiting gateway logged nothing, and advised the eviction of a running peer](bugs/waiting-gateway-is-silent-and-names-a-running-peer.md)
+- [A flow slept through an `Unreachable` that followed `Queued`](bugs/unreachable-after-queued.md)
+- [`status` omitted a backend that only a peer hears](bugs/status-omits-an-unheard-backend.md)
+- [A stale endpoint ended a drained gateway's wait](bugs/stale-endpoint-ends-a-drained-gateways-wait.md)
+- [Each burst of a client with a changed connection id lost all but 16 packets](bugs/search-drops-each-burst.md)
+- [An egress rule could assign a subnet's broadcast address](bugs/rule-assigns-a-broadcast-address.md)
+- [A backend that returned to 0.4.0 took service tags for lifetimes](bugs/rollback-takes-service-tags-for-lifetimes.md)
+- [A restart with an old key file revived a retired secret](bugs/restart-revives-a-retired-secret.md)
+- [A restarted agent repeated first bytes before a distant server could answer](bugs/restart-forgets-a-distant-server.md)
+- [A provisional claim of a connection id outlived its owner's return](bugs/provisional-claim-outlives-its-owners-return.md)
+- [A late UDP reply reached the next socket on its port](bugs/late-udp-reply-reaches-the-next-socket.md)
+- [The egress status omitted UDP and ping](bugs/egress-status-omits-udp.md)
+- [A cookie server that aborts reads a request twice](bugs/cookie-server-that-aborts-reads-twice.md)
 - [A closed connection can keep its set element for days (open)](bugs/data-after-a-fin-keeps-a-set-element.md)
 - [A wider ephemeral range bypassed the egress rule](bugs/wider-port-range-bypasses-egress.md)
 - [The peer of a container's vanished socket got no reset](bugs/vanished-container-socket-resets-no-peer.md)
