@@ -54,6 +54,8 @@ bitflags::bitflags! {
         const TIMESTAMPS_RECEIVED = 1 << 18;
         /// `TS.Recent` is that of a segment that waited for the application, so pure ACKs do not echo it.
         const ECHO_DELAYED = 1 << 19;
+        /// A retransmission timeout preceded the latest advance of `SND.UNA`.
+        const ACKNOWLEDGED_AFTER_TIMEOUT = 1 << 20;
     }
 }
 

@@ -177,9 +177,8 @@ impl Connection {
             return Events::empty();
         }
         let acknowledged_count = acknowledgment - self.send_unacknowledged;
-        // Karn's rule voids this sample, and an idle connection would keep its backoff for the next loss.
-        if acknowledged_count > 0 && self.is_answer_to_retransmission(header) {
-            self.path.rtt.end_backoff();
+        if acknowledged_count > 0 {
+            self.end_backoff_after_loss(header);
         }
         self.advance_timestamp(self.send_unacknowledged, acknowledgment);
         self.send_unacknowledged = acknowledgment;

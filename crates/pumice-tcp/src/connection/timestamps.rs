@@ -29,13 +29,22 @@ impl Connection {
         }
     }
 
-    /// Whether `header` answers a segment that was sent after the latest retransmission timeout, and not its
-    /// original. Call it before the acknowledgment is processed.
+    /// Ends the backoff if `header`, which is about to advance `SND.UNA`, echoes the latest retransmission. Karn's rule
+    /// voids that sample, and an idle connection would keep its backoff for the next loss.
+    ///
+    /// A peer that gets the original and its copy together echoes the copy too. So the backoff of a second timeout
+    /// in a row remains, or a path that delays every segment like that would never give a sample.
     #[inline]
-    pub(super) fn is_answer_to_retransmission(&self, header: &SegmentHeader) -> bool {
-        self.path.is_timed_out()
+    pub(super) fn end_backoff_after_loss(&mut self, header: &SegmentHeader) {
+        let is_timed_out = self.path.is_timed_out();
+        if is_timed_out
+            && !self.flags.contains(Flags::ACKNOWLEDGED_AFTER_TIMEOUT)
             && self.can_mark_retransmissions()
             && (header.timestamps).is_some_and(|peer| peer.echo == self.timestamps.value)
+        {
+            self.path.rtt.end_backoff();
+        }
+        (self.flags).set(Flags::ACKNOWLEDGED_AFTER_TIMEOUT, is_timed_out);
     }
 
     /// The marks of a long outage would make a current echo look stale. So they end while the peer still has over

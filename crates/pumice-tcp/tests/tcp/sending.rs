@@ -77,6 +77,33 @@ fn echo_of_the_last_retransmission_ends_the_backoff() {
 }
 
 #[test]
+fn path_that_delivers_copies_in_a_batch_still_gives_a_sample() {
+    let mut syn = build_syn(SYN);
+    syn.timestamps = Some(Timestamps::default());
+    let mut script = Script::in_established_with(build_config(), &syn);
+    // The receiver gets all copies at once, and echoes the last.
+    let delays_millis = [300, 10, 300, 300, 300, 300];
+    let copy_counts = (1..).zip(delays_millis).map(|(number, delay_millis)| {
+        script.write(100);
+        let mut copies = script.poll_headers();
+        for _ in 0..delay_millis / 10 {
+            script.advance(10);
+            script.connection.handle_timeout(&script.config, script.now);
+            copies.extend(script.poll_headers());
+        }
+        let mut ack = build_header(ACK, 1, 1 + 100 * number);
+        ack.timestamps = (copies.last().unwrap().0.timestamps).map(|own| Timestamps {
+            value: 1,
+            echo: own.value,
+        });
+        script.receive_header(&ack, b"");
+        script.advance(10_000);
+        copies.len()
+    });
+    assert_eq!(Vec::from_iter(copy_counts), [2, 1, 2, 2, 1, 1]);
+}
+
+#[test]
 fn sack_repairs_a_loss_and_then_a_lost_retransmission() {
     let mut script = Script::with_flight(5);
     script.advance(RTT_MILLIS);
