@@ -1,7 +1,8 @@
 //! What gateways report for the flow log, and what they do while it is blocked.
 
-use pumice_gateway::{FlowEvent, FlowEventKind, FlowLogMode, Locator};
-use pumice_sim::{End, NatKind, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_gateway::{FlowEvent, FlowEventKind, FlowLogMode, FlowOutcome, Locator};
+use pumice_sim::{End, FilterAction, NatKind, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_testbed::expect_failure;
 
 use crate::datagram_site::{DatagramSite, create_udp_flow, get_peer_address};
 use crate::fixtures::Router;
@@ -172,4 +173,43 @@ fn deferred_log_opens_a_flow_only_after_the_batch_with_its_event_is_confirmed() 
         };
         cluster.exchange(opener, acceptor);
     }
+}
+
+/// Whether the log gets an end for a plain client's flow, if the client vanishes before or after its handshake's end.
+fn is_end_of_vanished_client_logged(is_established: bool) -> bool {
+    let mut site = Site::with_config(|cluster| cluster.gateway_config.logs_flow_ends = true);
+    let (gateways, cluster) = (site.gateways, &mut site.cluster);
+    let process = cluster.add_backend(1);
+    cluster.wait_until_ready();
+    for gateway in gateways {
+        set_log_mode(cluster, gateway, FlowLogMode::Enabled);
+    }
+    let address = cluster.get_address(site.peer);
+    cluster.start_connect(site.peer, 0, SERVICE);
+    if is_established {
+        cluster.run_for(SECOND);
+        cluster.send(End { process, index: 0 }, b"push");
+    }
+    (cluster.network).add_filter(FilterAction::Drop, move |sent| sent.destination == address);
+    cluster.run_for(300 * SECOND);
+    let (mut kinds, mut is_reported) = (Vec::new(), false);
+    for gateway in gateways {
+        cluster.update_gateway(gateway, |gateway, _| {
+            for worker in &mut gateway.workers {
+                kinds.extend(worker.drain_flow_events().map(|event| event.kind));
+                is_reported |= (worker.drain_flow_outcomes())
+                    .any(|outcome| matches!(outcome, FlowOutcome::Ended { .. }));
+            }
+        });
+    }
+    assert!(kinds.contains(&FlowEventKind::Opened));
+    is_reported || kinds.contains(&FlowEventKind::Reset)
+}
+
+#[test]
+fn known_issue_end_of_an_unfinished_handshake_is_logged() {
+    const MESSAGE: &str = "the `opened` record has no end";
+    assert!(is_end_of_vanished_client_logged(true));
+    let is_logged = is_end_of_vanished_client_logged(false);
+    expect_failure(MESSAGE, || assert!(is_logged, "{MESSAGE}"));
 }
