@@ -146,6 +146,8 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 
 Second readings of fixes, of the tests that they changed, and of the proofs of limits.
 
+- [Review of the speed work on the XDP program, the agent and the test bed](reviews/program-cost-agent-and-test-bed.md)
+- [Review of the speed work for Linux clients](reviews/linux-client-storms.md)
 - [Review of the fixes for service tags, first bytes, connection ids and UDP status](reviews/service-tags-first-bytes-and-claims.md)
 - [Review of the signed list, the waits for drained gateways and the new markers](reviews/identity.md)
 - [Review: service tags, the port file of `serve`, the containers' sets and saved members](reviews/service-tags-port-files-and-saved-members.md)
@@ -161,6 +163,8 @@ Second readings of fixes, of the tests that they changed, and of the proofs of l
 
 [Known issues](../docs/known-issues.md) lists those that are still open.
 
+- [The flow log holds a handshake that never completed (open)](bugs/flow-log-holds-unfinished-handshakes.md)
+- [A delayed request was repeated every time](bugs/delayed-request-is-always-repeated.md)
 - [A waiting gateway logged nothing, and advised the eviction of a running peer](bugs/waiting-gateway-is-silent-and-names-a-running-peer.md)
 - [A flow slept through an `Unreachable` that followed `Queued`](bugs/unreachable-after-queued.md)
 - [`status` omitted a backend that only a peer hears](bugs/status-omits-an-unheard-backend.md)

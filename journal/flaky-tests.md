@@ -146,3 +146,10 @@ But `kill` only wakes one thread, and the others run until that one has a core. 
 
 `test_of_an_unhealthy_servers_listener_has_a_proxy_header` failed once at a load average of 150. Its server accepted an empty connection with an orderly close, although its own `serve` had not yet logged a failed check and sends a header on every connection.
 That is what a TCP health check looks like. Several tests close a listener while their `serve` keeps checking its port, which the kernel can then give to another test. That cause is inferred. Each test server now has a loopback address of its own.
+
+## A live gateway was silent for 100 ms
+
+`power_loss_is_detected_by_bfd_and_not_by_the_hold_timer` failed once at a load average of 180, while labs with XDP started and stopped on the same machine. The watchdog of a surviving gateway logged 100 ms of silence, and withdrew it. The samplers saw no core pause for 40 ms, so the test did not start again.
+**The cause is not found.** 48 further runs, twelve at a time at a load average of 100 to 130, all passed. The test is unchanged.
+
+The standby thread covers only a primary thread that is late between turns. If the primary one blocks within a turn, in a page fault or in its send, it holds the lock that both need. That would fit, but no trace shows it.
