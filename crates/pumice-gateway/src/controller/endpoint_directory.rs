@@ -124,8 +124,9 @@ impl EndpointDirectory {
         context: &Context<'_>,
         counters: &mut Counters,
         sender: &HeartbeatSender<'_>,
+        is_discovering: bool,
     ) -> Verification {
-        self.create_rules(context, counters).verify(sender)
+        (self.create_rules(context, counters)).verify(sender, is_discovering)
     }
 
     /// See [`HeartbeatRules::record_revocation`].
@@ -190,8 +191,8 @@ impl EndpointDirectory {
         }
     }
 
-    /// The cluster time for an answer to `heartbeat`. A process that is certainly older than the one in lease
-    /// gets it without the jumps since that one's epoch, which would make it the successor.
+    /// The cluster time for an answer to `heartbeat`. A process that is certainly older than the registered one,
+    /// even if that has no lease, gets it without the jumps since that one's epoch, which would make it the successor.
     fn read_time_for_receiver(
         &self,
         now: Instant,
@@ -199,9 +200,8 @@ impl EndpointDirectory {
         heartbeat: Option<&Heartbeat>,
     ) -> u64 {
         let cluster_time_millis = self.cluster_clock.read_millis(now);
-        let holder = (self.registry.entries.get(&receiver.signer.endpoint_id)).filter(|entry| {
-            entry.is_leased(now) && entry.endpoint.get_incarnation() != receiver.signer.incarnation
-        });
+        let holder = (self.registry.entries.get(&receiver.signer.endpoint_id))
+            .filter(|entry| entry.endpoint.get_incarnation() != receiver.signer.incarnation);
         let holder_time_millis = holder.zip(heartbeat).and_then(|(holder, heartbeat)| {
             let max_uptime_millis =
                 (now.as_micros() / 1000 + 1).saturating_sub_signed(holder.report.min_start_millis);

@@ -46,10 +46,10 @@ impl Responder<'_> {
         sender: HeartbeatSender<'_>,
     ) -> Result<(), DropReason> {
         let (context, now) = (self.context, self.context.now);
-        let verdict = match self
-            .directory
-            .verify_heartbeat(context, self.counters, &sender)
-        {
+        let is_discovering = self.configuration.discovery.is_active();
+        let verification =
+            (self.directory).verify_heartbeat(context, self.counters, &sender, is_discovering);
+        let verdict = match verification {
             Verification::Decided(verdict) => verdict,
             Verification::Expired { issued_at } => {
                 self.membership.record_round_trip(now, issued_at);

@@ -958,6 +958,51 @@ fn old_process_that_is_first_heard_after_a_jump_of_the_cluster_time_is_fenced() 
     }
 }
 
+/// The successor's lease has ended during the gateway's pause, and the old process is heard before its renewal.
+#[test]
+fn old_process_that_is_first_heard_after_a_jump_is_fenced_if_its_successors_lease_has_lapsed() {
+    let (mut cluster, processes, flow) = jump_before_old_process_is_heard(2 * SECOND);
+    let gateway = cluster.list_gateways()[0];
+    cluster.set_paused(gateway, true);
+    cluster.run_for(4 * SECOND);
+    cluster.set_paused(processes[1], true);
+    cluster.set_paused(gateway, false);
+    cluster.set_paused(processes[0], false);
+    cluster.run_for(SECOND / 10);
+    cluster.set_paused(processes[1], false);
+    cluster.run_for(10 * SECOND);
+    let states = processes.map(|process| get_state(&mut cluster, process));
+    assert_eq!(states, [AgentState::Fenced, AgentState::Ready]);
+    exchange_all(&mut cluster, &[flow]);
+}
+
+/// The restarted gateway challenges the old process after the jump, and hears the successor within its discovery.
+#[test]
+fn old_process_is_fenced_if_the_cluster_time_jumps_during_a_discovery() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let device = cluster.add_device();
+    cluster.run_for(5 * SECOND);
+    let old_process = cluster.add_backend(1);
+    cluster.set_paused(old_process, true);
+    cluster.run_for(2 * SECOND);
+    let successor = cluster.add_backend(1);
+    cluster.run_for(2 * SECOND);
+    let flow = cluster.connect(device, SERVICE);
+    cluster.set_paused(successor, true);
+    cluster.restart_gateway(gateway);
+    cluster.wall_clock_millis += DAY_MILLIS;
+    cluster.add_client(2);
+    cluster.run_for(SECOND / 5);
+    cluster.set_paused(old_process, false);
+    cluster.run_for(SECOND / 2);
+    cluster.set_paused(successor, false);
+    cluster.run_for(15 * SECOND);
+    let states = [old_process, successor].map(|process| get_state(&mut cluster, process));
+    assert_eq!(states, [AgentState::Fenced, AgentState::Ready]);
+    exchange_all(&mut cluster, &[flow]);
+}
+
 /// The gateway has the same inputs as if the other process had ended before this one started, after the jump.
 #[test]
 fn old_process_wins_if_it_is_first_heard_after_a_jump_by_a_gateway_without_its_successor() {

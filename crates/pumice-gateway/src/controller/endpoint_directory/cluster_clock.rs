@@ -21,6 +21,8 @@ pub(super) struct ClusterClock {
     wall_clock_offset_micros: u64,
     /// The cluster time minus the wall clock. It only grows.
     lead_millis: u64,
+    /// The largest lead that [`Self::defer_jump`] has withheld.
+    deferred_lead_millis: u64,
     /// Until then, an endpoint that has outlived the former gateways may still report a later time.
     survivor_deadline: Instant,
     /// The latest advance by `MIN_JUMP_MILLIS` or more.
@@ -32,6 +34,7 @@ impl ClusterClock {
         Self {
             wall_clock_offset_micros,
             lead_millis: 0,
+            deferred_lead_millis: 0,
             survivor_deadline,
             jumped_at: Instant::ZERO,
         }
@@ -66,6 +69,21 @@ impl ClusterClock {
         self.read_millis(now)
             .wrapping_sub(now.as_micros() / 1000)
             .cast_signed()
+    }
+
+    /// Like [`Self::advance_to`], but keeps a jump for [`Self::apply_deferred_jump`].
+    pub fn defer_jump(&mut self, now: Instant, reported_millis: u64) -> Option<Event> {
+        let lead_millis = reported_millis.saturating_sub(self.read_wall_clock_millis(now));
+        if !(self.lead_millis + MIN_JUMP_MILLIS..=MAX_LEAD_MILLIS).contains(&lead_millis) {
+            return self.advance_to(now, reported_millis);
+        }
+        self.deferred_lead_millis = self.deferred_lead_millis.max(lead_millis);
+        None
+    }
+
+    pub fn apply_deferred_jump(&mut self, now: Instant) -> Option<Event> {
+        let deferred_millis = self.read_wall_clock_millis(now) + self.deferred_lead_millis;
+        self.advance_to(now, deferred_millis)
     }
 
     /// Advances the clock to at least `reported_millis`, and returns the event to count, if any.
@@ -106,6 +124,17 @@ mod tests {
         }
         let later = Instant::from_micros(3000);
         assert_eq!(clock.read_millis(later), WALL_CLOCK_MILLIS + 5001);
+    }
+
+    #[test]
+    fn only_jumps_are_deferred_and_the_largest_valid_one_is_applied() {
+        let (mut clock, now) = (ClusterClock::new(0, Instant::ZERO), Instant::ZERO);
+        let events = [999, 9000, 5000, MAX_LEAD_MILLIS + 1].map(|own| clock.defer_jump(now, own));
+        assert_eq!(events, [None, None, None, Some(Event::ClusterTimeIgnored)]);
+        assert_eq!(clock.read_millis(now), 999);
+        let events = [(); 2].map(|()| clock.apply_deferred_jump(now));
+        assert_eq!(events, [Some(Event::ClusterTimeJumped), None]);
+        assert_eq!(clock.read_millis(now), 9000);
     }
 
     #[test]

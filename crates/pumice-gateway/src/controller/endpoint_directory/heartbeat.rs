@@ -268,19 +268,31 @@ impl HeartbeatRules<'_> {
         record_revoked_host(self.context, self.registry, endpoint_id, sender.incarnation);
     }
 
+    /// During the discovery, a new process causes no jump. An unregistered predecessor would follow it before its
+    /// successor is heard, and so outrank that one.
+    fn record_cluster_time(&mut self, heartbeat: &Heartbeat, is_discovering: bool) {
+        let (now, clock) = (self.context.now, &mut *self.cluster_clock);
+        let reported_millis = heartbeat.get_cluster_time_millis();
+        let event = match is_discovering && !is_survivor(heartbeat) {
+            true => clock.defer_jump(now, reported_millis),
+            false => clock.advance_to(now, reported_millis),
+        };
+        let deferred_event = (!is_discovering).then(|| clock.apply_deferred_jump(now));
+        for event in event.into_iter().chain(deferred_event.flatten()) {
+            self.counters.count_event(event);
+        }
+        if is_survivor(heartbeat) {
+            clock.record_survivor();
+        }
+    }
+
     /// Applies the rules that precede the check of the sender's configuration.
-    pub fn verify(&mut self, sender: &HeartbeatSender<'_>) -> Verification {
+    pub fn verify(&mut self, sender: &HeartbeatSender<'_>, is_discovering: bool) -> Verification {
         let now = self.context.now;
         let (heartbeat, endpoint_id) = (sender.heartbeat, sender.heartbeat.claims.endpoint_id);
         let is_revoked = (self.context.policy).is_credential_revoked(&sender.credential);
         if !is_revoked {
-            let reported_millis = heartbeat.get_cluster_time_millis();
-            if let Some(event) = self.cluster_clock.advance_to(now, reported_millis) {
-                self.counters.count_event(event);
-            }
-            if is_survivor(heartbeat) {
-                self.cluster_clock.record_survivor();
-            }
+            self.record_cluster_time(heartbeat, is_discovering);
         }
         let own_entry = (self.registry.entries.get(&endpoint_id))
             .filter(|entry| entry.endpoint.get_incarnation() == sender.incarnation);

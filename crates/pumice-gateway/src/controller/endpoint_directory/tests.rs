@@ -93,7 +93,10 @@ impl Gateway {
                 .authenticate(&context, &process.heartbeat, process.address, &datagram))
             .ok_or(DropReason::Unauthenticated)?;
         let counters = &mut Counters::default();
-        let verdict = match self.directory.verify_heartbeat(&context, counters, &sender) {
+        let verdict = match self
+            .directory
+            .verify_heartbeat(&context, counters, &sender, false)
+        {
             Verification::Revoked => Some(Verdict::Revoked),
             Verification::Decided(verdict) => Some(verdict),
             Verification::Expired { .. } => Some(Verdict::Challenge),
