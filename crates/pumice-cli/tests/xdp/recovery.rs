@@ -9,7 +9,10 @@ use pumice_io::Signal;
 use pumice_node::keys::{generate_secret, save_keys};
 use pumice_testbed::scripted::{create_device_header, create_inside_header, encode_datagram};
 use pumice_testbed::{Process, retry_on_interrupt, wait_for_value, wait_until};
-use pumice_wire::{Backup, Datagram, DenyReason, EndpointId, Frame, Packet, TcpFlags};
+use pumice_wire::{
+    AddressCounter, Backup, Datagram, DenyReason, EndpointId, FRAME_HEADER_LENGTH, Frame,
+    HEADER_LENGTH, Packet, TcpFlags,
+};
 
 use crate::fixture::{End, Fixture, LANE, Options, select_packet};
 
@@ -253,6 +256,64 @@ fn program_opens_the_answers_for_misses_that_the_worker_has_queued() {
         }
         read_counts(&fixture) == [old_query_count, old_recovery_count + 20]
     });
+}
+
+/// The program returns such a packet as a new miss. If it were parked again, each answer would cause the next query.
+#[test]
+fn packet_that_its_backup_does_not_let_pass_is_parked_once() {
+    const MAX_ANSWER_COUNT: usize = 100;
+    let Some(mut fixture) = Fixture::start(Options::default(), |_| {}) else {
+        return;
+    };
+    for has_other_tuple in [true, false] {
+        // On a busy machine, a parked packet can time out first.
+        let recovery_count = wait_for_value("the program has opened an answer", || {
+            start_cold_flow(&mut fixture);
+            let old_count = fixture.get_metric("xdp.recovered");
+            fixture.flow.tuples[0].destination.port += u16::from(has_other_tuple);
+            let mut datagram = fixture.encode(End::Device, TcpFlags::ACK, b"miss");
+            fixture.flow.tuples[0].destination.port -= u16::from(has_other_tuple);
+            if !has_other_tuple {
+                let packet = &mut datagram[HEADER_LENGTH + FRAME_HEADER_LENGTH..];
+                AddressCounter(AddressCounter::INITIAL.0 + 1).write_to_packet(packet, true);
+            }
+            fixture.send(End::Device, 0, &datagram);
+            let session_id = fixture.flow.session_id;
+            let select =
+                |_, frame: &Frame<'_>| (*frame == Frame::Query { session_id }).then_some(());
+            std::iter::from_fn(|| {
+                fixture.try_receive(End::Backend, Duration::from_millis(100), select)
+            })
+            .take(MAX_ANSWER_COUNT)
+            .for_each(|()| send_answer(&fixture));
+            Some(fixture.get_metric("xdp.recovered") - old_count).filter(|&count| count > 0)
+        });
+        assert_eq!(recovery_count, 1, "has_other_tuple = {has_other_tuple}");
+    }
+}
+
+#[test]
+fn fin_or_rst_does_not_overtake_a_miss_of_the_same_turn() {
+    let Some(mut fixture) = Fixture::start(Options::default(), |_| {}) else {
+        return;
+    };
+    for last_flag in [TcpFlags::FIN, TcpFlags::RST] {
+        start_cold_flow(&mut fixture);
+        let all_flags = [TcpFlags::ACK, TcpFlags::ACK | last_flag];
+        let [first, second] = all_flags.map(|flags| fixture.encode(End::Backend, flags, b""));
+        fixture.send(
+            End::Backend,
+            0,
+            &[&first, &second[HEADER_LENGTH..]].concat(),
+        );
+        receive_query(&fixture);
+        send_answer(&fixture);
+        let received_flags = [(); 2].map(|()| {
+            let (_, bytes) = fixture.receive(End::Device, select_packet);
+            Packet::parse(&bytes).unwrap().get_flags()
+        });
+        assert_eq!(received_flags, all_flags);
+    }
 }
 
 #[test]

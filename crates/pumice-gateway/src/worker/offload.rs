@@ -42,6 +42,9 @@ pub struct QueriedMiss {
     pub source: SocketAddr,
     /// Its query.
     pub query: ScheduledQuery,
+    /// Whether its packet has FIN or RST, which the worker must see. It is admitted only so that it
+    /// cannot overtake an earlier miss of its session.
+    pub is_closing: bool,
 }
 
 /// Holds the packets of admitted misses until their answers.
@@ -50,7 +53,7 @@ pub trait Forwarder {
     fn prefetch_slot(&self, _session_id: SessionId) {}
 
     /// Returns whether it takes `miss` and the `datagram` of its packet. If it already has something of the
-    /// same session, it must pass that to `worker` and refuse.
+    /// same session, it must pass that to `worker` and refuse. It always refuses a miss that `is_closing`.
     fn park_miss(
         &mut self,
         worker: &mut Worker,
@@ -215,7 +218,7 @@ impl Worker {
 
 impl Turn<'_> {
     /// Takes a slot for the miss of `packet`, and leaves it for [`Worker::flush_with_forwarder`]. Returns `false` if
-    /// its recovery might do anything but query the holder, or a backup would not let it pass.
+    /// its recovery might do anything but query the holder, or a backup might not let it pass.
     pub(super) fn try_offload_miss(
         &mut self,
         source: &Source,
@@ -226,7 +229,6 @@ impl Turn<'_> {
         if self.state.admitted_misses.is_none()
             || source.is_relayed
             || source.port_tag.is_some()
-            || packet.get_flags().intersects(TcpFlags::FIN | TcpFlags::RST)
             || self.snapshot.policy.is_revoked(key.peer_id)
         {
             return false;
@@ -241,6 +243,8 @@ impl Turn<'_> {
         let timing = state.scheduler.get_timing(holder_id);
         if timing.silent_at > timing.last_answer_at.min(missed_at)
             || state.recoveries.contains(key.session_id)
+            // The forwarder returns a packet that its backup does not let pass, and would do so after each query.
+            || state.cache.find(key.session_id, |_| Some(())).is_some()
         {
             return false;
         }
@@ -257,6 +261,7 @@ impl Turn<'_> {
                 sent_at: now,
                 missed_at,
             },
+            is_closing: packet.get_flags().intersects(TcpFlags::FIN | TcpFlags::RST),
         };
         admitted.misses.push((miss, admitted.bytes.len() - start));
         true

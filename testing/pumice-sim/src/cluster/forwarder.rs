@@ -88,6 +88,7 @@ impl pumice_gateway::Forwarder for Forwarder {
     ) -> bool {
         // One session in eight stands for those whose bucket is full.
         let is_parked = !self.take_session(worker, now, miss.session_id)
+            && !miss.is_closing
             && !miss.session_id.0.is_multiple_of(8);
         if is_parked {
             (self.parked).insert(miss.session_id, (miss, datagram.to_vec()));

@@ -194,7 +194,10 @@ impl Forwarder for ProgramRecoveries {
         datagram: &[u8],
     ) -> bool {
         let (table, length, key) = (self.table.get(), datagram.len(), miss.session_id.0);
-        if !(table.has_session(key) && self.table.take_session(worker, now, miss.session_id))
+        let has_session =
+            table.has_session(key) && self.table.take_session(worker, now, miss.session_id);
+        if !has_session
+            && !miss.is_closing
             && length <= MAX_PARKED_LENGTH
             && let Some(index) = table.find_index(key, Phase::Vacant)
             && let Some(mut lock) = table.lock_index(index, key, Phase::Vacant)
