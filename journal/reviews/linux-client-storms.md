@@ -22,7 +22,7 @@ By an independent model tester, with the real programs in network namespaces, an
 | Anycast through AF_XDP | 12 devices behind a masquerade and a link that fragments; three gateways, each killed in turn; one gateway and one backend of 0.4.0 | All 120 flows echoed up to 60 kB, with no failed reassembly or checksum. IPv6 was not tried. |
 | Prefetches of lookups | Read only | A forged lookup id selects a slot through a bounds check, and only to prefetch it. |
 
-The long form of [the independent check](../../docs/development/testing.md#the-independent-check) ran at `58329645`, with XDP and an upgrade from 0.4.0. Seeds 7, 31, 44 and 52 pass in both topologies, and no other ran. The longest delay was 537 ms, or 1,839 ms through the NAT.
+The long form of [the independent check](../../docs/development/testing.md#the-independent-check) ran with XDP and an upgrade from 0.4.0: seeds 7, 31, 44 and 52 at `58329645`, and seeds 12, 31, 44 and 47 at `556630ec`. All pass in both topologies, and no other ran. The longest delay was 540 ms, or 1,839 ms through the NAT.
 
 ## Changed tests
 
