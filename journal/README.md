@@ -146,6 +146,7 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 
 Second readings of fixes, of the tests that they changed, and of the proofs of limits.
 
+- [Review of the faster miss path with XDP](reviews/xdp-misses.md)
 - [Review of the speed work on the XDP program, the agent and the test bed](reviews/program-cost-agent-and-test-bed.md)
 - [Review of the speed work for Linux clients](reviews/linux-client-storms.md)
 - [Review of the fixes for service tags, first bytes, connection ids and UDP status](reviews/service-tags-first-bytes-and-claims.md)
@@ -163,6 +164,8 @@ Second readings of fixes, of the tests that they changed, and of the proofs of l
 
 [Known issues](../docs/known-issues.md) lists those that are still open.
 
+- [With XDP, one packet caused queries without end](bugs/returned-miss-is-parked-forever.md)
+- [With XDP, a FIN or RST overtook the data of a missed flow](bugs/fin-overtakes-an-admitted-miss.md)
 - [The flow log holds a handshake that never completed (open)](bugs/flow-log-holds-unfinished-handshakes.md)
 - [A delayed request was repeated every time](bugs/delayed-request-is-always-repeated.md)
 - [A waiting gateway logged nothing, and advised the eviction of a running peer](bugs/waiting-gateway-is-silent-and-names-a-running-peer.md)
