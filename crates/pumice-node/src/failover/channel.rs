@@ -81,7 +81,8 @@ mod tests {
             received.extend(receiver.receive_messages().unwrap());
             sender.flush_output().unwrap();
         }
-        drop(sender);
+        // A child that another test is spawning can have a copy of the descriptor, so a drop may not end the stream.
+        sender.close();
         received.extend(receiver.receive_messages().unwrap());
         assert!(received == expected);
         let error = receiver.receive_messages::<String>().unwrap_err();
