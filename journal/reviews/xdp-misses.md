@@ -55,4 +55,4 @@ The timeouts are those of [idle devices behind a NAT](../../docs/guarantees.md#l
 - `every-fault`, the small cache and the case of forgotten flows passed again.
 - Of 75,000 fresh seeds with the XDP model, one failed. In 2,000,700,155,103, three flows wait up to 2.2 s. It fails alike in 0.4.0. Routers send the ACKs to a dead gateway for 0.9 s, and the next resend goes to one that has exited, as in the [known resends to failed gateways](../bugs/fresh-seeds-are-late.md#resends-to-failed-gateways).
 - `busy_flows_keep_every_promise_and_mostly_stay_in_the_kernel` failed once at idle priority on the loaded machine, and its message was lost. It then passed on cores of its own, and at idle priority.
-- `messages_longer_than_the_socket_buffer_arrive_whole_before_the_end` failed once, because the dropped end of its socket stayed open. The likely cause is a child that another test was spawning. It now shuts that end down. No second reader has checked this change.
+- `messages_longer_than_the_socket_buffer_arrive_whole_before_the_end` failed once, because the dropped end of its socket stayed open. The likely cause is a child that another test was spawning. It now shuts that end down, as the product does. A second reader found the assertions unchanged.
