@@ -268,6 +268,13 @@ fn known_issue_holder_without_a_backup_is_reset_if_its_device_has_forgotten_the_
     assert_seeds_pass(&[4_563_052_346]);
 }
 
+/// An eviction is 51 s old. Two retransmissions each find a new candidate, which restarts the wait for evidence.
+#[test]
+#[should_panic(expected = "P5: no reset")]
+fn known_issue_lost_plain_flow_is_reset_within_5_s_while_its_candidates_change() {
+    assert_seeds_pass(&[9_000_004_000_398_001_969]);
+}
+
 #[test]
 fn seed_with_vanished_devices_and_a_small_recovery_table_keeps_every_promise() {
     assert_seeds_pass(&[1_000_569_020_466]);
