@@ -9,8 +9,8 @@ use pumice_testbed::scripted::{ScriptedBackend, create_segment_header};
 use pumice_testbed::wait_until;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    CandidateClass, Datagram, Frame, HeartbeatAck, LeaseNonce, OFFLOADED_LOOKUP_BIT, PacketBuilder,
-    SegmentClaim, TcpFlags, Threshold, Verdict, ZoneId,
+    CandidateClass, Datagram, Frame, HeartbeatAck, LeaseNonce, OFFLOADED_LOOKUP_BIT, Packet,
+    PacketBuilder, SegmentClaim, TcpFlags, Threshold, Verdict, ZoneId,
 };
 
 use crate::fixture::Options;
@@ -118,14 +118,15 @@ impl Site {
         backend.socket.send_to(datagram, address).unwrap();
     }
 
-    /// Renews the leases, and returns the new queries and the number of delivered packets.
-    fn poll_backends(&mut self) -> (Vec<Query>, usize) {
+    /// Renews the leases, and returns the new queries and the client's port and the receiver's class of each
+    /// delivered packet.
+    fn poll_backends(&mut self) -> (Vec<Query>, Vec<(u16, CandidateClass)>) {
         std::thread::sleep(Duration::from_micros(200));
         if Instant::now() >= self.heartbeat_time {
             self.heartbeat_time = Instant::now() + HEARTBEAT_PERIOD;
             (self.backends.iter()).for_each(|own| self.send_heartbeat(own, LeaseNonce::default()));
         }
-        let (mut queries, mut packet_count, mut buffer) = (Vec::new(), 0, [0; 2048]);
+        let (mut queries, mut deliveries, mut buffer) = (Vec::new(), Vec::new(), [0; 2048]);
         for (backend_index, backend) in self.backends.iter().enumerate() {
             while let Ok(length) = backend.socket.recv(&mut buffer) {
                 let datagram = Datagram::parse(&buffer[..length]).unwrap();
@@ -143,13 +144,16 @@ impl Site {
                             lane: datagram.header.lane,
                             lookup_id,
                         }),
-                        Frame::Plain { .. } => packet_count += 1,
+                        Frame::Plain { packet, .. } => {
+                            let client_port = Packet::parse(packet).unwrap().tuple.source.port;
+                            deliveries.push((client_port, backend.class));
+                        }
                         _ => {}
                     }
                 }
             }
         }
-        (queries, packet_count)
+        (queries, deliveries)
     }
 
     /// Sends two segments of a new flow, which any backend of `holder_class` claims. Returns the indexes of the backends
@@ -204,9 +208,15 @@ impl Site {
                 self.send_datagram(backend, &backend.script.encode_signed(query.lane, answer));
             }
             answered_count = queries.len();
-            let (new_queries, new_count) = self.poll_backends();
+            let (new_queries, deliveries) = self.poll_backends();
             queries.extend(new_queries);
-            delivered_count += new_count;
+            delivered_count += deliveries.len();
+            for (client_port, class) in deliveries {
+                assert!(
+                    client_port != self.client_port || class == holder_class,
+                    "a backend of {class:?} received a payload that only {holder_class:?} claims"
+                );
+            }
         }
         (delivered_count >= packet_count).then_some(queries)
     }
