@@ -275,6 +275,19 @@ fn known_issue_lost_plain_flow_is_reset_within_5_s_while_its_candidates_change()
     assert_seeds_pass(&[9_000_004_000_398_001_969]);
 }
 
+/// The only host keeps requesting the new generation across a cut link, and ignores the other gateway's offers.
+#[test]
+#[should_panic(expected = "P1: stream")]
+fn known_issue_host_fetches_a_generation_from_the_gateway_that_it_reaches() {
+    assert_seeds_pass(&[9_000_000_000_367_004_073]);
+}
+
+#[test]
+#[should_panic(expected = "P4 at")]
+fn known_issue_acks_of_a_device_leave_drained_gateways_within_2_s() {
+    assert_seeds_pass(&[361_015_562]);
+}
+
 #[test]
 fn seed_with_vanished_devices_and_a_small_recovery_table_keeps_every_promise() {
     assert_seeds_pass(&[1_000_569_020_466]);
