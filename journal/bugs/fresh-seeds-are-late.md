@@ -103,3 +103,70 @@ No waiver was widened. The first three seeds now pass, since a restarted gateway
 - **650000354.** The checker holds a fenced process's own request to P4.
 - **8000000501583.** The link to a backend drops everything for 4 s. The gateway sends no `Reset` to an endpoint without a lease, so no dropped datagram has the session, and no waiver applies. The reset arrives 65 ms after the link returns.
 - **8000563002450.** The service is removed between two attempts of one SYN. The refusal is right, but its reason is `NotListening`, not `NoRoute`.
+
+## After the speed work on storms
+
+Three sweeps of 200,000 fresh seeds ran on release builds. The starts of the first two were chosen before any result. The third was added because a fix of parked misses landed after the second, and it gives the manual's figures.
+Each family has its own million above the start, in the order of this table.
+
+| family | offset | seeds |
+|---|--:|--:|
+| base | 0 | 36,000 |
+| XDP model | 2·10¹² | 32,000 |
+| other cluster size | 10⁹ | 26,000 |
+| NAT | 4·10⁹ | 26,000 |
+| zones | 4·10¹² | 18,000 |
+| edits | 8·10¹² | 18,000 |
+| plain | 9·10¹⁸ | 16,000 |
+| plain with zones | 9·10¹⁸ + 4·10¹² | 8,000 |
+| plain with edits | 9·10¹⁸ + 8·10¹² | 8,000 |
+| vanished devices | 10¹² | 7,600 |
+| vanished devices, XDP model | 3·10¹² | 4,000 |
+| bursts | 2·10⁹ | 300 |
+| bursts, XDP model | 2·10¹² + 2·10⁹ | 100 |
+
+| start | commit | failures |
+|--:|---|--:|
+| 471000000 | `dc72c677` (0.4.0) | 4 |
+| 471000000 | `d3a869f0`, before the speed work | 3 |
+| 471000000 | `4069fa75`, and again with [the fix of a jump](predecessor-follows-a-jump-during-discovery.md) | 3, the same both times |
+| 391000000 | `94b445c6` | 1 |
+| 361000000 | `348d6937` | 4 |
+
+So 8 of 600,000 fail, and no sweep is clean. Counts this small show no difference between the versions. None gives a wrong byte or shares a tuple.
+Both seeded tests of UDP pass 500 seeds from 484000000, with the fix of the jump, and 500 from 374000000 at `f3f93e80`.
+
+| seed | violation | 0.4.0 | `d3a869f0` | cause | status |
+|---|---|---|---|---|---|
+| 2000472001271 | P4: 3.1 s | excused | excused | [A renewal with late heartbeats](#a-renewal-with-late-heartbeats) | known before |
+| 3000481000533 | P4: 2.5 s | passes | 4 waits excused | The same, with heartbeats that are delayed by 1.5 s. | known before |
+| 4000475012685, 4000365014518 | a replacement gateway is evicted | fails | fails | Each is paused for about 1 s or more, just after its start. Their clocks were not checked. | known before |
+| 9000004000398001969 | P5: no reset in 5 s | passes | fails | [Candidates that change](#candidates-that-change) | open |
+| 361015562 | P4: 2.15 s | 2 waits excused | fails | After 50% loss, both first gateways exit. The device gets resends through a third, and answers through the other two. | open, like the inside endpoint's case above |
+| 1363020069 | P5: timeouts | fails | fails | The backend's clock jumps by days. The only gateway dies 0.5 s later, and the backend restarts with its clock set back. From the schedule, no survivor has the former time. | [limit](../../docs/guarantees.md#limits-of-identities-and-clocks) |
+| 9000000000367004073 | **P1**: a plain flow stalls | fails | fails | [A fetch across a cut link](#a-fetch-across-a-cut-link) | open |
+
+Two seeds of the first range fail only at `d3a869f0`. They now pass without a fix that aims at them, so their causes may remain. In 2000472004150, an aborted flow repeats its RST to a dead gateway while the replacement is starting, and the reset is 93 ms late. 9000008000479004594 has no reset of an outbound plain flow, and was not traced.
+
+No fix was tried for the open seeds. They were found in the last minutes before the code was frozen.
+
+### A renewal with late heartbeats
+
+A backend with a renewed credential ignores queries that are signed for the former one, until the gateway has its heartbeat. In the first seed the link to that gateway is cut, but one duplicate of a heartbeat passes and prolongs the lease. The gateway sends `Queued` for 2 s, which keeps the device there.
+The flow resumes at the same microsecond at `d3a869f0`. The waiver needs the gateway's `Unreachable` within the 2 s, and that now comes 61 ms later, because the XDP model holds a miss for 100 ms before the worker repeats its query.
+
+### Candidates that change
+
+Within 60 s of an eviction, a denied segment waits for heartbeats that are newer than itself, which takes two periods. A retransmission with the same candidates keeps that time. Here those at 1.4 s and 3.0 s each query a backend again, and the wait starts anew, as a temporary log of the evidence showed.
+That changing weights cause the new candidates is an inference. The run ends at the deadline, so the reset's time is unknown. `worker/waiting.rs` is unchanged since 0.4.0.
+
+### A fetch across a cut link
+
+Two gateways offer a new generation. The only host requests it from the first, which does not hear it, and ignores the other's offers for the 1 s of that attempt. It opens a flow on the new ports through the second. Both gateways then lose their state, and the generation is gone.
+The limit for that loss allows only a few round trips. A fetch without any page could move to the next gateway that offers the copy.
+
+### Waivers and the XDP model
+
+`pumice-check` and the simulator's `seeded` and `plain` modules are unchanged since `d3a869f0`, so no waiver is wider and no fault is gone.
+The model follows the program in holding admitted misses without a recovery, and in refusing agents' SYNs. The scheduler is the product's own code.
+Plain seeds run without the model. So the program's drops of plain SYNs, its choice of another worker for them and its queries to further zones are tested only by the target `xdp`.
