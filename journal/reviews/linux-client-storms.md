@@ -13,7 +13,7 @@ By an independent model tester, with the real programs in network namespaces, an
 
 | change | trial | result |
 |---|---|---|
-| A SYN takes another worker | Two or three of four workers are stopped for 2.5 s while 3,000 clients connect, to TUN agents over IPv4 and to `serve` over IPv6. | Each client had one working server connection. `serve` also opened and reset 314 and 387 unused ones, and none in 0.4.0. Their final ACKs probably waited for a stopped worker, which was not traced. |
+| A SYN takes another worker | Two or three of four workers are stopped for 2.5 s while 3,000 clients connect, to TUN agents over IPv4 and to `serve` over IPv6. | Each client had one working server connection. `serve` also opened and reset 314 and 387 unused ones, and none in 0.4.0. [Their SYN-ACKs waited](zones-in-the-program.md#the-unused-server-connections-of-serve) for a stopped worker. |
 | | The same with `connections = 1000` | 2,239 connected, against 1,473 in 0.4.0 and all 3,000 with no worker stopped. The limit follows the backends' reports, so it misses a burst in each case. |
 | A standing queue drops SYNs | 200,000 plain SYNs a second for 6 s, at one and at four workers with a fraction of a core | The program dropped 77% and 63% of the flood, and 25% and 38% of the real first SYNs were answered. A second after the flood all were. All 50 established flows echoed in it. |
 | | Agents' SYNs, which share the ring, at 100,000, 200,000 and 380,000 a second | 99.5%, 99% and 50% of the plain first SYNs were answered. At the first two rates, `d3a869f0` answered 18% and none. |
