@@ -132,3 +132,89 @@ The run was valid and refused nothing. **It violated P4 for two flows,** by 27 a
   The live flows' first queries waited in the scheduler among those of the lost flows, as in [run 9](plain-site.md#the-violations) of the earlier series. That is a storm [beyond the survivor's capacity](../docs/overload.md), and it is **not fixed**. Up to a third of every gateway's queries in those seconds are retries, presumably to the dead zone, which a backoff for each silent candidate would save.
 
 Steal from 90 to 166 s was 4.1 and 1.9 cores at those backend hosts, 2.1 at that gateway, 1.1 and 1.5 at two device hosts, and at most 0.9 at the 59 others, with a median of 0.3.
+
+## Runs 3 to 5
+
+**The target of 450 ms is missed in all three, and two of them violated P4.** They ran `fe166608` without the trace, on one cluster. All were valid, and kept P1, P2, P3, P5 and P6.
+
+The cluster had 43 gateway VMs and 29 of 8 cores. **Each run left out three and five of them,** by their steal in a load of 3 s and in the run before, and kept the order of the others. That helped little: these VMs lost far more time than those of runs 1 and 2, and the loss moved between them within minutes.
+So these runs cannot show what the changes gain. Times are p50 / p99 / p99.9 / longest, in ms.
+
+| | run 3 | run 4 | run 5 |
+|---|---|---|---|
+| flows that violated P4 | **4,429** | 0 | **139** |
+| connections refused, of 42.6 million | 3,745 | 0 | 0 |
+| **requests: Linux** | 268 / 946 / 1,081 / 1,237 | 270 / 469 / 643 / 803 | 266 / 614 / 737 / 997 |
+| requests: lwIP | 1,065 / 1,221 / 1,303 / 1,373 | 1,065 / 1,196 / 1,253 / 1,411 | 1,065 / 1,565 / 1,794 / 1,906 |
+| requests: agents | 182 / 569 / 737 / 837 | 177 / 473 / 594 / 826 | 175 / 451 / 737 / 852 |
+| requests: unaffected flows | 53 / 241 / 371 / 1,146 | 51 / 129 / 174 / 1,070 | 49 / 234 / 387 / 616 |
+| **pushes: Linux** | 237 / 664 / 897 / 1,200 | 203 / 518 / 696 / 1,159 | 201 / 399 / 467 / 670 |
+| pushes: lwIP | 237 / 1,147 / 2,097 / 2,217 | 204 / 1,163 / 2,089 / 2,171 | 202 / 1,204 / 2,130 / 2,210 |
+| pushes: agents | 251 / 705 / 893 / 1,216 | 199 / 489 / 590 / 687 | 179 / 395 / 436 / 511 |
+| pushes: unaffected flows | 57 / 199 / 311 / 2,056 | 54 / 134 / 189 / 2,075 | 48 / 170 / 264 / 1,101 |
+| zone: live flows that miss | 83 / 532 / 909 / 1,378 | 76 / 279 / 489 / 1,386 | 70 / 336 / 1,098 / 4,108 |
+| zone: wait for the reset | 117,441 / 120,054 / 120,054 / 120,054 | 2,966 / 9,044 / 13,173 / 19,265 | 3,064 / 13,828 / 16,581 / 24,343 |
+| the generator's lateness in the three storms | 26; 117; 123 | 47; 58; 86 | 22; 31; 51 |
+| the worst steal of a live VM in the two storms | 65%; 60% | 47%; 54% | 68%; 62% |
+| datagrams that the trunk lost | 1,256 | 0 | 0 |
+
+The next two tables are read as those of run 1, and the limits are the same.
+
+| phase, with Linux's timers | run | requests: duration | device hosts finish | gateways finish | pushes: duration | backend hosts finish | gateways finish |
+|---|---|---|---|---|---|---|---|
+| The generator sends it | 3 | 0 / 2 / 9 / 18 / 26 | 200 / 203 / 208 | 207 / 208 / 208 | 1 / 9 / 46 / 85 / 117 | 208 / 248 / 278 | 240 / 276 / 278 |
+| | 4 | 0 / 3 / 13 / 31 / 46 | 207 / 224 / 230 | 230 / 230 / 230 | 0 / 3 / 15 / 37 / 57 | 203 / 219 / 247 | 215 / 239 / 247 |
+| | 5 | 0 / 1 / 6 / 15 / 22 | 200 / 202 / 203 | 202 / 202 / 203 | 0 / 2 / 9 / 17 / 31 | 203 / 215 / 215 | 200 / 215 / 215 |
+| It is sent to a survivor | 3 | 201 / 203 / 246 / 357 / 628 | 607 / 660 / 766 | 568 / 643 / 766 | 105 / 200 / 310 / 600 / 709 | 668 / 750 / 797 | 724 / 750 / 797 |
+| | 4 | 201 / 205 / 244 / 352 / 739 | 576 / 702 / 772 | 518 / 636 / 772 | 59 / 166 / 222 / 346 / 525 | 565 / 635 / 656 | 499 / 585 / 656 |
+| | 5 | 201 / 203 / 238 / 323 / 476 | 504 / 544 / 559 | 452 / 526 / 559 | 26 / 133 / 200 / 301 / 412 | 562 / 583 / 585 | 322 / 567 / 585 |
+| It is acknowledged | 3 | 83 / 205 / 804 / 925 / 1,035 | 1,218 / 1,260 / 1,267 | 678 / 763 / 1,267 | 128 / 267 / 479 / 619 / 973 | 911 / 1,206 / 1,267 | 994 / 1,170 / 1,267 |
+| | 4 | 77 / 140 / 258 / 341 / 450 | 695 / 802 / 836 | 682 / 736 / 836 | 101 / 260 / 351 / 424 / 593 | 678 / 830 / 913 | 650 / 753 / 913 |
+| | 5 | 72 / 144 / 444 / 586 / 841 | 962 / 1,008 / 1,074 | 514 / 620 / 1,074 | 99 / 267 / 302 / 332 / 517 | 645 / 708 / 723 | 503 / 672 / 723 |
+| The response arrives | 3 | 0 / 0 / 0 / 0 / 424 | 1,218 / 1,260 / 1,267 | 689 / 828 / 1,267 | 0 / 0 / 46 / 403 / 668 | 1,015 / 1,237 / 1,267 | 1,004 / 1,209 / 1,267 |
+| | 4 | 0 / 0 / 0 / 270 / 471 | 717 / 809 / 909 | 718 / 791 / 909 | 0 / 0 / 170 / 385 / 837 | 913 / 1,080 / 1,174 | 874 / 1,023 / 1,174 |
+| | 5 | 0 / 0 / 0 / 0 / 333 | 962 / 1,008 / 1,074 | 515 / 630 / 1,074 | 0 / 10 / 41 / 114 / 357 | 651 / 721 / 723 | 593 / 679 / 723 |
+
+| role: computing / sending / stolen / idle, in %, for requests and pushes | run 3 | run 4 | run 5 |
+|---|---|---|---|
+| gateways | 14 / 21 / 13 / 52; 14 / 21 / 16 / 48 | 15 / 21 / 8 / 56; 15 / 22 / 9 / 53 | 14 / 21 / 20 / 45; 15 / 22 / 14 / 50 |
+| backend hosts | 38 / 15 / 16 / 35; 43 / 15 / 17 / 29 | 37 / 15 / 14 / 36; 42 / 16 / 10 / 33 | 38 / 16 / 6 / 40; 42 / 16 / 5 / 36 |
+| device hosts | 25 / 19 / 11 / 47; 25 / 19 / 16 / 43 | 26 / 20 / 18 / 39; 26 / 19 / 24 / 35 | 25 / 19 / 10 / 49; 26 / 20 / 12 / 45 |
+
+### Why the last were last
+
+These runs have no trace, so each cause is from the exchanges' records and the steal of the same 600 ms.
+
+| run | requests over 450 ms | pushes over 450 ms |
+|---|---|---|
+| 3 | 7,863. Of them 3,714 passed one gateway that lost 65% of its time. Three backend hosts lost 33 to 44%. | 10,631. Of them 4,424 came from a backend host that lost 54%. Six surviving gateways lost 37 to 60%. |
+| 4 | 2,087, on all hosts. One backend host lost 47%, a device host 46% and two gateways about 40%. | 3,949. Of them 1,760 came from that backend host, although it lost only 14% then. Four device hosts lost 32 to 54%. |
+| 5 | 2,941. Of them 2,820 passed one gateway that lost 64%. | 233, on all hosts. |
+
+- **P4 in run 3** was violated from 131 to 136 s, in no storm, at a gateway whose VM lost 4.4 to 4.7 of its 6 cores in those seconds. Its trunk sockets dropped 1,247 datagrams, and the routers kept sending to it. The largest refusals were in the same seconds.
+- **P4 in run 5** was violated from 154 to 157 s, after the zone's loss, at two gateways that lost 1.9 to 4.0 cores then. That is the case of run 2.
+- **In run 3 the evicted zone's plain flows waited 120 s for their resets,** against a median of 3 s in the four other runs. **This was not traced.** The sampled gateway had all of the zone's backends as departed by 158 s, and the six that were examined began their resets between 270 and 280 s.
+  That is `holder_timeout` after the zone's death, so the likeliest cause is the loss of a gateway that the eviction did not cover. One of the zone's gateways had restarted 3.5 s before it died, as in every run, and another was the starved one.
+
+### Each machine's steal
+
+In cores, as a mean from 90 to 166 s. Gateways have 6 cores, and the others 8.
+
+| hosts, in order | run 3 | run 4 | run 5 |
+|---|---|---|---|
+| gateways 0 to 9 | 0.1 2.2 2.4 0.3 1.0 0.3 0.5 0.6 0.8 0.1 | 0.1 0.3 0.4 0.9 0.7 0.7 0.2 0.3 0.0 0.1 | 0.3 0.6 0.3 1.5 1.0 0.8 0.9 0.5 0.6 0.1 |
+| 10 to 19 | 0.6 1.9 0.9 1.4 0.7 0.6 0.9 1.9 0.1 2.1 | 0.5 0.9 1.6 0.7 1.0 1.3 1.4 0.8 0.1 0.6 | 0.9 2.3 3.1 0.5 0.6 0.8 1.8 0.2 2.0 0.1 |
+| 20 to 29 | 0.0 2.6 2.7 0.0 0.9 0.2 2.0 0.9 1.0 1.2 | 0.0 0.8 0.2 1.1 0.6 0.0 0.3 1.4 0.1 0.3 | 1.2 1.1 0.5 1.1 2.2 0.1 1.9 1.7 0.1 0.3 |
+| 30 to 39 | 1.3 1.0 0.6 0.4 0.0 0.8 1.7 0.1 0.1 1.0 | 1.5 0.7 0.8 0.1 0.0 0.2 1.0 0.1 0.0 0.2 | 1.2 2.0 0.8 0.3 0.0 0.7 0.9 0.1 0.1 0.8 |
+| devices | 0.8 1.6 2.3 0.6 2.2 1.8 0.3 1.2 0.9 2.3 | 2.2 0.4 1.6 1.8 1.6 2.7 2.9 0.7 0.1 1.2 | 0.0 1.5 1.9 0.7 2.4 0.8 0.1 0.9 1.0 1.4 |
+| backends | 0.1 2.0 3.1 0.3 3.9 1.7 0.6 0.8 1.9 0.8 0.6 | 1.2 0.8 0.1 1.7 2.0 0.0 2.0 2.1 0.5 0.6 1.5 | 0.1 0.3 0.0 0.6 2.5 2.4 0.9 0.2 0.2 0.7 1.0 |
+| clients and servers | 2.8 2.6 1.4 | 1.0 1.4 1.7 | 3.2 0.7 3.5 |
+
+## What stands in the way
+
+1. **VMs that lose a third to two thirds of their time.** Each of the ten storms had one. A device or backend host carries a tenth of the flows and a gateway a fortieth, so the worst one sets the p99.9. Without such hosts' flows it was 322 ms for requests in run 1, and 297 to 362 for each host in run 2. It was 442 for the pushes of run 2. No run shows that the target is met, which needs machines that keep their cores.
+2. **The limit for pushes is 365 ms,** since a response that the routers still send to the dead gateway waits for the device's timer.
+3. **A backend with few flows on a gateway notices its death late.** The early probe would remove that, once its cost behind a long queue is understood.
+4. **A starved gateway keeps its share of the traffic,** and in a zone's loss its live flows wait among the lost ones. Every violation was at such a gateway.
+
+The five runs and a rehearsal cost 218 core-hours.
