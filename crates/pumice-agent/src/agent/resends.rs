@@ -50,14 +50,6 @@ impl Agent {
         );
         let (action, path) = self.select_timeout_action(now, index);
         if action == TimeoutAction::Wait {
-            // A probe shows sooner than the flow whether a plain peer delays its ACK, or the gateway has failed.
-            let flow = &self.flows[index];
-            if (reason, flow.resend_timer.reason) == (WaitReason::Answer, WaitReason::Peer)
-                && self.config.anycast.is_none()
-            {
-                (self.cluster.hosts[flow.host_index as usize].gateways).start_probing(flow.gateway);
-                self.cluster.schedule_host(flow.host_index);
-            }
             return;
         }
         let flow = &self.flows[index];

@@ -67,20 +67,9 @@ impl GatewayHealth {
             if *unanswered_count == 1 {
                 self.probe_time = now + probe_interval;
             } else if *unanswered_count == UNANSWERED_SEGMENT_LIMIT {
-                self.start_probing();
+                let remaining_count = PROBE_COUNT;
+                self.state = State::Probing { remaining_count };
             }
-        }
-    }
-
-    /// Awaits no further segment before the probes, if one is unanswered.
-    #[inline]
-    pub fn start_probing(&mut self) {
-        if let State::Responsive {
-            unanswered_count: 1..,
-        } = self.state
-        {
-            let remaining_count = PROBE_COUNT;
-            self.state = State::Probing { remaining_count };
         }
     }
 

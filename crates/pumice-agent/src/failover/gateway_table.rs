@@ -269,14 +269,6 @@ impl GatewayTable {
         }
     }
 
-    /// Probes the gateway `key`, unless it has been heard since the last segment that needs an answer.
-    pub fn start_probing(&mut self, key: GatewayKey) {
-        if let Some(Entry { health, .. }) = self.get_or_insert_entry(key) {
-            health.start_probing();
-            self.deadline = health.get_deadline().min(self.deadline);
-        }
-    }
-
     /// Records a valid frame from the gateway `key`, in a datagram with `header`.
     #[inline]
     pub fn handle_heard(&mut self, key: GatewayKey, header: DatagramHeader, evidence: Evidence) {

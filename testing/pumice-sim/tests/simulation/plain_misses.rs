@@ -159,20 +159,6 @@ fn added_backends_are_asked_first_only_once_their_own_flows_miss() {
 }
 
 #[test]
-fn single_push_leaves_a_dead_gateway_before_a_delayed_ack_would_be_overdue() {
-    let mut site = Site::new();
-    let backend = site.cluster.add_backend(1);
-    site.cluster.wait_until_ready();
-    let [opener, acceptor] = open_flows(&mut site, &[backend], 1)[0];
-    site.cluster.exchange(opener, acceptor);
-    site.cluster.run_for(SECOND);
-    site.cluster.kill(site.gateways[0]);
-    site.cluster.send(acceptor, b"push");
-    let latency = (site.cluster).wait_until(|own| own.get_flow(opener).received.ends_with(b"push"));
-    assert!(latency < 200 * MILLISECOND, "latency = {latency} µs");
-}
-
-#[test]
 fn answer_to_a_push_through_the_same_gateway_needs_no_query() {
     let (mut site, flows) = create_weighted_site(1);
     site.cluster.kill(site.gateways[0]);
