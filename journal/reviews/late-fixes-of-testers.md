@@ -1,7 +1,7 @@
 # Review of the fixes that testers made
 
 An independent model tester read these fixes, and ran a release build of `0400e0a6` in network namespaces, with one or two gateways. Each case ran once unless a count is given. No test of the repository was run or added.
-No run lost, repeated or misdelivered a byte because of a fix. Two fixes have side effects, which are open.
+No run lost, repeated or misdelivered a byte because of a fix. Two fixes have side effects, which are open and have since got expected-failure tests: [a late reset](../bugs/fenced-successors-flows-wait-for-their-reset.md) and [a copied log](../bugs/copied-flow-log-hides-a-power-loss.md).
 
 ## What was tried
 

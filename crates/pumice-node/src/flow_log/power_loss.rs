@@ -286,6 +286,35 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the copy hides the power loss")]
+    fn known_issue_copy_without_modification_times_shows_a_power_loss() {
+        let convert_time = |second| Timestamp::from_second(second).unwrap();
+        let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let path = original.path().join(build_log_name(convert_time(1000)));
+        fs::write(&path, format!("{RECORD}\n")).unwrap();
+        let file = File::open(&path).unwrap();
+        file.set_modified(convert_time(1900).into()).unwrap();
+        create_writer_marker(original.path(), "former", false, convert_time(1000));
+        for entry in original.path().read_dir().unwrap() {
+            let entry = entry.unwrap();
+            let bytes = fs::read(entry.path()).unwrap();
+            fs::write(copy.path().join(entry.file_name()), bytes).unwrap();
+        }
+        // The query's time is more than `FILE_DURATION` after the log's creation.
+        let find_relation = |directory: &Path| {
+            let address = "203.0.113.1:1024".parse().unwrap();
+            let history = TupleHistory::load(&[directory.into()], address).unwrap();
+            history.find_holders(convert_time(9000), None, Duration::ZERO)[0].relation
+        };
+        assert_eq!(find_relation(original.path()), Relation::PossiblyHeld);
+        assert_eq!(
+            find_relation(copy.path()),
+            Relation::PossiblyHeld,
+            "the copy hides the power loss"
+        );
+    }
+
+    #[test]
     fn start_marks_a_loss_by_the_former_writers_setting() {
         for (was_synced, sync) in [(false, false), (false, true), (true, false), (true, true)] {
             let directory = tempfile::tempdir().unwrap();

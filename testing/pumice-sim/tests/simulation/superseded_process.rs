@@ -13,6 +13,7 @@ use crate::fixtures::{
     EVERY_TIMEOUT, assert_no_reset, count_cached_flows, count_flows, exchange_all,
     get_public_address, open_flows, open_inbound_flow,
 };
+use crate::plain_site::Site;
 
 const FLOW_COUNT: usize = 3;
 const DAY_MILLIS: u64 = 86_400_000;
@@ -974,6 +975,57 @@ fn old_process_that_is_first_heard_after_a_jump_is_fenced_if_its_successors_leas
     let states = processes.map(|process| get_state(&mut cluster, process));
     assert_eq!(states, [AgentState::Fenced, AgentState::Ready]);
     exchange_all(&mut cluster, &[flow]);
+}
+
+/// The cluster time jumps by `jump_millis`, and the old process is first heard while its successor is paused beyond
+/// its lease. Returns whether a request on the successor's plain flow arrives or is reset within 10 s.
+fn is_resumed_successors_flow_served_or_reset(jump_millis: u64) -> bool {
+    let Site {
+        mut cluster, peer, ..
+    } = Site::new();
+    cluster.run_for(5 * SECOND);
+    let old_process = cluster.add_backend(1);
+    cluster.set_paused(old_process, true);
+    cluster.run_for(2 * SECOND);
+    let successor = cluster.add_backend(1);
+    cluster.run_for(5 * SECOND);
+    let opener = cluster.start_connect(peer, 0, SERVICE);
+    cluster.run_for(2 * SECOND);
+    let acceptor = End {
+        process: successor,
+        index: 0,
+    };
+    cluster.exchange(opener, acceptor);
+    cluster.wall_clock_millis += jump_millis;
+    cluster.add_client(2);
+    cluster.run_for(2 * SECOND);
+    cluster.set_paused(successor, true);
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(old_process, false);
+    cluster.run_for(6 * SECOND);
+    cluster.set_paused(successor, false);
+    cluster.run_for(10 * SECOND);
+    let states = [old_process, successor].map(|process| get_state(&mut cluster, process));
+    assert!(states.contains(&AgentState::Fenced) && states.contains(&AgentState::Ready));
+    cluster.send(opener, b"request");
+    cluster.run_for(10 * SECOND);
+    let is_served = cluster.get_flow(acceptor).received.ends_with(b"request");
+    let is_resolved = is_served || cluster.get_flow(opener).error.is_some();
+    // The reset must come after `holder_timeout` at the latest.
+    cluster.run_for(120 * SECOND);
+    let expected_error = (states[1] == AgentState::Fenced).then_some(FlowError::ResetByPeer);
+    assert_eq!(cluster.get_flow(opener).error, expected_error);
+    is_resolved
+}
+
+#[test]
+#[should_panic(expected = "the fenced successor's flow has no reset after 10 s")]
+fn known_issue_flow_of_a_successor_that_is_fenced_after_a_jump_is_reset_promptly() {
+    assert!(is_resumed_successors_flow_served_or_reset(0));
+    assert!(
+        is_resumed_successors_flow_served_or_reset(DAY_MILLIS),
+        "the fenced successor's flow has no reset after 10 s"
+    );
 }
 
 /// The restarted gateway challenges the old process after the jump, and hears the successor within its discovery.

@@ -4,6 +4,7 @@ use pumice_wire::EvictionTarget;
 
 use super::discovery::REVOKED_ID;
 use super::*;
+use crate::fixtures::get_public_address;
 
 #[derive(Clone, Default)]
 pub(super) struct Disk {
@@ -122,6 +123,60 @@ fn drained_gateway_opens_flows_once_its_former_members_are_evicted() {
     let target = EvictionTarget::Gateway(site.cluster.get_address(site.gateways[0]));
     site.cluster.evict(site.gateways[1], target);
     assert!(site.is_new_backend_served(1, 2));
+}
+
+/// The drained gateway's disk gives host 41 the block whose ports host 40 now uses. Host 40 has the only later copy,
+/// and resumes before the eviction that ends the gateway's wait if `is_copy_heard`.
+fn check_tuples_with_a_stale_block_assignment(is_copy_heard: bool) {
+    const BLOCK_LENGTH: usize = 16;
+    let mut site = Site::new();
+    let (first_host, server) = (site.cluster.add_client(40), site.get_server_address());
+    site.cluster.run_for(5 * SECOND);
+    let stale_disk = site.stop_gateway(1, true);
+    site.revoke_backend_and_move_block();
+    let old_flows = [(); BLOCK_LENGTH].map(|()| site.connect_ends([first_host, site.peer], server));
+    let old_sources = old_flows.map(|flow| get_public_address(&site.cluster, flow));
+    site.cluster.set_paused(first_host, true);
+    site.stop_gateway(0, false);
+    site.start_gateway(1, &stale_disk);
+    site.route_through(1);
+
+    let second_host = site.cluster.add_client(41);
+    for is_paused in [true, !is_copy_heard] {
+        site.cluster.set_paused(first_host, is_paused);
+        site.cluster.run_for(4 * SECOND);
+        site.cluster.start_connect(second_host, 0, server);
+        site.cluster.run_for(4 * SECOND);
+        for flow in old_flows {
+            assert_eq!(site.cluster.get_flow(flow.acceptor).error, None);
+        }
+        assert_eq!(site.count_flows(site.peer), BLOCK_LENGTH);
+    }
+
+    let target = EvictionTarget::Gateway(site.cluster.get_address(site.gateways[0]));
+    site.cluster.evict(site.gateways[1], target);
+    // The connects that are still pending get their answers first.
+    site.cluster.run_for(30 * SECOND);
+    let new_flow = site.connect_ends([second_host, site.peer], server);
+    assert!(
+        !old_sources.contains(&get_public_address(&site.cluster, new_flow)),
+        "two flows share a public tuple"
+    );
+    site.cluster.set_paused(first_host, false);
+    for flow in old_flows {
+        site.cluster.exchange(flow.opener, flow.acceptor);
+    }
+}
+
+#[test]
+fn drained_gateway_with_a_stale_block_assignment_shares_no_tuple() {
+    check_tuples_with_a_stale_block_assignment(true);
+}
+
+#[test]
+#[should_panic(expected = "two flows share a public tuple")]
+fn known_issue_eviction_that_ends_a_drained_gateways_wait_shares_no_tuple() {
+    check_tuples_with_a_stale_block_assignment(false);
 }
 
 #[test]
