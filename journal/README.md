@@ -141,11 +141,14 @@ The [manual](../docs/README.md) has the current ones. A scenario that is no long
 | [linux-client-storms](linux-client-storms.md) | Where does the time go in storms of Linux clients? |
 | [socket-costs](socket-costs.md) | Where does a gateway's time go on sockets, and at twice its capacity? |
 | [syn-refusals](syn-refusals.md) | How does an XDP gateway keep its goodput at twice its capacity? |
+| [storm-results](storm-results.md) | What did the work on storms after 0.4.0 reach? |
 
 ## Reviews
 
 Second readings of fixes, of the tests that they changed, and of the proofs of limits.
 
+- [Review of the XDP program's queries across zones](reviews/zones-in-the-program.md)
+- [Review of the fixes that testers made](reviews/late-fixes-of-testers.md)
 - [Review of the faster miss path with XDP](reviews/xdp-misses.md)
 - [Review of the speed work on the XDP program, the agent and the test bed](reviews/program-cost-agent-and-test-bed.md)
 - [Review of the speed work for Linux clients](reviews/linux-client-storms.md)
@@ -164,6 +167,9 @@ Second readings of fixes, of the tests that they changed, and of the proofs of l
 
 [Known issues](../docs/known-issues.md) lists those that are still open.
 
+- [An unregistered predecessor followed a jump of the cluster time](bugs/predecessor-follows-a-jump-during-discovery.md)
+- [A fenced successor's flows wait for their reset (open)](bugs/fenced-successors-flows-wait-for-their-reset.md)
+- [A copied flow log hides a power loss (open)](bugs/copied-flow-log-hides-a-power-loss.md)
 - [With XDP, one packet caused queries without end](bugs/returned-miss-is-parked-forever.md)
 - [With XDP, a FIN or RST overtook the data of a missed flow](bugs/fin-overtakes-an-admitted-miss.md)
 - [The flow log holds a handshake that never completed (open)](bugs/flow-log-holds-unfinished-handshakes.md)

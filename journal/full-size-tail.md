@@ -95,7 +95,7 @@ In the third round of the second series the machine was saturated, and the gener
 
 - **Sending a long turn's output early.** A worker that gets a third of its core reads new input for up to 110 ms, and sends no query meanwhile. Sending every 4 ms fed the turn with its own answers: 124 ms instead of 22, and a p99.9 of 590 against 569 ms in one run each. That build also undercounted denials in the turn's budget, so the idea is not refuted.
 - **An early probe.** A backend probes a gateway only after four unanswered segments. With fewer, a plain flow waits 250 ms beyond its first timeout, since the peer may delay its ACK, and so leaves a dead gateway after about 370 ms. Probing at that first timeout moved a single push within 200 ms in the simulator.
-  But behind a sudden queue of 1.5 s, `first_bytes_pass_a_queue_that_outlasts_every_deadline` then took 8.3 s against its bound of 8. That was not traced, so the change was left out.
+  But behind a sudden queue of 1.5 s, `first_bytes_pass_a_queue_that_outlasts_every_deadline` then took 8.3 s against its bound of 8. That was not traced, so `a5dbac40` has the change, and `e105a611` removes it.
 
 ## The question for a second run
 
